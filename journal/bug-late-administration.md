@@ -20,5 +20,6 @@ would lose the consent. A counter of commands in the map: a node of the previous
 **Cost.** One more request for each command. During an upgrade, an upgraded node deletes only once each shard has an upgraded replica.
 
 **Remains.** A request without a precondition or `scope` that a proxy holds *before* forwarding is byte for byte a new request.
+It has an expected-to-fail test.
 
 **Test.** `tests/cluster/test_late_administration.py`.

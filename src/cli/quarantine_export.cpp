@@ -7,6 +7,7 @@
 #include "part/service_key.h"
 #include "query/shard/line_renderer.h"
 #include "replica/block_quarantine.h"
+#include "server/access_control.h"
 
 namespace wintrail {
 
@@ -14,13 +15,18 @@ ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std:
   const std::unique_ptr<FileSystem> file_system = make_posix_file_system();
   const LineRenderer renderer(LineFormat::kNative, /*defers_escapes=*/false);
   std::map<std::string, uint64_t> omitted_line_counts;
+  const auto get_tenant_name = [](const Row& row) {
+    const std::string_view name = get_key_tenant(row.service);
+    return name.empty() ? kDefaultTenantName : name;
+  };
+  const std::string_view tenant_name = tenant.empty() ? kDefaultTenantName : tenant;
   LogLine line;
   for (const std::string& path : paths) {
     std::string output;
     const uint64_t salt = read_part_salt(*file_system->open_file(path));
     visit_part_rows(std::make_unique<PartInput>(salt, *file_system, path), [&](uint64_t, const Row& row) {
       if (row.timestamp_ns == kAliasTimestampNs) return;
-      if (const std::string_view row_tenant = get_key_tenant(row.service); row_tenant != tenant) {
+      if (const std::string_view row_tenant = get_tenant_name(row); row_tenant != tenant_name) {
         ++omitted_line_counts[std::string(row_tenant)];
         return;
       }

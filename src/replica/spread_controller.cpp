@@ -38,7 +38,13 @@ Task<Result<bool>> SpreadController::serve_report(ServiceTrafficRequest request)
 Task<> SpreadController::adjust_spreads() {
   while (true) {
     co_await context_.tick.wait_for_notification(kNoDeadline);
-    if (services_.empty()) continue;
+    // No report means no traffic only to the replica that gateways report to first.
+    const ReplicaSet& replicas = context_.get_placement(ShardId(0)).replicas;
+    const bool is_first_replica = !replicas.empty() && replicas.front() == context_.node;
+    if (services_.empty() && (!is_first_replica || context_.options.spread_bytes_per_second == 0 ||
+                              context_.get_router().get_spread_count() == 0)) {
+      continue;
+    }
     const ShardRouter router = context_.get_router();
     const std::vector<ServiceRate> rates = collect_rates();
     const auto min_shard_rate = static_cast<double>(context_.options.spread_bytes_per_second);

@@ -17,7 +17,6 @@ namespace {
 
 constexpr size_t kMinSecretLength = 16;
 constexpr size_t kMaxTenantLength = 150;
-constexpr std::string_view kDefaultTenantName = "default";
 constexpr std::string_view kTenantSyntax = "1 to 150 ASCII letters, digits or characters of !-_.*'()";
 
 // Loki's rule.

@@ -11,6 +11,9 @@
 
 namespace wintrail {
 
+// Stored rows have the empty name instead.
+inline constexpr std::string_view kDefaultTenantName = "default";
+
 struct Token {
   std::string name;
   // Digests have one length, so comparing them reveals nothing about a secret's length or prefix.

@@ -20,6 +20,7 @@ constexpr Duration kRecordPollInterval = 250ms;
 struct DeletionEstimate {
   PartTotals totals;
   size_t unknown_shard_count = 0;
+  std::optional<Error> rollback_error;
 };
 
 Duration parse_retention(const HttpRequest& request) {
@@ -37,6 +38,14 @@ Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphor
   for (const NodeId node : replicas) {
     const auto status =
         co_await call_node(environment.network, node, ReplicaStatusRequest{shard, StatusDetail::kParts});
+    // Its log may hold a longer retention than the map, against which a shortening would pass for a lengthening.
+    if (status && (status->needs_restore ||
+                   status->confirmed_retention > environment.directory.get_map()->get_retention_setting())) {
+      co_return make_error(
+          ErrorCode::kLogDiverged,
+          "shard {} may have a later retention than the store; if this persists, run wintrail admin restore-log",
+          shard);
+    }
     if (!status || status->state != ReplicaState::kActive) continue;
     co_return sum_parts(
         select_expired_parts(status->parts, retention, {environment.runtime.get_unix_time_ns(), status->unix_time_ns}));
@@ -56,6 +65,7 @@ Task<DeletionEstimate> estimate_deletion(NodeEnvironment environment, Duration r
       estimate.totals += **totals;
     } else {
       ++estimate.unknown_shard_count;
+      if (totals->get_error().code == ErrorCode::kLogDiverged) estimate.rollback_error = totals->get_error();
     }
   }
   co_return estimate;
@@ -99,6 +109,8 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
   const bool is_dry_run = get_boolean_parameter(request, "dry_run");
   const bool is_confirmed = get_boolean_parameter(request, "confirm");
   (co_await environment.directory.refresh_map()).throw_if_error();
+  // A node with a new disk has its map from the store, so only its peers can tell that the store was rolled back.
+  if (!is_dry_run) co_await collect_cluster_maps(environment);
   const std::shared_ptr<const ClusterMap> old_map = environment.directory.get_map();
   if (old_map->format_version < 2) {
     throw_failure(ErrorCode::kConflict, "the retention can be set once every node is upgraded; see `wintrail status`");
@@ -107,6 +119,7 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
   const std::optional<AdminPrecondition> precondition = find_precondition(*old_map, request);
   const uint64_t expected_version = precondition ? precondition->retention_version : old_map->retention_version;
   const DeletionEstimate estimate = co_await estimate_deletion(environment, retention);
+  if (estimate.rollback_error) throw Failure(*estimate.rollback_error);
   if (!is_dry_run) {
     const auto edit_map = [&](ClusterMap& map) {
       if (map.retention_version != expected_version) {

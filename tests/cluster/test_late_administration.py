@@ -1,12 +1,17 @@
 """An administrative request that is delivered late destroys no more than its operator confirmed."""
 
+import shutil
 import signal
+import socket
 import threading
 import time
 from contextlib import closing
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlencode
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 
@@ -119,3 +124,38 @@ def test_paused_node_refuses_a_deletion_whose_proxy_keeps_the_connection_open(tm
         assert connection.getresponse().status == 503
         cluster.wait_until_healthy()
         assert len(cluster.export_lines("app")) == 2
+
+
+@known_bug("a deletion without a scope that a proxy queues before it forwards it equals a new request")
+def test_loki_deletion_that_a_proxy_has_queued_spares_later_lines(tmp_path):
+    with make_cluster(tmp_path) as cluster, socket.create_server(("127.0.0.1", BASE_PORT + 31)) as proxy:
+        with closing(HTTPConnection(*proxy.getsockname())) as client:
+            client.request("POST", "/loki/api/v1/delete?" + urlencode({"query": '{service="app"}', "start": 1}))
+        cluster.run_command("insert", stdin=make_lines("app", 2))
+        with proxy.accept()[0] as queued, socket.create_connection(("127.0.0.1", BASE_PORT)) as node:
+            node.sendall(queued.makefile("rb").read())
+            assert node.makefile("rb").readline().startswith(b"HTTP/1.1 ")
+        line_count = len(cluster.export_lines("app"))
+        with expect_known_bug():
+            assert line_count == 2
+
+
+def test_rolled_back_store_does_not_hide_a_shortening_of_the_retention(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.kill_processes(*COORDINATORS)
+        for name in COORDINATORS:
+            shutil.copytree(cluster.directory / name, tmp_path / name)
+        cluster.start_processes(*COORDINATORS)
+        wait_until(lambda: cluster.send_request("POST", "/api/v1/admin/set-retention", retention="90d").status == 200,
+                   "the retention is 90d")
+        cluster.kill_processes(*COORDINATORS, *NODES)
+        cluster.erase_disks(*COORDINATORS)
+        for name in COORDINATORS:
+            (tmp_path / name).rename(cluster.directory / name)
+        for name in NODES:
+            (cluster.directory / name / "cluster_map").unlink()
+        cluster.start_processes(*COORDINATORS, *NODES)
+        wait_until(lambda: (cluster.get_status() or {}).get("store_needs_restore"), "the rollback is noticed")
+        assert cluster.send_request("POST", "/api/v1/admin/set-retention", retention="60d").status in (409, 503)
+        cluster.run_command("admin", "restore-log")
+        wait_until(lambda: cluster.get_status()["retention_seconds"] == 90 * 86400, "the retention is still 90d")
