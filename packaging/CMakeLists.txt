@@ -12,7 +12,9 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES wintrail.sysusers DESTINATION lib/sysusers.d RENAME wintrail.conf)
 install(DIRECTORY examples ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
-if(IPSEC_MB_LIBRARY) # It is linked statically, so its licence must accompany the programs.
+# These two are linked statically, so their licences must accompany the programs.
+install(FILES /usr/share/doc/libre2-dev/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright.re2 OPTIONAL)
+if(IPSEC_MB_LIBRARY)
   install(FILES /usr/share/doc/libipsec-mb-dev/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright.intel-ipsec-mb OPTIONAL)
 endif()
 

@@ -13,6 +13,7 @@
 #include "part/granule/row_field_reader.h"
 #include "part/granule/row_search.h"
 #include "part/part_cache.h"
+#include "part/service_alias.h"
 #include "part/service_key.h"
 
 namespace wintrail {
@@ -68,6 +69,12 @@ ServiceBounds get_granule_bounds(const Granule& granule) {
 }
 ServiceBounds get_run_bounds(const ServiceRun& run) { return {run.service, run.service}; }
 
+bool may_have_shared_granule(const IndexPageEntry& page) {
+  const std::string_view tenant = get_key_tenant(page.last_service_prefix);
+  const bool is_tenant_cut = tenant.size() + 1 >= IndexPageEntry::kServicePrefixBytes;
+  return is_tenant_cut || tenant != get_key_tenant(page.first_service_prefix);
+}
+
 // Returns the runs for a GranuleMatch; none if the granule does not pass `filter`.
 std::span<const ServiceRun> select_runs(const Granule& granule, const GranuleFilter& filter,
                                         const ServiceRange& services) {
@@ -78,6 +85,13 @@ std::span<const ServiceRun> select_runs(const Granule& granule, const GranuleFil
 }
 
 }  // namespace
+
+bool is_shared_granule(const Granule& granule) {
+  // Alias rows come last, and have no values.
+  const auto end =
+      std::ranges::partition_point(granule.runs, [](const ServiceRun& run) { return !is_alias_key(run.service); });
+  return end != granule.runs.begin() && get_key_tenant(granule.runs[0].service) != get_key_tenant(end[-1].service);
+}
 
 uint64_t estimate_decoded_bytes(const Granule& granule) {
   // The weight leaves out the stored bytes and the decoders' intermediate arrays.
@@ -124,10 +138,12 @@ struct PartReader::State {
     size_t run_count = 0;
     for (const IndexPageEntry& entry : entries) {
       if (run_count > filter.max_run_count) return;
-      if (!overlaps_time_range(entry, filter) || !passes_index(entry.first_granule, entry.granule_count)) continue;
+      if (!overlaps_time_range(entry, filter)) continue;
+      const bool may_be_shared = filter.tenant && may_have_shared_granule(entry);
+      if (!may_be_shared && !passes_index(entry.first_granule, entry.granule_count)) continue;
       const std::shared_ptr<const IndexPage> page = load_index_page(entry);
       for (const Granule& granule : services.select_items(page->get_granules(), get_granule_bounds)) {
-        if (!passes_index(granule.index, 1)) continue;
+        if (!passes_index(granule.index, 1) && !(may_be_shared && is_shared_granule(granule))) continue;
         const std::span<const ServiceRun> runs = select_runs(granule, filter, services);
         if (!runs.empty()) matches.push_back({{page, &granule}, runs});
         run_count += runs.size();

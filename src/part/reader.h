@@ -76,6 +76,9 @@ struct Granule {
   mutable AliasState alias_state = AliasState::kUnknown;
 };
 
+// True if `granule` has lines of several tenants. Its indexes and summaries then tell of all of them.
+bool is_shared_granule(const Granule& granule);
+
 // The memory of a GranuleReader that has read all of `granule` and no other.
 uint64_t estimate_decoded_bytes(const Granule& granule);
 
@@ -100,7 +103,8 @@ struct GranuleFilter {
   // Results of find_id_tokens, all of which a row must contain. About one granule in 4,000 passes a token by chance,
   // and in a small part up to one lookup in 64.
   std::span<const std::string_view> id_tokens;
-  // Applies if there is no `service`. Without a value, all tenants pass.
+  // Applies if there is no `service`. Without a value, all tenants pass. With one, a shared granule passes whatever
+  // `id_tokens` and `required_fields` are, so that the result says nothing of other tenants' values.
   std::optional<std::string_view> tenant;
   std::optional<uint32_t> segment_index;
   // A row must have all of them. Merged parts index every key, and the values of keys that have few.

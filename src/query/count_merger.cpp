@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/work_guard.h"
+
 namespace wintrail {
 
 SharedBytes encode_count_result(const CountScan& scan, SharedBytes counts, bool is_truncated) {
@@ -34,6 +36,7 @@ std::vector<std::string_view> CountMerger::list_encodings() const {
 
 void CountMerger::merge_results() {
   if (encodings_.size() == 1) return;
+  const WorkGuard guard(memory_, is_cancelled_);
   SharedBytes merged(merge_encodings(list_encodings(), scan_.accumulation, is_cancelled_));
   clear();
   merged_byte_count_ = merged.size();

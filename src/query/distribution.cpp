@@ -147,6 +147,12 @@ std::string encode_distribution(const Distribution& distribution, const Cancella
   return {encoded.data(), encoded.size()};
 }
 
+size_t estimate_distribution_bytes(std::string_view encoded) {
+  // Each varint has one byte without the high bit.
+  return sizeof(ValueCount) *
+         std::ranges::count_if(encoded, [](char byte) { return static_cast<uint8_t>(byte) < 0x80; });
+}
+
 Distribution decode_distribution(std::string_view encoded, const CancellationFlag& is_cancelled) {
   columnar::ByteReader input(encoded);
   const auto exponent = input.read_varint();
@@ -154,8 +160,7 @@ Distribution decode_distribution(std::string_view encoded, const CancellationFla
     throw_failure(ErrorCode::kCorrupt, "a distribution of {} bytes has the exponent {}", encoded.size(), exponent);
   }
   Distribution distribution;
-  // Each varint has one byte without the high bit.
-  distribution.reserve(std::ranges::count_if(encoded, [](char byte) { return static_cast<uint8_t>(byte) < 0x80; }));
+  distribution.reserve(estimate_distribution_bytes(encoded) / sizeof(ValueCount));
   for (uint64_t code = 0; !input.empty();) {
     check_cancellation(is_cancelled);
     const auto header = input.read_varint();

@@ -35,6 +35,8 @@ Distribution merge_distributions(const Distribution& left, const Distribution& r
                                  const CancellationFlag& is_cancelled);
 // `distribution` must not be empty.
 std::string encode_distribution(const Distribution& distribution, const CancellationFlag& is_cancelled);
+// The memory that decode_distribution takes.
+size_t estimate_distribution_bytes(std::string_view encoded);
 // Also throws Failure(kCorrupt).
 Distribution decode_distribution(std::string_view encoded, const CancellationFlag& is_cancelled);
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/result.h"
 #include "query/query_memory.h"
 
 namespace wintrail {
@@ -28,6 +29,18 @@ class MemoryCharge {
     if (used_bytes_ >= charged_bytes_ + kStepBytes)
       memory_->add_bytes(used_bytes_ - std::exchange(charged_bytes_, used_bytes_));
   }
+  // The same for memory that has not been allocated yet: a refusal changes nothing.
+  void request_bytes(uint64_t byte_count) {
+    const uint64_t old_charged_bytes = charged_bytes_;
+    try {
+      add_bytes(byte_count);
+    } catch (const Failure&) {
+      used_bytes_ -= byte_count;
+      memory_->release_bytes(std::exchange(charged_bytes_, old_charged_bytes) - old_charged_bytes);
+      throw;
+    }
+  }
+
   // The query stays charged for them, but later additions use them first.
   void remove_bytes(uint64_t byte_count) { used_bytes_ -= byte_count; }
   uint64_t get_byte_count() const { return used_bytes_; }

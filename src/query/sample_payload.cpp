@@ -6,6 +6,7 @@
 
 #include "query/distribution.h"
 #include "query/encoded_counts.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -78,10 +79,15 @@ std::string make_reply_payload(const BucketEntry& entry, Accumulation accumulati
 }
 
 Distribution sum_distributions(std::span<const BucketEntry> entries, const CancellationFlag& is_cancelled) {
-  if (entries.size() == 1) return decode_distribution(entries[0].get_payload(), is_cancelled);
+  if (entries.size() == 1) {
+    WorkGuard::reserve_bytes(estimate_distribution_bytes(entries[0].get_payload()));
+    return decode_distribution(entries[0].get_payload(), is_cancelled);
+  }
   const size_t middle = entries.size() / 2;
-  return merge_distributions(sum_distributions(entries.first(middle), is_cancelled),
-                             sum_distributions(entries.subspan(middle), is_cancelled), is_cancelled);
+  const Distribution left = sum_distributions(entries.first(middle), is_cancelled);
+  const Distribution right = sum_distributions(entries.subspan(middle), is_cancelled);
+  WorkGuard::reserve_bytes((left.size() + right.size()) * sizeof(ValueCount));
+  return merge_distributions(left, right, is_cancelled);
 }
 
 }  // namespace

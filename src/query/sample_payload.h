@@ -57,7 +57,7 @@ std::vector<TimedValue> read_reply_sequence(std::span<const BucketEntry> entries
 std::string resolve_tied_samples(std::string counts, Accumulation accumulation, QueryMemory& memory,
                                  const CancellationFlag& is_cancelled);
 
-// `entries` must not be empty.
+// `entries` must not be empty. Decoded distributions are charged to the thread's WorkGuard.
 std::string merge_payloads(Accumulation accumulation, std::span<const BucketEntry> entries,
                            const CancellationFlag& is_cancelled);
 

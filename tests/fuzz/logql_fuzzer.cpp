@@ -1,18 +1,42 @@
 // The input is a query, then a NUL, then a message for the query's stages to parse, which is also a shard's counts.
+#include <absl/strings/ascii.h>
+
 #include <boost/json/parse.hpp>
 
+#include "common/utf8.h"
+#include "part/id_token.h"
 #include "query/logql/parser.h"
 #include "query/metric/metric_evaluator.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/series_table.h"
 #include "query/shard/line_renderer.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
 
+// Scans skip the rows that lack what a filter says it requires.
+void check_requirements(const MessagePredicate& filter, std::string_view message) {
+  if (!filter.is_found_in(message) || filter.searches_fields()) return;
+  const std::string text(message);
+  const auto contains_substring = [&](const RequiredLiteral& literal) {
+    return (literal.ignores_case ? absl::AsciiStrToLower(text) : text).find(literal.text) != std::string::npos;
+  };
+  const std::vector<std::string_view> tokens = find_id_tokens(message);
+  const auto contains_tokens = [&](const std::vector<std::string>& required) {
+    return std::ranges::all_of(required, [&](std::string_view token) { return std::ranges::count(tokens, token) > 0; });
+  };
+  WINTRAIL_CHECK(filter.get_substrings().empty() || std::ranges::any_of(filter.get_substrings(), contains_substring),
+                 "the match {} has no required substring", message);
+  WINTRAIL_CHECK(filter.get_id_token_sets().empty() || std::ranges::any_of(filter.get_id_token_sets(), contains_tokens),
+                 "the match {} has no required id tokens", message);
+}
+
 void run_log_query(std::string_view query, std::string_view message, logql::Dialect dialect) {
   const ScanPlan plan = make_scan_plan(logql::parse_log_query(query, dialect));
-  for (const MessagePredicate& filter : plan.message_filters) filter.matches_message(message);
+  QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
+  const WorkGuard guard(memory, kNeverCancelled);
+  for (const MessagePredicate& filter : plan.message_filters) check_requirements(filter, repair_utf8(message));
   LogLine line;
   const Field field{"host", "h1"};
   line.load_row({1, "api", "info", "", {&field, 1}}, dialect);

@@ -4,11 +4,16 @@
 #include <utility>
 
 #include "common/json_text.h"
+#include "common/utf8.h"
 #include "query/pipeline/label_names.h"
 #include "query/series_key.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
+
+constexpr size_t kMaxDescribedValueBytes = 1024;
+constexpr size_t kMaxDescriptionBytes = 4096;
 
 std::string_view remove_alias_mark(std::string_view name) {
   return name.substr(0, name.size() - (name.ends_with(kAliasMark) ? 1 : 0));
@@ -21,6 +26,7 @@ bool is_alias(std::string_view label_name, std::string_view name, bool has_alias
 }
 
 std::string_view find_label_value(std::string_view key, std::string_view name, bool has_aliases) {
+  WorkGuard::count_work(key.size());
   std::string_view found_value;
   const bool is_service = get_label_source(name) == LabelSource::kService;
   visit_key_labels(key, [&](std::string_view label_name, std::string_view value) {
@@ -39,6 +45,7 @@ std::string_view get_key_label(std::string_view key, std::string_view name, logq
 }
 
 std::string set_key_label(std::string_view key, std::string_view name, std::string_view value) {
+  WorkGuard::count_work(key.size() + value.size());
   std::string result;
   visit_key_labels(key, [&](std::string_view label_name, std::string_view label_value) {
     if (label_name > name) append_key_label(result, name, std::exchange(value, {}));
@@ -57,6 +64,7 @@ void project_key(std::string_view key, const logql::Grouping& grouping, logql::D
     return;
   }
   visit_key_labels(key, [&](std::string_view name, std::string_view value) {
+    WorkGuard::count_work(grouping.names.size() * name.size());
     const auto is_excluded_by = [&](const std::string& listed) {
       return is_label_named(name, listed) || is_alias(name, listed, has_aliases);
     };
@@ -75,7 +83,9 @@ void remove_alias_marks(std::string& key) {
 std::string describe_key(std::string_view key) {
   std::string text = "{";
   visit_key_labels(key, [&](std::string_view name, std::string_view value) {
-    append_json_string(text.append(text.size() > 1 ? ", " : "").append(name).append("="), value);
+    if (text.size() > kMaxDescriptionBytes) return;
+    append_json_string(text.append(text.size() > 1 ? ", " : "").append(name).append("="),
+                       repair_utf8(value.substr(0, kMaxDescribedValueBytes)));
   });
   return text + '}';
 }

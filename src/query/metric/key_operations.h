@@ -19,7 +19,7 @@ void project_key(std::string_view key, const logql::Grouping& grouping, logql::D
 
 void remove_alias_marks(std::string& key);
 
-// Returns {name="value", ...}.
+// Returns {name="value", ...}, shortened to a few kB.
 std::string describe_key(std::string_view key);
 
 }  // namespace wintrail

@@ -7,6 +7,7 @@
 #include "query/metric/vector_aggregations.h"
 #include "query/metric/window_aggregator.h"
 #include "query/pipeline/predicates.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -16,6 +17,8 @@ using logql::Operation;
 
 // A sample, and its text in the response.
 constexpr uint64_t kSampleBytes = 32;
+// An operator holds at most this many texts as long as the key that it is processing.
+constexpr uint64_t kKeyCopyCount = 3;
 
 size_t count_scans(const MetricExpression& expression) {
   size_t count = expression.is_range_aggregation() ? 1 : 0;
@@ -72,6 +75,18 @@ class Evaluator {
  private:
   // `scan_index` is that of the expression's first range aggregation.
   void evaluate_expression(const MetricExpression& expression, size_t scan_index, SeriesSink sink) {
+    MemoryCharge charge(context_.memory);
+    evaluate_operation(expression, scan_index, [&](std::string_view key, std::span<Sample> samples) {
+      context_.check_cancellation();
+      guard_.begin_step();
+      WorkGuard::add_input_bytes(key.size());
+      charge.add_bytes(kKeyCopyCount * key.size());
+      sink(key, samples);
+      charge.remove_bytes(kKeyCopyCount * key.size());
+    });
+  }
+
+  void evaluate_operation(const MetricExpression& expression, size_t scan_index, SeriesSink sink) {
     const Operation operation = expression.operation;
     const auto first_operand = [&](SeriesSink operand_sink) {
       evaluate_expression(expression.operands[0], scan_index, operand_sink);
@@ -125,6 +140,7 @@ class Evaluator {
   std::deque<CountMerger>& results_;
   const EvaluationContext& context_;
   RegexCompiler regex_compiler_;
+  WorkGuard guard_{context_.memory, context_.is_cancelled};
 };
 
 }  // namespace

@@ -25,9 +25,11 @@ void QuantileWindow::erase_split(size_t cell) {
 void QuantileWindow::add_cells(CellRange added) {
   size_t largest_cell = added.first;
   for (size_t cell = added.first; cell < added.end; ++cell) {
+    const size_t max_byte_count = estimate_distribution_bytes(cells_[cell].get_payload());
+    charge_.add_bytes(max_byte_count);
     Distribution& values = splits_[cell].values =
         decode_distribution(cells_[cell].get_payload(), context_.is_cancelled);
-    charge_.add_bytes(values.size() * sizeof(ValueCount));
+    charge_.remove_bytes(max_byte_count - (values.size() * sizeof(ValueCount)));
     for (uint64_t count = 0; ValueCount & value : values) value.count = count += value.count;
     total_count_ += values.back().count;
     if (values.back().count > splits_[largest_cell].values.back().count) largest_cell = cell;

@@ -9,6 +9,7 @@
 #include "query/metric/key_operations.h"
 #include "query/metric/window_aggregator.h"
 #include "query/pipeline/predicates.h"
+#include "query/pipeline/regex_limits.h"
 #include "query/pipeline/regex_replacement.h"
 #include "query/series_map.h"
 #include "query/sort_key.h"
@@ -163,13 +164,15 @@ void select_extremes(const MetricExpression& expression, const EvaluationContext
 
 void replace_label(const logql::LabelReplacement& arguments, RegexCompiler& compiler, const EvaluationContext& context,
                    SeriesSource operand, SeriesSink sink) {
+  const uint64_t earlier_bytes = compiler.get_charged_bytes();
   const std::shared_ptr<const RE2> regex = compiler.compile_regex(arguments.expression, /*dot_matches_newline=*/false);
+  MemoryCharge charge(context.memory);
+  charge.add_bytes(compiler.get_charged_bytes() - earlier_bytes);
   std::vector<re2::StringPiece> groups(regex->NumberOfCapturingGroups() + 1);
+  check_capture_size(*regex, groups.size());
   operand([&](std::string_view key, std::span<Sample> samples) {
-    const std::string source(get_key_label(key, arguments.source_name, context.dialect));
-    if (!regex->Match(source, 0, source.size(), RE2::ANCHOR_BOTH, groups.data(), static_cast<int>(groups.size()))) {
-      return sink(key, samples);
-    }
+    const std::string_view source = get_key_label(key, arguments.source_name, context.dialect);
+    if (!match_regex(*regex, source, RE2::ANCHOR_BOTH, groups)) return sink(key, samples);
     std::string value;
     append_replacement(value, arguments.replacement, *regex, groups);
     sink(set_key_label(key, arguments.name, repair_utf8(value)), samples);

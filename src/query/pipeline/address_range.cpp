@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "common/result.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -65,6 +66,7 @@ bool AddressRange::parse_pattern(std::string_view pattern) {
 }
 
 bool AddressRange::occurs_in(std::string_view text) const {
+  WorkGuard::count_work(text.size() + 1);
   while (!text.empty()) {
     const std::string_view candidate = find_candidate(text);
     const std::optional<Address> address = candidate.size() < 2 ? std::nullopt : parse_address(candidate);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/pipeline/regex_analysis.h"
+#include "query/pipeline/regex_limits.h"
 
 namespace wintrail {
 namespace {
@@ -14,11 +15,12 @@ constexpr size_t kEntryOverheadBytes = 128;
 }  // namespace
 
 CaptureMatcher::CaptureMatcher(std::shared_ptr<const RE2> regex, size_t group_count)
-    : regex_(std::move(regex)), groups_(group_count), uses_cache_(are_digits_interchangeable(regex_->pattern())) {}
+    : regex_(std::move(regex)), groups_(group_count), uses_cache_(are_digits_interchangeable(regex_->pattern())) {
+  check_capture_size(*regex_, group_count);
+}
 
 std::span<const re2::StringPiece> CaptureMatcher::run_regex(std::string_view text) {
-  const bool is_match = regex_->Match({text.data(), text.size()}, 0, text.size(), RE2::UNANCHORED, groups_.data(),
-                                      static_cast<int>(groups_.size()));
+  const bool is_match = match_regex(*regex_, text, RE2::UNANCHORED, groups_);
   return std::span(groups_).first(is_match ? groups_.size() : 0);
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "query/logql/literals.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -29,6 +30,7 @@ std::string_view clean_parsed_value(LogLine& line, std::string_view value) {
 }
 
 bool ParserHints::may_read_label(std::string_view key, bool is_prefix) const {
+  WorkGuard::count_work(names.size() + key.size());
   return !is_complete ||
          std::ranges::any_of(names, [&](const std::string& name) { return may_yield_name(key, name, is_prefix); });
 }

@@ -10,6 +10,7 @@
 #include "common/result.h"
 #include "query/pipeline/extractors.h"
 #include "query/pipeline/json_scanner.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -23,6 +24,7 @@ constexpr std::string_view kPackedLineKey = "_entry";
 std::string_view read_text(const JsonValue& value, LogLine& line) {
   if (value.type == Type::kNull) return {};
   if (!value.has_escape) return value.text;
+  WorkGuard::reserve_bytes(value.text.size());
   thread_local std::string buffer;
   return unescape_json_string(value.text, buffer) ? line.store_text(buffer) : "";
 }
@@ -41,6 +43,7 @@ class JsonFlattener {
 
   // Returns false if parsing has ended early.
   bool add_members(std::string_view object, size_t depth) {
+    WorkGuard::count_work(object.size());
     JsonScanner scanner(object);
     while (depth < kMaxJsonDepth && scanner.scan_member()) {
       const JsonValue& value = scanner.get_value();
@@ -123,6 +126,7 @@ class JsonPathFinder {
   // The first `depth` segments of each candidate lead to `text`. Only a syntax error in a requested value is reported.
   void find_values(std::string_view text, const Indexes& candidates, size_t depth) {
     const bool is_array = text[0] == '[';
+    WorkGuard::count_work(text.size());
     JsonScanner scanner(text, is_array);
     for (size_t member_index = 0; missing_count_ > 0; ++member_index) {
       if (!scanner.get_error().empty() && !scanner.skip_to_next_key()) return;
@@ -132,6 +136,7 @@ class JsonPathFinder {
       }
       const JsonValue& value = scanner.get_value();
       const std::string_view key = read_text(scanner.get_key(), line_);
+      WorkGuard::count_work(candidates.size());
       Indexes nested_candidates;
       for (const size_t index : candidates) {
         const std::vector<PathSegment>& path = expressions_[index].path;
@@ -174,6 +179,7 @@ void unpack_line(LogLine& line, const ParserHints& hints) {
     if (scanner.get_key().text == kPackedLineKey) {
       packed_line = value;
     } else {
+      WorkGuard::add_step_bytes(2 * sizeof members[0]);
       members.emplace_back(key, value);
     }
   }

@@ -4,6 +4,9 @@
 #include <string_view>
 #include <vector>
 
+#include "query/pipeline/text_search.h"
+#include "query/work_guard.h"
+
 namespace wintrail {
 
 // A pattern such as `<ip> - <_> "<method> <_>`, in which each capture extends to the next literal.
@@ -33,7 +36,7 @@ class LinePattern {
       const std::string& literal = capture.next_literal;
       const size_t length = literal.empty()       ? text.size()
                             : literal.size() == 1 ? text.find(literal[0])
-                                                  : text.find(literal);
+                                                  : find_substring(text, literal);
       visit(capture, text.substr(0, length));
       if (length == std::string_view::npos) return false;
       has_empty_capture |= length == 0;
@@ -44,7 +47,8 @@ class LinePattern {
 
   // The test of a line filter, in which a leading literal may start anywhere in `text`, as in Loki.
   bool matches_line(std::string_view text) const {
-    const size_t offset = text.find(prefix_);
+    WorkGuard::count_work(text.size() + 1);
+    const size_t offset = find_substring(text, prefix_);
     return offset != std::string_view::npos && match_text(text.substr(offset), [](const Capture&, std::string_view) {});
   }
 

@@ -1,5 +1,6 @@
 #include "query/pipeline/log_line.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
 
@@ -9,7 +10,9 @@
 #include "common/timestamp.h"
 #include "common/utf8.h"
 #include "part/service_key.h"
+#include "query/logql/literals.h"
 #include "query/pipeline/field_json.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -20,6 +23,7 @@ using Origin = Label::Origin;
 // Stages may add this much text to a line, plus a multiple of its message.
 constexpr size_t kBaseGrowthBytes = size_t{4} << 20;
 constexpr size_t kGrowthFactor = 4;
+constexpr size_t kMaxDetailsFactor = 16;
 // Each new label is compared with the existing ones, so the count bounds the time that a line takes.
 constexpr size_t kMaxParsedLabelCount = 10'000;
 
@@ -50,9 +54,10 @@ void LogLine::load_row(const Row& row, Dialect dialect, bool derives_text) {
   derived_text_.clear();
   labels_.clear();
   storage_->arena.release();
-  remaining_bytes_ = SIZE_MAX;
+  text_bytes_ = row.message.size();
   for (const Field& field : row.fields) load_label(field);
   if (has_stream_labels_) rename_conflicting_fields();
+  WorkGuard::add_input_bytes(text_bytes_);
   remaining_bytes_ = kBaseGrowthBytes + kGrowthFactor * row.message.size();
 }
 
@@ -60,9 +65,10 @@ void LogLine::load_label(const Field& field) {
   Label label{get_field_label_name(field.path, name_buffer_), field.value,
               is_stream_label(field.path) ? Origin::kStream : Origin::kField, &field};
   if (label.name.data() == name_buffer_.data()) {
-    label.name = store_text(label.name);
+    label.name = copy_text(label.name);
     has_non_ascii_names_ |= !is_ascii(label.name);
   }
+  text_bytes_ += field.path.size() + field.value.size();
   has_stream_labels_ |= label.origin == Origin::kStream;
   if (label.value.empty() && get_label_source(label.name) != LabelSource::kField) return;
   if (dialect_ == Dialect::kNative && label.name == kLevelLabel) label.value = level_;
@@ -79,16 +85,23 @@ void LogLine::rename_conflicting_fields() {
   const auto is_conflicting = [&](const Label& label) {
     return label.origin == Origin::kField && std::ranges::binary_search(stream_names, label.name);
   };
-  bool has_conflict = false;
+  absl::flat_hash_map<std::string_view, std::string_view> new_names;
   for (Label& label : labels_) {
-    // Loki renames once, and drops a field that still conflicts.
-    for (bool may_rename = true; may_rename && is_conflicting(label); may_rename = dialect_ == Dialect::kNative) {
-      label.name = store_text(name_buffer_.assign(label.name).append(kConflictSuffix));
-      label.value = label.field->value;
-      has_conflict = true;
+    if (!is_conflicting(label)) continue;
+    std::string_view& new_name = new_names[label.name];
+    if (new_name.empty()) {
+      name_buffer_.assign(label.name);
+      // Loki renames once, and drops a field that still conflicts.
+      do {
+        name_buffer_.append(kConflictSuffix);
+      } while (dialect_ == Dialect::kNative &&
+               std::ranges::binary_search(stream_names, std::string_view(name_buffer_)));
+      new_name = copy_text(name_buffer_);
     }
+    label.name = new_name;
+    label.value = label.field->value;
   }
-  if (has_conflict) std::erase_if(labels_, is_conflicting);
+  if (!new_names.empty() && dialect_ == Dialect::kLoki) std::erase_if(labels_, is_conflicting);
 }
 
 std::string_view LogLine::get_derived_text() const {
@@ -100,6 +113,7 @@ std::string_view LogLine::get_derived_text() const {
 }
 
 Label* LogLine::find_label(std::string_view name) {
+  WorkGuard::count_work(labels_.size());
   const auto label = std::find_if(labels_.rbegin(), labels_.rend(), [&](const Label& candidate) {
     return candidate.name == name || (has_non_ascii_names_ && is_label_named(candidate.name, name));
   });
@@ -150,8 +164,9 @@ void LogLine::set_message(std::string_view message) {
 }
 
 void LogLine::set_label(std::string_view name, std::string_view value) {
+  WorkGuard::count_work(labels_.size());
   std::erase_if(labels_, [&](const Label& label) { return label.name == name; });
-  value = replace_invalid_utf8(value);
+  value = accept_value(value);
   if (std::string_view* implicit_label = find_implicit_stream_label(name)) {
     *implicit_label = value;
     is_level_removed_ &= implicit_label != &level_;
@@ -168,7 +183,7 @@ bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bo
   }
   Label* existing = find_label(name);
   if (existing != nullptr && existing->value == kPlaceholderService && existing->origin == Origin::kStream) {
-    *existing = {name, replace_invalid_utf8(value)};
+    *existing = {name, accept_value(value)};
     return true;
   }
   const bool is_implicit_stream_label =
@@ -181,10 +196,10 @@ bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bo
   }
   if (existing == nullptr) {
     has_non_ascii_names_ |= !is_ascii(name);
-    labels_.push_back({name, replace_invalid_utf8(value)});
+    labels_.push_back({name, accept_value(value)});
   } else if (existing->origin == Origin::kStage ? replaces_stage_label
                                                 : existing->origin == Origin::kField && dialect_ == Dialect::kLoki) {
-    *existing = {name, replace_invalid_utf8(value)};
+    *existing = {name, accept_value(value)};
   } else {
     return false;
   }
@@ -200,6 +215,13 @@ void LogLine::set_error(std::string_view error, std::string_view details) {
   has_error_ = true;
   set_label(kErrorLabel, error);
   if (dialect_ == Dialect::kLoki && !details.empty()) set_label(kErrorDetailsLabel, store_text(details));
+}
+
+void LogLine::set_conversion_error(std::string_view error, logql::LabelFilter::Kind kind, std::string_view value) {
+  if (dialect_ == Dialect::kNative) return set_error(error, "");
+  // The details quote the value, and are built from a few copies.
+  WorkGuard::reserve_bytes(kMaxDetailsFactor * value.size());
+  set_error(error, logql::describe_invalid_value(kind, value));
 }
 
 void LogLine::set_sample(std::string_view label_name, double sample) {
@@ -219,6 +241,18 @@ void LogLine::check_growth(size_t byte_count) const {
 std::string_view LogLine::store_text(std::string_view text) {
   check_growth(text.size());
   remaining_bytes_ -= text.size();
+  text_bytes_ += text.size();
+  WorkGuard::add_step_bytes(text.size());
+  return copy_text(text);
+}
+
+std::string_view LogLine::accept_value(std::string_view value) {
+  WorkGuard::count_work(value.size());
+  WorkGuard::add_step_bytes(value.size());
+  return replace_invalid_utf8(value);
+}
+
+std::string_view LogLine::copy_text(std::string_view text) {
   auto* const copy = static_cast<char*>(storage_->arena.allocate(text.size(), 1));
   return {copy, text.copy(copy, text.size())};
 }

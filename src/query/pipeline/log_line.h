@@ -41,6 +41,8 @@ class LogLine {
   // Returns the line's text, which is derived from the fields if is_message_derived().
   std::string_view get_message() const { return is_message_derived_ ? get_derived_text() : message_; }
   bool is_message_derived() const { return is_message_derived_; }
+  // The size of the stored text, and of all that stages have added.
+  size_t get_text_bytes() const { return text_bytes_; }
   // These two describe the stored row, whatever the stages have done.
   bool has_stream_labels() const { return has_stream_labels_; }
   std::span<const Field> get_fields() const { return fields_; }
@@ -72,6 +74,7 @@ class LogLine {
   void add_empty_label(std::string_view name);
   // Only the Loki dialect keeps the details.
   void set_error(std::string_view error, std::string_view details);
+  void set_conversion_error(std::string_view error, logql::LabelFilter::Kind kind, std::string_view value);
   void set_sample(std::string_view label_name, double sample);
   // From a parser on, `message` and `timestamp` mean parsed labels, except on a native query's row without a stream.
   void begin_parsing();
@@ -100,6 +103,10 @@ class LogLine {
     std::pmr::monotonic_buffer_resource arena{first_block.data(), first_block.size()};
   };
 
+  // Like store_text, but without its limits: a stored line must be readable.
+  std::string_view copy_text(std::string_view text);
+  // Returns `value` as valid UTF-8, and charges it, because a series key or a result will copy it.
+  std::string_view accept_value(std::string_view value);
   void load_label(const Field& field);
   void rename_conflicting_fields();
   Label* find_label(std::string_view name);
@@ -134,6 +141,7 @@ class LogLine {
   std::string name_buffer_;
   std::unique_ptr<TextStorage> storage_ = std::make_unique_for_overwrite<TextStorage>();
   size_t remaining_bytes_ = 0;
+  size_t text_bytes_ = 0;
 };
 
 }  // namespace wintrail

@@ -7,6 +7,7 @@
 #include "query/logql/literals.h"
 #include "query/pipeline/extractors.h"
 #include "query/pipeline/json_scanner.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -102,6 +103,7 @@ void extract_named_pairs(LogLine& line, const logql::LogfmtStage& stage) {
   std::string buffer;
   for (LogfmtScanner scanner(line, stage.is_strict); scanner.scan_pair();) {
     const std::string_view key = scanner.get_key();
+    WorkGuard::count_work(values.size() * key.size());
     for (size_t index = 0; index < values.size(); ++index) {
       const std::string& source = stage.extractions[index].source;
       // Sanitising adds at most one byte.

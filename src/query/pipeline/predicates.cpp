@@ -7,6 +7,8 @@
 #include "common/result.h"
 #include "part/id_token.h"
 #include "query/logql/literals.h"
+#include "query/pipeline/regex_limits.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -15,6 +17,10 @@ using logql::Comparison;
 using FilterKind = logql::LabelFilter::Kind;
 
 constexpr int64_t kMaxRegexMemoryBytes = int64_t{2} << 20;
+// The expressions after these get memory in proportion to their size, and the query is charged for it.
+constexpr int kUnchargedRegexCount = 8;
+constexpr int64_t kMinRegexMemoryBytes = int64_t{256} << 10;
+constexpr int64_t kRegexBytesPerInstruction = 512;
 
 RequiredLiteral get_longest_literal(const RegexBranch& branch) {
   if (branch.literals.empty()) return {};
@@ -127,6 +133,7 @@ std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expre
   if (++regex_count_ > kMaxRegexCount) {
     throw_failure(ErrorCode::kLimitExceeded, "the query has more than {} regular expressions", kMaxRegexCount);
   }
+  check_expression_size(expression);
   RE2::Options options(RE2::Quiet);
   options.set_max_mem(kMaxRegexMemoryBytes);
   options.set_dot_nl(dot_matches_newline);
@@ -142,6 +149,15 @@ std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expre
     throw_failure(regex->error_code() == RE2::ErrorPatternTooLarge ? ErrorCode::kLimitExceeded : ErrorCode::kBadRequest,
                   "invalid regular expression `{}`: {}", expression, regex->error());
   }
+  if (regex_count_ <= kUnchargedRegexCount) return regex;
+  options.set_max_mem(
+      std::clamp(kRegexBytesPerInstruction * regex->ProgramSize(), kMinRegexMemoryBytes, kMaxRegexMemoryBytes));
+  charged_bytes_ += options.max_mem();
+  // A program that the compiler has simplified may need more memory than its size suggests.
+  auto smaller =
+      options.max_mem() < kMaxRegexMemoryBytes ? std::make_shared<const RE2>(regex->pattern(), options) : regex;
+  if (smaller->ok()) return smaller;
+  charged_bytes_ += kMaxRegexMemoryBytes - options.max_mem();
   return regex;
 }
 
@@ -185,7 +201,7 @@ bool LabelPredicate::accepts_every_nonempty_value() const {
 
 bool LabelPredicate::matches_value(std::string_view value) const {
   if (kind_ == FilterKind::kText) {
-    if (regex_) return RE2::FullMatch({value.data(), value.size()}, *regex_) != is_negated();
+    if (regex_) return match_regex(*regex_, value, RE2::ANCHOR_BOTH) != is_negated();
     if (values_.size() == 1) return (values_[0] == value) != is_negated();
     if (values_.empty()) return (value.size() >= min_length_) != is_negated();
     return std::binary_search(values_.begin(), values_.end(), value) != is_negated();
@@ -210,9 +226,10 @@ bool LabelPredicate::reads_error() const {
 }
 
 bool LabelPredicate::matches_quantity(LogLine& line, std::string_view value) const {
+  WorkGuard::count_work(value.size());
   if (const std::optional<double> number = logql::parse_label_value(kind_, value)) return matches_number(*number);
   if (!passes_invalid_values_ || name_ == kErrorLabel || name_ == kErrorDetailsLabel) return false;
-  if (line.get_error().empty()) line.set_error("LabelFilterErr", logql::describe_invalid_value(kind_, value));
+  if (line.get_error().empty()) line.set_conversion_error("LabelFilterErr", kind_, value);
   return true;
 }
 
@@ -306,9 +323,10 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
 
 bool MessagePredicate::is_found_in(std::string_view text) const {
   const auto contains_text = [&](const std::string& substring) {
+    WorkGuard::count_work(text.size() + 1);
     return substring.empty() || (!text.empty() && memmem(text.data(), text.size(), substring.data(), substring.size()));
   };
-  const auto matches_regex = [&](const auto& regex) { return RE2::PartialMatch({text.data(), text.size()}, *regex); };
+  const auto matches_regex = [&](const auto& regex) { return match_regex(*regex, text, RE2::UNANCHORED); };
   const auto matches_pattern = [&](const LinePattern& pattern) { return pattern.matches_line(text); };
   const auto contains_address = [&](const AddressRange& range) { return range.occurs_in(text); };
   return std::ranges::any_of(plain_texts_, contains_text) || std::ranges::any_of(regexes_, matches_regex) ||

@@ -27,8 +27,12 @@ class RegexCompiler {
   // Throws Failure with kBadRequest or kLimitExceeded.
   std::shared_ptr<const re2::RE2> compile_regex(const std::string& expression, bool dot_matches_newline);
 
+  // The most memory that the expressions so far can take, apart from the first few.
+  uint64_t get_charged_bytes() const { return charged_bytes_; }
+
  private:
   int regex_count_ = 0;
+  uint64_t charged_bytes_ = 0;
 };
 
 // A row that passes a filter contains every token of at least one element. Empty if nothing is known.

@@ -3,11 +3,14 @@
 #include <absl/strings/numbers.h>
 
 #include "common/result.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
 
-constexpr size_t kMaxOutputBytes = size_t{64} << 20;
+// The output as it grows, and the caller's copies.
+constexpr size_t kOutputMemoryFactor = 4;
+constexpr size_t kElementWorkUnits = 16;
 
 }  // namespace
 
@@ -15,8 +18,7 @@ void append_replacement(std::string& output, re2::StringPiece replacement, const
                         std::span<const re2::StringPiece> groups) {
   static const re2::LazyRE2 kReference = {R"(\$(\w+|\{\w+\}))"};
   while (!replacement.empty()) {
-    if (output.size() > kMaxOutputBytes)
-      throw_failure(ErrorCode::kLimitExceeded, "a replacement yields more than {} bytes", kMaxOutputBytes);
+    WorkGuard::count_work(kElementWorkUnits);
     std::string name;
     if (replacement[0] != '$' || !RE2::Consume(&replacement, *kReference, &name)) {
       output.push_back(replacement[0]);
@@ -29,7 +31,9 @@ void append_replacement(std::string& output, re2::StringPiece replacement, const
       const auto named = regex.NamedCapturingGroups().find(name);
       index = named == regex.NamedCapturingGroups().end() ? SIZE_MAX : named->second;
     }
-    if (index < groups.size()) output.append(groups[index].begin(), groups[index].end());
+    if (index >= groups.size()) continue;
+    WorkGuard::reserve_bytes(kOutputMemoryFactor * (output.size() + groups[index].size()));
+    output.append(groups[index].begin(), groups[index].end());
   }
 }
 

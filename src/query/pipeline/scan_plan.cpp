@@ -3,6 +3,7 @@
 #include <re2/re2.h>
 
 #include "part/service_key.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -33,6 +34,7 @@ class PlanBuilder {
  public:
   ScanPlan build_plan(const logql::LogQuery& query) {
     plan_.dialect = query.dialect;
+    plan_.keeps_oversized_lines = query.keeps_oversized_lines;
     plan_.derives_text = query.derives_text;
     hints_ = make_parser_hints(query);
     plan_.reads_clock = hints_.reads_clock;
@@ -44,6 +46,7 @@ class PlanBuilder {
       if (stage.may_discard && stage.role == Role::kLinesOnly) plan_.filtering_stage_count = plan_.stages.size() + 1;
       plan_.stages.push_back(std::move(stage));
     }
+    plan_.regex_bytes = compiler_.get_charged_bytes();
     return std::move(plan_);
   }
 
@@ -233,14 +236,25 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   return label;
 }
 
+bool ScanPlan::run_stage(const PlannedStage& stage, LogLine& line) const {
+  try {
+    WorkGuard::count_work(line.get_text_bytes());
+    return stage.run(line);
+  } catch (const Failure& failure) {
+    if (!keeps_oversized_lines || failure.get_error().code != ErrorCode::kLimitExceeded) throw;
+    line.set_error(kLimitError, "");
+    return true;
+  }
+}
+
 bool ScanPlan::run_stages(LogLine& line, size_t stage_count) const {
   return std::ranges::all_of(std::span(stages).first(stage_count), [&](const PlannedStage& stage) {
-    return stage.role == Role::kReplaced || stage.run(line);
+    return stage.role == Role::kReplaced || run_stage(stage, line);
   });
 }
 
 bool ScanPlan::run_all_stages(LogLine& line) const {
-  return std::ranges::all_of(stages, [&](const PlannedStage& stage) { return stage.run(line); });
+  return std::ranges::all_of(stages, [&](const PlannedStage& stage) { return run_stage(stage, line); });
 }
 
 ScanPlan make_scan_plan(const logql::LogQuery& query) { return PlanBuilder().build_plan(query); }

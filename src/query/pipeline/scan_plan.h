@@ -14,6 +14,9 @@
 
 namespace wintrail {
 
+// The __error__ of a line that LogScan::keeps_oversized_lines has kept.
+inline constexpr std::string_view kLimitError = "LimitExceededErr";
+
 // A json or logfmt stage that parses the stored message.
 struct ColumnParser {
   ColumnSource source = ColumnSource::kJsonMessage;
@@ -75,7 +78,9 @@ struct ScanPlan {
   // For parts of format version 1, whose index lacks the keys that the line of a row without a message has.
   IdTokenSets value_id_token_sets;
   bool reads_clock = false;
-  bool derives_text = true;  // See logql::LogQuery.
+  bool keeps_oversized_lines = false;  // See LogQuery.
+  uint64_t regex_bytes = 0;            // RegexCompiler::get_charged_bytes.
+  bool derives_text = true;            // See logql::LogQuery.
 
   // In order of cost. The index of a part usually decides the first two.
   std::vector<ColumnFilter> service_filters;
@@ -93,6 +98,7 @@ struct ScanPlan {
 
   // Returns std::nullopt if only running the stages gives the value that the label has after them.
   std::optional<LabelReference> find_label_reference(const std::string& name, logql::Dialect name_dialect) const;
+  bool run_stage(const PlannedStage& stage, LogLine& line) const;
   // Runs the first `stage_count` stages on a row that the filters have accepted. Returns false if one discards it.
   bool run_stages(LogLine& line, size_t stage_count) const;
   // For a row that the filters have left undecided.

@@ -4,6 +4,7 @@
 
 #include "common/utf8.h"
 #include "query/series_key.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -23,6 +24,7 @@ bool is_alias(std::string_view name, std::string_view other_name, const LogLine&
 bool SeriesKeyBuilder::is_excluded(std::string_view name, const LogLine& line) const {
   if (is_label_named(name, line.get_sample_label())) return true;
   if (scan_.labels.mode != Mode::kAllExcept) return false;
+  WorkGuard::count_work((scan_.labels.names.size() + scan_.labels.later_excluded_names.size()) * name.size());
   return std::ranges::any_of(scan_.labels.names, [&](std::string_view excluded) {
     return is_label_named(name, excluded) || is_alias(name, excluded, line);
   });

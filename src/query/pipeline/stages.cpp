@@ -9,6 +9,7 @@
 #include "query/logql/literals.h"
 #include "query/pipeline/capture_matcher.h"
 #include "query/template/line_template.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -107,6 +108,7 @@ struct StageCompiler {
     for (const logql::LabelFilter& matcher : stage.matchers) matchers.emplace_back(matcher, compiler);
     return [matchers = std::move(matchers), is_keep = stage.is_keep](LogLine& line) {
       const auto is_listed = [&](std::string_view name, std::string_view value) {
+        WorkGuard::count_work(matchers.size() * name.size());
         return (is_keep && (name == kErrorLabel || name == kErrorDetailsLabel)) ||
                std::ranges::any_of(matchers, [&](const LabelPredicate& matcher) {
                  return is_label_named(name, matcher.get_name()) && matcher.matches_value(value);
@@ -150,6 +152,8 @@ struct StageCompiler {
       static const re2::LazyRE2 kControlSequence = {
           R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07]*\x07|\x1b[()][0-9A-Z])"};
       if (line.get_message().find_first_of("\x1b\x9b") == std::string_view::npos) return true;
+      // This copy, and the result as it grows.
+      WorkGuard::reserve_bytes(3 * line.get_message().size());
       std::string message(line.get_message());
       if (RE2::GlobalReplace(&message, *kControlSequence, "") > 0) line.set_message(line.store_text(message));
       return true;
@@ -161,7 +165,7 @@ struct StageCompiler {
       const std::string_view value = line.find_quantity_text(stage.name).value_or("");
       if (value.empty()) return false;
       const std::optional<double> sample = logql::convert_sample(stage, value);
-      if (!sample) line.set_error("SampleExtractionErr", logql::describe_invalid_value(stage.conversion, value));
+      if (!sample) line.set_conversion_error("SampleExtractionErr", stage.conversion, value);
       line.set_sample(stage.name, sample.value_or(0));
       return true;
     };

@@ -91,9 +91,11 @@ Verdicts evaluate_dictionary(OpenGranule& granule, const ColumnFilter& filter, c
                              Verdicts previous) {
   const std::span verdicts = granule.allocate_array<Verdict>(column.values.size());
   const RowRange rows = granule.get_rows();
+  // A value of another tenant must not fail the query or slow it down.
   const bool is_lazy =
-      verdicts.size() >= kMinLazyValueCount &&
-      (rows.size() < granule.get_index().row_count / 2 || (previous.scope && verdicts.size() * 8 >= rows.size()));
+      (column.codes.scope && is_shared_granule(granule.get_index())) ||
+      (verdicts.size() >= kMinLazyValueCount &&
+       (rows.size() < granule.get_index().row_count / 2 || (previous.scope && verdicts.size() * 8 >= rows.size())));
   std::ranges::fill(verdicts, is_lazy ? Verdict::kRejected : Verdict::kUndecided);
   if (is_lazy) {
     const std::span codes = granule.expand_entries(column.codes, EntryKind::kRow);
@@ -107,6 +109,7 @@ Verdicts evaluate_dictionary(OpenGranule& granule, const ColumnFilter& filter, c
     if (verdicts[code] == Verdict::kRejected) continue;
     slice.context.check_cancellation();
     slice.add_cost(kValueCostNs);
+    WorkGuard::add_input_bytes(column.values[code].size());
     const bool is_undecided = column.values[code].empty() && is_empty_value_undecided(filter, code == kAbsentCode);
     verdicts[code] = is_undecided ? Verdict::kUndecided : evaluate_value(filter, column.values[code]);
   }

@@ -11,6 +11,7 @@
 #include "query/count_merger.h"
 #include "query/encoded_counts.h"
 #include "query/shard/granule_counter.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -65,6 +66,7 @@ class CountJob : public ScanJob {
   }
 
   std::optional<SharedBytes> finish_phase(Slice&) override {
+    const WorkGuard guard(context_.memory, context_.is_cancelled);
     if (is_answer_cached_) return encode_result(cached_->answer.value_or(cached_->counts));
     if (needs_restart_.exchange(false)) {
       table_->clear();

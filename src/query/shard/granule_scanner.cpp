@@ -193,15 +193,25 @@ bool GranuleScanner::claim_statistics(const ScannedPart& part, const GranuleMatc
 
 void GranuleScanner::record_statistics() {
   if (!claim_statistics(granule_.get_part(), granule_.get_match())) return;
-  uint64_t row_count = 0;
-  for (const ServiceRun* run : runs_) row_count += run->row_count;
-  slice_.statistics.scanned_line_count += row_count;
-  if (!granule_.has_reader()) return;
-  // The size of a shared granule would tell the size of another tenant's lines.
+  // Another tenant's rows affect the size of a granule, whether it is read, and whether its index decides a filter.
   const Granule& index = granule_.get_index();
-  const bool is_shared = get_key_tenant(index.runs.front().service) != get_key_tenant(index.runs.back().service);
-  slice_.statistics.scanned_byte_count +=
-      is_shared ? row_count * sizeof(int64_t) : row_count * estimate_decoded_bytes(index) / index.row_count;
+  const bool is_mixed = get_key_tenant(index.runs.front().service) != get_key_tenant(index.runs.back().service);
+  const auto has_accepted_level = [&](const LevelCount& count) {
+    return decide_level(index.levels[count.level_index]);
+  };
+  const auto is_accepted = [&](const ServiceRun& run) {
+    return (plan_.service_filters.empty() || accepts_service(run.service)) &&
+           (plan_.level_filters.empty() || std::ranges::any_of(run.level_counts, has_accepted_level));
+  };
+  const bool needs_filters = !(are_services_in_index_ && are_levels_in_index_) && is_shared_granule(index);
+  uint64_t row_count = 0;
+  for (const ServiceRun* run : runs_) row_count += !needs_filters || is_accepted(*run) ? run->row_count : 0;
+  slice_.statistics.scanned_line_count += row_count;
+  if (is_mixed) {
+    slice_.statistics.scanned_byte_count += row_count * sizeof(int64_t);
+  } else if (granule_.has_reader()) {
+    slice_.statistics.scanned_byte_count += row_count * estimate_decoded_bytes(index) / index.row_count;
+  }
 }
 
 bool GranuleScanner::accepts_level_name(std::string_view level) const {

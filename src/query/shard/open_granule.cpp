@@ -89,6 +89,7 @@ void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRa
   number_key_.reset();
   first_row_time_.reset();
   arena_.release();
+  guard_.begin_step();
   slice_.current_part = part.logged.id;
 }
 
@@ -140,6 +141,7 @@ std::optional<NumberColumn> OpenGranule::read_number_column(const ColumnKey& key
 
 void OpenGranule::begin_row_read() {
   slice_.context.check_cancellation();
+  guard_.begin_step();
   if (first_row_time_) return;
   slice_.add_cost(kDecodeRowCostNs * get_index().row_count);
   first_row_time_ = slice_.runtime.get_time();
@@ -157,6 +159,7 @@ std::string_view OpenGranule::read_message(uint32_t row) {
   begin_row_read();
   const std::string_view message = get_reader().read_message(row);
   slice_.add_cost(kLineCostNs + message.size());
+  WorkGuard::add_input_bytes(message.size());
   return message;
 }
 

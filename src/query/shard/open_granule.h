@@ -10,6 +10,7 @@
 #include "part/codec/simd.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/shard/scan_job.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 
@@ -192,6 +193,7 @@ class OpenGranule {
   void begin_row_read();
 
   Slice& slice_;
+  WorkGuard guard_{slice_.context.memory, slice_.context.is_cancelled};
   const ScannedPart* part_ = nullptr;
   const GranuleMatch* match_ = nullptr;
   RowRange rows_;

@@ -3,29 +3,11 @@
 #include "query/shard/alias_search.h"
 
 namespace wintrail {
-namespace {
 
-ScanPlan compile_plan(const logql::LogQuery& query) {
-  ScanPlan plan = make_scan_plan(query);
-  if (!query.keeps_oversized_lines) return plan;
-  for (PlannedStage& stage : plan.stages) {
-    stage.run = [run = std::move(stage.run)](LogLine& line) {
-      try {
-        return run(line);
-      } catch (const Failure& failure) {
-        if (failure.get_error().code != ErrorCode::kLimitExceeded) throw;
-        line.set_error(kLimitError, "");
-        return true;
-      }
-    };
-  }
-  return plan;
-}
-
-}  // namespace
-
-PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query)) {
-  auto plan = std::make_unique<ScanPlan>(compile_plan(query_));
+PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query)), charge_(slice.context.memory) {
+  auto plan = std::make_unique<ScanPlan>(make_scan_plan(query_));
+  plan_bytes_ = plan->regex_bytes;
+  charge_.add_bytes(plan_bytes_);
   if (plan->services) {
     auto [services, is_truncated] = find_aliased_services(slice, *plan->services);
     slice.context.are_aliases_truncated |= is_truncated;
@@ -40,7 +22,7 @@ PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query
 PlanPool::Lease PlanPool::lease_plan() {
   std::unique_ptr<const ScanPlan> plan = take_idle_plan();
   if (!plan) {
-    ScanPlan compiled = compile_plan(query_);
+    ScanPlan compiled = make_scan_plan(query_);
     compiled.services = services_;
     plan = std::make_unique<const ScanPlan>(std::move(compiled));
   }
@@ -52,7 +34,10 @@ PlanPool::Lease PlanPool::lease_plan() {
 
 std::unique_ptr<const ScanPlan> PlanPool::take_idle_plan() {
   const std::scoped_lock lock(mutex_);
-  if (idle_plans_.empty()) return nullptr;
+  if (idle_plans_.empty()) {
+    charge_.add_bytes(plan_bytes_);
+    return nullptr;
+  }
   std::unique_ptr<const ScanPlan> plan = std::move(idle_plans_.back());
   idle_plans_.pop_back();
   return plan;

@@ -7,14 +7,12 @@
 #include <mutex>
 #include <vector>
 
+#include "query/memory_charge.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/pipeline/scan_query.h"
 #include "query/shard/scan_job.h"
 
 namespace wintrail {
-
-// The __error__ of a line that LogScan::keeps_oversized_lines has kept.
-inline constexpr std::string_view kLimitError = "LimitExceededErr";
 
 class PlanPool {
  public:
@@ -28,11 +26,14 @@ class PlanPool {
   const std::optional<std::vector<std::string>>& get_services() const { return services_; }
 
  private:
+  // If there is none, charges the query for a new plan and returns null.
   std::unique_ptr<const ScanPlan> take_idle_plan();
 
   logql::LogQuery query_;
   std::optional<std::vector<std::string>> services_;
+  uint64_t plan_bytes_ = 0;
   std::mutex mutex_;
+  MemoryCharge charge_;
   std::vector<std::unique_ptr<const ScanPlan>> idle_plans_;
 };
 

@@ -7,6 +7,7 @@
 #include "query/series_table.h"
 #include "query/shard/window_plan.h"
 #include "query/window_buckets.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 
@@ -71,8 +72,7 @@ class SeriesWriter {
   template <class Item, class AppendKey, class Visit>
   void visit_groups(std::span<const Item> items, AppendKey append_key, Visit visit) {
     for (constexpr size_t kBatchSize = SeriesTable::kMaxBatchSize; !items.empty();) {
-      const std::span batch = items.first(std::min(items.size(), kBatchSize));
-      items = items.subspan(batch.size());
+      std::span batch = items.first(std::min(items.size(), kBatchSize));
       std::array<uint32_t, kBatchSize> new_groups;
       std::array<size_t, kBatchSize> key_ends;
       size_t count = 0;
@@ -82,7 +82,13 @@ class SeriesWriter {
         append_key(keys_, item);
         key_ends[count] = keys_.size();
         new_groups[count++] = item.group;
+        if (keys_.size() <= kMaxBatchKeyBytes) continue;
+        // The keys, and the table's copies.
+        WorkGuard::reserve_bytes(2 * keys_.size());
+        batch = batch.first(&item - batch.data() + 1);
+        break;
       }
+      items = items.subspan(batch.size());
       std::array<std::string_view, kBatchSize> keys;
       for (size_t index = 0, start = 0; index < count; start = key_ends[index++])
         keys[index] = {keys_.data() + start, key_ends[index] - start};
@@ -125,6 +131,7 @@ class SeriesWriter {
  private:
   static constexpr uint64_t kSeriesCostNs = 50;
   static constexpr uint64_t kCellCostNs = 10;
+  static constexpr size_t kMaxBatchKeyBytes = size_t{1} << 20;
   static constexpr size_t kMaxRecordedSeriesCount = 32;
 
   struct KnownSeries {

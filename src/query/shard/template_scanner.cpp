@@ -35,7 +35,8 @@ size_t count_group_granules(std::span<const GranuleMatch> matches) {
 }
 
 bool TemplateScanner::accepts_group(const ScannedPart& part, GranuleGroup group, TimeRange time_range) const {
-  if (!is_useful()) return false;
+  // Whether a summary decides the filters, which the statistics show, depends on all of its rows.
+  if (!is_useful() || is_shared_granule(*group[0].granule)) return false;
   // An inserted part is merged before the summary of many small services has paid off.
   if (group.size() == 1)
     return part.logged.blocks.first != part.logged.blocks.last || group[0].granule->runs.size() == 1;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "query/template/template_syntax.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -14,6 +15,14 @@ using Statement = TemplateStatement;
 constexpr uint64_t kStepCost = 128;
 constexpr uint64_t kBaseCostLimit = uint64_t{16} << 20;
 constexpr uint64_t kCostLimitFactor = 32;
+// A function takes at most this multiple of its arguments, for their code points and a result that grows, unless it
+// checks the line's growth.
+constexpr uint64_t kCallMemoryFactor = 8;
+
+size_t get_text_size(const TemplateValue& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  return text != nullptr ? text->size() : 0;
+}
 
 class TemplateInterpreter {
  public:
@@ -41,8 +50,20 @@ class TemplateInterpreter {
     if (statement.kind == Statement::Kind::kRange) {
       return run_loop(statement, value) ? std::nullopt : run_statements(statement.else_body);
     }
-    for (const size_t variable : statement.variables) variables_[variable] = value;
+    for (const size_t variable : statement.variables) assign_variable(variable, value);
     return run_statements(is_true_value(value) ? statement.body : statement.else_body);
+  }
+
+  void assign_variable(size_t variable, const TemplateValue& value) {
+    count_copy(get_text_size(value));
+    variables_[variable] = value;
+  }
+
+  // Precedes a copy of `byte_count` bytes. Any copy so far may still exist.
+  void count_copy(size_t byte_count) {
+    WorkGuard::count_work(kStepCost + byte_count);
+    copied_bytes_ += byte_count;
+    WorkGuard::reserve_bytes(copied_bytes_);
   }
 
   void print_expression(const Expression& expression) {
@@ -55,6 +76,7 @@ class TemplateInterpreter {
                std::holds_alternative<std::monostate>(value)) {
       output_.append("<no value>");
     } else {
+      count_copy(estimate_value_bytes(value));
       append_template_value(output_, value);
     }
     add_cost({});
@@ -67,8 +89,8 @@ class TemplateInterpreter {
     const auto run_iteration = [&](const TemplateValue& key, const TemplateValue& element) {
       has_run = true;
       add_cost(element);
-      if (loop.key_variable) variables_[*loop.key_variable] = key;
-      for (const size_t variable : loop.variables) variables_[variable] = element;
+      if (loop.key_variable) assign_variable(*loop.key_variable, key);
+      for (const size_t variable : loop.variables) assign_variable(variable, element);
       return run_statements(loop.body) != Statement::Kind::kBreak;
     };
     if (const auto* map = std::get_if<TemplateMapPointer>(&range)) {
@@ -88,12 +110,14 @@ class TemplateInterpreter {
 
   std::string_view get_label_value(std::string_view name) {
     cost_ += line_.get_labels().size();
-    return line_.get_label_value(name);
+    const std::string_view value = line_.get_label_value(name);
+    count_copy(value.size());
+    return value;
   }
 
   void add_cost(const TemplateValue& value) {
-    const auto* text = std::get_if<std::string>(&value);
-    cost_ += kStepCost + (text != nullptr ? text->size() : 0);
+    WorkGuard::count_work(kStepCost);
+    cost_ += kStepCost + get_text_size(value);
     if (cost_ > kBaseCostLimit && cost_ - kBaseCostLimit > kCostLimitFactor * line_.get_message().size()) {
       throw_failure(ErrorCode::kLimitExceeded, "a template takes more than {} steps or {} bytes for one line",
                     kBaseCostLimit / kStepCost, kBaseCostLimit);
@@ -104,6 +128,7 @@ class TemplateInterpreter {
     TemplateValue value;
     switch (expression.kind) {
       case Expression::Kind::kConstant:
+        count_copy(get_text_size(expression.value));
         value = expression.value;
         break;
       case Expression::Kind::kLabel:
@@ -113,6 +138,7 @@ class TemplateInterpreter {
         value = get_label_map();
         break;
       case Expression::Kind::kVariable:
+        count_copy(get_text_size(variables_[expression.variable]));
         value = variables_[expression.variable];
         break;
       case Expression::Kind::kMember:
@@ -121,6 +147,7 @@ class TemplateInterpreter {
         if (!std::holds_alternative<std::monostate>(value) ||
             expression.operands[0].kind == Expression::Kind::kMember) {
           value = get_element(value, expression.value);
+          count_copy(get_text_size(value));
         }
         break;
       case Expression::Kind::kCall:
@@ -137,7 +164,15 @@ class TemplateInterpreter {
       if (function.evaluate == nullptr && is_true_value(arguments.back()) == (function.name == "or")) break;
     }
     if (function.evaluate == nullptr) return std::move(arguments.back());
+    // `__line__` copies the line.
+    uint64_t byte_count = arguments.empty() ? line_.get_text_bytes() : 0;
+    for (const TemplateValue& argument : arguments) {
+      byte_count += estimate_value_bytes(argument) * (get_text_size(argument) > 0 ? kCallMemoryFactor : 1);
+    }
+    WorkGuard::count_work(byte_count);
+    WorkGuard::reserve_bytes(copied_bytes_ + byte_count);
     TemplateValue result = function.evaluate({arguments, line_});
+    count_copy(get_text_size(result));
     // A function may have converted a map to text.
     for (const TemplateValue& argument : arguments) add_cost(argument);
     return result;
@@ -146,14 +181,16 @@ class TemplateInterpreter {
   const TemplateMapPointer& get_label_map() {
     if (label_map_) return label_map_;
     TemplateMap map{.default_value = std::string()};
-    for (const Label& label : line_.get_labels())
+    for (const Label& label : line_.get_labels()) {
+      count_copy(kStepCost + label.name.size() + label.value.size());
       map.members.insert_or_assign(std::string(label.name), std::string(label.value));
+    }
     const bool is_native = line_.get_dialect() == logql::Dialect::kNative;
     for (const std::string_view name : {is_native ? kServiceLabel : kServiceAliasLabel, kLevelLabel}) {
       if (const auto value = line_.find_label_value(name))
         map.members.try_emplace(std::string(name), std::string(*value));
     }
-    return label_map_ = std::make_shared<const TemplateMap>(std::move(map));
+    return label_map_ = make_template_map(std::move(map));
   }
 
   LogLine& line_;
@@ -161,6 +198,7 @@ class TemplateInterpreter {
   TemplateMapPointer label_map_;
   std::string output_;
   uint64_t cost_ = 0;
+  uint64_t copied_bytes_ = 0;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "common/result.h"
 #include "query/pipeline/code_points.h"
 #include "query/template/template_functions.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -26,7 +27,9 @@ struct Directive {
 // Zeros go between `sign` and `body`.
 std::string pad_text(const Directive& directive, const std::string& body, const std::string& sign = "",
                      bool allows_zeros = true) {
-  const size_t count = std::max<int64_t>(directive.width - std::ssize(sign) - std::ssize(decode_code_points(body)), 0);
+  // A character has at most four bytes.
+  const int64_t length = std::ssize(decode_code_points(std::string_view(body).substr(0, 4 * directive.width)));
+  const size_t count = std::max<int64_t>(directive.width - std::ssize(sign) - length, 0);
   if (directive.has_flag('-')) return sign + body + std::string(count, ' ');
   if (directive.has_flag('0') && allows_zeros) return sign + std::string(count, '0') + body;
   return std::string(count, ' ') + sign + body;
@@ -119,12 +122,12 @@ class PrintfFormatter {
       output_.append(format_.substr(0, length));
       format_.remove_prefix(length + 1);
       append_directive();
-      call_.line.check_growth(output_.size());
+      call_.check_result_size(output_.size());
     }
     output_.append(format_);
     if (has_explicit_index_ || argument_index_ >= call_.arguments.size()) return output_;
     for (const char* separator = "%!(EXTRA "; const TemplateValue& value : call_.arguments.subspan(argument_index_)) {
-      call_.line.check_growth(output_.append(std::exchange(separator, ", ")).append(describe_operand(value)).size());
+      call_.check_result_size(output_.append(std::exchange(separator, ", ")).append(describe_operand(value)).size());
     }
     return output_ + ')';
   }
@@ -171,6 +174,7 @@ class PrintfFormatter {
     } else if (argument_index_ >= call_.arguments.size()) {
       output_.append(fmt::format("%!{}(MISSING)", directive.verb));
     } else {
+      WorkGuard::count_work(estimate_value_bytes(call_.arguments[argument_index_]) + directive.precision.value_or(0));
       output_.append(format_operand(directive, call_.arguments[argument_index_++]));
     }
   }

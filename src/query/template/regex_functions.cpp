@@ -1,8 +1,10 @@
 #include <re2/re2.h>
 
 #include "query/pipeline/predicates.h"
+#include "query/pipeline/regex_limits.h"
 #include "query/pipeline/regex_replacement.h"
 #include "query/template/template_functions.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -18,18 +20,20 @@ const RE2& get_cached_regex(const std::string& expression) {
   thread_local std::map<std::string, std::shared_ptr<const RE2>> regexes;
   if (const auto cached = regexes.find(expression); cached != regexes.end()) return *cached->second;
   if (regexes.size() == kMaxCachedRegexCount) regexes.clear();
+  // Compiling may take many milliseconds.
+  WorkGuard::check_work();
   return *regexes.emplace(expression, RegexCompiler().compile_regex(expression, /*dot_matches_newline=*/false))
               .first->second;
 }
 
 // Calls visit(groups) for each match, except for an empty one right after another.
 template <class Visitor>
-void visit_matches(const RE2& regex, const std::string& text, Visitor visit) {
-  Groups groups(regex.NumberOfCapturingGroups() + 1);
+void visit_matches(const RE2& regex, const std::string& text, bool needs_captures, Visitor visit) {
+  Groups groups(needs_captures ? regex.NumberOfCapturingGroups() + 1 : 1);
+  check_capture_size(regex, groups.size());
   size_t previous_end = SIZE_MAX;
   size_t offset = 0;
-  while (offset <= text.size() &&
-         regex.Match(text, offset, text.size(), RE2::UNANCHORED, groups.data(), static_cast<int>(groups.size()))) {
+  while (offset <= text.size() && match_regex(regex, text, RE2::UNANCHORED, groups, offset)) {
     const size_t end = groups[0].end() - text.data();
     if (std::exchange(previous_end, end) != end) visit(groups);
     offset = end + (groups[0].empty() ? 1 : 0);
@@ -43,21 +47,22 @@ Value replace_matches(const Call& call) {
   const std::string& text = call.get_text(1);
   std::string result;
   const char* copied_end = text.data();
-  visit_matches(regex, text, [&](const Groups& groups) {
+  visit_matches(regex, text, /*needs_captures=*/!kIsLiteral, [&](const Groups& groups) {
     result.append(std::exchange(copied_end, groups[0].end()), groups[0].begin());
     if (kIsLiteral) {
       result.append(call.get_text(2));
     } else {
       append_replacement(result, call.get_text(2), regex, groups);
     }
-    call.line.check_growth(result.size());
+    call.check_result_size(result.size());
   });
   return result.append(copied_end, text.data() + text.size());
 }
 
 Value count_matches(const Call& call) {
   int64_t count = 0;
-  visit_matches(get_cached_regex(call.get_text(0)), call.get_text(1), [&](const Groups&) { ++count; });
+  visit_matches(get_cached_regex(call.get_text(0)), call.get_text(1), /*needs_captures=*/false,
+                [&](const Groups&) { ++count; });
   return count;
 }
 

@@ -13,6 +13,7 @@
 #include "common/result.h"
 #include "common/utf8.h"
 #include "query/pipeline/json_scanner.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -21,6 +22,8 @@ using Call = TemplateCall;
 using Value = TemplateValue;
 
 constexpr size_t kMaxJsonDepth = 1000;
+// Of the parser and its result, for a list of empty objects.
+constexpr size_t kJsonMemoryFactor = 80;
 // An integer of fewer digits fits 64 bits.
 constexpr size_t kMinLargeIntegerDigitCount = 19;
 
@@ -65,6 +68,12 @@ Value index_container(const Call& call) {
   return value;
 }
 
+// A variable may hold a new list or map until the template ends.
+Value keep_container(Value container) {
+  WorkGuard::add_step_bytes(estimate_value_bytes(container));
+  return container;
+}
+
 Value slice_container(const Call& call) {
   const auto* list = std::get_if<TemplateListPointer>(call.arguments.data());
   const int64_t length = list != nullptr ? std::ssize((*list)->elements) : std::ssize(call.get_text(0));
@@ -75,7 +84,7 @@ Value slice_container(const Call& call) {
   }
   if (list == nullptr) return call.get_text(0).substr(start, end - start);
   const auto first = (*list)->elements.begin();
-  return std::make_shared<const TemplateList>(TemplateList{{first + start, first + end}});
+  return keep_container(make_template_list({first + start, first + end}));
 }
 
 // fmt.Sprint puts a space between two operands that are not strings, and fmt.Sprintln between any two.
@@ -86,7 +95,7 @@ Value print_arguments(const Call& call) {
     const auto is_text = [&](size_t operand) { return std::holds_alternative<std::string>(call.arguments[operand]); };
     if (index > 0 && (kIsLine || (!is_text(index) && !is_text(index - 1)))) text.push_back(' ');
     append_template_value(text, call.arguments[index]);
-    call.line.check_growth(text.size());
+    call.check_result_size(text.size());
   }
   return text.append(kIsLine ? "\n" : "");
 }
@@ -96,14 +105,15 @@ Value convert_json_element(simdjson::dom::element element) {
   if (element.is_bool()) return element.get_bool().value_unsafe();
   if (element.is_number()) return element.get_double().value_unsafe();
   if (simdjson::dom::array array; element.get(array) == simdjson::SUCCESS) {
-    auto list = std::make_shared<TemplateList>();
-    for (const simdjson::dom::element child : array) list->elements.push_back(convert_json_element(child));
-    return list;
+    std::vector<Value> elements;
+    elements.reserve(array.size());
+    for (const simdjson::dom::element child : array) elements.push_back(convert_json_element(child));
+    return make_template_list(std::move(elements));
   }
   if (simdjson::dom::object object; element.get(object) == simdjson::SUCCESS) {
-    auto map = std::make_shared<TemplateMap>();
-    for (const auto [key, child] : object) map->members.insert_or_assign(std::string(key), convert_json_element(child));
-    return map;
+    TemplateMap map;
+    for (const auto [key, child] : object) map.members.insert_or_assign(std::string(key), convert_json_element(child));
+    return make_template_map(std::move(map));
   }
   return {};
 }
@@ -140,6 +150,7 @@ std::string respell_json(std::string_view text) {
 Value parse_json(const Call& call) {
   // A value can take 20 times the memory of its text.
   call.line.check_growth(call.get_text(0).size() * 20);
+  WorkGuard::reserve_bytes(kJsonMemoryFactor * call.get_text(0).size());
   simdjson::dom::parser parser;
   simdjson::dom::element root;
   const auto parse_text = [&](const std::string& text) {
@@ -151,7 +162,7 @@ Value parse_json(const Call& call) {
     error = parse_text(respell_json(repair_utf8(call.get_text(0))));
   if (error == simdjson::DEPTH_ERROR)
     throw_failure(ErrorCode::kBadRequest, "the argument of fromJson nests deeper than {} levels", kMaxJsonDepth);
-  return error == simdjson::SUCCESS ? convert_json_element(root) : Value();
+  return error == simdjson::SUCCESS ? keep_container(convert_json_element(root)) : Value();
 }
 
 constexpr size_t kUnlimited = TemplateFunction::kUnlimited;
@@ -193,6 +204,12 @@ int64_t TemplateCall::get_integer(size_t index) const {
   int64_t integer = 0;
   if (line.get_dialect() == logql::Dialect::kNative && absl::SimpleAtoi(get_text(index), &integer)) return integer;
   throw_failure(ErrorCode::kBadRequest, "expected an integer, found {}", type_name);
+}
+
+void TemplateCall::check_result_size(size_t byte_count) const {
+  line.check_growth(byte_count);
+  // A text that grows takes three times its size while it moves.
+  WorkGuard::reserve_bytes(3 * byte_count);
 }
 
 const TemplateFunction& get_template_function(std::string_view name) {

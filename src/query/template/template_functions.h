@@ -17,6 +17,9 @@ struct TemplateCall {
   // These throw for an argument of another type, except that the native dialect converts between text and numbers.
   std::string& get_text(size_t index) const;
   int64_t get_integer(size_t index) const;
+
+  // For a result that may be much larger than the arguments. Throws Failure past a limit.
+  void check_result_size(size_t byte_count) const;
 };
 
 struct TemplateFunction {

@@ -74,6 +74,27 @@ TemplateValue call_time_method(const TemplateTime& time, const std::string& name
 
 }  // namespace
 
+TemplateListPointer make_template_list(std::vector<TemplateValue> elements) {
+  size_t byte_count = sizeof(TemplateList);
+  for (const TemplateValue& element : elements) byte_count += estimate_value_bytes(element);
+  return std::make_shared<const TemplateList>(TemplateList{std::move(elements), byte_count});
+}
+
+TemplateMapPointer make_template_map(TemplateMap map) {
+  constexpr size_t kNodeBytes = 64;
+  map.byte_count = sizeof map;
+  for (const auto& [key, member] : map.members)
+    map.byte_count += kNodeBytes + key.size() + estimate_value_bytes(member);
+  return std::make_shared<const TemplateMap>(std::move(map));
+}
+
+size_t estimate_value_bytes(const TemplateValue& value) {
+  if (const auto* text = std::get_if<std::string>(&value)) return sizeof value + text->size();
+  if (const auto* list = std::get_if<TemplateListPointer>(&value)) return sizeof value + (*list)->byte_count;
+  if (const auto* map = std::get_if<TemplateMapPointer>(&value)) return sizeof value + (*map)->byte_count;
+  return sizeof value;
+}
+
 bool is_true_value(const TemplateValue& value) { return std::visit(TruthTester{}, value); }
 
 void append_template_value(std::string& output, const TemplateValue& value) { std::visit(ValuePrinter{output}, value); }

@@ -28,12 +28,21 @@ using TemplateValue = std::variant<std::monostate, bool, int64_t, double, std::s
 
 struct TemplateList {
   std::vector<TemplateValue> elements;
+  size_t byte_count = 0;  // See estimate_value_bytes.
 };
 
 struct TemplateMap {
   std::map<std::string, TemplateValue, std::less<>> members;
   TemplateValue default_value;  // Of a missing key.
+  size_t byte_count = 0;        // See estimate_value_bytes.
 };
+
+// These set `byte_count`.
+TemplateListPointer make_template_list(std::vector<TemplateValue> elements);
+TemplateMapPointer make_template_map(TemplateMap map);
+
+// The memory of a value with all that it contains. That is also about the most that its text takes.
+size_t estimate_value_bytes(const TemplateValue& value);
 
 bool is_true_value(const TemplateValue& value);
 // Go's %v.

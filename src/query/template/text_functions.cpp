@@ -9,6 +9,7 @@
 
 #include "common/result.h"
 #include "query/pipeline/code_points.h"
+#include "query/pipeline/text_search.h"
 #include "query/template/template_functions.h"
 
 namespace wintrail {
@@ -51,9 +52,11 @@ Value capitalize_words(const Call& call) {
 
 Value trim_characters(std::string_view text, std::string_view characters, bool trims_left, bool trims_right) {
   std::u32string kept = decode_code_points(text);
-  const std::u32string trimmed = decode_code_points(characters);
-  if (trims_right) kept.resize(kept.find_last_not_of(trimmed) + 1);
-  if (trims_left) kept.erase(0, kept.find_first_not_of(trimmed));
+  std::u32string trimmed = decode_code_points(characters);
+  std::ranges::sort(trimmed);
+  const auto is_kept = [&](char32_t character) { return !std::ranges::binary_search(trimmed, character); };
+  if (trims_right) kept.erase(std::find_if(kept.rbegin(), kept.rend(), is_kept).base(), kept.end());
+  if (trims_left) kept.erase(kept.begin(), std::ranges::find_if(kept, is_kept));
   return encode_code_points(kept);
 }
 
@@ -69,10 +72,10 @@ Value replace_text(const Call& call, std::string_view text, std::string_view old
                    int64_t max_count) {
   std::string result;
   for (bool is_first = true; max_count != 0; max_count -= max_count > 0 ? 1 : 0, is_first = false) {
-    size_t offset = text.find(old_text, old_text.empty() && !is_first ? 1 : 0);
-    if (offset == std::string_view::npos) break;
+    size_t offset = old_text.empty() && !is_first ? 1 : find_substring(text, old_text);
+    if (offset > text.size()) break;
     while (old_text.empty() && offset < text.size() && (static_cast<uint8_t>(text[offset]) & 0xc0) == 0x80) ++offset;
-    call.line.check_growth(result.append(text.substr(0, offset)).append(new_text).size());
+    call.check_result_size(result.append(text.substr(0, offset)).append(new_text).size());
     text.remove_prefix(offset + old_text.size());
   }
   return result.append(text);
@@ -103,7 +106,7 @@ Value take_substring(const Call& call) {
 
 std::string repeat_text(const Call& call, std::string_view text, int64_t count) {
   if (count < 0) throw_failure(ErrorCode::kBadRequest, "the count {} is negative", count);
-  call.line.check_growth(std::min<uint64_t>(count, UINT32_MAX) * text.size());
+  call.check_result_size(std::min<uint64_t>(count, UINT32_MAX) * text.size());
   std::string result;
   for (; count > 0 && !text.empty(); --count) result.append(text);
   return result;
@@ -210,7 +213,7 @@ constexpr TemplateFunction kFunctions[] = {
     {"indent", 2, 2, indent_text<false>},
     {"nindent", 2, 2, indent_text<true>},
     {"contains", 2, 2,
-     [](const Call& call) -> Value { return call.get_text(1).find(call.get_text(0)) != std::string::npos; }},
+     [](const Call& call) -> Value { return find_substring(call.get_text(1), call.get_text(0)) != std::string::npos; }},
     {"hasPrefix", 2, 2, [](const Call& call) -> Value { return call.get_text(1).starts_with(call.get_text(0)); }},
     {"hasSuffix", 2, 2, [](const Call& call) -> Value { return call.get_text(1).ends_with(call.get_text(0)); }},
     {"b64enc", 1, 1, [](const Call& call) -> Value { return absl::Base64Escape(call.get_text(0)); }},

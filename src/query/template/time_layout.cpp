@@ -8,6 +8,8 @@
 
 #include <algorithm>
 
+#include "query/work_guard.h"
+
 namespace wintrail {
 namespace {
 
@@ -30,6 +32,7 @@ constexpr std::string_view kFractionFormat = "%E9f";
 
 // Removes the first element from `layout`. A literal character has no format.
 LayoutElement consume_element(std::string_view& layout) {
+  WorkGuard::count_work(std::size(kElements));
   LayoutElement element{layout.substr(0, 1)};
   if (layout.size() > 1 && (layout[0] == '.' || layout[0] == ',') && (layout[1] == '0' || layout[1] == '9')) {
     const size_t length = std::min(layout.find_first_not_of(layout[1], 1), layout.size());

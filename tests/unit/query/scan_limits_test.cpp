@@ -118,6 +118,55 @@ TEST(ScanTenantTest, StatisticsAndForgedKeysRevealNothingOfAnotherTenant) {
   EXPECT_THAT(scan_beside(5), testing::FieldsAre(1, testing::Gt(0), 1));
 }
 
+TEST(ScanTenantTest, StatisticsDoNotDependOnTheValuesOfAnotherTenant) {
+  const auto scan_beside = [](const TestRow& other_row, const std::string& tenant, const std::string& query) {
+    TestShard shard;
+    for (int block = 0; block < 2; ++block) {
+      std::vector<TestRow> rows(50, other_row);
+      rows.insert(rows.end(), 50, {1, make_service_key(tenant, "a"), "info", "hello", {{"host", "h"}}});
+      shard.insert_rows(std::move(rows));
+    }
+    shard.merge_all_parts();
+    std::vector<uint64_t> figures;
+    const auto add_figures = [&] {
+      const auto [line_count, byte_count, matched_count] = shard.statistics;
+      figures.insert(figures.end(), {line_count, byte_count, matched_count});
+    };
+    // Template summaries are built on the second use.
+    for (int64_t round = 0; round < 3; ++round) {
+      shard.run_scan(LogScan{.query = query, .is_forward = true, .limit = 10}, tenant);
+      add_figures();
+      shard.run_scan(make_instant_scan(query + std::string(round, ' ') + "|= ``"), tenant);
+      add_figures();
+    }
+    return figures;
+  };
+  const std::string key = make_service_key("other", "a");
+  const TestRow plain{1, key, "info", "charged nobody", {{"key", "zoe"}}};
+  const TestRow secret{1,
+                       key,
+                       "info",
+                       "charged 4111111111111114\n  at secret place",
+                       {{"user", "carol"}, {std::string(kStreamLabelPrefix) + "service_name", "a"}}};
+  for (const std::string& tenant : {std::string(), std::string("own"), std::string(150, 'o')}) {
+    for (const char* query : {R"({} | user="carol")", R"({user!=""})", R"({} |~ `\b4111111111111114\b`)",
+                              R"({service="a"} |~ any_field(`\b4111111111111114\b`))", R"({} |= "secret")",
+                              R"({service_name="a"})", R"({service_name=~"x.*"})"}) {
+      EXPECT_EQ(scan_beside(secret, tenant, query), scan_beside(plain, tenant, query)) << query;
+    }
+  }
+}
+
+TEST(ScanTenantTest, AValueOfAnotherTenantCannotFailAQuery) {
+  TestShard shard;
+  SeededRandom random(1);
+  std::string value(900'000, 'a');
+  for (char& letter : value) letter = random.draw_element({'a', 'b'});
+  shard.insert_rows(
+      {{1, "a", "", "own", {{"value", "x"}}}, {1, make_service_key("other", "a"), "", "m", {{"value", value}}}});
+  EXPECT_EQ(shard.read_all_pages({.query = "{value!~`[ab]*a[ab]{900}[ab]{900}c`}", .limit = 10}).size(), 1);
+}
+
 TEST(ScanTenantTest, AliasesAreResolvedWithinTheTenant) {
   TestShard shard;
   const std::string label = std::string(kStreamLabelPrefix) + "service";

@@ -1,0 +1,26 @@
+# Statistics told a tenant what another had logged
+
+Found by an independent tester (a model) of the limits. `scanned_lines` of a query for a value was above 0 exactly if another
+tenant had logged that value.
+
+## Cause
+
+A granule may hold lines of several tenants, and the id index and the template summaries describe all of them. Label filters were also
+evaluated on the other tenants' values, which could have failed a query or slowed it down.
+
+## Fix
+
+A shared granule is a candidate whatever the id index says, and has no summary. Its statistics count the tenant's runs that pass the
+selector, whether or not they are decoded. Filters see only the values of the tenant's rows. Counting only matches in such granules
+would have cost nothing, but would have left the answer in `seconds`.
+
+Positions, granule boundaries and timing still show that other tenants insert, and about how much.
+
+## Cost
+
+With several tenants, an id lookup reads up to two granules in each time segment of each part, and a tenant whose lines fill no granule
+has no id index. Nothing changes with one tenant.
+
+## Test
+
+`ScanTenantTest`.

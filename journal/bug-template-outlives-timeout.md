@@ -1,0 +1,29 @@
+# A template ran on after its query had ended
+
+Found by an independent tester (a model) of the limits. Four queries with `trimAll` on texts of 2 MB held the query workers of all
+three replicas for half an hour.
+
+## Cause
+
+Cancellation was checked only between lines, and a function was charged for the length of its arguments after it had returned. Nothing
+that a stage made of a line counted as query memory.
+
+## Fix
+
+- Trimming, `contains`, `replace` and patterns take linear time.
+- Every loop of a stage or function that a query can multiply reports its work to a `WorkGuard`, which checks for cancellation and
+  limits the CPU time for one line. Cancellation alone would leave a worker held for 30 s. A limit on counted steps would have to assume that
+  each match of `regexReplaceAll` reads the rest of the line, and so refuse ordinary queries.
+- Stored texts, label values, template values and decoded distributions are charged before they are allocated.
+- A chain of `_extracted` conflicts is resolved once for each name, and series keys are batched by size.
+
+A deletion's filter uses the same scanner, and so the same limits.
+
+## Cost
+
+Stages add a counter update for each label and each filter. A template function on a text of over about 25 MB exceeds the default
+`--query-memory`. A tail marks a line on which a stage exceeds a limit, but fails if a filter that runs on columns does.
+
+## Test
+
+`TemplateLimitTest`, `StageLimitTest` and `WorkGuardTest`.

@@ -1,0 +1,99 @@
+#include "query/pipeline/regex_limits.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+
+#include "query/logql/parser.h"
+#include "query/work_guard.h"
+
+namespace wintrail {
+namespace {
+
+// More than the instructions of the largest program. The parser takes about as much memory for a class as for
+// kUnicodeClassSize repetitions.
+constexpr uint64_t kMaxExpandedSize = 250'000;
+constexpr uint64_t kUnicodeClassSize = 100;
+
+// The NFA may have a thread for each instruction, and each thread has its own groups.
+constexpr uint64_t kMaxCaptureSize = uint64_t{1} << 22;
+
+// The NFA may run each instruction for each byte. This many steps take a few seconds at most.
+constexpr uint64_t kMaxStepCount = uint64_t{1} << 28;
+constexpr uint64_t kGroupsPerStep = 32;
+constexpr uint64_t kStepsPerWorkUnit = 64;
+
+// Set during a match that only the DFA, which is linear in the text, may run.
+thread_local const size_t* guarded_text_size = nullptr;
+
+[[noreturn]] void throw_too_complex(const RE2& regex, size_t text_size) {
+  throw_failure(ErrorCode::kLimitExceeded,
+                "the regular expression `{:.100}` is too complex for a text of {} bytes: it may take more than the "
+                "limit of {} steps",
+                regex.pattern(), text_size, kMaxStepCount);
+}
+
+// RE2 calls the first when its DFA keeps building states, and the second before it falls back to the NFA. It holds its
+// locks through destructors at both points.
+bool install_hooks() {
+  re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset&) {
+    if (guarded_text_size != nullptr) WorkGuard::check_work();
+  });
+  re2::hooks::SetDFASearchFailureHook([](const re2::hooks::DFASearchFailure&) {
+    if (guarded_text_size != nullptr) throw_too_complex(*re2::hooks::context, *guarded_text_size);
+  });
+  return true;
+}
+
+}  // namespace
+
+void check_expression_size(const std::string& expression) {
+  if (expression.size() > logql::kMaxQueryBytes) {
+    throw_failure(ErrorCode::kLimitExceeded, "a regular expression has {} bytes; the limit is {}", expression.size(),
+                  logql::kMaxQueryBytes);
+  }
+  static const re2::LazyRE2 kExpansion = {R"(\\[pP]|\{(?:\d{1,4},)?(\d{1,4}),?\})", RE2::Latin1};
+  uint64_t size = 0;
+  std::string count_text;
+  for (re2::StringPiece remainder(expression); RE2::FindAndConsume(&remainder, *kExpansion, &count_text);) {
+    uint64_t count = 0;
+    size += absl::SimpleAtoi(count_text, &count) ? count : kUnicodeClassSize;
+  }
+  if (size <= kMaxExpandedSize) return;
+  throw_failure(ErrorCode::kLimitExceeded,
+                "the repetitions and Unicode classes of a regular expression expand to {} elements; the limit is {}",
+                size, kMaxExpandedSize);
+}
+
+void check_capture_size(const RE2& regex, size_t group_count) {
+  if (group_count * regex.ProgramSize() <= kMaxCaptureSize) return;
+  throw_failure(ErrorCode::kLimitExceeded,
+                "a regular expression has {} capture groups and {} instructions; the limit of their product is {}",
+                group_count - 1, regex.ProgramSize(), kMaxCaptureSize);
+}
+
+bool match_regex(const RE2& regex, std::string_view text, RE2::Anchor anchor, std::span<re2::StringPiece> groups,
+                 size_t offset) {
+  const auto match_groups = [&](size_t group_count) {
+    return regex.Match({text.data(), text.size()}, offset, text.size(), anchor, groups.data(),
+                       static_cast<int>(group_count));
+  };
+  const size_t text_size = text.size() - offset;
+  const uint64_t program_size = regex.ProgramSize();
+  const uint64_t steps_per_byte = program_size * (1 + (groups.size() / kGroupsPerStep));
+  WorkGuard::count_work((text_size + 1) * (1 + (steps_per_byte / kStepsPerWorkUnit)));
+  if (groups.size() > 1) WorkGuard::reserve_bytes(groups.size() * program_size * sizeof(re2::StringPiece));
+  if (text_size * steps_per_byte <= kMaxStepCount) return match_groups(groups.size());
+
+  // Without the reverse program, RE2 skips the DFA.
+  if (regex.ReverseProgramSize() < 0) throw_too_complex(regex, text_size);
+  [[maybe_unused]] static const bool kHasHooks = install_hooks();
+  guarded_text_size = &text_size;
+  const absl::Cleanup stop_guarding = [] { guarded_text_size = nullptr; };
+  if (!match_groups(std::min<size_t>(groups.size(), 1))) return false;
+  if (groups.size() <= 1) return true;
+  // The NFA finds the groups, within the match.
+  if (groups[0].size() * steps_per_byte > kMaxStepCount) throw_too_complex(regex, groups[0].size());
+  return match_groups(groups.size());
+}
+
+}  // namespace wintrail

@@ -1,0 +1,22 @@
+// RE2's max_mem covers neither its parser nor its captures, and no match can be interrupted. These bound all three
+// beforehand, and throw Failure(kLimitExceeded).
+#pragma once
+
+#include <re2/re2.h>
+
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace wintrail {
+
+void check_expression_size(const std::string& expression);
+
+// `group_count` includes the whole match.
+void check_capture_size(const RE2& regex, size_t group_count);
+
+// RE2::Match from `offset` to the end of `text`, under the thread's WorkGuard.
+bool match_regex(const RE2& regex, std::string_view text, RE2::Anchor anchor, std::span<re2::StringPiece> groups = {},
+                 size_t offset = 0);
+
+}  // namespace wintrail

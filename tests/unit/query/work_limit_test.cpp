@@ -1,0 +1,189 @@
+// Short queries that would take minutes or gigabytes on one line are refused, and ordinary ones on huge lines are not.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "query/logql/parser.h"
+#include "query/pipeline/scan_plan.h"
+#include "query/work_guard.h"
+#include "unit/query/test_shard.h"
+
+namespace wintrail {
+namespace {
+
+using testing::HasSubstr;
+
+std::string repeat_text(std::string_view text, size_t count) {
+  std::string result;
+  for (; count > 0; --count) result.append(text);
+  return result;
+}
+
+// Joins `format` for each index below `count`.
+std::string join_numbered(std::string_view format, size_t count, std::string_view separator) {
+  std::vector<std::string> texts(count);
+  for (size_t index = 0; index < count; ++index) texts[index] = fmt::format(fmt::runtime(format), index);
+  return fmt::to_string(fmt::join(texts, separator));
+}
+
+std::string draw_letters(size_t size) {
+  SeededRandom random(1);
+  std::string text(size, 'a');
+  for (char& letter : text) letter = random.draw_element({'a', 'b'});
+  return text;
+}
+
+// Returns the message of kLimitExceeded, or the number of lines.
+std::string run_stages(const std::string& stages, TestRow row, const QueryOptions& options = {}) {
+  TestShard shard(options);
+  shard.insert_rows({std::move(row)});
+  const Result<LogScanResult> result =
+      capture_failure([&] { return shard.run_scan(LogScan{.query = "{} " + stages, .limit = 10}); });
+  if (result) return fmt::format("{} lines", result->lines.size());
+  EXPECT_EQ(result.get_error().code, ErrorCode::kLimitExceeded) << result.get_error().message;
+  return result.get_error().message;
+}
+
+std::string run_stages(const std::string& stages, std::string message = "hello", const QueryOptions& options = {}) {
+  return run_stages(stages, TestRow{1, "a", "", std::move(message)}, options);
+}
+
+std::string run_template(const std::string& text) { return run_stages("| line_format `" + text + "`"); }
+
+TEST(RegexLimitTest, CaptureGroupsAreBounded) {
+  const std::string groups = repeat_text("(a?)", 3000) + "(?P<last>a)";
+  EXPECT_THAT(run_stages("| regexp `" + groups + "`", repeat_text("a", 20)), HasSubstr("capture groups"));
+  EXPECT_THAT(run_template(R"({{regexReplaceAll ")" + groups + R"(" "aaaaaaaaaaaaaaaaaaaa" "$1"}})"),
+              HasSubstr("capture groups"));
+  // A filter needs no captures.
+  EXPECT_EQ(run_stages("|~ `" + groups + "`", repeat_text("a", 20)), "1 lines");
+  EXPECT_EQ(run_stages("| regexp `" + join_numbered(R"((?P<f{}>\S+))", 200, " ") + "`", repeat_text("word ", 200)),
+            "1 lines");
+}
+
+TEST(RegexLimitTest, AnExpressionIsBoundedBeforeItIsCompiled) {
+  EXPECT_THAT(run_stages("|~ `" + repeat_text("a{1,1000}b", 6000) + "`"), HasSubstr("repetitions and Unicode classes"));
+  EXPECT_THAT(run_stages("|~ `" + repeat_text(R"(\pL)", 20'000) + "`"), HasSubstr("repetitions and Unicode classes"));
+  EXPECT_THAT(run_template(R"x({{count (repeat 100000 "(?:)") "a"}})x"), HasSubstr("the limit is 65536"));
+}
+
+TEST(RegexLimitTest, AMatchThatCannotBeInterruptedIsRefused) {
+  const std::string text = draw_letters(4'000'000);
+  const std::string expression = "[ab]*a[ab]{900}[cd]";
+  EXPECT_THAT(run_stages("|~ `" + expression + "`", text), HasSubstr("too complex for a text of"));
+  EXPECT_THAT(run_stages("| value=~`" + expression + "`", TestRow{1, "a", "", "m", {{"value", text}}}),
+              HasSubstr("too complex for a text of"));
+  EXPECT_THAT(run_stages("| regexp `(?P<all>(?:.*a){200}.*)`", text), HasSubstr("too complex for a text of"));
+}
+
+TEST(RegexLimitTest, ALargeExpressionSearchesAHugeLine) {
+  const std::string text = repeat_text("some words ", 400'000) + "user=José";
+  EXPECT_EQ(run_stages(R"(|~ `\pL+=\pL+` | regexp `user=(?P<user>\pL+)` | user="José")", text), "1 lines");
+}
+
+TEST(RegexLimitTest, ManyLargeExpressionsAreCharged) {
+  const QueryOptions options{.max_query_memory_bytes = 32 << 20};
+  EXPECT_THAT(run_stages(join_numbered(R"(!~ `{}\pL{{9}}`)", 60, " "), "hello", options), HasSubstr("memory limit"));
+  EXPECT_EQ(run_stages(join_numbered(R"(!~ `{}\d+`)", 60, " "), "hello", options), "1 lines");
+}
+
+TEST(TemplateLimitTest, TextSearchesAreLinear) {
+  for (const char* text : {R"({{trimAll (print (repeat 500000 "b") "a") (repeat 500000 "a") | count "a"}})",
+                           R"({{contains (print (repeat 1000000 "a") "b") (repeat 3000000 "a")}})",
+                           R"({{replace (print (repeat 1000000 "a") "b") "" (repeat 3000000 "a") | len}})"}) {
+    EXPECT_EQ(run_template(text), "1 lines") << text;
+  }
+  const std::string literal = repeat_text("a", 60'000) + "b";
+  EXPECT_EQ(run_stages("|> `<_>" + literal + "<_>`", repeat_text("a", 20'000'000)), "0 lines");
+}
+
+TEST(TemplateLimitTest, QuadraticFunctionsStop) {
+  for (
+      const char* text :
+      {R"({{count "a*b|a" (repeat 2000000 "a")}})",
+       R"({{regexReplaceAll "a" (repeat 1000000 "a") (repeat 1000000 "$9")}})",
+       R"({{printf (repeat 500000 "%.0[1]s") (repeat 2000000 "a")}})",
+       R"({{$list := fromJson (print "[" (repeat 90000 "1,") "1]")}}{{range 20000}}{{if eq $list $list}}{{end}}{{end}})",
+       R"({{range $index := 10000}}{{if count (print "\\pL{50}" $index) ""}}{{end}}{{end}})"}) {
+    EXPECT_THAT(run_template(text), HasSubstr("of CPU time")) << text;
+  }
+}
+
+TEST(TemplateLimitTest, ValuesAreCharged) {
+  const QueryOptions options{.max_query_memory_bytes = 32 << 20};
+  const std::string lists =
+      R"({{$text := print "[" (repeat 50000 "1,") "1]"}})" + join_numbered("{{{{$list{} := fromJson $text}}}}", 30, "");
+  EXPECT_THAT(run_stages("| line_format `" + lists + "`", "hello", options), HasSubstr("memory limit"));
+  const std::string copies = "| line_format `" + join_numbered("{{{{$line{} := __line__}}}}", 30, "") + "`";
+  EXPECT_THAT(run_stages(copies, repeat_text("a", 2'000'000), options), HasSubstr("memory limit"));
+}
+
+TEST(StageLimitTest, LabelsThatRepeatOneValueAreCharged) {
+  EXPECT_THAT(
+      run_stages("| json " + join_numbered("a{}=`a`", 400, ","), R"({"a":")" + repeat_text("x", 1'000'000) + "\"}"),
+      HasSubstr("memory limit"));
+}
+
+TEST(StageLimitTest, AParserStopsOnALineOfRepeatedKeys) {
+  const std::string pairs = join_numbered("k{:04}=1", 9000, " ") + repeat_text(" k0000=1", 400'000);
+  EXPECT_THAT(run_stages("| logfmt", pairs), HasSubstr("of CPU time"));
+}
+
+TEST(StageLimitTest, AChainOfNameConflictsIsResolvedOnce) {
+  TestRow row{1, "a", "", "m"};
+  for (size_t index = 0; index < 300; ++index) {
+    row.fields.push_back({std::string(kStreamLabelPrefix) + "a" + repeat_text("_extracted", index), "v"});
+  }
+  row.fields.insert(row.fields.end(), 20'000, {"a", "v"});
+  EXPECT_EQ(run_stages("| keep none", std::move(row)), "1 lines");
+}
+
+TEST(StageLimitTest, ATailKeepsALineThatIsPastALimit) {
+  TestShard shard({.max_query_memory_bytes = 8 << 20});
+  shard.insert_rows({{1, "a", "", repeat_text("a", 300'000)}, {2, "a", "", repeat_text("b", 2'000'000)}});
+  LogScan scan{.query = R"({} | label_format n=`{{count "a*b|a" __line__}}` | logfmt | line_format `done`)",
+               .limit = 9};
+  scan.keeps_oversized_lines = true;
+  EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(HasSubstr("__error__"), HasSubstr("__error__")));
+}
+
+TEST(WorkGuardTest, ACancelledQueryStopsWithinALine) {
+  QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
+  const CancellationFlag is_cancelled = true;
+  const WorkGuard guard(memory, is_cancelled);
+  const ScanPlan plan =
+      make_scan_plan(logql::parse_log_query(R"({} | line_format `{{count "a*b|a" (repeat 2000000 "a")}}`)"));
+  LogLine line;
+  line.load_row({1, "a", "", "hello"});
+  EXPECT_EQ(capture_failure([&] { plan.run_all_stages(line); }).get_error().code, ErrorCode::kCancelled);
+}
+
+TEST(StageLimitTest, DecodedDistributionsAreCharged) {
+  TestShard shard({.max_query_memory_bytes = 4 << 20});
+  std::vector<TestRow> rows(400'000);
+  for (size_t index = 0; index < rows.size(); ++index) rows[index] = {1, "a", "", "m", {{"n", std::to_string(index)}}};
+  shard.insert_rows(std::move(rows));
+  // Each value takes one byte until the distributions are merged, and 16 then.
+  const CountScan scan{.query = "{} | unwrap n", .time_range = {1, 1}, .accumulation = Accumulation::kDistribution};
+  const auto cells = capture_failure([&] { return shard.run_scan(scan); });
+  EXPECT_THAT(cells ? "" : cells.get_error().message, HasSubstr("memory limit"));
+}
+
+TEST(EvaluationLimitTest, ReplacedLabelsAreCharged) {
+  TestCluster cluster(1, {.max_query_memory_bytes = 32 << 20});
+  const auto run_query = [&](size_t copy_count) {
+    std::string query = "label_replace(vector(1), `a`, `" + repeat_text("x", 1000) + "`, `a`, ``)";
+    query = "label_replace(" + query + ", `a`, `" + repeat_text("$1", 1000) + "`, `a`, `(.*)`)";
+    for (size_t index = 0; index < copy_count; ++index) {
+      query = fmt::format("label_replace({}, `b{}`, `$1`, `a`, `(.*)`)", query, index);
+    }
+    const Result<MetricResult> result =
+        cluster.run_query(cluster.get_gateway().query_metric({"sum(" + query + ")", 0, 0, 1s}, {}));
+    return result ? "" : result.get_error().message;
+  };
+  EXPECT_EQ(run_query(1), "");
+  EXPECT_THAT(run_query(20), HasSubstr("memory limit"));
+}
+
+}  // namespace
+}  // namespace wintrail
