@@ -12,7 +12,7 @@ Keeping alias rows longer would have kept the other lines of their parts too, be
 
 **Cost.** A service's query that reaches back to the retention needs every shard, as a query of all services does.
 
-**Still open.** Once its retention has passed, a line can still be missed by a tail's history, or if its timestamp is later
-than its insert by more than that eighth.
+**Still open.** Once its retention has passed, a line can still be missed if its timestamp is later than its insert by more than
+that eighth. Covering any timestamp would make every query ask every shard. One of the tests expects this failure.
 
 **Tests.** `tests/unit/query/changing_shards_test.cpp`.

@@ -14,6 +14,7 @@ and would not survive a failover.
 **Cost.** About 15 bytes in a reply for each doubling of the part count. A streamed answer that reaches expiring lines is reset.
 
 **Still open.** A streamed answer omits the lines that are deleted while it is read, so that a deletion ends no export.
+`test_streamed_answer_reflects_its_positions_through_a_deletion` in `tests/cluster/test_tail_completeness.py` is expected to fail.
 
-**Tests.** `AnswerThatHasBegunFailsIfItsLinesExpire` and `ExpiryOfLinesBeyondTheLimitOrRangeIsHarmless` in
+**Tests.** The last three in
 `tests/unit/query/changing_shards_test.cpp`.

@@ -12,6 +12,7 @@
 **Cost.** A reconnection to another node repeats one line.
 
 **Still open.** No server can tell the two requests apart, so a second `logcli --tail` of one query still omits the line at its
-`--from`. Lines that arrive with an earlier timestamp while logcli is disconnected are missed, since it sends no other state.
+`--from`. Lines that arrive with an earlier timestamp while logcli is disconnected are missed, since it sends no other state;
+`test_logcli_reconnection_gets_a_late_line` is expected to fail.
 
 **Test.** `test_first_logcli_connection_gets_the_line_at_its_start` in `tests/cluster/test_tail_completeness.py`.

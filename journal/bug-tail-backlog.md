@@ -14,3 +14,5 @@ had been delivered was not reduced. The cursor now keeps that range and its key,
 exceeds a limit still blocks the tail.
 
 **Test.** `test_tail_passes_a_backlog_that_exceeds_the_query_timeout` in `tests/cluster/test_tail_completeness.py`.
+`test_tail_passes_a_block_that_exceeds_the_query_timeout` is expected to fail: a cursor can name only a matching line within a
+block, and a search finds those in the order of time, so it has no position to keep after a timeout.

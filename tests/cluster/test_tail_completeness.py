@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import closing
 
 import pytest
 from known_bugs import expect_known_bug, known_bug
@@ -89,6 +90,21 @@ def test_cursor_outlives_the_deletion_of_the_tied_lines_around_it(cluster):
         assert [line["index"] for line in response.parse_json().get("lines", [])] == list(range(1500, 2000))
 
 
+@known_bug("a streamed answer omits lines that are deleted after its positions")
+def test_streamed_answer_reflects_its_positions_through_a_deletion(cluster):
+    for first_index in range(0, 6000, 500):  # More than the socket buffers take.
+        insert_events(cluster, "streamed", ({"index": index, "message": "x" * 10_000}
+                                            for index in range(first_index, first_index + 500)))
+    with closing(cluster.open_connection()) as connection:
+        connection.request("GET", "/api/v1/query?limit=6000&query=%7Bservice%3D%22streamed%22%7D")
+        response = connection.getresponse()
+        cluster.run_command("admin", "delete", '{service="streamed", index="0"}', "--yes")
+        line_count = len(json.load(response)["lines"])
+    assert line_count >= 5999
+    with expect_known_bug():
+        assert line_count == 6000
+
+
 def test_history_is_complete_or_refused(cluster):
     start_ns = time.time_ns() - 60 * 10**9
     for first_index in range(0, 4000, 500):
@@ -116,6 +132,18 @@ def test_logcli_reconnection_gets_every_later_line(cluster, user_agent, first_in
     insert_events(cluster, service, ({"timestamp": start_ns + index, "message": str(index)} for index in range(100)))
     read_loki_tail(service, user_agent, start_ns - 1)
     assert read_loki_tail(service, user_agent, start_ns + 9) == list(range(first_index, 100))
+
+
+@known_bug("logcli's reconnection names only a timestamp, so a late line of the gap is missed")
+def test_logcli_reconnection_gets_a_late_line(cluster):
+    start_ns = (int(time.time()) - 60) * 10**9
+    insert_events(cluster, "late", [{"timestamp": start_ns + 5, "message": "99"}])
+    assert read_loki_tail("late", "loki-logcli/3.0", start_ns) == [99]
+    insert_events(cluster, "late", [{"timestamp": start_ns + 1, "message": "1"},
+                                    {"timestamp": start_ns + 9, "message": "99"}])
+    indexes = read_loki_tail("late", "loki-logcli/3.0", start_ns + 5)
+    with expect_known_bug():
+        assert indexes == [1, 99]
 
 
 @pytest.mark.parametrize(("age_seconds", "step_ns"), [(60, 10**6), (0, 1)])
@@ -172,3 +200,21 @@ def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path, burst_co
         wait_until(lambda: indexes.extend(read_page(cluster, TAIL_PATH, parameters)) or len(indexes) >= len(expected),
                    "the tail has caught up")
         assert sorted(indexes) == expected
+
+
+@known_bug("a tail cannot pass one block whose scan exceeds the query timeout")
+def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path):
+    query = "{}" + ' | line_format `{{ regexReplaceAll "([a-z])" __line__ "$1" }}`' * 30 + ' |= "needle"'
+    with LocalCluster(tmp_path / "cluster", BACKLOG_BASE_PORT, ["--shards", "1"],
+                      ["--query-timeout", "1s"]) as cluster:
+        cursor = cluster.send_request("GET", TAIL_PATH, query="{}").require_success().parse_json()["next_cursor"]
+        insert_events(cluster, "api", [{"message": f"{'abcd ' * 400}{line}"} for line in range(5000)] +
+                      [{"message": "needle"}])
+        while True:
+            response = cluster.send_request("GET", TAIL_PATH, query=query, cursor=cursor)
+            if response.status == 400 or (response.status == 200 and response.parse_json()["lines"]):
+                break
+            cursor = response.parse_json().get("next_cursor", cursor)
+        assert response.status == 200 or b"time limit" in response.body
+        with expect_known_bug():
+            assert response.status == 200

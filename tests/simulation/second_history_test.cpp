@@ -1,5 +1,6 @@
 // Disks and a store that go back in time together: the start rule, restore-log, and positions across both.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenario.h"
 
@@ -326,6 +327,15 @@ TEST_F(SecondHistory, TailCursorOfAnUnconfirmedEntryOutlivesTheRecentEntries) {
   for (const NodeId node : {kNodeA, kNodeC}) EXPECT_EQ(read_pieces(node, {}, cursor)->size(), 31);
   cursor.min_position_hash = ChainHash(1);
   EXPECT_EQ(read_pieces(kNodeC, {}, cursor).get_error().code, ErrorCode::kBadRequest);
+
+  // A known issue, so the last check must fail: a restart loses the trimmed hashes.
+  cursor.min_position_hash = snapshot->unconfirmed_hash;
+  insert_pieces(kNodeA, 60);
+  restart_node(kNodeC);
+  expect_convergence();
+  const auto pieces = read_pieces(kNodeC, {}, cursor);
+  ASSERT_TRUE(pieces || pieces.get_error().code == kUnknownPointCode);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pieces), "pieces");
 }
 
 }  // namespace

@@ -161,8 +161,9 @@ void ScatterGather::select_all_shards() {
 
 void ScatterGather::follow_aliases(const ShardQueryReply& reply) {
   if (!service_hashes_) return;
-  // A tail need not deliver lines that have outlived the retention, and would keep every shard in its cursor.
-  const int64_t min_ns = is_tail_ ? INT64_MAX : min_timestamp_ns_;
+  // Only its history gives a tail a time range. Its later polls need no line that has outlived the retention.
+  const bool has_time_range = !is_tail_ || (!request_.log_scan->is_forward && request_.log_scan->limit > 0);
+  const int64_t min_ns = has_time_range ? find_min_timestamp(request_) : INT64_MAX;
   if (reply.aliased_services.size() > kMaxLocatedAliasCount || reply.alias_horizon_ns >= min_ns) {
     select_all_shards();
   } else if (!reply.aliased_services.empty()) {

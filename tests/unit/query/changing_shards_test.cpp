@@ -1,5 +1,6 @@
 // Queries whose shards gain aliases, or lose parts, before or while they are read.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "part/service_alias.h"
@@ -87,8 +88,20 @@ TEST_F(ChangingShardsTest, LineIsFoundAfterItsAliasRowHasExpired) {
   insert_lines(2000);
   expire_first_part();
   EXPECT_EQ(query_logs(scan)->lines.size(), 101);
+  const TailRequest tail{.query = scan.query, .history_limit = 1000};
+  EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->lines.size(), 101);
   scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1min).count();
   EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
+}
+
+// A known issue, so the check must fail.
+TEST_F(ChangingShardsTest, LineFarAheadOfItsInsertIsMissedAfterItsAliasRowHasExpired) {
+  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1h).count();
+  insert_aliased_line(scan.time_range.min_ns);
+  ASSERT_EQ(query_logs(scan)->lines.size(), 1);
+  expire_first_part();
+  const size_t line_count = query_logs(scan)->lines.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(line_count, 1), "line_count");
 }
 
 TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
@@ -154,6 +167,29 @@ TEST_F(ChangingShardsTest, ExpiryOfLinesBeyondTheLimitOrRangeIsHarmless) {
   EXPECT_EQ(stream_timestamps(scan, [this] { expire_first_part(); })->size(), 150);
   scan.time_range.min_ns = 3000;
   EXPECT_EQ(stream_timestamps(scan, [this] { expire_first_part(); })->size(), 100);
+}
+
+TEST_F(ChangingShardsTest, FirstPageStartsAgainIfItsLinesExpireBetweenRounds) {
+  cluster.get_node(2).context.options.page_bytes = 4 << 20;
+  // One shard has all the lines, and is first asked for less than half of them.
+  const LogScan all{.query = "{}", .is_forward = true, .limit = 300};
+  int64_t block_count = 0;
+  while (block_count < 5) insert_lines(100 * block_count++);
+  for (Duration delay = 0s; delay < 10ms; delay += 200us) {
+    const TimePoint end_time = cluster.clock.get_time() + 1s;
+    const Position old_position = cluster.get_node(0).snapshots[kAliasShard.value].position;
+    cluster.clock.schedule_timer(cluster.clock.get_time() + delay, [this] {
+      expire_first_part();
+      expire_first_part();
+    });
+    const LogResult result = *query_logs(all);
+    const int64_t first_ns = 100 * (block_count - (result.coverage.positions.at(kAliasShard) == old_position ? 5 : 3));
+    ASSERT_EQ(result.lines.size(), 300);
+    EXPECT_EQ(result.lines.front().key.timestamp_ns, first_ns);
+    EXPECT_EQ(result.lines.back().key.timestamp_ns, first_ns + 299);
+    cluster.clock.run_for(end_time - cluster.clock.get_time());
+    for (int index = 0; index < 2; ++index) insert_lines(100 * block_count++);
+  }
 }
 
 }  // namespace
