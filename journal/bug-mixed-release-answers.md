@@ -19,6 +19,8 @@ shard without a replica of either release. Reproducing all old rules would have 
 **Cost.** Until the raise, the other queries take one more round trip, and get 503 if no release has all their shards.
 
 **Still open.** A Loki stream spells a non-ASCII field name as the release of its replica does. Releases of format version 2
-are not told apart, so an answer has an older one's bugs on the shards that it serves.
+are not told apart, so an answer has an older one's bugs on the shards that it serves: beside `1eb9553`, a bare `json` stage
+adds labels to only some events without a message. Refusing that mix would fail nearly every parser query of a large cluster
+during its upgrade.
 
 **Test.** `tests/unit/query/mixed_release_test.cpp`.

@@ -6,7 +6,6 @@ import uuid
 
 import pytest
 
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster
 
 SECOND_NS = 10**9
