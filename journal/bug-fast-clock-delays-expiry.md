@@ -6,16 +6,19 @@
 
 **Cause.** A part took the later of two clocks, and counted as wrongly stamped only while its time was still in the future.
 
-**Fix.** A stamp is now limited to the median of three clocks, plus a 64th of the retention. A writer that knows only two clocks,
-which disagree, asks the third. If that replica is down, the others time the part with their monotonic clocks. A merge also
-measures its time span over all sources, since a wrong stamp in the middle of a run had passed the limit.
+**Fix.** Each replica times a part that it sees stamped in the future with its monotonic clock, and expires it after one retention
+whatever the stamp says by then. A merge also measures its time span over all sources, since a wrong stamp in the middle of a run
+had passed the limit.
 
-The first attempt only made the writer ask the third clock, and changed nothing: the stamp came from the two replicas that staged
-the part. Letting a part expire with an earlier-stamped successor was rejected: two slow clocks would then delete everything.
+**Failed attempts.** Making the writer ask the third clock changed nothing: the stamp comes from the two replicas that stage the part.
+Limiting the stamp to the median of the known clocks then **lost lines**, as an independent tester (a model) showed within minutes. A
+replaced node's reading was never forgotten, so one slow machine counted twice, and new parts were stamped 40 days old. The limit is
+gone, since a stamp that is too late only keeps data. Former replicas' readings are now forgotten, because the deduplication window uses
+them too. Letting a part expire with an earlier-stamped successor was rejected for the same reason.
 
-**What remains.** With a fast clock, a replica down, and a restart of every replica after the stamp has passed, lines stay too
-long. A new cluster also expires nothing until each node has run once or `set-retention` is given. The absent node's
+**What remains.** If every replica restarts after the wrong stamp has passed, lines stay too long, by at most the clock's error.
+A new cluster also expires nothing until each node has run once or `set-retention` is given. The absent node's
 `--retention` may be the longest, so any other rule would guess, and delete.
 
-**Tests.** `Retention.ThirdClockOutvotesAFastWriterAfterItsStart`, `Retention.PartFromTheNearFutureDelaysNoLaterPart` and
+**Tests.** `Retention.ReadingOfAStoppedSlowClockDoesNotAgeNewParts`, `Retention.PartFromTheNearFutureDelaysNoLaterPart` and
 `MergePolicy.TimeLimitCoversAPartFromTheFutureInsideARun`.

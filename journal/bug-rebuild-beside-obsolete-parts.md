@@ -11,6 +11,10 @@
 be a last copy, and go by the usual rule for staged files. The first idea, to delete parts below the checkpoint's first block,
 covers neither merged parts nor a restart, after which the files' block ranges are unknown.
 
+Another tester showed that this still waited for the local log on a disk without a free block. The position that the store and a peer
+have shown now suffices, as for [expiry](bug-expiry-on-full-disks.md).
+
 **Cost.** None in normal operation. With a second replica down, the files stay and the rebuild waits.
 
-**Tests.** `StorageFailure.RebuildGetsTheSpaceOfObsoleteParts` and `RebuildKeepsObsoletePartsUntilBothPeersAreComplete`.
+**Tests.** `StorageFailure.RebuildGetsTheSpaceOfObsoleteParts`, `RebuildGetsThatSpaceOnADiskWithoutAFreeByte` and
+`RebuildKeepsObsoletePartsUntilBothPeersAreComplete`.

@@ -216,7 +216,8 @@ class BackupRun {
     }
     if (!options_.verifies_reused_files) return true;
     const Status status = capture_failure([&] {
-      repository_.read_file(shard, file, [this](std::string_view bytes) { pool_.throttle_bytes(bytes.size()); });
+      repository_.verify_file(shard, file, options_.transfer.retry_timeout,
+                              [this](std::string_view bytes) { pool_.throttle_bytes(bytes.size()); });
     });
     if (!status && status.get_error().code != ErrorCode::kNotFound) status.throw_if_error();
     return static_cast<bool>(status);

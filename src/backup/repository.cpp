@@ -108,6 +108,17 @@ void BackupRepository::read_file(ShardId shard, const ShardFile& file, const Chu
   }
 }
 
+void BackupRepository::verify_file(ShardId shard, const ShardFile& file, Duration retry_timeout,
+                                   const ChunkSink& sink) const {
+  const Status status =
+      capture_failure([&] { run_with_retries(retry_timeout, [&] { read_file(shard, file, sink); }); });
+  if (status || status.get_error().code != ErrorCode::kUnreachable) return status.throw_if_error();
+  // This throws if the whole store is down, which is no damage.
+  store_->list_objects("manifests", 0s);
+  throw_failure(ErrorCode::kNotFound, "{}/{} is unreadable: {}", get_location(), format_object_name(shard, file),
+                status.get_error().message);
+}
+
 void BackupRepository::write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const {
   StreamingChecksum checksum;
   uint64_t byte_count = 0;
@@ -153,10 +164,8 @@ void BackupRepository::verify_contents(const Manifest& manifest, const TransferO
   TransferPool pool(options, manifest.count_bytes());
   pool.run_jobs(0, files.size(), [&](size_t index) {
     const Status status = capture_failure([&] {
-      run_with_retries(options.retry_timeout, [&] {
-        read_file(files[index].first, files[index].second,
+      verify_file(files[index].first, files[index].second, options.retry_timeout,
                   [&](std::string_view bytes) { pool.record_copied_bytes(bytes.size()); });
-      });
     });
     if (status || status.get_error().code != ErrorCode::kNotFound) return status.throw_if_error();
     problems[index] = status.get_error().message;

@@ -25,7 +25,7 @@ std::string format_object_name(ShardId shard, const ShardFile& file);
 
 class BackupRepository {
  public:
-  // `retry_timeout` applies to each request, except those of read_file and write_file.
+  // `retry_timeout` applies to each request, except those of read_file.
   explicit BackupRepository(std::unique_ptr<ObjectStore> store,
                             Duration retry_timeout = TransferOptions().retry_timeout)
       : store_(std::move(store)), retry_timeout_(retry_timeout) {}
@@ -42,9 +42,11 @@ class BackupRepository {
 
   // Includes the leftovers of interrupted writes, but no object that another program has stored.
   ObjectSizes list_files() const;
-  // These two make one attempt. `sink` may have received damaged bytes by the time that read_file throws. write_file
+  // These two read the file once. `sink` may have received damaged bytes by the time that read_file throws. write_file
   // throws Failure(kCorrupt), and stores nothing, if the bytes of `source` do not match `file`.
   void read_file(ShardId shard, const ShardFile& file, const ChunkSink& sink) const;
+  // The same with retries, after which a file that a working store cannot serve counts as damaged.
+  void verify_file(ShardId shard, const ShardFile& file, Duration retry_timeout, const ChunkSink& sink) const;
   void write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const;
   void remove_object(const std::string& name) const;
 

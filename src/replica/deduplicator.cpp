@@ -110,16 +110,6 @@ Task<Status> Deduplicator::read_peer_clock() {
   for (const NodeId peer : core_.log.list_peers()) {
     if (!core_.log.knows_peer_clock()) (void)co_await core_.follower.sync_with_peer(peer);
   }
-  // Of two clocks that disagree, the third decides. Once is enough: a peer that returns sends its time unasked.
-  const auto has_disagreement = [this] {
-    const TimeBounds bounds = core_.log.get_time_bounds();
-    return bounds.max_time_ns - bounds.min_time_ns > kMaxClockDifference.count();
-  };
-  if (has_disagreement() && !std::exchange(has_asked_every_clock_, true)) {
-    for (const NodeId peer : core_.log.list_peers()) {
-      if (has_disagreement()) (void)co_await core_.follower.sync_with_peer(peer);
-    }
-  }
   if (core_.log.knows_peer_clock()) co_return Ok{};
   co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} reaches no peer", core_.shard);
 }

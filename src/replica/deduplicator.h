@@ -61,7 +61,6 @@ class Deduplicator {
   uint64_t reported_bytes_ = 0;
   Semaphore loading_lock_;
   bool is_loading_ = false;
-  bool has_asked_every_clock_ = false;
 };
 
 }  // namespace wintrail

@@ -156,7 +156,8 @@ void PartSet::remove_obsolete_files(bool has_matched_store, bool are_peers_compl
     if (cleanup.blocks.first == BlockNumber(0)) remove_covered_parts(cleanup);
   }
   if ((!missing_.empty() && !are_peers_complete) || !log_.is_current() || !log_.get_abandoned_parts().empty()) return;
-  remove_unlogged_parts(has_matched_store);
+  remove_unlogged_parts(has_matched_store,
+                        std::max(log_.get_gc_position(), are_peers_complete ? unsaved_position : Position(0)));
   if (!missing_.empty()) return;
   for (const auto& [id, quarantined] : std::exchange(quarantined_, {})) quarantined.held.file->is_kept = false;
 }
@@ -305,17 +306,17 @@ void PartSet::remove_covered_parts(const Cleanup& cleanup) {
   }
 }
 
-void PartSet::remove_unlogged_parts(bool has_matched_store) {
-  if (log_.get_gc_position() < mask_release_position_) return;
+void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position) {
+  if (gc_position < mask_release_position_) return;
   const ShardState& state = log_.get_state();
   const auto mask_files = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
   for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {
     auto& [id, unlogged] = *entry++;
     if (mask_files.contains(id)) continue;
     // An idle shard would never reach the last position, and would keep the expired rows.
-    const bool has_expired = unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first &&
-                             log_.get_gc_position() == log_.get_position();
-    const bool is_past_last_position = unlogged.last_position && log_.get_gc_position() >= *unlogged.last_position &&
+    const bool has_expired =
+        unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first && gc_position == log_.get_position();
+    const bool is_past_last_position = unlogged.last_position && gc_position >= *unlogged.last_position &&
                                        context_.get_time() >= unlogged.stage_time + kMinStageTime;
     if (has_expired || is_past_last_position) {
       discard_unlogged_part(id);

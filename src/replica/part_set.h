@@ -4,7 +4,8 @@
 // origin). Logged parts never overlap partially: they are disjoint or nested.
 //
 // A file is deleted only for one of these reasons, and only for entries up to ShardLog::get_gc_position:
-// - a held logged part covers it, or the log dropped its blocks. For a drop, get_unsaved_gc_position suffices;
+// - a held logged part covers it, or the log dropped its blocks. For a drop, get_unsaved_gc_position suffices,
+//   as it does below once two peers hold every missing part;
 // - it is unlogged and can no longer be committed, and no target part is missing, or two peers hold them all. The log
 //   has then passed its last position, or dropped some of its blocks. None is deleted while the log has abandoned
 //   parts.
@@ -128,7 +129,7 @@ class PartSet : public LogObserver {
   bool remove_older_version(const LoggedPart& part);
   HeldParts::iterator delete_part(HeldParts::iterator held);
   void remove_covered_parts(const Cleanup& cleanup);
-  void remove_unlogged_parts(bool has_matched_store);
+  void remove_unlogged_parts(bool has_matched_store, Position gc_position);
   void record_change(BlockNumber first_block = BlockNumber(0));
 
   NodeContext& context_;

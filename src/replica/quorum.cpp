@@ -29,12 +29,8 @@ Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
         node == core_.context.node ? stage_locally(proposal) : stage_on_peer(round, node, proposal, deadline)));
   }
   const Status status = co_await wait_for_two_answers(round, deadline, "stage a part");
-  // Two other clocks outvote a fast one, whose stamp would delay every later part's expiry. Their readings may be old.
-  const Duration margin = std::max(kMaxClockDifference, core_.context.get_expected_retention() / kRetentionPrecision);
-  const int64_t monotonic_ns = core_.context.get_time().time_since_epoch().count();
-  proposal.clock_offset_ns =
-      std::min(std::max(round->clock_offset_ns, core_.context.runtime.get_unix_time_ns() - monotonic_ns),
-               core_.log.get_time_bounds().max_time_ns + margin.count() - monotonic_ns);
+  proposal.clock_offset_ns = std::max(round->clock_offset_ns, core_.context.runtime.get_unix_time_ns() -
+                                                                  core_.context.get_time().time_since_epoch().count());
   co_return status;
 }
 

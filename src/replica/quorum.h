@@ -17,7 +17,7 @@ struct Proposal {
   Position last_position;
   ReplicaSet replicas;
   uint64_t generation = 0;
-  // The latest plausible wall-clock time among the replicas that staged it, minus the monotonic time.
+  // The latest wall-clock time among the replicas that staged it, minus the monotonic time.
   int64_t clock_offset_ns = 0;
 
   // Taken at the append, so that no block is older than the append of the one before it, which retention relies on.

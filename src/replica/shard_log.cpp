@@ -158,6 +158,9 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
     return;
   }
   chain_.append_entry(std::move(entry), std::max(context_.options.log_retention_entries, kMinKeptEntryCount));
+  for (const NodeId node : get_state().previous_replicas) {
+    if (!contains_node(get_state().replicas, node)) peer_clocks_.forget_node(node);
+  }
   ++revision_;
   last_entry_time_ = context_.get_time();
   observer_->on_entry_applied(chain_.get_recent_entries().back().entry);
@@ -190,7 +193,8 @@ LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_cou
 }
 
 std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const LogExchange& exchange) {
-  peer_clocks_.record_time(peer, exchange.unix_time_ns, context_.get_time());
+  if (contains_node(get_state().replicas, peer))
+    peer_clocks_.record_time(peer, exchange.unix_time_ns, context_.get_time());
   if (exchange.epoch != get_epoch() || get_epoch() == Epoch(0)) return std::nullopt;
   for (const std::string& bytes : exchange.entries) {
     auto entry = capture_failure([&] { return decode_entry(bytes); });

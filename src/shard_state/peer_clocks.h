@@ -32,6 +32,8 @@ class PeerClocks {
     }
     reading = {unix_time_ns, now};
   }
+  // A replaced node may share its machine, and so its clock, with its successor.
+  void forget_node(NodeId peer) { readings_.erase(peer); }
   bool has_reading() const { return !readings_.empty(); }
 
   // With three clocks, both bounds are the median. Without a peer's, both are `own_time_ns`.

@@ -134,6 +134,23 @@ def test_upload_that_is_damaged_in_transit_is_repeated(cluster, server, director
     assert damaged_paths
 
 
+def test_object_that_the_server_cannot_read_counts_as_damaged(cluster, server):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    unreadable_paths = {f"/bucket/{key}" for key in server.objects if key.startswith("parts/")}
+
+    def fail_until_rewritten(request):
+        if request.command == "PUT":
+            unreadable_paths.discard(request.path)
+        return (500, "InternalError") if request.path in unreadable_paths else None
+
+    server.inject_fault = fail_until_rewritten
+    refusal = cluster.run_command("admin", "verify-backup", "s3://bucket", "--retry-timeout", "1s",
+                                  expected_exit_code=None)
+    assert refusal.returncode != 0 and b"because of 1 of its objects" in refusal.stderr
+    cluster.run_command("admin", "backup", "s3://bucket", "--verify", "--retry-timeout", "1s")
+    cluster.run_command("admin", "verify-backup", "s3://bucket")
+
+
 def test_each_request_of_a_multipart_upload_is_retried(server, tmp_path):
     with LocalCluster(tmp_path / "cluster", LARGE_CLUSTER_PORT, ["--shards", "1"], ["--merge-fan-in", "4"]) as large:
         large.environment |= S3_ENVIRONMENT

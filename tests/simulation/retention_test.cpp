@@ -41,18 +41,21 @@ TEST_F(Retention, FuturePartExpiresOnAnIdleShardAndIsCounted) {
   EXPECT_EQ(expired_row_count, row_count);
 }
 
-TEST_F(Retention, ThirdClockOutvotesAFastWriterAfterItsStart) {
+TEST_F(Retention, ReadingOfAStoppedSlowClockDoesNotAgeNewParts) {
   start_cluster();
-  cluster->kill_node(kNodeA);
-  cluster->set_wall_clock_offset(kNodeA, 15s);
-  // B alone verifies the start, and is the only peer whose clock A has read.
-  drop_requests(MessageType::kSyncLog, kNodeC);
-  cluster->start_node(kNodeA);
-  wait_until([&] { return get_status(kNodeA).accepts_inserts; });
-  heal_faults();
-  insert_pieces(kNodeA, 1);
-  const LoggedPart part = cluster->get_replica_status(kNodeA, {}, StatusDetail::kFiles)->parts.at(0);
-  EXPECT_LT(part.max_insert_time_ns, get_status(kNodeB).unix_time_ns + Duration(2s).count());
+  set_merges_paused(true);
+  // One clock is wrong at a time.
+  for (const NodeId node : {kNodeC, kNodeB}) {
+    cluster->set_wall_clock_offset(node, -1h);
+    for (int second = 0; second < 8; ++second) {
+      insert_pieces(kNodeA, 1);
+      cluster->run_for(1s);
+    }
+    if (node == kNodeC) cluster->kill_node(node);
+    cluster->set_wall_clock_offset(node, 0s);
+  }
+  cluster->run_for(16s);
+  EXPECT_GE(get_status(kNodeA).target_part_count, 2);
 }
 
 TEST_F(Retention, PartFromTheNearFutureDelaysNoLaterPart) {

@@ -80,6 +80,17 @@ TEST_F(StorageFailure, RebuildGetsTheSpaceOfObsoleteParts) {
   expect_convergence();
 }
 
+TEST_F(StorageFailure, RebuildGetsThatSpaceOnADiskWithoutAFreeByte) {
+  expire_parts_of_absent_node();
+  MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+  const uint64_t capacity = disk.get_used_bytes();
+  disk.set_capacity(capacity);
+  cluster->start_node(kNodeC);
+  wait_until([&] { return disk.get_used_bytes() < capacity / 2; });
+  disk.set_capacity(std::nullopt);
+  expect_convergence();
+}
+
 TEST_F(StorageFailure, RebuildKeepsObsoletePartsUntilBothPeersAreComplete) {
   expire_parts_of_absent_node();
   const std::vector<std::string> old_paths = list_part_paths(kNodeC);
