@@ -50,6 +50,8 @@ struct LineFilter {
   std::vector<std::string> address_ranges;  // The arguments of ip().
   // For any_field(): the value of each stored field is searched too.
   bool searches_fields = false;
+  // For any_field("text", service, level): so are the stored service and level.
+  bool searches_service_and_level = false;
 };
 
 // `name="source"` in a json or logfmt stage.

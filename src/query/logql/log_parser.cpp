@@ -111,10 +111,26 @@ std::optional<std::string> LogParser::accept_call(std::string_view function) {
 void LogParser::parse_line_filter_operand(LineFilter& filter) {
   count_term();
   const size_t offset = lexer_.peek_token().offset;
-  std::optional<std::string> field_text = accept_call("any_field");
-  if (filter.alternatives.empty() && filter.address_ranges.empty()) filter.searches_fields = field_text.has_value();
+  std::optional<std::string> field_text;
+  bool searches_service_and_level = false;
+  if (lexer_.accept_token("any_field")) {
+    lexer_.expect_token("(");
+    field_text = parse_string();
+    searches_service_and_level = lexer_.accept_token(",");
+    if (searches_service_and_level) {
+      for (const std::string_view token : {"service", ",", "level"}) lexer_.expect_token(token);
+    }
+    lexer_.expect_token(")");
+  }
+  if (filter.alternatives.empty() && filter.address_ranges.empty()) {
+    filter.searches_fields = field_text.has_value();
+    filter.searches_service_and_level = searches_service_and_level;
+  }
   if (filter.searches_fields != field_text.has_value()) {
     lexer_.throw_syntax_error(offset, "any_field() must enclose every operand of 'or', or none");
+  }
+  if (filter.searches_service_and_level != searches_service_and_level) {
+    lexer_.throw_syntax_error(offset, "every operand of 'or' must name service and level, or none");
   }
   if (field_text) {
     filter.alternatives.push_back(*std::move(field_text));

@@ -44,8 +44,8 @@ bool has_derived_text(const Row& row) {
 void LogLine::load_row(const Row& row, Dialect dialect, bool derives_text) {
   dialect_ = dialect;
   timestamp_ns_ = row.timestamp_ns;
-  service_ = get_key_service(row.service);
-  level_ = row.level;
+  service_ = stored_service_ = get_key_service(row.service);
+  level_ = stored_level_ = row.level;
   message_ = row.message;
   fields_ = row.fields;
   sample_label_ = {};

@@ -52,6 +52,9 @@ class LogLine {
   // The built-in service_name and detected_level (without "unknown"). Empty if a stage has removed them.
   std::string_view get_service() const { return service_; }
   std::string_view get_level() const { return level_; }
+  // No stage changes these two.
+  std::string_view get_stored_service() const { return stored_service_; }
+  std::string_view get_stored_level() const { return stored_level_; }
   // These resolve built-in labels too.
   std::optional<std::string_view> find_label_value(std::string_view name);
   // The same, but a field that is a JSON null has no value to convert.
@@ -124,6 +127,8 @@ class LogLine {
   int64_t timestamp_ns_ = 0;
   std::string_view service_;
   std::string_view level_;
+  std::string_view stored_service_;
+  std::string_view stored_level_;
   std::string_view message_;
   std::span<const Field> fields_;
   std::vector<Label> labels_;

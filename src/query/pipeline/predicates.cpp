@@ -273,6 +273,7 @@ IdTokenSets LabelPredicate::find_id_token_sets() const {
 MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompiler& compiler)
     : is_negated_(filter.is_negated),
       searches_fields_(filter.searches_fields),
+      searches_service_and_level_(filter.searches_service_and_level),
       address_ranges_(filter.address_ranges.begin(), filter.address_ranges.end()) {
   for (const std::string& alternative : filter.alternatives) {
     std::vector<RegexBranch> branches;
@@ -335,6 +336,9 @@ bool MessagePredicate::is_found_in(std::string_view text) const {
 
 bool MessagePredicate::matches_line(const LogLine& line) const {
   if (!searches_fields_) return matches_message(line.get_message());
+  if (is_found_in_built_in(line.get_stored_service()) || is_found_in_built_in(line.get_stored_level())) {
+    return !is_negated_;
+  }
   const auto matches_value = [&](std::string_view text, bool is_array) {
     // A substring search is decided on the stored text by the column scan, so it must not differ here.
     if (is_substring_search_) return is_found_in(text);

@@ -108,10 +108,15 @@ class MessagePredicate {
   bool matches_message(std::string_view message) const { return is_found_in(message) != is_negated_; }
   // True if the filter looks in the message, unless that is derived, and in the value of each stored field.
   bool searches_fields() const { return searches_fields_; }
+  bool searches_service_and_level() const { return searches_service_and_level_; }
 
   // The rest describes the filter without its negation.
   bool is_negated() const { return is_negated_; }
   bool is_found_in(std::string_view text) const;
+  // For a stored service or level.
+  bool is_found_in_built_in(std::string_view value) const {
+    return searches_service_and_level_ && !value.empty() && is_found_in(value);
+  }
   // A match contains one of these. Empty if nothing is known.
   const std::vector<RequiredLiteral>& get_substrings() const { return substrings_; }
   // True if containing one of the substrings is also sufficient.
@@ -121,6 +126,7 @@ class MessagePredicate {
  private:
   bool is_negated_;
   bool searches_fields_;
+  bool searches_service_and_level_;
   bool is_substring_search_ = true;
   std::vector<RequiredLiteral> substrings_;
   std::vector<std::string> plain_texts_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
+#include <unordered_set>
 
 #include "part/service_key.h"
 
@@ -104,12 +105,31 @@ GranuleScanner::GranuleScanner(const ScanPlan& plan, Slice& slice) : plan_(plan)
   }
 }
 
+// True if a line filter finds its text in a service or a level of `part`, which the id index does not hold.
+bool GranuleScanner::has_built_in_match(const ScannedPart& part, TimeRange time_range,
+                                        std::optional<uint32_t> segment_index) {
+  if (std::ranges::none_of(plan_.message_filters, &MessagePredicate::searches_service_and_level)) return false;
+  const std::vector<GranuleMatch> matches = part.reader->find_granules({.min_timestamp_ns = time_range.min_ns,
+                                                                        .max_timestamp_ns = time_range.max_ns,
+                                                                        .tenant = slice_.context.tenant,
+                                                                        .segment_index = segment_index});
+  std::unordered_set<std::string_view> values;
+  for (const GranuleMatch& match : matches) {
+    for (const std::string_view level : match.granule->levels) values.insert(level);
+    for (const ServiceRun& run : match.runs) values.insert(get_key_service(run.service));
+  }
+  slice_.add_cost(kLookupCostNs + kRunCostNs * matches.size() + kStageCostNs * values.size());
+  return std::ranges::any_of(plan_.message_filters, [&](const MessagePredicate& filter) {
+    return std::ranges::any_of(values, [&](std::string_view value) { return filter.is_found_in_built_in(value); });
+  });
+}
+
 std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedPart& part, TimeRange time_range,
                                                                   std::optional<uint32_t> segment_index) {
   slice_.current_part = part.logged.id;
   const std::string& tenant = slice_.context.tenant;
-  const IdTokenSets& token_sets =
-      part.logged.summary.format_version > 1 ? plan_.id_token_sets : plan_.value_id_token_sets;
+  std::span token_sets = part.logged.summary.format_version > 1 ? plan_.id_token_sets : plan_.value_id_token_sets;
+  if (!token_sets.empty() && has_built_in_match(part, time_range, segment_index)) token_sets = {};
   const size_t token_set_count = std::max<size_t>(token_sets.size(), 1);
   const bool looks_up_services = plan_.services && plan_.services->size() * token_set_count <= kMaxLookupCount;
   std::vector<GranuleMatch> matches;
@@ -346,7 +366,35 @@ RowList GranuleScanner::find_substring_rows(const MessagePredicate& predicate) {
   return found;
 }
 
+// Returns the selected rows in whose service or level `predicate` is found.
+RowList GranuleScanner::find_built_in_rows(const MessagePredicate& predicate) {
+  absl::InlinedVector<bool, 8> level_matches;
+  for (const std::string_view level : granule_.get_index().levels) {
+    level_matches.push_back(predicate.is_found_in_built_in(level));
+  }
+  const bool has_level_match = std::ranges::find(level_matches, true) != level_matches.end();
+  const uint8_t* const levels = has_level_match ? granule_.get_reader().read_level_indexes().data() : nullptr;
+  RowList found;
+  auto row = rows_.begin();
+  for (const ServiceRun* run : runs_) {
+    const bool is_service_match = predicate.is_found_in_built_in(get_key_service(run->service));
+    for (; row != rows_.end() && *row < run->first_row + run->row_count; ++row) {
+      if (is_service_match || (levels != nullptr && level_matches[levels[*row]])) found.push_back(*row);
+    }
+  }
+  slice_.add_cost(kStageCostNs * (runs_.size() + level_matches.size()) + rows_.size());
+  return found;
+}
+
 void GranuleScanner::apply_message_filter(const MessagePredicate& predicate) {
+  if (rows_.empty() || !predicate.searches_service_and_level()) return apply_text_filter(predicate);
+  const RowList found = find_built_in_rows(predicate);
+  intersect_rows(rows_, found, /*keeps_members=*/false);
+  apply_text_filter(predicate);
+  if (!predicate.is_negated()) add_rows(rows_, found);
+}
+
+void GranuleScanner::apply_text_filter(const MessagePredicate& predicate) {
   if (rows_.empty()) return;
   // The text of a row without a message may be derived from its fields.
   RowList empty_rows;

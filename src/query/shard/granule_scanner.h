@@ -69,7 +69,10 @@ class GranuleScanner {
   LogLine& load_line(uint32_t row);
   bool verify_message(uint32_t row);
   void select_by_labels_and_time(RowRange range);
+  bool has_built_in_match(const ScannedPart& part, TimeRange time_range, std::optional<uint32_t> segment_index);
+  RowList find_built_in_rows(const MessagePredicate& predicate);
   void apply_message_filter(const MessagePredicate& predicate);
+  void apply_text_filter(const MessagePredicate& predicate);
   RowList find_substring_rows(const MessagePredicate& predicate);
 
   const ScanPlan& plan_;

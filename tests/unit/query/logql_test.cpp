@@ -62,6 +62,7 @@ TEST(ParserTest, RefusalsNameTheCause) {
       {"{} |= ip(`10.0.0.0/33`)", "ip: invalid pattern"},
       {"{} |~ ip(`10.0.0.1`)", "ip() needs |= or !="},
       {"{} |= any_field(`a`) or `b`", "any_field() must enclose every operand"},
+      {"{} |= any_field(`a`, service, level) or any_field(`b`)", "must name service and level, or none"},
       {"{} | pattern `<a> <a>`", "duplicate capture name 'a'"},
       {"{} /* a", "no closing */"},
       {"{} | line_format `{{ sprint }}`",

@@ -146,6 +146,10 @@ class ScanGenerator {
       return "| " + draw_text({"status", "took", "http_code"}) + draw_text({" > ", " == ", " <= ", " != "}) +
              draw_text({"0", "404", "4294967295", "9007199254740992", "9223372036854775807", "1e308"});
     }
+    if (random.draw_bool(0.15)) {
+      return fmt::format("|= `` {} any_field(`{}`, service, level)", draw_text({"|~", "|~", "!~", "|=", "!="}),
+                         draw_text({"api", "db", "error", "(?i)INFO", "^$", "^w", R"(\border_48213\b)"}));
+    }
     const std::string operand = draw_text(
         {R"(\border_48213\b)", R"(\bnorder_48213\b)", R"(\\norder_48213 b)", R"(\\u0001order_48213")",
          R"(\btb1234567\b)", R"(\bb1234567\b)", R"("key_20270108")", R"(\b31morder_48213\b)", "a\\nord", "José",
