@@ -96,6 +96,7 @@ struct LabelCountRequest {
 struct LabelCountResult {
   std::vector<LabelCount> counts;  // Sorted by key.
   bool is_truncated = false;
+  std::optional<bool> are_counts_complete;  // Set for a label's values, where a limit also sets is_truncated.
   Coverage coverage;
   ResultMemory memory;
 };

@@ -31,6 +31,7 @@ Task<Result<LabelCountResult>> count_label_values(QueryGateway& gateway, const Q
     }
     std::ranges::sort(
         values, {}, [](const LabelCount& value) { return std::pair(~value.line_count, std::string_view(value.key)); });
+    result.are_counts_complete = !result.is_truncated;
     result.is_truncated |= values.size() > limit;
     values.resize(std::min<size_t>(values.size(), limit));
     result.counts = std::move(values);

@@ -57,7 +57,9 @@ Task<> StatusCollector::run_round(std::shared_ptr<Round> round) {
   }
   round->report.store = co_await store_inspector_.inspect_store();
   while (!calls.empty()) co_await calls.wait_for_result();
-  round->json_text = boost::json::serialize(describe_cluster(*map, round->report)) + '\n';
+  boost::json::object status = describe_cluster(*map, round->report);
+  status["served_by"] = map->nodes.at(environment_.node.value).name;
+  round->json_text = boost::json::serialize(status) + '\n';
   current_round_.reset();
   round_finished_.notify_all();
 }

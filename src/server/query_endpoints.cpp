@@ -167,6 +167,9 @@ Task<HttpResponse> make_label_response(std::string_view member_name, LabelCountR
       .prefix = fmt::format(R"({{"{}":)", member_name),
       .element_count = result.counts.size(),
       .suffix = fmt::format(R"(,"truncated":{}{})", result.is_truncated, format_coverage(coverage, allows_partial))};
+  if (result.are_counts_complete) {
+    body.suffix.insert(0, fmt::format(R"(,"counts_complete":{})", *result.are_counts_complete));
+  }
   body.append_element = [result = std::move(result), append_count](std::string& output, size_t index) {
     append_count(output, result.counts[index]);
   };
