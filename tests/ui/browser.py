@@ -15,7 +15,7 @@ CHROMIUM_FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--disable-de
                   "--disable-background-networking", "--disable-component-update", "--disable-sync",
                   "--disable-lcd-text",
                   # A request to another host is still recorded, but cannot leave the machine.
-                  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+                  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"]
 
 
 class Browser:

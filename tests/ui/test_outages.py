@@ -1,5 +1,6 @@
 """Pages that stay open while an outage begins and ends."""
 
+import json
 import signal
 
 import pytest
@@ -76,3 +77,45 @@ def test_live_search_follows_an_outage_and_offers_other_nodes(cluster, open_sear
     browser.click_element("#notice a")
     browser.wait_for_texts(MESSAGES, ["line 1", "line 0"])
     assert browser.get_url_parameters()["query"] == '{service="api"}'
+
+
+def test_live_chart_resumes_after_a_restart(cluster, open_search, browser):
+    open_search(query='sum(count_over_time({service="api"}[1h]))', live="true")
+    browser.wait_for_texts("#lines td:nth-child(2)", ["1"])
+    cluster.kill_processes("node-0")
+    browser.wait_for_substring("#notice", "is unreachable")
+    cluster.run_cluster_command("start", "node-0")
+    cluster.run_command("insert", stdin=make_lines("api", 1, 1))
+    browser.wait_for_texts("#lines td:nth-child(2)", ["2"])
+    assert browser.get_texts("#notice") == [""]
+
+
+def test_a_dead_node_is_not_offered_under_another_name_and_its_parts_are_not_denied(cluster, browser):
+    browser.open_page(cluster.get_process("node-0")["url"].replace("127.0.0.1", "localhost"), CLUSTER_PAGE)
+    browser.wait_for_texts("#verdict", ["healthy"])
+    cluster.kill_processes("node-0")
+    browser.click_element("#shard-0")
+    browser.wait_for_substring(".shard-details", "could not be loaded")
+    browser.wait_for_texts("#notice a", ["node-1", "node-2"])
+
+
+def test_cluster_page_promises_no_inserts_without_a_majority_of_coordinators(cluster, browser):
+    browser.open_page(cluster.get_process("node-0")["url"], CLUSTER_PAGE)
+    browser.wait_for_texts("#verdict", ["healthy"])
+    # The status of the few seconds before the nodes' own requests to the store time out.
+    status = cluster.get_status() | {"health": "degraded"}
+    for coordinator, state in zip(status["coordinators"], ["unreachable", "unreachable", "leaderless"]):
+        coordinator["state"] = state
+    browser.run_script("window.fetch = async () => new Response(arguments[0])", json.dumps(status))
+    browser.wait_for_substring(".statistics", "Coordinators voting0 / 3")
+    assert browser.get_texts("#availability")[0].startswith("Inserts may fail")
+    assert "writable" not in browser.get_texts(".statistics")[0]
+
+
+def test_the_title_of_a_hidden_tab_claims_no_health(cluster, browser):
+    browser.open_page(cluster.get_process("node-0")["url"], CLUSTER_PAGE)
+    browser.wait_for_texts("#verdict", ["healthy"])
+    browser.run_script("""
+        Object.defineProperty(document, "hidden", {value: true});
+        document.dispatchEvent(new Event("visibilitychange"));""")
+    assert browser.driver.title == "Cluster status unknown · Wintrail"

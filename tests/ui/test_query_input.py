@@ -5,7 +5,7 @@ import time
 
 import pytest
 from local_cluster import LocalCluster
-from search_helpers import MESSAGES, insert_lines
+from search_helpers import MESSAGES, call_function, insert_lines
 from selenium.webdriver import Keys
 
 BASE_PORT = 20500
@@ -17,11 +17,6 @@ def cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("input"), BASE_PORT, ["--shards", "1"],
                       ["--part-interval", "20ms"]) as cluster:
         yield cluster
-
-
-def call_function(browser, module, name, *arguments):
-    return browser.run_script("return import(arguments[0]).then((module) => module[arguments[1]](...arguments[2]))",
-                              f"/ui/{module}.js", name, list(arguments))
 
 
 def test_an_id_is_found_in_messages_and_fields_through_the_index(cluster, open_search, browser):

@@ -5,7 +5,7 @@ import { clearNotice, showNotice } from "../common/notice.js";
 import { isForbidden, makeOtherNodeLinks, pollStatus } from "../common/status_poller.js";
 import { addTenant, getTenant, updateHeaderLinks } from "../common/tenant.js";
 import { formatTime, getTimeZoneName } from "../common/time.js";
-import { showSignOutButton } from "../common/token.js";
+import { showSignOutButton, watchSession } from "../common/token.js";
 import { showCoordinatorTable } from "./coordinator_table.js";
 import { showNodeTable } from "./node_table.js";
 import { fetchLocalParts, makeShardDetails } from "./shard_details.js";
@@ -16,11 +16,12 @@ import { makeSummary } from "./summary.js";
 /** @import { ClusterStatus, View } from "./status.js" */
 
 const POLL_INTERVAL_MS = 2000;
+const STATUS_ELEMENT_IDS = ["updated", "summary", "shard-map", "shard-details", "shards", "nodes", "coordinators"];
 
 const page = getElement("cluster-page");
 /** @type {ClusterStatus | undefined} */
 let status;
-/** @type {{shard: string, parts: import("./shard_details.js").Part[] | undefined} | undefined} */
+/** @type {{shard: string, parts: import("./shard_details.js").LocalParts} | undefined} */
 let localReplica;
 
 /** @returns {View} */
@@ -75,16 +76,30 @@ function showStatus(newStatus) {
   status = newStatus;
   document.title = `Cluster ${status.health} · Wintrail`;
   page.classList.remove("stale");
+  if (document.hidden) markStatusStale();
   clearNotice();
   setChildren(getElement("updated"), `Updated ${formatTime(Date.now()).slice(11, 19)} ${getTimeZoneName()}`);
   refreshPage();
 }
 
-/** @param {unknown} error */
-function showFailure(error) {
+function markStatusStale() {
   document.title = "Cluster status unknown · Wintrail";
   page.classList.add("stale");
+}
+
+function discardStatus() {
+  status = localReplica = undefined;
+  markStatusStale();
+  page.hidden = true;
+  for (const id of STATUS_ELEMENT_IDS) setChildren(getElement(id));
+  showNotice("warning", "Status unknown");
+}
+
+/** @param {unknown} error */
+function showFailure(error) {
+  markStatusStale();
   if (isForbidden(error)) {
+    discardStatus();
     return showNotice("warning", "This token cannot see the cluster",
       makeElement("span", {}, "It is bound to tenants, and this page covers all of them. Sign out to use another."),
       makeElement("a", { href: addTenant("./") }, "Back to the search"));
@@ -96,6 +111,9 @@ function showFailure(error) {
 setChildren(getElement("legend"),
   ...REPLICA_CONDITIONS.map((condition) => makeLegendEntry({ "data-condition": condition }, condition)));
 addEventListener("popstate", refreshPage);
+// A hidden tab does not poll, but its title stays visible.
+document.addEventListener("visibilitychange", () => document.hidden && markStatusStale());
+watchSession(discardStatus);
 updateHeaderLinks();
 showSignOutButton();
 pollStatus(POLL_INTERVAL_MS, showStatus, showFailure);

@@ -13,12 +13,13 @@ import { describeReplica, getBlockRange, getReplicaProblem } from "./status.js";
  * @typedef {BlockRange & {name: string, level: number, rows: number, bytes: number, min_timestamp: string,
  *   max_timestamp: string}} Part
  */
+/** @typedef {Part[] | ApiError | undefined} LocalParts Undefined if this node has no active replica of the shard. */
 
 const REQUEST_TIMEOUT_MS = 10_000;
 
 /**
  * @param {string} shard
- * @returns {Promise<Part[] | undefined>} Undefined unless this node has an active replica of `shard`.
+ * @returns {Promise<LocalParts>}
  */
 export async function fetchLocalParts(shard) {
   try {
@@ -26,7 +27,7 @@ export async function fetchLocalParts(shard) {
     const { state, parts } = await callApi(`shards/${encodeURIComponent(shard)}`, { timeoutMs: REQUEST_TIMEOUT_MS });
     return state === "active" ? parts : undefined;
   } catch (error) {
-    if (error instanceof ApiError) return undefined;
+    if (error instanceof ApiError) return error.status === 404 ? undefined : error;
     throw error;
   }
 }
@@ -34,12 +35,15 @@ export async function fetchLocalParts(shard) {
 /**
  * @param {Shard} shard
  * @param {ClusterNode[]} nodes
+ * @param {ApiError | undefined} error
  */
-function makeReplicaLinks(shard, nodes) {
+function makeReplicaLinks(shard, nodes, error) {
   const links = nodes.filter((node) => node.reachable && shard.placement.includes(node.name))
     .flatMap((node) => [" ", makeNodeLink(node)]);
-  return makeElement("p", { class: "muted" },
-    "This node has no active replica of the shard. Its parts are listed on:", ...links);
+  const reason = error
+    ? `The shard's parts could not be loaded: ${error.message}. They`
+    : "This node has no active replica of the shard. Its parts";
+  return makeElement("p", { class: "muted" }, `${reason} are listed on:`, ...links);
 }
 
 /** @param {Part[]} parts */
@@ -59,11 +63,12 @@ function makePartTable(parts) {
 
 /**
  * @param {Shard} shard
- * @param {Part[] | undefined} parts
+ * @param {LocalParts} localParts
  * @param {ClusterNode[]} nodes
  * @param {View} view
  */
-export function makeShardDetails(shard, parts, nodes, view) {
+export function makeShardDetails(shard, localParts, nodes, view) {
+  const [parts, error] = localParts instanceof ApiError ? [undefined, localParts] : [localParts, undefined];
   const replicaRanges = shard.replicas.map((replica) => [getBlockRange(replica) ?? []].flat());
   const ranges = [...replicaRanges.flat(), ...(parts ?? [])];
   const firstBlock = Math.min(...ranges.map((range) => range.first_block));
@@ -92,5 +97,5 @@ export function makeShardDetails(shard, parts, nodes, view) {
     makeTable(["Replica", axis, "Position", "Parts", "To fetch"], rows, [2, 3, 4]),
     makeElement("ul", { class: "replica-problems" }, ...shard.replicas.map((replica) =>
       getReplicaProblem(replica) !== "" && makeElement("li", {}, `${replica.node}: ${getReplicaProblem(replica)}`))),
-    parts ? parts.length > 0 && makePartTable(parts) : makeReplicaLinks(shard, nodes));
+    parts ? parts.length > 0 && makePartTable(parts) : makeReplicaLinks(shard, nodes, error));
 }

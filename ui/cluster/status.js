@@ -62,6 +62,7 @@ import { formatBytes, formatCount } from "../common/format.js";
 /**
  * @typedef {object} ClusterStatus
  * @property {Health} health
+ * @property {string} served_by
  * @property {string} cluster_id
  * @property {number} epoch
  * @property {boolean} store_quorum

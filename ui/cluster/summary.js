@@ -9,10 +9,20 @@ const MAX_FINDING_COUNT = 12;
 const RETENTION_UNITS = /** @type {const} */ ([["day", 86_400], ["hour", 3600], ["minute", 60]]);
 
 /**
+ * The coordinators are asked for each status, whereas `store_quorum` lasts until the nodes' own requests time out.
+ * @param {ClusterStatus} status
+ */
+function hasVotingMajority({ coordinators }) {
+  const voters = coordinators.filter(({ state }) => state !== "learner");
+  return 2 * voters.filter(({ state }) => state === "voting").length > voters.length;
+}
+
+/**
  * What works and what does not.
  * @param {ClusterStatus} status
  */
-function describeAvailability({ health, shards }) {
+function describeAvailability(status) {
+  const { health, shards } = status;
   if (health === "healthy") return "Every replica is active.";
   /** @type {(subject: string, ability: "accepts_inserts" | "serves_queries") => string} */
   const describeAbility = (subject, ability) => {
@@ -22,7 +32,10 @@ function describeAvailability({ health, shards }) {
   };
   const hasPartialResults = shards.some((shard) => !shard.serves_queries) &&
     shards.some((shard) => shard.replicas.some((replica) => replica.state === "active"));
-  return `${describeAbility("Inserts", "accepts_inserts")} ${describeAbility("Queries", "serves_queries")}` +
+  const inserts = !hasVotingMajority(status) && shards.some((shard) => shard.accepts_inserts)
+    ? "Inserts may fail, because this node finds no majority of voting coordinators."
+    : describeAbility("Inserts", "accepts_inserts");
+  return `${inserts} ${describeAbility("Queries", "serves_queries")}` +
     (hasPartialResults ? ' "Search what is available" still reads the active replicas.' : "");
 }
 
@@ -31,7 +44,8 @@ function findStoreFault(status) {
   if (!status.store_quorum) return "no quorum";
   if (status.store_needs_restore) return "lost data";
   if (status.store_alarms.length > 0) return status.store_alarms.join(", ");
-  return status.store_write_error ? "read-only" : undefined;
+  if (status.store_write_error) return "read-only";
+  return hasVotingMajority(status) ? undefined : "quorum unconfirmed";
 }
 
 /** @param {number | null} seconds */

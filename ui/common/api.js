@@ -1,6 +1,6 @@
 // The client of the node's HTTP API.
 import { getTenant } from "./tenant.js";
-import { getToken, promptForToken } from "./token.js";
+import { getToken, promptForToken, waitForPrompt } from "./token.js";
 
 // Above the node's default limit on the time of a query, and above the wait of a tail.
 const REQUEST_TIMEOUT_MS = 60_000;
@@ -98,14 +98,16 @@ function describeTokenProblem({ status, message }) {
  */
 export async function callApi(path, options = {}) {
   for (;;) {
+    await waitForPrompt();
     const token = getToken();
     const { status, body } = await sendRequest(path, token, options);
     options.signal?.throwIfAborted();
+    if (getToken() !== token) continue; // The response was for a token that has been removed or replaced.
     if (status === 200) return (options.parseBody ?? JSON.parse)(body);
     const error = status === 0 ? new ApiError(0, "unreachable", body) : parseError(status, body);
     const tokenProblem = describeTokenProblem(error);
     if (tokenProblem === undefined) throw error;
-    if (getToken() === token) await promptForToken(token === null ? "" : tokenProblem);
+    await promptForToken(token === null ? "" : tokenProblem);
   }
 }
 

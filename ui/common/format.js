@@ -2,6 +2,7 @@
 
 const EXACT_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+const SCIENTIFIC_FORMAT = new Intl.NumberFormat("en-US", { notation: "scientific", maximumSignificantDigits: 3 });
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
 
 /** @param {number} count */
@@ -19,7 +20,8 @@ export function formatQuantity(count, noun) {
 
 /** @param {number} value */
 export function formatCompact(value) {
-  return COMPACT_FORMAT.format(value);
+  // The leading zeros of a small value would not fit beside a chart's axis.
+  return (value !== 0 && Math.abs(value) < 0.001 ? SCIENTIFIC_FORMAT : COMPACT_FORMAT).format(value);
 }
 
 /** @param {number} byteCount */

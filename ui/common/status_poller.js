@@ -1,6 +1,7 @@
 // Polls the cluster's status, and remembers its nodes for the time when this one stops answering.
 import { ApiError, callApi, waitForNextPoll } from "./api.js";
 import { makeElement } from "./dom.js";
+import { removeToken, waitForSignIn } from "./token.js";
 
 /** @import { ClusterNode, ClusterStatus } from "../cluster/status.js" */
 
@@ -10,7 +11,7 @@ const MAX_EXPECTED_LATENCY_MS = 3000;
 const MAX_SUGGESTED_NODE_COUNT = 5;
 
 /** @type {ClusterNode[]} */
-let knownNodes = [];
+let otherNodes = [];
 
 /**
  * Whether the node refuses the status to the token, which is then bound to tenants.
@@ -21,7 +22,7 @@ export function isForbidden(error) {
 }
 
 /**
- * Runs until the status is forbidden.
+ * If the status is forbidden, polling resumes with the next token.
  * @param {number} intervalMs
  * @param {(status: ClusterStatus) => void} onStatus
  * @param {(error: unknown) => void} onFailure Also called when an answer is overdue, although it may still arrive.
@@ -35,11 +36,11 @@ export async function pollStatus(intervalMs, onStatus, onFailure) {
     try {
       /** @type {ClusterStatus} */
       const status = await callApi("status", { timeoutMs: REQUEST_TIMEOUT_MS, overdue });
-      knownNodes = status.nodes;
+      otherNodes = status.nodes.filter((node) => node.name !== status.served_by);
       onStatus(status);
     } catch (error) {
       onFailure(error);
-      if (isForbidden(error)) return;
+      if (isForbidden(error)) await waitForSignIn();
     }
     await waitForNextPoll(intervalMs);
   }
@@ -51,12 +52,16 @@ export async function pollStatus(intervalMs, onStatus, onFailure) {
  */
 export function makeNodeLink({ name, url }) {
   const href = `${url.replace(/\/$/, "")}/ui/${location.pathname.split("/").at(-1)}${location.search}`;
-  return /^https?:\/\//.test(url) ? makeElement("a", { href }, name) : undefined;
+  // A sign-out on `node` cannot remove the token of this origin. A click with a modifier key leaves this tab open.
+  const onclick = (/** @type {Event} */ event) => {
+    if (event instanceof MouseEvent && (event.ctrlKey || event.metaKey || event.shiftKey)) return;
+    if (new URL(href).origin !== location.origin) removeToken();
+  };
+  return /^https?:\/\//.test(url) ? makeElement("a", { href, onclick }, name) : undefined;
 }
 
 /** Undefined if no other node is known. */
 export function makeOtherNodeLinks() {
-  const otherNodes = knownNodes.filter((node) => node.url !== location.origin);
   // A node that reaches no other may be the one that is cut off.
   const nodes = otherNodes.some((node) => node.reachable) ? otherNodes.filter((node) => node.reachable) : otherNodes;
   const links = nodes.slice(0, MAX_SUGGESTED_NODE_COUNT).map(makeNodeLink);

@@ -45,6 +45,17 @@ export function formatShortTime(timeMs) {
 }
 
 /**
+ * Adds the zone offset if parseTime needs it, as in the hour that repeats at the end of daylight saving time.
+ * @param {number} timeMs
+ */
+export function formatUnambiguousTime(timeMs) {
+  const text = formatShortTime(timeMs);
+  if (parseTime(text) === timeMs) return text;
+  const offsetMs = getZoneOffsetMs(timeMs);
+  return `${text} ${offsetMs < 0 ? "-" : "+"}${formatRfc3339(Math.abs(offsetMs)).slice(11, 16)}`;
+}
+
+/**
  * @param {Record<string, string | undefined>} groups Of CALENDAR_TIME.
  * @param {number} referenceMs
  */
@@ -108,11 +119,30 @@ export function formatDuration(durationMs) {
 }
 
 /**
+ * Returns "1m30s".
+ * @param {number} durationMs A positive integer.
+ */
+export function formatExactDuration(durationMs) {
+  return Object.entries(UNIT_MS).map(([unit, unitMs], index, units) => {
+    const count = Math.floor((durationMs % (units[index - 1]?.[1] ?? Infinity)) / unitMs);
+    return count > 0 ? `${count}${unit}` : "";
+  }).join("");
+}
+
+/**
  * Unlike a Unix time, RFC 3339 is unambiguous near 1970.
  * @param {number} timeMs
  */
 export function formatRfc3339(timeMs) {
   return new Date(timeMs).toISOString();
+}
+
+/**
+ * A window is (t - length, t], so the one that ends a nanosecond before `endMs` is [endMs - length, endMs).
+ * @param {number} endMs
+ */
+export function formatEvaluationTime(endMs) {
+  return formatRfc3339(endMs - 1).replace("Z", "999999Z");
 }
 
 /** @param {TimeRange} range */

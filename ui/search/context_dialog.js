@@ -6,7 +6,7 @@ import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
 import { fetchLines, getServiceLabel, isStandardField, listFields, resolveField } from "./log_line.js";
 import { escapeText } from "./log_text.js";
-import { addFilter } from "./logql.js";
+import { addFieldFilter, addFilter } from "./logql.js";
 
 /** @import { Parameters } from "../common/api.js" */
 /** @import { LogLine } from "./log_line.js" */
@@ -69,10 +69,10 @@ async function locateLine({ line, duplicateIndex, isForward }, form, signal) {
   const newer = new LineReader(
     { ...form, start: boundary, end: formatRfc3339(timeMs + CONTEXT_RANGE_MS), direction: "forward" }, signal);
   const [scanned, opposite] = isForward ? [newer, older] : [older, newer];
-  const fields = listFields(line);
+  const fieldsByName = Map.groupBy(listFields(line), (field) => field.name);
   // The query may have added or dropped fields, so only those that both lines have are compared.
   const isSameLine = (/** @type {LogLine} */ other) => other.message === line.message &&
-    listFields(other).every(({ name, text }) => (fields.find((field) => field.name === name)?.text ?? text) === text);
+    listFields(other).every(({ name, text }) => fieldsByName.get(name)?.some((field) => field.text === text) ?? true);
   let index = -1;
   do {
     await scanned.fetchPage();
@@ -81,25 +81,28 @@ async function locateLine({ line, duplicateIndex, isForward }, form, signal) {
   } while (index < 0 && scanned.hasMorePages && scanned.buffer.at(-1)?.timestamp === line.timestamp);
   opposite.buffer = scanned.buffer.splice(0, Math.max(index, 0)).reverse();
   // If the query rewrote the message, the stored lines at its timestamp are shown next to it.
-  return { older, newer, storedLine: index < 0 ? line : scanned.buffer.splice(0, 1)[0] };
+  return { older, newer, storedLine: index < 0 ? undefined : scanned.buffer.splice(0, 1)[0] };
 }
 
 /**
  * @param {HTMLElement} container
  * @param {Target} target
  * @param {Search} search
- * @param {string} query
+ * @param {import("./log_line.js").Field | undefined} sharedField
  * @param {AbortSignal} signal
  */
-async function showSurroundingLines(container, target, search, query, signal) {
+async function showSurroundingLines(container, target, search, sharedField, signal) {
+  const { line } = target;
   const rowOptions = { columns: search.rowOptions.columns, highlightPattern: search.rowOptions.highlightPattern };
   const progress = makeElement("p", { class: "muted", role: "status" }, "Loading…");
   const showProblem = (/** @type {unknown} */ error) =>
     setChildren(progress, makeElement("span", { class: "error-text" }, getErrorMessage(error)));
   setChildren(container, progress);
   try {
+    let query = line.service === undefined ? "{}" : addFilter("{}", getServiceLabel(line), "=", line.service);
+    if (sharedField) query = addFieldFilter(query, await resolveField(line, sharedField, search), "=");
     const { older, newer, storedLine } = await locateLine(target, { ...search.form, query }, signal);
-    const targetRow = makeLineRow(storedLine, rowOptions);
+    const targetRow = makeLineRow(storedLine ?? line, rowOptions);
     targetRow.classList.add("target");
     const list = makeElement("div", { class: "lines" }, targetRow);
     const olderButton = makeButton("Older lines", () => extendList(older, olderButton).catch(showProblem));
@@ -119,7 +122,8 @@ async function showSurroundingLines(container, target, search, query, signal) {
     };
     await Promise.all([extendList(older, olderButton), extendList(newer, newerButton)]);
     signal.throwIfAborted();
-    setChildren(progress);
+    setChildren(progress, !storedLine && "No stored line has this line's service, message and fields, as when the " +
+      "query has parsed or changed them. So its neighbours may be missing or out of order.");
     setChildren(container, olderButton, list, newerButton, progress);
     targetRow.scrollIntoView({ block: "center" });
     targetRow.querySelector("summary")?.focus();
@@ -135,7 +139,6 @@ async function showSurroundingLines(container, target, search, query, signal) {
  */
 export function openContextDialog(line, duplicateIndex, search) {
   const target = { line, duplicateIndex, isForward: search.state.isForward && !search.state.isLive };
-  const serviceQuery = line.service === undefined ? "{}" : addFilter("{}", getServiceLabel(line), "=", line.service);
   const fields = listFields(line).filter((field) => field.isScalar && !isStandardField(field));
   const container = makeElement("div", { class: "context-lines" });
   let controller = new AbortController();
@@ -143,14 +146,11 @@ export function openContextDialog(line, duplicateIndex, search) {
     makeElement("option", {}, "all lines"),
     ...fields.map((field) => makeElement("option", {}, `same ${escapeText(field.name, 60)}`)));
 
-  async function loadLines() {
+  function loadLines() {
     controller.abort();
     controller = new AbortController();
-    const { signal } = controller;
-    const selected = fields[scope.selectedIndex - 1];
-    const field = selected && await resolveField(line, selected, search).catch(() => selected);
-    const query = field ? addFilter(serviceQuery, field.label, "=", field.text) : serviceQuery;
-    if (!signal.aborted) showSurroundingLines(container, target, search, query, signal);
+    const signal = AbortSignal.any([controller.signal, search.signal]);
+    showSurroundingLines(container, target, search, fields[scope.selectedIndex - 1], signal);
   }
 
   const dialog = openDialog({ id: "context", "aria-label": "Surrounding lines" },
@@ -159,5 +159,7 @@ export function openContextDialog(line, duplicateIndex, search) {
       makeElement("span", { class: "spacer" }), makeElement("button", {}, "Close")),
     container);
   dialog.addEventListener("close", () => controller.abort());
+  // The next search may be of another tenant or token.
+  search.signal.addEventListener("abort", () => dialog.remove());
   loadLines();
 }

@@ -5,9 +5,9 @@ import { showNotice } from "../common/notice.js";
 import { makeOtherNodeLinks } from "../common/status_poller.js";
 import { addTenant } from "../common/tenant.js";
 import { parseDuration } from "../common/time.js";
-import { isId, isPlainText, makeMessageQuery, makeTextQuery, suggestQuery } from "./query_input.js";
+import { isId, isPlainText, makeFieldQuery, makeMessageQuery, makeTextQuery, suggestQuery } from "./query_input.js";
 
-/** @import { Search } from "./search.js" */
+/** @import { Coverage, Search } from "./search.js" */
 
 const WIDER_RANGES = ["1h", "24h", "7d", "30d"];
 
@@ -31,11 +31,23 @@ function formatInsertCommand(tenant) {
   return `echo hello | wintrail insert --url ${location.origin}${tenantFlag}`;
 }
 
+/** @param {Coverage} coverage */
+export function isEveryShardMissing({ positions, missing_shards: missingShards = [] }) {
+  return missingShards.length > 0 && Object.keys(positions).length === 0;
+}
+
 /**
  * @param {Search} search
- * @param {string} title
+ * @param {string} title Applies only if no shard is missing.
+ * @param {Coverage} coverage
  */
-export function showEmptyState({ state, range, form, navigate }, title) {
+export function showEmptyState({ state, range, form, navigate }, title, coverage) {
+  if (coverage.missing_shards?.length) {
+    return setChildren(getElement("results-footer"), makeElement("div", { class: "empty-state" },
+      makeElement("h2", {},
+        isEveryShardMissing(coverage) ? "Nothing could be searched" : "No matches in the available shards"),
+      makeElement("p", {}, "The missing shards may hold matching lines.")));
+  }
   const widerRange = WIDER_RANGES.find((since) => parseDuration(since) > range.endMs - range.startMs);
   const hasFilters = form.query !== "{}";
   setChildren(getElement("results-footer"), makeElement("div", { class: "empty-state" },
@@ -82,6 +94,11 @@ export function showFailure({ state, form, navigate }, error, title = "The searc
     navigate({ query: makeMessageQuery(state.query) });
     return showNotice("warning", "Only messages were searched",
       makeElement("span", {}, "Fields can be searched once every node is upgraded."));
+  }
+  if (isPlainText(state.query) && text.includes("expected ')', found ','")) {
+    navigate({ query: makeFieldQuery(state.query) });
+    return showNotice("warning", "Services and levels were not searched",
+      makeElement("span", {}, "They can be searched once every node is upgraded."));
   }
   const position = /line (\d+), column (\d+)/.exec(text);
   showNotice("error", "The query is invalid", message,

@@ -6,7 +6,7 @@ import { getRangeParameters } from "../common/time.js";
 import { abbreviateText, escapeText } from "./log_text.js";
 
 /** @import { TimeRange } from "../common/time.js" */
-/** @import { Search } from "./search.js" */
+/** @import { Coverage, Search } from "./search.js" */
 /** @typedef {{value: string, count: number}} ValueCount */
 
 const INDEXED_LABELS = ["service", "level"];
@@ -48,14 +48,21 @@ function addFieldSection(search, label, range) {
 
   async function showValues() {
     try {
-      /** @type {{values: ValueCount[], truncated: boolean}} */
-      const { values, truncated } = await callApi(`fields/${encodeURIComponent(label)}/values`,
+      /** @type {Coverage & {values: ValueCount[], truncated: boolean, counts_complete: boolean}} */
+      const response = await callApi(`fields/${encodeURIComponent(label)}/values`,
         { form: { ...search.form, ...getRangeParameters(range), limit }, signal: search.signal });
+      search.reportCoverage(response);
+      const { values, truncated, counts_complete: areCountsComplete } = response;
+      const makeNote = (/** @type {string} */ text) => makeElement("p", { class: "muted" }, text);
       updateChildren(container, ...values.map((value) => makeValueRow(search, label, value, values[0].count)),
-        values.length === 0 && makeElement("p", { class: "muted" }, "No values"),
+        values.length === 0 &&
+          makeNote(response.missing_shards?.length ? "No values in the available shards" : "No values"),
+        !areCountsComplete &&
+          makeNote("Incomplete: this field has too many values to count, so the counts may be too low and frequent " +
+            "values may be missing. Narrow the search."),
         truncated && (limit < MAX_VALUE_COUNT
           ? makeButton("More values", showMoreValues, { class: "quiet" })
-          : makeElement("p", { class: "muted" }, `Only the ${limit} most frequent values`)));
+          : areCountsComplete && makeNote(`Only the ${limit} most frequent values`)));
     } catch (error) {
       setChildren(container, makeElement("p", { class: "error-text" }, getErrorMessage(error)));
     }
@@ -99,9 +106,12 @@ export async function showFields(search, range) {
   };
   addSections(INDEXED_LABELS);
   try {
-    /** @type {{fields: string[]}} */
-    const { fields } = await callApi("fields", { form: { ...form, ...getRangeParameters(range) }, signal });
-    addSections(fields);
+    /** @type {Coverage & {fields: string[], truncated: boolean}} */
+    const response = await callApi("fields", { form: { ...form, ...getRangeParameters(range) }, signal });
+    search.reportCoverage(response);
+    addSections(response.fields);
+    setChildren(getElement("field-notice"), response.truncated &&
+      "Incomplete: only the fields of the newest lines are listed. Narrow the search for others.");
     setChildren(getElement("field-error"));
   } catch (error) {
     if (!signal.aborted) setChildren(getElement("field-error"), getErrorMessage(error));
@@ -112,6 +122,7 @@ export async function showFields(search, range) {
 export function clearFields() {
   sectionUpdaters.clear();
   setChildren(list);
+  setChildren(getElement("field-notice"));
   setChildren(getElement("field-error"));
 }
 

@@ -1,6 +1,7 @@
 // The cluster's health in the header of the search page. A healthy cluster shows nothing.
 import { getElement, updateChildren } from "../common/dom.js";
 import { isForbidden, makeOtherNodeLinks, pollStatus } from "../common/status_poller.js";
+import { watchSession } from "../common/token.js";
 
 const POLL_INTERVAL_MS = 5000;
 
@@ -14,6 +15,11 @@ function showHealth(health) {
 }
 
 export function watchClusterHealth() {
+  watchSession(() => {
+    showHealth("unknown");
+    updateChildren(getElement("health"), "Status unknown");
+    updateChildren(getElement("failover"));
+  });
   pollStatus(POLL_INTERVAL_MS, (status) => showHealth(status.health),
     (error) => showHealth(isForbidden(error) ? undefined : "unknown"));
 }

@@ -2,7 +2,8 @@
 import { callApi } from "../common/api.js";
 import { getElement, makeButton, makeElement, makeLegendEntry, makeSvgElement, setChildren } from "../common/dom.js";
 import { formatCount, formatQuantity } from "../common/format.js";
-import { formatRfc3339, formatShortTime } from "../common/time.js";
+import { formatEvaluationTime, formatShortTime } from "../common/time.js";
+import { isEveryShardMissing } from "./explanations.js";
 import { getLevelStyle, LEVELS } from "./log_line.js";
 import { makeCountQuery } from "./logql.js";
 import { chooseStepMs, listStepTimes, showChart } from "./time_chart.js";
@@ -14,14 +15,6 @@ import { chooseStepMs, listStepTimes, showChart } from "./time_chart.js";
 const MAX_BUCKET_COUNT = 150;
 // From the axis upwards, so that errors share a baseline.
 const STACK_ORDER = [...LEVELS, "other"];
-
-/**
- * A window is (t - length, t], so the one that ends a nanosecond before `endMs` is [endMs - length, endMs).
- * @param {number} endMs
- */
-function formatEvaluationTime(endMs) {
-  return formatRfc3339(endMs - 1).replace("Z", "999999Z");
-}
 
 /**
  * @param {Bucket[]} buckets Adjacent, and of equal length.
@@ -39,7 +32,8 @@ async function fillBuckets(buckets, search) {
   };
   /** @type {MetricResponse} */
   const response = await callApi("query", { form, signal: search.signal });
-  search.reportMissingShards(response.missing_shards);
+  search.reportCoverage(response);
+  if (isEveryShardMissing(response)) throw new Error("every shard of this search is unavailable");
   for (const { labels, values } of response.series) {
     const level = getLevelStyle(labels.level);
     for (const [seconds, count] of values) {

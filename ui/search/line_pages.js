@@ -12,12 +12,13 @@ const PAGE_LINE_COUNT = 200;
 /**
  * Shows the first page, and loads the next whenever the end of the list becomes visible.
  * @param {import("./search.js").Search} search
- * @returns {Promise<number>} The line count of the first page.
+ * @returns {Promise<import("./log_line.js").LinePage>} The first page.
  */
 export async function showLinePages(search) {
   const { form, signal } = search;
   const list = getElement("lines");
   const footer = getElement("results-footer");
+  let lacksShards = false;
   const observer = new IntersectionObserver((entries) => {
     for (const { target, isIntersecting } of entries) {
       if (isIntersecting && target instanceof HTMLElement) target.click();
@@ -30,15 +31,20 @@ export async function showLinePages(search) {
     const startTime = performance.now();
     const page = await fetchLines("query", { ...form, ...position, limit: PAGE_LINE_COUNT }, signal);
     const elapsedMs = Math.round(performance.now() - startTime);
-    search.reportMissingShards(page.missing_shards);
+    search.reportCoverage(page);
     list.append(...page.lines.map((line) => makeLineRow(line, search.rowOptions)));
     fitColumns(getElement("scroller"));
     setChildren(getElement("progress"), `${formatQuantity(list.childElementCount, "line")} shown · ${elapsedMs} ms`);
     const cursor = page.next_cursor;
-    if (cursor === null) return setChildren(footer, "No more lines in this time range");
-    const button = makeButton("Load more", () => appendNextPage(cursor), { id: "load-more" });
-    setChildren(footer, button);
-    observer.observe(button);
+    lacksShards ||= Boolean(page.missing_shards?.length);
+    if (cursor === null) {
+      setChildren(footer, `No more lines in ${lacksShards ? "the available shards" : "this time range"}`);
+    } else {
+      const button = makeButton("Load more", () => appendNextPage(cursor), { id: "load-more" });
+      setChildren(footer, button);
+      observer.observe(button);
+    }
+    return page;
   }
 
   /** @param {string} cursor */
@@ -54,6 +60,5 @@ export async function showLinePages(search) {
     }
   }
 
-  await appendPage({ ...getRangeParameters(search.range), direction: search.state.isForward && "forward" });
-  return list.childElementCount;
+  return appendPage({ ...getRangeParameters(search.range), direction: search.state.isForward && "forward" });
 }

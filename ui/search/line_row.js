@@ -34,10 +34,10 @@ const linesByRow = new WeakMap();
  * @param {Element} row
  */
 function countDuplicatesAbove(row) {
-  const text = JSON.stringify(linesByRow.get(row));
+  const text = linesByRow.get(row)?.json;
   let count = 0;
   for (let other = row.previousElementSibling; other; other = other.previousElementSibling) {
-    if (JSON.stringify(linesByRow.get(other)) === text) ++count;
+    if (linesByRow.get(other)?.json === text) ++count;
   }
   return count;
 }
@@ -72,7 +72,7 @@ function makeLineDetails(line, options, openContext) {
   const details = makeElement("div", { class: "line-details" }, makeElement("div", { class: "toolbar" },
     openContext && makeButton("Surrounding lines", openContext),
     line.message !== "" && makeButton("Copy message", () => copyText(line.message)),
-    makeButton("Copy JSON", () => copyText(JSON.stringify(line)), { class: "copy-json" })));
+    makeButton("Copy JSON", () => copyText(line.json), { class: "copy-json" })));
   for (const field of listFields(line)) details.append(makeFieldRow(line, field, options));
   return details;
 }
@@ -92,7 +92,8 @@ function makeSummaryCells(line, { columns, highlightPattern }) {
   });
   // Fields that match come first, so that the row shows why it was found.
   const getRank = (/** @type {Field} */ field) => (highlightPattern?.test(field.text) ? 0 : 1);
-  const inlineFields = fields.filter((field) => !isStandardField(field) && !columns.includes(field.label))
+  const inlineFields = fields
+    .filter((field) => !isStandardField(field) && (field.isShadowed || !columns.includes(field.label)))
     .sort((left, right) => getRank(left) - getRank(right)).slice(0, MAX_INLINE_FIELD_COUNT)
     .flatMap((field, index) => [`${index > 0 ? " " : ""}${escapeText(field.name, MAX_VALUE_LENGTH)}=`,
       ...makeExcerpt(field.text, highlightPattern, MAX_VALUE_LENGTH)]);

@@ -4,11 +4,10 @@ import { getElement, makeButton, setChildren, updateChildren } from "../common/d
 import { formatCount, formatQuantity } from "../common/format.js";
 import { clearNotice } from "../common/notice.js";
 import { formatRfc3339, getRangeParameters } from "../common/time.js";
-import { showFailure } from "./explanations.js";
+import { showEmptyState, showFailure } from "./explanations.js";
 import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
 import { fetchLines } from "./log_line.js";
-import { resolveRange } from "./search_state.js";
 
 /** @import { Search } from "./search.js" */
 /** @typedef {import("./log_line.js").LinePage & {replacesList: boolean}} LiveUpdate The oldest line is first. */
@@ -77,9 +76,9 @@ async function fetchNewLines({ form: { query }, range, signal }, cursor) {
  * @param {Search} search
  * @returns {Promise<LiveUpdate>}
  */
-async function fetchAvailableLines({ form, state, signal }) {
-  const range = getRangeParameters(resolveRange(state.range));
-  const page = await fetchLines("query", { ...form, ...range, limit: MAX_ROW_COUNT }, signal);
+async function fetchAvailableLines(search) {
+  const range = getRangeParameters(search.getCurrentRange());
+  const page = await fetchLines("query", { ...search.form, ...range, limit: MAX_ROW_COUNT }, search.signal);
   return { ...page, lines: page.lines.reverse(), replacesList: true };
 }
 
@@ -102,7 +101,7 @@ export async function followLines(search) {
       const page = await (allowsPartial ? fetchAvailableLines(search) : fetchNewLines(search, cursor));
       if (hasFailed) clearNotice();
       hasFailed = false;
-      search.reportMissingShards(page.missing_shards);
+      search.reportCoverage(page);
       await waitWhilePaused(signal);
       cursor = page.next_cursor;
       lineCount = page.lines.length + (page.replacesList ? 0 : lineCount);
@@ -111,6 +110,7 @@ export async function followLines(search) {
       while (list.childElementCount > MAX_ROW_COUNT) list.lastElementChild?.remove();
       if (page.lines.length > 0) fitColumns(getElement("scroller"));
       showLineCount(search, lineCount, !page.replacesList && page.lines.length === MAX_ROW_COUNT);
+      if (lineCount === 0 && page.missing_shards?.length) showEmptyState(search, "No matching lines", page);
       await waitForNextPoll(allowsPartial ? PARTIAL_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
     } catch (error) {
       if (!(error instanceof ApiError && error.isTransient())) throw error;

@@ -1,24 +1,34 @@
-// Log lines as the API returns them. Numbers keep their source text, because a double cannot hold a 64-bit integer.
+// Log lines as the API returns them. Each keeps its JSON text, with every digit and every repeated key.
 import { callApi } from "../common/api.js";
 import { getNextTimestamp } from "../common/time.js";
+import { listJsonMembers, splitJson } from "./json_source.js";
 import { addFilter, getLabelName } from "./logql.js";
 
-/** @typedef {{timestamp: string, message: string, service?: string, level?: string}} LogLine */
-/** @typedef {{lines: LogLine[], next_cursor: string | null, missing_shards?: unknown[]}} LinePage */
-/** @typedef {{name: string, label: string, text: string, isScalar: boolean}} Field */
+/** @typedef {{json: string, timestamp: string, message: string, service?: string, level?: string}} LogLine */
+/** @typedef {import("./search.js").Coverage & {lines: LogLine[], next_cursor: string | null}} LinePage */
+/**
+ * @typedef {object} Field
+ * @property {string} name
+ * @property {string} label
+ * @property {string} text
+ * @property {boolean} isScalar
+ * @property {boolean} [isShadowed] A later field has the same label and another value.
+ */
 
 export const LEVELS = ["fatal", "error", "warn", "info", "debug", "trace"];
 
-// TypeScript does not declare the source text access of JSON.
-const ExactJson = /** @type {JSON & {rawJSON(text: string): object, isRawJSON(value: unknown): boolean}} */ (JSON);
-
-export function supportsExactNumbers() {
-  return "rawJSON" in JSON;
+/**
+ * @param {string} body
+ * @returns {LinePage}
+ */
+function parseLinePage(body) {
+  /** @type {LinePage} */
+  const page = JSON.parse(body);
+  const lineTexts = splitJson(Object.fromEntries(listJsonMembers(body)).lines);
+  const lines = page.lines.map(({ timestamp, message, service, level }, index) =>
+    ({ json: lineTexts[index], timestamp, message, service, level }));
+  return { ...page, lines };
 }
-
-/** @type {(key: string, value: unknown, context?: {source: string}) => unknown} */
-const preserveNumber = (_key, value, context) =>
-  typeof value === "number" && context ? ExactJson.rawJSON(context.source) : value;
 
 /**
  * @param {"query" | "tail"} endpoint
@@ -27,22 +37,31 @@ const preserveNumber = (_key, value, context) =>
  * @returns {Promise<LinePage>}
  */
 export function fetchLines(endpoint, form, signal) {
-  return callApi(endpoint, { form, signal, parseBody: (text) => JSON.parse(text, preserveNumber) });
+  return callApi(endpoint, { form, signal, parseBody: parseLinePage });
 }
 
 /**
- * @param {object} object
+ * @param {string} objectJson
  * @param {string[]} parentPath
- * @returns {Field[]} The leaves of `object`.
+ * @returns {Field[]}
  */
-export function listFields(object, parentPath = []) {
-  return Object.entries(object).flatMap(([key, value]) => {
+function listLeaves(objectJson, parentPath) {
+  return listJsonMembers(objectJson).flatMap(([key, json]) => {
     const path = [...parentPath, key];
-    const isScalar = typeof value !== "object" || value === null || ExactJson.isRawJSON(value);
-    if (!isScalar && !Array.isArray(value) && Object.keys(value).length > 0) return listFields(value, path);
-    const text = typeof value === "string" ? value : JSON.stringify(value);
-    return [{ name: path.join("."), label: getLabelName(path), text, isScalar }];
+    if (/^\{\s*"/.test(json)) return listLeaves(json, path);
+    const text = json.startsWith('"') ? JSON.parse(json) : json;
+    return [{ name: path.join("."), label: getLabelName(path), text, isScalar: !/^[{[]/.test(json) }];
   });
+}
+
+/**
+ * @param {LogLine} line
+ * @returns {Field[]}
+ */
+export function listFields(line) {
+  const fields = listLeaves(line.json, []);
+  const lastTexts = new Map(fields.map(({ label, text }) => [label, text]));
+  return fields.map((field) => ({ ...field, isShadowed: lastTexts.get(field.label) !== field.text }));
 }
 
 /**
@@ -51,7 +70,8 @@ export function listFields(object, parentPath = []) {
  * @param {LogLine} line
  */
 export function getServiceLabel(line) {
-  return "service_raw" in line && !("service_name" in line) ? "service_name" : "service";
+  const keys = listJsonMembers(line.json).map(([key]) => key);
+  return keys.includes("service_raw") && !keys.includes("service_name") ? "service_name" : "service";
 }
 
 /**
@@ -60,12 +80,12 @@ export function getServiceLabel(line) {
  * @param {LogLine} line
  * @param {Field} field
  * @param {import("./search.js").Search} search
- * @returns {Promise<{label: string, text: string}>}
+ * @returns {Promise<{label: string, text: string, isShadowed?: boolean}>}
  */
 export async function resolveField(line, field, { form, signal }) {
   if (field.name === "service") return { label: getServiceLabel(line), text: field.text };
   const label = /^(service|level|message|timestamp)_raw$/.exec(field.name)?.[1];
-  if (label === undefined) return field;
+  if (label === undefined || field.isShadowed) return field;
   const query = addFilter("{}", field.label, "=", field.text);
   const { lines } = await fetchLines("query",
     { ...form, query, start: line.timestamp, end: getNextTimestamp(line.timestamp), limit: 1 }, signal);

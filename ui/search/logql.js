@@ -9,8 +9,10 @@ const EQUALITY_STAGE_OR_STRING = new RegExp(`\\s*\\|\\s*(${EQUALITY})(?=\\s*(?:$
 const COMMENT_OR_STRING = new RegExp(`(${STRING})|(?:#|//).*|/\\*[^]*?\\*/`, "g");
 const PARENTHESIS_OR_STRING = new RegExp(`[()]|${STRING}`, "g");
 const WINDOW_OR_STRING = new RegExp(`\\[\\s*(\\d[\\w.]*)\\s*\\]|${STRING}`, "g");
-const OPERAND = `\\s*(?:any_field\\s*\\(\\s*(?:${STRING})\\s*\\)|${STRING})`;
+const OPERAND = `\\s*(?:any_field\\s*\\(\\s*(?:${STRING})[\\s\\w,]*\\)|${STRING})`;
 const LINE_FILTER_OR_STRING = new RegExp(`(\\|[=~])(${OPERAND}(?:\\s*or${OPERAND})*)|${STRING}`, "g");
+const LABEL_STAGE_OR_STRING = new RegExp(
+  `(\\|\\s*(?:json|logfmt|regexp|pattern|unpack|label_format|drop|keep)\\b)|${STRING}`, "gi");
 const METACHARACTER = /[\\^$.*+?()[\]{}|]/g;
 
 /** @type {Record<string, number>} */
@@ -77,25 +79,29 @@ function parseWindow(text = "") {
 }
 
 /**
- * The shortest range, such as [1m], of a metric query; Infinity if it has none.
+ * The lengths of the ranges, such as [1m], of a metric query.
  * @param {string} query
  */
-export function getMinWindowMs(query) {
-  return Math.min(...[...removeComments(query).matchAll(WINDOW_OR_STRING)].map(([, window]) => parseWindow(window)));
+export function listWindowsMs(query) {
+  return [...removeComments(query).matchAll(WINDOW_OR_STRING)].map(([, window]) => parseWindow(window))
+    .filter(Number.isFinite);
 }
 
 /**
  * @param {string} query A metric query.
- * @param {number} minWindowMs
+ * @param {(windowMs: number) => number} getNewWindowMs
  */
-export function widenWindows(query, minWindowMs) {
-  return removeComments(query).replace(WINDOW_OR_STRING,
-    (match, window) => (parseWindow(window) < minWindowMs ? `[${minWindowMs}ms]` : match));
+export function mapWindows(query, getNewWindowMs) {
+  return removeComments(query).replace(WINDOW_OR_STRING, (match, window) => {
+    const windowMs = parseWindow(window);
+    return windowMs === Infinity || getNewWindowMs(windowMs) === windowMs ? match : `[${getNewWindowMs(windowMs)}ms]`;
+  });
 }
 
 /**
  * Replaces the matchers that the new one repeats or contradicts. Service and level go into the selector, where they
- * use the index. Others go last, because a parser may make them.
+ * use the index. Others go last, because a parser may make them. After a stage that changes labels, every matcher
+ * goes last, and those before that stage remain, because they compare other values.
  * @param {string} query A log query.
  * @param {string} label
  * @param {string} operator
@@ -109,14 +115,31 @@ export function addFilter(query, label, operator, value) {
   };
   const newMatcher = `${label}${operator}${JSON.stringify(value)}`;
   const text = normalizeLogQuery(query);
+  const removeReplacedStages = (/** @type {string} */ stages) =>
+    stages.replace(EQUALITY_STAGE_OR_STRING, (match, matcher) => (matcher && isReplaced(matcher) ? "" : match));
+  const labelStage = [...text.matchAll(LABEL_STAGE_OR_STRING)].findLast(([, stage]) => stage !== undefined);
+  if (labelStage) {
+    return `${text.slice(0, labelStage.index)}${removeReplacedStages(text.slice(labelStage.index))} | ${newMatcher}`;
+  }
   const [selector = "", matcherList = ""] = SELECTOR.exec(text) ?? [];
   const matchers = (matcherList.match(SELECTOR_MATCHER) ?? []).map((matcher) => matcher.trim())
     .filter((matcher) => matcher !== "" && !isReplaced(matcher));
-  const pipeline = text.slice(selector.length)
-    .replace(EQUALITY_STAGE_OR_STRING, (match, matcher) => (matcher && isReplaced(matcher) ? "" : match));
+  const pipeline = removeReplacedStages(text.slice(selector.length));
   return ["service", "service_name", "level"].includes(label)
     ? `{${[...matchers, newMatcher].join(", ")}}${pipeline}`
     : `{${matchers.join(", ")}}${pipeline} | ${newMatcher}`;
+}
+
+/**
+ * A label selects only the last of the fields that share it, so an earlier one is found by its value in any field.
+ * @param {string} query A log query.
+ * @param {{label: string, text: string, isShadowed?: boolean}} field
+ * @param {"=" | "!="} operator
+ */
+export function addFieldFilter(query, { label, text, isShadowed }, operator) {
+  if (!isShadowed) return addFilter(query, label, operator, text);
+  const pattern = JSON.stringify(`^${escapeRegularExpression(text)}$`);
+  return `${normalizeLogQuery(query)} ${operator === "=" ? "|~" : "!~"} any_field(${pattern})`;
 }
 
 /**

@@ -3,11 +3,10 @@ import { copyText, getElement, getTypedElement, setChildren } from "../common/do
 import { showNotice } from "../common/notice.js";
 import { updateHeaderLinks } from "../common/tenant.js";
 import { getTimeZoneName, toggleTimeZone } from "../common/time.js";
-import { showSignOutButton } from "../common/token.js";
+import { showSignOutButton, watchSession } from "../common/token.js";
 import { watchClusterHealth } from "./health_badge.js";
 import { bindKeys } from "./keyboard.js";
 import { togglePause } from "./live_tail.js";
-import { supportsExactNumbers } from "./log_line.js";
 import { Search } from "./search.js";
 import { bindForm, readTextInputs, showFormState } from "./search_form.js";
 import { formatUrl, readState, transformRange } from "./search_state.js";
@@ -46,7 +45,7 @@ function navigateTo(change) {
  * @param {number} scale
  */
 function changeRange(shift, scale) {
-  search.zoomToRange(transformRange(search.range, shift, scale));
+  search.zoomToRange(transformRange(search.getCurrentRange(), shift, scale));
 }
 
 function toggleLiveTail() {
@@ -65,7 +64,12 @@ function switchTimeZone() {
 
 // A relative range would show other lines by the time that the link is opened.
 function copyLink() {
-  copyText(formatUrl(search.state.isLive ? search.state : { ...search.state, range: search.range }));
+  copyText(formatUrl({ ...search.state, range: search.getCurrentRange(), isLive: false }));
+}
+
+function discardPreviousTenant() {
+  search.discardResults();
+  setChildren(getElement("hint"), "Press Enter to search this tenant.");
 }
 
 function bindControls() {
@@ -88,15 +92,13 @@ function bindControls() {
   for (const { id, action } of controls) if (id) getElement(id).addEventListener("click", action);
   bindKeys(Object.fromEntries(controls.flatMap(({ key, action }) => (key ? [[key, action]] : []))));
   bindForm(navigateTo);
+  getElement("tenant").addEventListener("input", discardPreviousTenant);
   addEventListener("popstate", loadSearch);
+  watchSession(() => search.discardResults(), loadSearch);
 }
 
-if (supportsExactNumbers()) {
-  bindControls();
-  showSignOutButton();
-  loadSearch();
-  if (readTextInputs().query === "") getElement("query").focus();
-  watchClusterHealth();
-} else {
-  showNotice("error", "This browser would round 64-bit integers, because it lacks JSON.rawJSON. Use a newer one.");
-}
+bindControls();
+showSignOutButton();
+loadSearch();
+if (readTextInputs().query === "") getElement("query").focus();
+watchClusterHealth();

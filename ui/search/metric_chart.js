@@ -1,13 +1,15 @@
 // The result of a metric query: a line for each series, and a table of their values.
 import { callApi } from "../common/api.js";
 import { getElement, makeElement, makeLegendEntry, makeSvgElement, makeTable, setChildren } from "../common/dom.js";
-import { formatCount } from "../common/format.js";
-import { formatDuration, formatShortTime, getRangeParameters } from "../common/time.js";
+import { formatCount, formatQuantity } from "../common/format.js";
+import { formatDuration, formatEvaluationTime, formatExactDuration, formatShortTime } from "../common/time.js";
+import { isEveryShardMissing } from "./explanations.js";
 import { escapeText } from "./log_text.js";
-import { getMinWindowMs, widenWindows } from "./logql.js";
+import { listWindowsMs, mapWindows } from "./logql.js";
 import { chooseStepMs, showChart } from "./time_chart.js";
 
 /** @import { TimeRange } from "../common/time.js" */
+/** @import { Coverage, MetricResponse, Search } from "./search.js" */
 /**
  * @typedef {object} Series
  * @property {string} name
@@ -22,7 +24,8 @@ const PREFERRED_STEP_COUNT = 240;
 const MAX_STEP_COUNT = 3000;
 const MAX_SERIES_COUNT = 50;
 const MAX_TOOLTIP_SERIES_COUNT = 10;
-const VALUE_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 4 });
+const VALUE_FORMAT = new Intl.NumberFormat("en-US",
+  { maximumFractionDigits: 4, maximumSignificantDigits: 3, roundingPriority: "morePrecision" });
 
 /** @param {Record<string, string>} labels */
 function formatLabels(labels) {
@@ -64,30 +67,63 @@ function makeSeriesTable(series, ageSuffix) {
  * @param {TimeRange} range
  */
 function planSteps(query, range) {
-  const windowMs = Math.floor(getMinWindowMs(query));
+  const windowMs = Math.floor(Math.min(...listWindowsMs(query)));
   const widensWindows = range.endMs - range.startMs > MAX_STEP_COUNT * windowMs;
   const stepMs = widensWindows
     ? chooseStepMs(range, MAX_STEP_COUNT)
     : Math.min(chooseStepMs(range, PREFERRED_STEP_COUNT), windowMs);
-  return { stepMs, widensWindows, query: widensWindows ? widenWindows(query, stepMs) : query };
+  return { stepMs, widensWindows, query: widensWindows ? mapWindows(query, (ms) => Math.max(ms, stepMs)) : query };
 }
 
 /**
- * @param {import("./search.js").Search} search
+ * Evaluates `query` at the end of each step, the last of which ends with `range`. So the first step may be shorter,
+ * and windows of one step then shrink with it, to count no line from before `range`.
+ * @param {Search} search
+ * @param {string} query
  * @param {TimeRange} range
- * @returns {Promise<number>} The number of series.
+ * @param {number} stepMs
+ * @returns {Promise<MetricResponse & {firstEndMs: number, lookbackMs: number}>} The first sample's longest window
+ *   begins `lookbackMs` before `range`.
+ */
+async function fetchSamples({ form, signal }, query, range, stepMs) {
+  const firstStepMs = (range.endMs - range.startMs) % stepMs || stepMs;
+  const firstEndMs = range.startMs + firstStepMs;
+  const maxWindowMs = Math.max(...listWindowsMs(query));
+  const shrinksWindows = firstStepMs < stepMs && maxWindowMs === stepMs;
+  /** @type {(text: string, startMs: number, endMs: number) => Promise<MetricResponse> | []} */
+  const evaluateQuery = (text, startMs, endMs) => (startMs > endMs ? [] : callApi("query", {
+    form: {
+      ...form, query: text, start: formatEvaluationTime(startMs), end: formatEvaluationTime(endMs), step: `${stepMs}ms`,
+    },
+    signal,
+  }));
+  const responses = await Promise.all([
+    shrinksWindows ? evaluateQuery(mapWindows(query, () => firstStepMs), firstEndMs, firstEndMs) : [],
+    evaluateQuery(query, firstEndMs + (shrinksWindows ? stepMs : 0), range.endMs),
+  ].flat());
+  const seriesByLabels = Map.groupBy(responses.flatMap(({ series }) => series), ({ labels }) => JSON.stringify(labels));
+  return {
+    series: [...seriesByLabels.values()].map((pieces) =>
+      ({ labels: pieces[0].labels, values: pieces.flatMap(({ values }) => values) })),
+    positions: Object.assign({}, ...responses.map(({ positions }) => positions)),
+    missing_shards: form.allow_partial ? responses.flatMap((response) => response.missing_shards ?? []) : undefined,
+    firstEndMs,
+    lookbackMs: shrinksWindows ? 0 : Math.ceil(maxWindowMs - firstStepMs),
+  };
+}
+
+/**
+ * @param {Search} search
+ * @param {TimeRange} range
+ * @returns {Promise<{seriesCount: number, coverage: Coverage}>}
  */
 export async function showMetricChart(search, range) {
   const { stepMs, widensWindows, query } = planSteps(search.form.query, range);
-  // The last step is at the end of the range, so that the newest lines count.
-  const lastIndex = Math.floor((range.endMs - range.startMs) / stepMs);
-  const startMs = range.endMs - lastIndex * stepMs;
-  const getStepIndex = (/** @type {number} */ timeMs) => Math.round((timeMs - startMs) / stepMs);
-  const getStepTime = (/** @type {number} */ index) => startMs + index * stepMs;
-  const form = { ...search.form, query, ...getRangeParameters({ ...range, startMs }), step: `${stepMs}ms` };
-  /** @type {import("./search.js").MetricResponse} */
-  const response = await callApi("query", { form, signal: search.signal });
-  search.reportMissingShards(response.missing_shards);
+  const { firstEndMs, lookbackMs, ...response } = await fetchSamples(search, query, range, stepMs);
+  const getStepIndex = (/** @type {number} */ timeMs) => Math.round((timeMs - firstEndMs) / stepMs);
+  const getStepTime = (/** @type {number} */ index) => firstEndMs + index * stepMs;
+  const lastIndex = getStepIndex(range.endMs);
+  const nonFiniteCount = response.series.flatMap(({ values }) => values).filter(([, value]) => value === null).length;
 
   const allSeries = response.series.map(({ labels, values: samples }) => {
     const values = new Map(samples.flatMap(([seconds, value]) =>
@@ -102,11 +138,16 @@ export async function showMetricChart(search, range) {
   const series = allSeries.slice(0, MAX_SERIES_COUNT)
     .map((member, index) => ({ ...member, style: `--color: hsl(${210 + index * 137.5} 65% 55%)` }));
 
-  setChildren(getElement("total"), `${formatCount(allSeries.length)} series`);
-  setChildren(getElement("progress"), `Step ${formatDuration(stepMs)}`,
+  setChildren(getElement("total"), !isEveryShardMissing(response) && `${formatCount(allSeries.length)} series`);
+  setChildren(getElement("progress"), `Step ${formatExactDuration(stepMs)}`,
     widensWindows && makeElement("strong", {},
-      ` · shorter ranges in the query were widened to [${formatDuration(stepMs)}], so that every line counts`),
+      ` · shorter ranges in the query were widened to [${formatExactDuration(stepMs)}], so that every line counts`),
+    nonFiniteCount > 0 && makeElement("strong", {}, ` · omitted ${formatQuantity(nonFiniteCount, "sample")} ` +
+      "whose value is NaN or infinite"),
     allSeries.length > series.length && ` · showing the ${series.length} series with the highest values`);
+  setChildren(getElement("legend"), lookbackMs > 0 && makeElement("span", { class: "muted" },
+    `Each sample covers the query's range before it, so the first ones reach back to ` +
+      formatShortTime(range.startMs - lookbackMs)));
   setChildren(getElement("lines"),
     series.length > 0 && makeSeriesTable(series, typeof search.state.range === "string" ? "ago" : "before the end"));
   showChart({
@@ -117,16 +158,18 @@ export async function showMetricChart(search, range) {
     drawMarks: ({ getX, getY }) =>
       series.map((member) => drawSeries(member, (index, value) => `${getX(getStepTime(index))} ${getY(value)}`)),
     describeTime: (timeMs) => {
-      const index = getStepIndex(timeMs);
-      const entries = series.filter(({ values }) => values.has(index)).slice(0, MAX_TOOLTIP_SERIES_COUNT)
+      const index = Math.max(getStepIndex(timeMs), 0);
+      const sampledSeries = series.filter(({ values }) => values.has(index));
+      const entries = sampledSeries.slice(0, MAX_TOOLTIP_SERIES_COUNT)
         .map(({ name, style, values }) =>
           makeLegendEntry({ style }, name, makeElement("b", {}, VALUE_FORMAT.format(values.get(index) ?? NaN))));
+      const omittedCount = sampledSeries.length - entries.length;
       return {
-        range: { startMs: getStepTime(index - 1), endMs: getStepTime(index) },
-        tooltip: [formatShortTime(getStepTime(index)), ...entries],
+        range: { startMs: Math.max(getStepTime(index - 1), range.startMs), endMs: getStepTime(index) },
+        tooltip: [formatShortTime(getStepTime(index)), ...entries, omittedCount > 0 && `and ${omittedCount} more`],
       };
     },
     onZoom: search.zoomToRange,
   });
-  return allSeries.length;
+  return { seriesCount: allSeries.length, coverage: response };
 }

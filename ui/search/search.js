@@ -1,5 +1,5 @@
 // Runs one search, and shows its results.
-import { getErrorMessage, waitForNextPoll } from "../common/api.js";
+import { ApiError, getErrorMessage, waitForNextPoll } from "../common/api.js";
 import { getElement, makeButton, makeElement, setChildren } from "../common/dom.js";
 import { clearNotice, showNotice } from "../common/notice.js";
 import { openContextDialog } from "./context_dialog.js";
@@ -11,7 +11,7 @@ import { showLinePages } from "./line_pages.js";
 import { updateLineRow } from "./line_row.js";
 import { followLines } from "./live_tail.js";
 import { resolveField } from "./log_line.js";
-import { addFilter, isLogQuery, makeHighlightPattern } from "./logql.js";
+import { addFieldFilter, addFilter, isLogQuery, makeHighlightPattern } from "./logql.js";
 import { showMetricChart } from "./metric_chart.js";
 import { completeQuery, isPlainText } from "./query_input.js";
 import { resolveRange } from "./search_state.js";
@@ -21,9 +21,12 @@ import { clearChart } from "./time_chart.js";
 /** @import { SearchState } from "./search_state.js" */
 /** @typedef {(change: Partial<SearchState>) => void} Navigate */
 /**
- * @typedef {object} MetricResponse
- * @property {{labels: Record<string, string>, values: [number, number | null][]}[]} series
- * @property {unknown[]} [missing_shards]
+ * @typedef {object} Coverage
+ * @property {Record<string, unknown>} positions By shard, for those that were read.
+ * @property {unknown[]} [missing_shards] Absent unless the search allows partial results.
+ */
+/**
+ * @typedef {Coverage & {series: {labels: Record<string, string>, values: [number, number | null][]}[]}} MetricResponse
  */
 
 const LIVE_REFRESH_INTERVAL_MS = 5000;
@@ -50,7 +53,7 @@ export class Search {
     this.fieldActions = {
       addFilter: (label, operator, value) => navigate({ query: addFilter(query, label, operator, value) }),
       addFieldFilter: (line, field, operator) => resolveField(line, field, this).then(
-        ({ label, text }) => this.fieldActions.addFilter(label, operator, text),
+        (resolvedField) => navigate({ query: addFieldFilter(query, resolvedField, operator) }),
         (error) => this.signal.aborted || showFailure(this, error)),
       toggleColumn: (label) => navigate({
         columns: state.columns.includes(label)
@@ -71,6 +74,19 @@ export class Search {
     this.#controller.abort();
   }
 
+  discardResults() {
+    this.abortRequests();
+    this.#clearResults();
+    getElement("search-page").setAttribute("aria-busy", "false");
+  }
+
+  /** The range of a live search ends now. */
+  getCurrentRange() {
+    const { isLive, range } = this.state;
+    if (!isLive) return this.range;
+    return resolveRange(typeof range === "string" ? range : { ...range, endMs: Math.max(range.endMs, Date.now()) });
+  }
+
   /** @param {string[]} columns */
   showColumns(columns) {
     this.state.columns = this.rowOptions.columns = columns;
@@ -87,21 +103,20 @@ export class Search {
     setChildren(getElement("progress"), "Searching…");
     showInputHint(this);
     showColumnHeadings(this);
-    if (this.state.allowsPartial) this.reportMissingShards([]);
+    if (this.state.allowsPartial) this.reportCoverage({ positions: {}, missing_shards: [] });
     try {
       await (isMetric ? this.#showMetricResults() : this.#showLogResults());
       if (this.signal.aborted) return;
     } catch (error) {
       if (this.signal.aborted) return;
-      this.abortRequests();
-      this.#clearResults();
+      this.discardResults();
       showFailure(this, error);
     }
     page.setAttribute("aria-busy", "false");
   }
 
-  /** @param {unknown[] | undefined} shards Undefined unless the search allows partial results. */
-  reportMissingShards(shards) {
+  /** @param {Coverage} coverage */
+  reportCoverage({ missing_shards: shards }) {
     if (!shards) return;
     for (const shard of shards) this.#missingShards.add(JSON.stringify(shard));
     const missing = this.#missingShards.size > 0 ? `Missing shards: ${[...this.#missingShards].join(", ")}. ` : "";
@@ -120,26 +135,39 @@ export class Search {
 
   /** @param {(range: TimeRange) => Promise<void>} showRange Runs once, or periodically in a live search. */
   async #refreshPanel(showRange) {
-    for (let range = this.range; !this.signal.aborted; range = resolveRange(this.state.range)) {
-      await showRange(range);
+    while (!this.signal.aborted) {
+      await showRange(this.getCurrentRange());
       if (!this.state.isLive) return;
       await waitForNextPoll(LIVE_REFRESH_INTERVAL_MS);
     }
   }
 
   #showMetricResults() {
+    let hasFailed = false;
     return this.#refreshPanel(async (range) => {
-      if ((await showMetricChart(this, range)) > 0) setChildren(getElement("results-footer"));
-      else showEmptyState(this, "No series in this time range");
+      try {
+        const { seriesCount, coverage } = await showMetricChart(this, range);
+        if (hasFailed) clearNotice();
+        hasFailed = false;
+        this.reportCoverage(coverage);
+        if (seriesCount > 0) setChildren(getElement("results-footer"));
+        else showEmptyState(this, "No series in this time range", coverage);
+      } catch (error) {
+        if (!(this.state.isLive && error instanceof ApiError && error.isTransient())) throw error;
+        hasFailed = true;
+        setChildren(getElement("progress"), "Reconnecting…");
+        showFailure(this, error, "Live is interrupted");
+      }
     });
   }
 
   async #showLogResults() {
     // The lines are requested first, because a browser opens only six connections to a node.
-    const lineCount = this.state.isLive ? followLines(this) : showLinePages(this);
+    const firstPage = this.state.isLive ? followLines(this) : showLinePages(this);
     const panels = Promise.all([this.#showVolume(), this.#refreshPanel((range) => showFields(this, range))]);
     const emptyTitle = isPlainText(this.state.query) ? "No line has this text" : "No matching lines";
-    if ((await lineCount) === 0) showEmptyState(this, `${emptyTitle} in this time range`);
+    const page = await firstPage;
+    if (page?.lines.length === 0) showEmptyState(this, `${emptyTitle} in this time range`, page);
     await panels;
   }
 

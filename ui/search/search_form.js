@@ -1,6 +1,6 @@
 // The query input and the time range picker.
 import { getElement, getTypedElement, makeElement, setChildren } from "../common/dom.js";
-import { formatShortTime, parseTimeRange } from "../common/time.js";
+import { formatUnambiguousTime, parseTimeRange } from "../common/time.js";
 
 /** @import { SearchState } from "./search_state.js" */
 
@@ -52,8 +52,8 @@ export function showFormState(state, range) {
     makeElement("option", { value }, value === CUSTOM_RANGE ? "Custom range" : `Last ${value}`)));
   rangeSelect.value = selected;
   getElement("custom-range").hidden = selected !== CUSTOM_RANGE;
-  startInput.value = formatShortTime(range.startMs);
-  endInput.value = formatShortTime(range.endMs);
+  startInput.value = formatUnambiguousTime(range.startMs);
+  endInput.value = formatUnambiguousTime(range.endMs);
 }
 
 /** @param {import("./search.js").Navigate} navigate */

@@ -1,0 +1,29 @@
+# The web UI's filters and hints selected other lines than it showed
+
+Found by an independent tester (a model) of the web UI in Chromium, except the surrounding lines, which were found while fixing the others.
+
+## Cause
+
+| Symptom | Cause |
+|---|---|
+| A parsed service or level in the field panel gave another count, often 0 | The filter went into the selector, before the parser |
+| Filtering by `a.b` on a line that also has `a_b` gave 0 lines | Both have one label, which means the last |
+| A repeated key showed and copied only its last value | `JSON.parse` |
+| The hint for `level=FATAL` found nothing | Stored levels are normalised |
+| Malformed LogQL gave "No line has this text" | Only a well-formed range aggregation was taken for LogQL |
+| The surrounding lines of a line with a parsed service were empty, without a notice | No stored line has that service |
+
+## Fix
+
+After a stage that changes labels, a filter goes last and replaces nothing before that stage. A field that a later one shadows is
+filtered by its whole value in any field. Lines keep their JSON text, and fields are split from it. The hint normalises the level.
+A known function with a selector, a range or a grouping is LogQL, and so are matchers before a lone `}`. The dialog says when it
+cannot locate its line.
+
+## Cost
+
+The filter of a shadowed field also applies to lines that have the value in another field, because LogQL cannot name that field.
+
+## Test
+
+`tests/ui/test_filters.py`.

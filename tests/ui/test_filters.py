@@ -1,0 +1,140 @@
+"""A search or a filter selects the lines that the page has shown or counted for it."""
+
+import json
+import re
+import time
+
+import pytest
+from local_cluster import ROOT, LocalCluster
+from search_helpers import MESSAGES, call_function, insert_lines
+from selenium.webdriver import Keys
+
+BASE_PORT = 11300
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("filters"), BASE_PORT, ["--shards", "1"],
+                      ["--part-interval", "20ms"]) as cluster:
+        yield cluster
+
+
+def push_lines(cluster, stream, messages):
+    values = [[str(time.time_ns()), message] for message in messages]
+    response = cluster.send_request("POST", "/loki/api/v1/push", json.dumps(
+        {"streams": [{"stream": stream, "values": values}]}), {"Content-Type": "application/json"})
+    assert response.status == 204
+
+
+@pytest.mark.parametrize("text, line", [("Checkout", {"service": "eu-checkout-1"}), ("trace", {"level": "trace"}),
+                                        ("job-20270108", {"service": "job-20270108"})])
+def test_text_is_found_in_the_service_and_the_level(cluster, open_search, browser, text, line):
+    insert_lines(cluster, [{**line, "message": "built in"}] * 300 + [{"message": "other", "level": "info"}])
+    insert_lines(cluster, [{**line, "message": text}, {"message": "field", "detail": text}])
+    for parameters in [{"live": "true"}, {}]:
+        open_search(query=text, **parameters)
+        browser.wait_for_texts("#total", ["302 lines"])
+        browser.wait_for_substring(MESSAGES, f"field{text}built in")
+    browser.click_element(".line:nth-child(2) summary")
+    browser.click_element('[aria-label="Only lines with this value: service"]')
+    browser.wait_for_texts("#total", ["301 lines" if "service" in line else "302 lines"])
+
+
+def test_fields_are_searched_if_a_replica_refuses_the_service_and_the_level(cluster, open_search, browser):
+    insert_lines(cluster, [{"message": "older release", "detail": "upgrade"}])
+    open_search()
+    browser.run_script("""
+        const originalFetch = fetch;
+        const error = {code: "bad_request", message: "syntax error at line 1, column 30: expected ')', found ','"};
+        window.fetch = async (url, options) => options.body?.get("query").includes(", service, level)")
+          ? Response.json({error}, {status: 400}) : originalFetch(url, options);""")
+    browser.replace_text("#query", "Upgrade", Keys.ENTER)
+    browser.wait_for_substring("#notice", "Services and levels were not searched")
+    browser.wait_for_texts(MESSAGES, ["older release"])
+
+
+def test_an_id_is_found_after_an_escape_or_a_colour_code(cluster, open_search, browser):
+    identifier = "7c1e55aa90b3d2f4"
+    prefixes = ["a\n", "\t", "\x01", "\x1b[31m", "\x1b[1;38;5;208m", "\x1b[K"]
+    texts = [f"{prefix}{identifier}\x1b[0m" for prefix in prefixes]
+    insert_lines(cluster, [line for text in [*texts, f"31m{identifier}"]
+                           for line in ({"message": text}, {"detail": text}, {"errors": [text]})])
+    open_search(query=identifier.upper())
+    browser.wait_for_texts("#total", [f"{3 * len(texts)} lines"])
+
+
+@pytest.mark.parametrize("query", ['sum by (service) (rate{level="error"}[1m])', 'sum by (service) ({level="error"})',
+                                   'service="api"}', 'count_over_time(service="api"[5m])'])
+def test_malformed_logql_is_a_syntax_error(open_search, browser, query):
+    open_search(query=query)
+    browser.wait_for_texts("#notice strong, .empty-state h2", ["The query is invalid"])
+
+
+def test_text_that_resembles_a_function_stays_text(open_search, browser):
+    open_search()
+    for text in ["count(*)", "max(a, b)", "sum({a: 1})", 'User{name="ann"}', 'service="api"', "rate limit [5m]"]:
+        assert call_function(browser, "search/query_input", "isPlainText", text), text
+
+
+@pytest.mark.parametrize("parser, message", [("json", '{"service": "inner", "level": "NOTICE"}'),
+                                             ("logfmt", "service=inner level=NOTICE")])
+@pytest.mark.parametrize("label, value", [("service", "inner"), ("level", "NOTICE")])
+def test_a_parsed_service_or_level_filters_after_its_parser(cluster, open_search, browser, parser, message, label,
+                                                            value):
+    push_lines(cluster, {"app": f"{parser}-{label}"}, [message] * 3 + ["other"])
+    open_search(query=f'{{app="{parser}-{label}"}} | {parser}')
+    browser.wait_for_texts("#total", ["4 lines"])
+    browser.wait_for_texts(f'#fields [title="Only {value}"] + span', ["3"])
+    browser.click_element(f'#fields [title="Only {value}"]')
+    browser.wait_for_texts("#total", ["3 lines"])
+
+
+def test_a_filter_keeps_the_matchers_before_a_stage_that_changes_labels(open_search, browser):
+    open_search()
+    query = '{pod="a"} | host="b" | label_format pod=host'
+    assert call_function(browser, "search/logql", "addFilter", f'{query} | pod="c"', "pod", "=", "b") == (
+        f'{query} | pod="b"')
+
+
+def test_surrounding_lines_say_when_a_parsed_line_is_not_located(cluster, open_search, browser):
+    push_lines(cluster, {"app": "context"}, ["before", "service=parsed"])
+    open_search(query='{app="context"} | logfmt')
+    browser.click_element(".line summary")
+    browser.click_button("Surrounding lines")
+    browser.wait_for_substring("#context [role=status]", "its neighbours may be missing")
+
+
+def test_a_repeated_key_shows_and_copies_both_values(cluster, open_search, browser):
+    members = r'"tag":"first","tag":"second","2":"a\\","1":{"x":"\",{","x":[1,{"y":1,"y":2}]},"empty":{}'
+    cluster.run_command("insert", stdin=f'{{"service":"repeated","message":"m",{members}}}'.encode())
+    open_search(query='{service="repeated"}')
+    browser.click_element(".line summary")
+    browser.wait_for_texts('[data-label="tag"] .field-value', ["first", "second"])
+    assert browser.get_texts('[data-label="_1_x"] .field-value') == ['",{', '[1,{"y":1,"y":2}]']
+    browser.click_element(".copy-json")
+    assert browser.read_clipboard().endswith(f"{members}}}")
+    browser.click_button("Surrounding lines")
+    browser.wait_for_texts("#context :is(.message, [role=status])", ["m", ""])
+
+
+@pytest.mark.parametrize("title, expected_message", [("Only lines with this value", "both"),
+                                                     ("Exclude this value", "other")])
+def test_a_field_that_shares_its_label_with_a_later_one_filters(cluster, open_search, browser, title, expected_message):
+    insert_lines(cluster, [{"service": title, "message": "other", "a": {"b": "x+y"}},
+                           {"service": title, "message": "both", "a": {"b": "x+"}, "a_b": "z"}])
+    open_search(query=f'{{service="{title}"}}')
+    browser.click_element(".line summary")
+    browser.click_element(f'[aria-label="{title}: a_b"]')
+    browser.wait_for_texts(MESSAGES, [expected_message])
+
+
+def test_the_hint_normalises_a_level_as_the_node_does(cluster, open_search, browser):
+    spellings = [name.upper() for name in re.findall(r'\{"(\w+)", \d\}', (ROOT / "src/ingest/level.cpp").read_text())]
+    assert "FATAL" in spellings
+    insert_lines(cluster, [{"service": "levels", "level": name, "message": name} for name in [*spellings, "AUDIT"]])
+    open_search(query="service=levels level=FTL")
+    browser.click_element("#hint button")
+    browser.wait_for_substring(MESSAGES, "FTL")
+    for line in cluster.export_lines("levels"):
+        assert call_function(browser, "search/query_input", "suggestQuery", f"level={line['message']}") == (
+            f'{{level="{line["level"]}"}}')
