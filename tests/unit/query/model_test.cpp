@@ -142,8 +142,8 @@ std::optional<Points> evaluate_model(const MetricQuery& query, const std::vector
     const bool has_outer_step = query.grouping && !query.groups_lines;
     SeriesValues groups;
     for (const auto& [series, values] : windows) {
-      groups[query.grouping && has_outer_step ? query.grouping->project_labels(series) : series]
-          .push_back(aggregate_values(query.inner, values));
+      groups[query.grouping && has_outer_step ? query.grouping->project_labels(series) : series].push_back(
+          aggregate_values(query.inner, values));
     }
     for (const auto& [series, values] : groups)
       points[{series, index}] = has_outer_step ? aggregate_values(query.outer, values) : values[0];
