@@ -22,4 +22,4 @@ would lose the consent. A counter of commands in the map: a node of the previous
 **Remains.** A request without a precondition or `scope` that a proxy holds *before* forwarding is byte for byte a new request.
 It has an expected-to-fail test.
 
-**Test.** `tests/cluster/test_late_administration.py`.
+**Test.** `tests/cluster/test_late_administration.py`, and `DeletionUpgrade.OnlyAnUpgradedReplicaRunsTheDeletion`.

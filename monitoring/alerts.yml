@@ -92,6 +92,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 20% of queries time out or exceed another limit"
+      - alert: WintrailConnectionsDropped
+        expr: rate(wintrail_http_dropped_connections_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} closes new connections without a response"
       - alert: WintrailTooManyParts
         expr: max by (shard) (wintrail_replica_parts) > 5000 and max by (shard) (delta(wintrail_replica_parts[15m])) > 300
         for: 15m

@@ -24,6 +24,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "More than 20% of queries time out or exceed another limit"}
+  - name: dropped connections have no status, and still raise an alert
+    interval: 1m
+    input_series:
+      - {series: 'wintrail_http_dropped_connections_total{instance="a"}', values: 0+10x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: WintrailConnectionsDropped
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a closes new connections without a response"}
   - name: one node that is cut off from the store is not a lost quorum
     interval: 1m
     input_series:

@@ -19,13 +19,19 @@ class TcpHttpServer final : public HttpServer {
         descriptors_(options.limits.max_connection_count),
         session_ended_(loop) {
     accept_scope_.spawn_task(listener_->accept_connections(
-        [this](Socket socket) { return admit_connection(std::move(socket)); }, [this] { return context_.is_busy(); }));
+        [this](Socket socket) {
+          const bool is_admitted = admit_connection(std::move(socket));
+          dropped_connection_count_ += is_admitted ? 0 : 1;
+          return is_admitted;
+        },
+        [this] { return context_.is_busy(); }));
   }
 
   uint16_t get_port() const override { return port_; }
 
   HttpServerStatistics get_statistics() const override {
-    return {sessions_.size(), context_.active_request_count, context_.body_budget.get_used_bytes()};
+    return {sessions_.size(), context_.active_request_count, context_.body_budget.get_used_bytes(),
+            dropped_connection_count_};
   }
 
   Task<> stop_gracefully(TimePoint deadline) override {
@@ -80,6 +86,7 @@ class TcpHttpServer final : public HttpServer {
   uint16_t port_;
   DescriptorBudget descriptors_;
   std::list<HttpSession> sessions_;
+  uint64_t dropped_connection_count_ = 0;
   Signal session_ended_;
   TaskScope session_scope_;
   TaskScope accept_scope_;

@@ -61,6 +61,8 @@ struct HttpServerStatistics {
   uint64_t connection_count = 0;
   uint64_t active_request_count = 0;
   uint64_t buffered_body_bytes = 0;
+  // Closed at once, without a response.
+  uint64_t dropped_connection_count = 0;
 };
 
 // Destruction closes every connection and cancels the running handlers.

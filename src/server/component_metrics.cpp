@@ -50,6 +50,8 @@ void add_metrics(MetricSet& metrics, const HttpServerStatistics& statistics) {
   metrics.add_gauge("wintrail_http_connections", "Open client connections", statistics.connection_count);
   metrics.add_gauge("wintrail_http_active_requests", "Requests in progress", statistics.active_request_count);
   metrics.add_gauge("wintrail_http_buffered_bytes", "Partly received bodies", statistics.buffered_body_bytes);
+  metrics.add_counter("wintrail_http_dropped_connections_total", "Connections closed at once, without a response",
+                      statistics.dropped_connection_count);
 }
 
 void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics) {

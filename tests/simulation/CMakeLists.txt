@@ -10,7 +10,7 @@ add_test(NAME simulator_replay COMMAND wintrail-simulator --seed 1000 --seeds 20
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_tests scenario.cpp ${test_sources})
-target_link_libraries(simulation_tests wintrail_simulation gmock gtest_main gtest ${WINTRAIL_ALLOCATOR})
+target_link_libraries(simulation_tests wintrail_simulation wintrail_deletion gmock gtest_main gtest ${WINTRAIL_ALLOCATOR})
 target_compile_options(simulation_tests PRIVATE -O1)
 add_test(NAME simulation_tests COMMAND simulation_tests --gtest_filter=-Scale.*)
 add_test(NAME simulation_scale_tests COMMAND simulation_tests --gtest_filter=Scale.*)

@@ -434,6 +434,7 @@ TEST_F(HttpTest, NewConnectionIsShedOnlyIfItsHostMostlyQueries) {
   for (int index = 0; index < 100; ++index) ASSERT_TRUE(is_served("/insert"));
   for (int index = 0; index <= 164; ++index) ASSERT_TRUE(is_served("/query"));
   EXPECT_EQ(RawClient(loop, port).read_until_closed(), "");
+  EXPECT_EQ(server->get_statistics().dropped_connection_count, 1);
 }
 
 TEST_F(HttpTest, InsertOvertakesTheRequestsOfAHostWithManyConnections) {
