@@ -16,5 +16,6 @@ a cluster that it cannot find. Only if etcd gets as far as creating its `member`
 **Test.** `tests/cluster/test_failed_starts.py`.
 
 **Second fix.** Another independent tester (a model) showed that etcd checks `--auth-token` and opens its metrics port after it has
-created `member`. The disk is now suspect only if a one-member store with the same flags, in a temporary directory and on other ports, also
-answers a request. The same test has both flags.
+created `member`. The disk is now suspect only if a one-member store with the same flags, in a new directory and on other ports, also
+answers a request. The same test has both flags. At first it ran only under `TMPDIR`, and a third tester (a model) showed that a small one
+blocked every repair. It now tries the data directory first (`test_damaged_member_rejoins_without_a_temporary_directory`).

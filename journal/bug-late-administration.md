@@ -23,3 +23,7 @@ would lose the consent. A counter of commands in the map: a node of the previous
 It has an expected-to-fail test.
 
 **Test.** `tests/cluster/test_late_administration.py`, and `DeletionUpgrade.OnlyAnUpgradedReplicaRunsTheDeletion`.
+
+**Second fix.** An independent tester (a model) showed that a late `drain` applied after a retry and an `undrain`, because the state was the
+same again. Each command on a node now writes a random id into a store key of that node, and the precondition has those ids. That costs one read and
+one write a command.

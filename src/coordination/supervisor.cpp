@@ -34,6 +34,8 @@ constexpr int kSuspectExitCount = 2;
 constexpr Duration kUnstartedMemberTimeout = 1min;
 // Lets a leader hand over its leadership.
 constexpr Duration kSettingsProbeTimeout = 10s;
+// etcd preallocates two log segments of 64 MB.
+constexpr uintmax_t kProbeSpaceBytes = 160'000'000;
 constexpr Duration kStopTimeout = 2s;
 
 std::shared_ptr<TlsContext> make_member_tls_context(const SupervisorOptions& options) {
@@ -272,13 +274,25 @@ class Supervisor {
     co_return std::filesystem::exists(get_etcd_directory(probe_options) + "/member", error);
   }
 
-  // etcd checks some settings only later, so this runs a store of one member until it answers. It has ports of its own,
-  // so that no node reaches it, and is not on the data directory's disk, which may be the cause.
+  // Either directory may lack the space for etcd's log. If both do, the full disk explains the exits.
   Task<bool> can_run_without_disk() {
+    std::error_code error;
+    bool has_space = false;
+    for (const std::filesystem::path& parent :
+         {std::filesystem::path(options_.data_directory), std::filesystem::temp_directory_path(error)}) {
+      if (std::filesystem::space(parent, error).available < kProbeSpaceBytes || error) continue;
+      has_space = true;
+      if (co_await run_probe_store(parent)) co_return true;
+    }
+    co_return !has_space;
+  }
+
+  // etcd checks some settings only later, so this runs a store of one member until it answers. It has ports of its own,
+  // so that no node reaches it.
+  Task<bool> run_probe_store(std::filesystem::path parent) {
     SupervisorOptions probe_options = options_;
     std::error_code error;
-    probe_options.data_directory =
-        std::filesystem::temp_directory_path(error) / fmt::format("wintrail-probe-{:016x}", loop_.draw_random());
+    probe_options.data_directory = parent / fmt::format("wintrail-probe-{:016x}", loop_.draw_random());
     if (!std::filesystem::create_directory(probe_options.data_directory, error)) co_return false;
     const absl::Cleanup remove_probe = [&] { std::filesystem::remove_all(probe_options.data_directory, error); };
     {

@@ -32,31 +32,48 @@ MapEdit make_node_edit(void (*edit_node)(ClusterMap&, NodeId)) {
   };
 }
 
-// A repetition of a request that was applied changes nothing, and succeeds.
-void apply_edit(const MapEdit& edit, const HttpRequest& request, ClusterMap& map) {
+// A repetition of a request that was applied changes nothing, and succeeds. Returns the node that the request is about,
+// unless it is such a repetition.
+std::optional<NodeId> apply_edit(const MapEdit& edit, const HttpRequest& request, const NodeCommandIds& command_ids,
+                                 ClusterMap& map) {
   const std::optional<AdminPrecondition> precondition = find_precondition(map, request);
   const ClusterMap old_map = map;
   edit(map, request);
-  if (!precondition || map.nodes == old_map.nodes) return;
+  std::optional<NodeId> subject;
   for (const auto& [parameter, name] : request.parameters) {
-    if (parameter == "node" || parameter == "old" || parameter == "new")
-      check_node_unchanged(*precondition, old_map, find_node(old_map, name));
+    if ((parameter != "node" && parameter != "old" && parameter != "new") || is_node_removed(old_map, name)) continue;
+    const NodeId node = find_node(old_map, name);
+    if (parameter != "new") subject = node;
+    const Status status = precondition ? check_node_unchanged(*precondition, old_map, command_ids, node) : Ok{};
+    if (!status && map.nodes == old_map.nodes) return std::nullopt;
+    status.throw_if_error();
   }
+  return subject;
 }
 
 // It also answers without a store, for restore-log.
 Task<HttpResponse> get_precondition(NodeEnvironment environment, HttpRequest /*request*/) {
-  if (!co_await environment.directory.refresh_map() || environment.directory.is_store_behind())
+  std::optional<NodeCommandIds> command_ids;
+  if (!co_await environment.directory.refresh_map() || environment.directory.is_store_behind()) {
     co_await collect_cluster_maps(environment);
-  co_return make_json_response({{"precondition", encode_precondition(*environment.directory.get_map())}});
+  } else {
+    command_ids = *co_await read_command_ids(environment.store);
+  }
+  co_return make_json_response(
+      {{"precondition", encode_precondition(*environment.directory.get_map(), std::move(command_ids))}});
 }
 
 Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpRequest request) {
   // A node with a new disk has its map from the store, so only its peers can tell that the store was rolled back.
   co_await collect_cluster_maps(environment);
-  (co_await environment.directory.update_map([&](ClusterMap& map) {
-    apply_edit(edit, request, map);
-  })).throw_if_error();
+  const NodeCommandIds command_ids = *co_await read_command_ids(environment.store);
+  std::optional<NodeId> subject;
+  const auto change = [&](ClusterMap& map) { subject = apply_edit(edit, request, command_ids, map); };
+  (co_await environment.directory.update_map(change)).throw_if_error();
+  if (subject) {
+    const auto command_id = static_cast<uint32_t>(environment.runtime.draw_random());
+    (co_await record_command(environment.store, *subject, command_id)).throw_if_error();
+  }
   // The exchange gives every reachable node the new map now, instead of at its next poll.
   co_await collect_cluster_maps(environment);
   const ClusterMap& map = *environment.directory.get_map();

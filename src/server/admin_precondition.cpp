@@ -4,10 +4,38 @@
 #include "query/cursor.h"
 
 namespace wintrail {
+namespace {
 
-std::string encode_precondition(const ClusterMap& map) {
+constexpr Duration kStoreTimeout = 5s;
+
+std::string format_command_key(NodeId node) { return fmt::format("commands/{}", node); }
+
+std::string get_command_id(const NodeCommandIds& command_ids, NodeId node) {
+  const auto entry = command_ids.find(format_command_key(node));
+  return entry == command_ids.end() ? "" : entry->second;
+}
+
+}  // namespace
+
+Task<Result<NodeCommandIds>> read_command_ids(KeyValueStore& store) {
+  const auto result = co_await store.execute_transaction({.reads = {{"commands/", "commands0"}}}, kStoreTimeout);
+  if (!result) co_return result.get_error();
+  NodeCommandIds command_ids;
+  for (const auto& [key, value] : result->reads.at(0)) command_ids.emplace(key, value);
+  co_return command_ids;
+}
+
+Task<Status> record_command(KeyValueStore& store, NodeId node, uint32_t command_id) {
+  const auto result = co_await store.execute_transaction(
+      {.puts = {{format_command_key(node), encode_value(command_id)}}}, kStoreTimeout);
+  if (!result) co_return result.get_error();
+  co_return Ok{};
+}
+
+std::string encode_precondition(const ClusterMap& map, std::optional<NodeCommandIds> command_ids) {
   AdminPrecondition precondition{map.cluster_id, map.retention_version, map.restore_count};
   for (const NodeRecord& record : map.nodes) precondition.node_states.push_back(record.state);
+  precondition.command_ids = std::move(command_ids);
   return seal_cursor(CursorKind::kAdminPrecondition, encode_value(precondition));
 }
 
@@ -24,13 +52,19 @@ std::optional<AdminPrecondition> find_precondition(const ClusterMap& map, const 
   return std::move(*precondition);
 }
 
-void check_node_unchanged(const AdminPrecondition& precondition, const ClusterMap& map, NodeId node) {
+Status check_node_unchanged(const AdminPrecondition& precondition, const ClusterMap& map,
+                            const NodeCommandIds& command_ids, NodeId node) {
   const NodeRecord& record = map.nodes.at(node.value);
-  if (node.value < precondition.node_states.size() && precondition.node_states[node.value] == record.state) return;
-  throw_failure(ErrorCode::kConflict,
-                "{} has joined, or has been drained or undrained, since this command began; check `wintrail status`, "
-                "and repeat the command if it is still intended",
-                record.name);
+  if (node.value < precondition.node_states.size() && precondition.node_states[node.value] == record.state &&
+      (!precondition.command_ids ||
+       get_command_id(*precondition.command_ids, node) == get_command_id(command_ids, node))) {
+    return Ok{};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "{} has joined, or has been drained or undrained, since this command began; check `wintrail status`, "
+      "and repeat the command if it is still intended",
+      record.name);
 }
 
 }  // namespace wintrail

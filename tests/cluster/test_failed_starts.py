@@ -1,7 +1,7 @@
 """A start that fails because of its settings deletes nothing that it did not create."""
 
 import pytest
-from coordinator_disks import VICTIM, get_voter_ids, run_checked_cluster
+from coordinator_disks import DISK_FAULTS, VICTIM, get_voter_ids, run_checked_cluster, wait_for_new_member
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
 
 BASE_PORT = 14000
@@ -27,6 +27,16 @@ def test_invalid_etcd_setting_keeps_the_disk_and_the_membership(tmp_path, flag):
         assert "discarding the disk" not in log_path.read_text()
         cluster.run_cluster_command("start", VICTIM)
         wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
+
+
+def test_damaged_member_rejoins_without_a_temporary_directory(tmp_path):
+    with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
+        old_ids = get_voter_ids(cluster)
+        cluster.kill_processes(VICTIM)
+        DISK_FAULTS["damaged database"](cluster)
+        # No directory can be created there.
+        cluster.run_command("cluster", "start", "--data-dir", cluster.directory, VICTIM, TMPDIR="/proc")
+        wait_for_new_member(cluster, VICTIM, old_ids)
 
 
 def test_first_up_refuses_and_keeps_a_foreign_config_directory(tmp_path):

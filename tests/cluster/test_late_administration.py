@@ -74,6 +74,13 @@ def test_late_removal_spares_a_node_that_was_undrained_or_has_joined_again(tmp_p
         cluster.run_command("admin", "undrain", "node-3")
         assert deliver_removal().status == 409
 
+        # The state is the same again, after another attempt or without one.
+        for commands in (["drain", "undrain"], ["undrain"]):
+            deliver_drain = withhold_request(cluster, "drain", "node-3")
+            for command in commands:
+                cluster.run_command("admin", command, "node-3")
+            assert deliver_drain().status == 409
+
         deliver_replacement = withhold_request(cluster, "replace-node", "node-1", "node-3")
         deliver_removal = withhold_request(cluster, "remove-node", "node-3")
         assert [deliver_removal().status, deliver_removal().status] == [200, 200]

@@ -21,7 +21,8 @@ TEST_F(DeletionUpgrade, OnlyAnUpgradedReplicaRunsTheDeletion) {
   size_t unbounded_count = 0;
   for (const NodeId node : {replicas[0], replicas[1]}) {
     Network& network = *cluster->find_process(node)->network;
-    serve_requests<ListDeletionsRequest>(network, [](NodeId, auto) { return make_empty_reply<ListDeletionsRequest>(); });
+    serve_requests<ListDeletionsRequest>(network,
+                                         [](NodeId, auto) { return make_empty_reply<ListDeletionsRequest>(); });
     serve_requests<DeleteLinesRequest>(network, [&](NodeId, auto) {
       ++unbounded_count;
       return make_empty_reply<DeleteLinesRequest>();
