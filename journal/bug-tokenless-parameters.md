@@ -8,7 +8,8 @@
 waited for the rest of its body.
 
 **Fix.** A request has at most 1,000 parameters and 1,000 header fields. Headers that take over 8 KiB, finished or not, are charged to
-a budget of 256 MiB, fairly by client host. A refusal frees them at once.
+a budget of 256 MiB, fairly by client host. A refusal frees them at once. Another tester found that a method of 60 kB
+escaped both, which is fixed too.
 
 **Cost.** Two new limits, and a sum over each request's headers.
 

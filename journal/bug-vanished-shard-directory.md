@@ -10,6 +10,10 @@ a damaged source.
 **Fix.** Each replica checks every 3 s that its log file exists. If not, it creates the directory, writes the log from memory,
 and fetches the parts that are gone. A local error no longer makes a source suspect.
 
-**Cost.** One `open` for each replica every 3 s.
+Another tester then moved the directory back, and the replica confirmed inserts into an unlinked log. Each append, and the periodic
+check, now compares the size of the file at the log's path with the size that was written.
 
-**Test.** `StorageFailure.VanishedShardDirectoryIsRepairedWithoutARestart`.
+**Cost.** One `open` for each append, and for each replica every 3 s.
+
+**Tests.** `StorageFailure.VanishedShardDirectoryIsRepairedWithoutARestart` and
+`LogThatWasReplacedByAnOlderFileConfirmsNothingUntilItIsRewritten`.

@@ -50,7 +50,7 @@ struct HttpSession::Exchange {
     is_last_input = message.is_done && !message.keeps_alive;
     if (response) {
       // A refusal may wait long for the rest of the body.
-      request = {.method = std::move(request.method), .body_credit = std::move(request.body_credit)};
+      request = {.method = request.method == "HEAD" ? "HEAD" : "", .body_credit = std::move(request.body_credit)};
       header_reservation.reset();
     } else {
       request.body = std::move(message.body);
@@ -180,7 +180,8 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
         is_equal_ignoring_case(exchange.request.find_header("expect").value_or(""), "100-continue");
     parse_request_target(message.target, exchange.request);
     if (refusal_) throw Failure(*refusal_);
-    reserve_header_bytes(exchange, (2 * message.target.size()) + count_memory_bytes(exchange.request.headers) +
+    reserve_header_bytes(exchange, exchange.request.method.size() + (2 * message.target.size()) +
+                                       count_memory_bytes(exchange.request.headers) +
                                        count_memory_bytes(exchange.request.parameters));
     if (options.inspect_headers) exchange.response = options.inspect_headers(exchange.request);
     host_.record_request(exchange.request.kind);

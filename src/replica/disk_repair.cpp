@@ -7,10 +7,9 @@ namespace {
 
 constexpr Duration kRepairInterval = 3s;
 
-// Appends to a log file that was moved away go on succeeding, so nothing else notices.
 Task<> restore_vanished_files(ShardCore& core) {
   if (!co_await core.log.restore_missing_file()) co_return;
-  spdlog::error("shard {}: the local log is gone from {}; writing it again", core.shard, core.path);
+  spdlog::error("shard {}: the local log in {} was moved or replaced; writing it again", core.shard, core.path);
   const auto ids = co_await core.directory.list_file_ids();
   if (!ids) co_return;
   for (const PartFileStatus& file : core.parts.list_files()) {

@@ -53,26 +53,44 @@ LogFileContents LocalLog::read_file() const {
   return {};
 }
 
-bool LocalLog::prepare_missing_file() const {
-  const Status opened = capture_failure([&] { file_system_.open_file(directory_ + "/" + kLogFileName); });
-  if (opened || opened.get_error().code != ErrorCode::kNotFound) return false;
-  file_system_.create_independent_directory(directory_);
-  return true;
+// Appends to a file that was moved away or replaced go on succeeding.
+bool LocalLog::detect_displacement() {
+  const auto size =
+      capture_failure([&] { return file_system_.open_file(directory_ + "/" + kLogFileName)->get_size(); });
+  const bool is_displaced = size ? byte_count_ && *size != *byte_count_ : size.get_error().code == ErrorCode::kNotFound;
+  was_displaced_ |= is_displaced;
+  return is_displaced;
+}
+
+bool LocalLog::prepare_missing_file() {
+  // A write that hangs must not hold a second thread.
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return false;
+  if (detect_displacement()) file_system_.create_independent_directory(directory_);
+  return std::exchange(was_displaced_, false);
 }
 
 void LocalLog::rewrite_file(LogFileHeader header) {
   header.genesis = genesis_;
   std::string bytes;
   append_record(bytes, kLogFileFormatVersion + encode_value(header));
+  const std::scoped_lock lock(mutex_);
+  byte_count_.reset();
   file_.reset();
   file_ = replace_file(file_system_, directory_, kLogFileName, bytes);
+  byte_count_ = bytes.size();
 }
 
 void LocalLog::append_entries(const std::vector<std::string>& entries) {
   std::string bytes;
   for (const std::string& entry : entries) append_record(bytes, entry);
+  const std::scoped_lock lock(mutex_);
+  const uint64_t byte_count = std::exchange(byte_count_, std::nullopt).value_or(0) + bytes.size();
   file_->append_bytes(bytes);
   file_->sync_data();
+  byte_count_ = byte_count;
+  if (detect_displacement())
+    throw_failure(ErrorCode::kDiskFailure, "{}/{} was moved or replaced", directory_, kLogFileName);
 }
 
 }  // namespace wintrail

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -53,18 +54,25 @@ class LocalLog {
   // A missing file reads as an empty log. So does another shard's, which is kept as `log.foreign`; only that needs free
   // space.
   LogFileContents read_file() const;
-  // Returns true if the file does not exist, after creating its directory. Safe beside the other methods.
-  bool prepare_missing_file() const;
+  // Returns true if the file has been moved or replaced since the last call, after creating its directory. Safe beside
+  // the other methods.
+  bool prepare_missing_file();
   // Atomic and durable.
   void rewrite_file(LogFileHeader header);
-  // Durable. Allowed only after rewrite_file, with no failure since.
+  // Durable. Allowed only after rewrite_file, with no failure since. Fails if the file is no longer in place.
   void append_entries(const std::vector<std::string>& entries);
 
  private:
+  bool detect_displacement();
+
   FileSystem& file_system_;
   std::string directory_;
   ChainPoint genesis_;
+  std::mutex mutex_;
   std::unique_ptr<WritableFile> file_;
+  // Absent while the contents are undefined.
+  std::optional<uint64_t> byte_count_;
+  bool was_displaced_ = false;
 };
 
 }  // namespace wintrail

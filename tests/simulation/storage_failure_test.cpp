@@ -1,6 +1,7 @@
 // Full disks, vanished directories, and parts that no replica can read.
 #include <gmock/gmock.h>
 
+#include "replica/local_log.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -117,6 +118,24 @@ TEST_F(StorageFailure, VanishedShardDirectoryIsRepairedWithoutARestart) {
   insert_pieces(kNodeA, 1);
   wait_until([&] { return disk.find_contents(directory + "/log") && list_part_paths(kNodeB).size() == 3; }, 10s);
   expect_convergence();
+}
+
+TEST_F(StorageFailure, LogThatWasReplacedByAnOlderFileConfirmsNothingUntilItIsRewritten) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  const std::string part_path = find_part_path(kNodeB, 1);
+  const std::string directory = part_path.substr(0, part_path.rfind('/'));
+  MemoryFileSystem& disk = cluster->get_disk(kNodeB);
+  const std::string old_log = read_whole_file(disk, directory + "/log");
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  cluster->get_checker().record_disk_damage(kNodeB);
+  replace_file(disk, directory, "log", old_log);
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 1);
+  const LogFileContents log = parse_log_file(read_whole_file(disk, directory + "/log"));
+  EXPECT_EQ(log.header.checkpoint.state.head.position + log.entries.size(), get_status(kNodeA).log_position);
 }
 
 TEST_F(StorageFailure, RetryIsRefusedWhileEveryCopyOfItsBlockIsMissing) {

@@ -290,6 +290,18 @@ TEST_F(HttpTest, LargeHeadersShareABudgetThatUsualOnesDoNotNeed) {
   EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n" + large_header + "\r\n\r\n"), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpTest, MethodCountsAgainstTheHeaderBudget) {
+  options.limits.max_buffered_header_bytes = 10'000;
+  start_server();
+  // It takes over 8 KiB only once it is parsed, and only with its method.
+  const std::string request =
+      std::string(4200, 'A') + " /wait HTTP/1.1\r\nConnection: close\r\nA: " + std::string(3800, 'a') + "\r\n\r\n";
+  RawClient waiting(loop, port);
+  waiting.send_bytes(request);
+  wait_for_waiting_count(1);
+  EXPECT_THAT(exchange_bytes(request), EndsWith("[overloaded]"));
+}
+
 TEST_F(HttpTest, ATruncatedUploadNeverReachesTheHandler) {
   start_server();
   for (const char* request : {"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nshort",

@@ -1,0 +1,25 @@
+"""Each cluster leaves about 400 MB of etcd's preallocated logs, so only a failure keeps its directory."""
+
+import shutil
+
+import pytest
+
+
+def remove_directories_unless_failed(request, tmp_path_factory):
+    base_directory = tmp_path_factory.getbasetemp()
+    earlier_paths = set(base_directory.iterdir())
+    failure_count = request.session.testsfailed
+    yield
+    if request.session.testsfailed == failure_count:
+        for path in set(base_directory.iterdir()) - earlier_paths:
+            shutil.rmtree(path, ignore_errors=True)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def remove_module_directories(request, tmp_path_factory):
+    yield from remove_directories_unless_failed(request, tmp_path_factory)
+
+
+@pytest.fixture(autouse=True)
+def remove_test_directories(request, tmp_path_factory):
+    yield from remove_directories_unless_failed(request, tmp_path_factory)
