@@ -12,7 +12,7 @@ had none. An index with `%2F` in the path of `_bulk` had changed its key too. No
 
 ## Fix
 
-Repairs have their own key, and wait for format version 2. A gateway also decodes such a batch as each earlier release does, and
+Repairs have their own key. They and the whole index wait for format version 2. A gateway also decodes such a batch as each earlier release does, and
 asks the shards for those keys. If one has a piece, it completes that attempt in the earlier form.
 
 A retry can still be stored twice, but not lost, if it goes from a new node to one of the previous release at format version 2,

@@ -69,6 +69,12 @@ std::string encode_key_context(const InsertRequest& request) {
   return context;
 }
 
+// Earlier releases end the index in the path of a bulk request at an escaped slash.
+std::string get_former_index(const InsertRequest& request) {
+  const std::string& index = request.parameters.default_index;
+  return index.substr(0, request.document_id ? std::string::npos : index.find('/'));
+}
+
 // Decodes one body in any release's way.
 struct BodyDecoder {
   // Pieces are deduplicated shard by shard. So two ways that give other rows must have other keys, or a retry would
@@ -95,10 +101,8 @@ struct BodyDecoder {
 
   // For the `batch` that decode_rows has just returned for `request`.
   void add_former_decodings(DecodedBatch& batch, const InsertRequest& request) const {
-    const std::string& index = request.parameters.default_index;
-    // Earlier releases end the index of a bulk request's path at an escaped slash.
-    const size_t slash = request.document_id ? std::string::npos : index.find('/');
-    const bool differs_at_version_2 = context.has_repaired || slash != std::string::npos;
+    const bool differs_at_version_2 =
+        context.has_repaired || get_former_index(request) != request.parameters.default_index;
     const bool differs_at_version_1 = request.may_repeat_version_1 && context.cursor.has_read_non_finite_number();
     if (!batch.identifies_retry || request.format_version == 1 || (!differs_at_version_2 && !differs_at_version_1))
       return;
@@ -108,7 +112,7 @@ struct BodyDecoder {
                          .tenant = request.tenant,
                          .document_id = request.document_id,
                          .creates_document = request.creates_document};
-    former.parameters.default_index = index.substr(0, slash);
+    former.parameters.default_index = get_former_index(request);
     for (const uint32_t format_version : {2, 1}) {
       if (!(format_version == 2 ? differs_at_version_2 : differs_at_version_1 && request.tenant.empty())) continue;
       former.format_version = format_version;
@@ -140,6 +144,7 @@ DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int
   // A Failure destroys the buffers, and with them the rows that were added before it.
   auto buffers = retained_buffers ? std::move(retained_buffers) : std::make_unique<ThreadBuffers>();
   const std::string_view body = decompress_request(request, max_body_bytes, *buffers);
+  if (request.format_version == 1) request.parameters.default_index = get_former_index(request);
   const BodyDecoder decoder{body, router, arrival_time_ns, kMaxRowExpansion * max_body_bytes, buffers->context};
   DecodedBatch batch = decoder.decode_rows(request, /*may_repair=*/true);
   decoder.add_former_decodings(batch, request);

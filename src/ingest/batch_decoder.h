@@ -20,7 +20,7 @@ struct DecodedBatch {
 };
 
 // Throws Failure(kBadRequest), or Failure(kTooLarge) if the decompressed body exceeds `max_body_bytes` or the rows
-// exceed three times that. Changes only the capacity of request.body.
+// exceed three times that. Changes the capacity of request.body, and at format version 1 an index with a slash.
 DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int64_t arrival_time_ns,
                           uint64_t max_body_bytes);
 

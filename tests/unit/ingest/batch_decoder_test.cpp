@@ -162,6 +162,18 @@ TEST(BatchKey, DiffersFromThatOfEachFormerDecoding) {
   }
 }
 
+TEST(BatchKey, OfAnIndexWithASlashIsFoundAcrossReleases) {
+  const auto decode_bulk = [](const std::string& index, uint32_t format_version) {
+    return decode_request({.format = BodyFormat::kElasticsearchBulk,
+                           .body = "{\"index\":{}}\n{}",
+                           .parameters = {.default_index = index},
+                           .idempotency_key = "1",
+                           .format_version = format_version});
+  };
+  EXPECT_EQ(decode_bulk("a/b", 1).content_hash, decode_bulk("a", 1).content_hash);
+  EXPECT_EQ(decode_bulk("a/b", 2).former_decodings.at(0).content_hash, decode_bulk("a", 2).content_hash);
+}
+
 TEST(BatchKey, CoversTheHeaderTheParametersAndTheBody) {
   const std::vector<InsertRequest> requests = {
       {.body = "a", .idempotency_key = "1"},
