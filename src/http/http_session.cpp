@@ -49,8 +49,10 @@ struct HttpSession::Exchange {
     keeps_alive = message.keeps_alive && (message.is_done || can_skip_body);
     is_last_input = message.is_done && !message.keeps_alive;
     if (response) {
-      // A refusal may wait long for the rest of the body.
-      request = {.method = request.method == "HEAD" ? "HEAD" : "", .body_credit = std::move(request.body_credit)};
+      // A refusal may wait long for the rest of the body. An assignment would keep the strings' buffers.
+      HttpRequest refused = std::exchange(request, {});
+      if (refused.method == "HEAD") request.method = "HEAD";
+      request.body_credit = std::move(refused.body_credit);
       header_reservation.reset();
     } else {
       request.body = std::move(message.body);
