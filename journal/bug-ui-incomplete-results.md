@@ -12,7 +12,7 @@ both that there are more than `limit` and that a shard had stopped counting.
 ## Fix
 
 Each answer's coverage reaches the notice, the empty state, the end of the list and the total. The values have `counts_complete`, and
-the panel shows a notice for it and for a truncated list.
+the panel shows a notice for it and for a truncated list. Each refresh of Live replaces the missing shards, so one that has returned is no longer named.
 
 ## Cost
 

@@ -17,8 +17,8 @@ Found by an independent tester (a model) of the web UI in Chromium, except the s
 
 After a stage that changes labels, a filter goes last and replaces nothing before that stage. A field that a later one shadows is
 filtered by its whole value in any field. Lines keep their JSON text, and fields are split from it. The hint normalises the level.
-A known function with a selector, a range or a grouping is LogQL, and so are matchers before a lone `}`. The dialog says when it
-cannot locate its line.
+A known function with a selector, a range or a grouping is LogQL, and so are matchers before a lone `}`. The dialog looks up the
+stored line first, and says when it cannot locate it.
 
 ## Cost
 

@@ -96,11 +96,14 @@ def test_a_filter_keeps_the_matchers_before_a_stage_that_changes_labels(open_sea
         f'{query} | pod="b"')
 
 
-def test_surrounding_lines_say_when_a_parsed_line_is_not_located(cluster, open_search, browser):
-    push_lines(cluster, {"app": "context"}, ["before", "service=parsed"])
-    open_search(query='{app="context"} | logfmt')
+def test_surrounding_lines_of_a_parsed_line_are_those_of_its_stored_service(cluster, open_search, browser):
+    messages = ["before", "service=parsed level=WARNING host=a", "after"]
+    push_lines(cluster, {"app": "context"}, messages)
+    open_search(query='{app="context"} | logfmt | host="a"')
     browser.click_element(".line summary")
     browser.click_button("Surrounding lines")
+    browser.wait_for_texts("#context :is(h2, .message, [role=status])", ["Surrounding lines of context", *messages, ""])
+    browser.click_element("#context option:last-child")
     browser.wait_for_substring("#context [role=status]", "its neighbours may be missing")
 
 

@@ -31,6 +31,14 @@ def test_an_empty_partial_result_does_not_claim_an_empty_store(tmp_path, browser
         browser.wait_for_texts('#fields [data-label="level"] p', ["No values in the available shards"])
 
 
+def test_live_stops_naming_a_shard_that_has_returned(tmp_path, browser):
+    with LocalCluster(tmp_path, BASE_PORT, ["--nodes", "4", "--shards", "1"]) as cluster:
+        browser.open_page(kill_other_nodes(cluster), partial="true", live="true")
+        browser.wait_for_substring("#notice", "Missing shards: 0")
+        cluster.start_processes(*(node["name"] for node in cluster.list_processes("node")))
+        browser.wait_for_texts("#notice span", ["Replicas were not checked for the newest lines."])
+
+
 def test_a_truncated_list_of_fields_has_a_notice(tmp_path, browser):
     with LocalCluster(tmp_path, BASE_PORT, ["--shards", "1"], ["--max-series", "200"]) as cluster:
         insert_lines(cluster, [{"service": "wide", "message": "x", f"field_{index}": 1} for index in range(150)])

@@ -6,7 +6,7 @@ import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
 import { fetchLines, getServiceLabel, isStandardField, listFields, resolveField } from "./log_line.js";
 import { escapeText } from "./log_text.js";
-import { addFieldFilter, addFilter } from "./logql.js";
+import { addFieldFilter, addFilter, findLastLabelStage, removeComments } from "./logql.js";
 
 /** @import { Parameters } from "../common/api.js" */
 /** @import { LogLine } from "./log_line.js" */
@@ -15,6 +15,7 @@ import { addFieldFilter, addFilter } from "./logql.js";
 const STEP_LINE_COUNT = 25;
 const MIN_PAGE_LINE_COUNT = 200;
 const MAX_PAGE_LINE_COUNT = 50_000;
+const MAX_FILTER_LENGTH = 1000;
 const CONTEXT_RANGE_MS = parseDuration("1d");
 
 /** @typedef {{line: LogLine, duplicateIndex: number, isForward: boolean}} Target */
@@ -56,6 +57,34 @@ class LineReader {
 }
 
 /**
+ * The query may have added or dropped fields, so only those that both lines have are compared.
+ * @param {LogLine} line
+ * @param {string[]} ignoredNames
+ * @returns {(other: LogLine) => boolean}
+ */
+function makeLineMatcher(line, ignoredNames = []) {
+  const fields = listFields(line).filter(({ name }) => !ignoredNames.includes(name));
+  const fieldsByName = Map.groupBy(fields, ({ name }) => name);
+  return (other) => other.message === line.message &&
+    listFields(other).every(({ name, text }) => fieldsByName.get(name)?.some((field) => field.text === text) ?? true);
+}
+
+/**
+ * A stage may have replaced the service or the level of `line`, whereas surrounding lines are read without stages.
+ * @param {LogLine} line
+ * @param {Search} search
+ * @param {AbortSignal} signal
+ * @returns {Promise<LogLine>} `line` itself if no stored line matches it.
+ */
+async function findStoredLine(line, { form }, signal) {
+  if (!findLastLabelStage(removeComments(form.query))) return line;
+  const query = `{} |= ${JSON.stringify([...line.message].slice(0, MAX_FILTER_LENGTH).join(""))}`;
+  const range = { start: line.timestamp, end: getNextTimestamp(line.timestamp) };
+  const { lines } = await fetchLines("query", { ...form, ...range, query, limit: MIN_PAGE_LINE_COUNT }, signal);
+  return lines.find(makeLineMatcher(line)) ?? lines.find(makeLineMatcher(line, ["service", "level"])) ?? line;
+}
+
+/**
  * All lines of a plain text batch share a timestamp, so the target is located among them by its content. The scan has
  * the direction of the search, which makes it meet identical lines in the order of the results.
  * @param {Target} target
@@ -69,10 +98,7 @@ async function locateLine({ line, duplicateIndex, isForward }, form, signal) {
   const newer = new LineReader(
     { ...form, start: boundary, end: formatRfc3339(timeMs + CONTEXT_RANGE_MS), direction: "forward" }, signal);
   const [scanned, opposite] = isForward ? [newer, older] : [older, newer];
-  const fieldsByName = Map.groupBy(listFields(line), (field) => field.name);
-  // The query may have added or dropped fields, so only those that both lines have are compared.
-  const isSameLine = (/** @type {LogLine} */ other) => other.message === line.message &&
-    listFields(other).every(({ name, text }) => fieldsByName.get(name)?.some((field) => field.text === text) ?? true);
+  const isSameLine = makeLineMatcher(line);
   let index = -1;
   do {
     await scanned.fetchPage();
@@ -85,23 +111,24 @@ async function locateLine({ line, duplicateIndex, isForward }, form, signal) {
 }
 
 /**
- * @param {HTMLElement} container
+ * @param {{heading: HTMLElement, container: HTMLElement}} elements
  * @param {Target} target
  * @param {Search} search
  * @param {import("./log_line.js").Field | undefined} sharedField
  * @param {AbortSignal} signal
  */
-async function showSurroundingLines(container, target, search, sharedField, signal) {
-  const { line } = target;
+async function showSurroundingLines({ heading, container }, target, search, sharedField, signal) {
   const rowOptions = { columns: search.rowOptions.columns, highlightPattern: search.rowOptions.highlightPattern };
   const progress = makeElement("p", { class: "muted", role: "status" }, "Loading…");
   const showProblem = (/** @type {unknown} */ error) =>
     setChildren(progress, makeElement("span", { class: "error-text" }, getErrorMessage(error)));
   setChildren(container, progress);
   try {
+    const line = await findStoredLine(target.line, search, signal);
+    setChildren(heading, `Surrounding lines of ${escapeText(line.service ?? "all services", 60)}`);
     let query = line.service === undefined ? "{}" : addFilter("{}", getServiceLabel(line), "=", line.service);
     if (sharedField) query = addFieldFilter(query, await resolveField(line, sharedField, search), "=");
-    const { older, newer, storedLine } = await locateLine(target, { ...search.form, query }, signal);
+    const { older, newer, storedLine } = await locateLine({ ...target, line }, { ...search.form, query }, signal);
     const targetRow = makeLineRow(storedLine ?? line, rowOptions);
     targetRow.classList.add("target");
     const list = makeElement("div", { class: "lines" }, targetRow);
@@ -141,6 +168,7 @@ export function openContextDialog(line, duplicateIndex, search) {
   const target = { line, duplicateIndex, isForward: search.state.isForward && !search.state.isLive };
   const fields = listFields(line).filter((field) => field.isScalar && !isStandardField(field));
   const container = makeElement("div", { class: "context-lines" });
+  const heading = makeElement("h2", {}, "Surrounding lines");
   let controller = new AbortController();
   const scope = makeElement("select", { "aria-label": "Field that the lines must share", onchange: loadLines },
     makeElement("option", {}, "all lines"),
@@ -150,13 +178,12 @@ export function openContextDialog(line, duplicateIndex, search) {
     controller.abort();
     controller = new AbortController();
     const signal = AbortSignal.any([controller.signal, search.signal]);
-    showSurroundingLines(container, target, search, fields[scope.selectedIndex - 1], signal);
+    showSurroundingLines({ heading, container }, target, search, fields[scope.selectedIndex - 1], signal);
   }
 
   const dialog = openDialog({ id: "context", "aria-label": "Surrounding lines" },
     makeElement("form", { method: "dialog", class: "toolbar" },
-      makeElement("h2", {}, `Surrounding lines of ${escapeText(line.service ?? "all services", 60)}`), scope,
-      makeElement("span", { class: "spacer" }), makeElement("button", {}, "Close")),
+      heading, scope, makeElement("span", { class: "spacer" }), makeElement("button", {}, "Close")),
     container);
   dialog.addEventListener("close", () => controller.abort());
   // The next search may be of another tenant or token.

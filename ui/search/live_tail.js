@@ -100,9 +100,11 @@ export async function followLines(search) {
       /** @type {LiveUpdate} */
       const page = await (allowsPartial ? fetchAvailableLines(search) : fetchNewLines(search, cursor));
       if (hasFailed) clearNotice();
-      hasFailed = false;
       search.reportCoverage(page);
+      hasFailed = false;
       await waitWhilePaused(signal);
+      search.clearMissingShards();
+      search.reportCoverage(page);
       cursor = page.next_cursor;
       lineCount = page.lines.length + (page.replacesList ? 0 : lineCount);
       if (page.replacesList) setChildren(list);

@@ -99,6 +99,14 @@ export function mapWindows(query, getNewWindowMs) {
 }
 
 /**
+ * The last stage of `query` that may change labels.
+ * @param {string} query Without comments.
+ */
+export function findLastLabelStage(query) {
+  return [...query.matchAll(LABEL_STAGE_OR_STRING)].findLast(([, stage]) => stage !== undefined);
+}
+
+/**
  * Replaces the matchers that the new one repeats or contradicts. Service and level go into the selector, where they
  * use the index. Others go last, because a parser may make them. After a stage that changes labels, every matcher
  * goes last, and those before that stage remain, because they compare other values.
@@ -117,7 +125,7 @@ export function addFilter(query, label, operator, value) {
   const text = normalizeLogQuery(query);
   const removeReplacedStages = (/** @type {string} */ stages) =>
     stages.replace(EQUALITY_STAGE_OR_STRING, (match, matcher) => (matcher && isReplaced(matcher) ? "" : match));
-  const labelStage = [...text.matchAll(LABEL_STAGE_OR_STRING)].findLast(([, stage]) => stage !== undefined);
+  const labelStage = findLastLabelStage(text);
   if (labelStage) {
     return `${text.slice(0, labelStage.index)}${removeReplacedStages(text.slice(labelStage.index))} | ${newMatcher}`;
   }

@@ -125,6 +125,11 @@ export class Search {
       makeButton("Require complete results", () => this.navigate({ allowsPartial: false })));
   }
 
+  /** For a live search whose list is replaced, so that the notice drops the shards that have returned. */
+  clearMissingShards() {
+    this.#missingShards.clear();
+  }
+
   #clearResults() {
     for (const id of ["hint", "total", "legend", "progress", "lines", "results-footer"]) setChildren(getElement(id));
     getElement("pause").hidden = true;
@@ -149,6 +154,7 @@ export class Search {
         const { seriesCount, coverage } = await showMetricChart(this, range);
         if (hasFailed) clearNotice();
         hasFailed = false;
+        this.clearMissingShards();
         this.reportCoverage(coverage);
         if (seriesCount > 0) setChildren(getElement("results-footer"));
         else showEmptyState(this, "No series in this time range", coverage);
