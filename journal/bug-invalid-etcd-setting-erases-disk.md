@@ -19,3 +19,7 @@ a cluster that it cannot find. Only if etcd gets as far as creating its `member`
 created `member`. The disk is now suspect only if a one-member store with the same flags, in a new directory and on other ports, also
 answers a request. The same test has both flags. At first it ran only under `TMPDIR`, and a third tester (a model) showed that a small one
 blocked every repair. It now tries the data directory first (`test_damaged_member_rejoins_without_a_temporary_directory`).
+
+**Third fix.** That tester also erased a disk with `--wal-dir`, which the probe had to override, and with `--max-request-bytes=10`, under which
+etcd runs but commits no write. Flags that move etcd's files are now refused. With any other flag, no disk is discarded for any reason unless the
+probe commits a write.

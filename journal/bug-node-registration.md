@@ -14,3 +14,6 @@ registers the machine and site, and is refused if that machine has another repli
 them evict each other.
 
 **Test.** `tests/cluster/test_node_identity.py`.
+
+**Second fix.** An independent tester (a model) showed that the evicted node stayed out after its evictor had been given a name of its own.
+The check now reads the map, and ignores an address that another node has. The same test covers it.

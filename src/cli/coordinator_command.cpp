@@ -1,4 +1,6 @@
 // The flags of `wintrail coordinator`.
+#include <re2/re2.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
@@ -18,6 +20,14 @@ SupervisorOptions complete_supervisor_options(SupervisorOptions options) {
   if (options.name.empty() || options.name.find_first_of(",=") != std::string::npos) {
     throw_failure(ErrorCode::kBadRequest,
                   "invalid --name \"{}\": it must not be empty or contain , or =", options.name);
+  }
+  for (const std::string& flag : options.etcd_flags) {
+    // The supervisor would judge, and erase, other files than those that etcd uses.
+    static const RE2 pattern("--?(data-dir|wal-dir|config-file|force-new-cluster)(=.*)?");
+    if (RE2::FullMatch(flag, pattern)) {
+      throw_failure(ErrorCode::kBadRequest,
+                    "invalid --etcd-flag {}: the coordinator manages etcd's files, in --data-dir", flag);
+    }
   }
   if (options.advertised_url.empty())
     options.advertised_url = options.make_url(make_advertised_address(options.listen_address));

@@ -36,6 +36,8 @@ constexpr Duration kUnstartedMemberTimeout = 1min;
 constexpr Duration kSettingsProbeTimeout = 10s;
 // etcd preallocates two log segments of 64 MB.
 constexpr uintmax_t kProbeSpaceBytes = 160'000'000;
+// More than a marker.
+constexpr size_t kProbeValueBytes = 1024;
 constexpr Duration kStopTimeout = 2s;
 
 std::shared_ptr<TlsContext> make_member_tls_context(const SupervisorOptions& options) {
@@ -129,6 +131,11 @@ class Supervisor {
                                         std::min(kElectionTime, unchecked_start_time - loop_.get_time()))) {
       if (disk_.get_suspicion().empty()) co_await disk_.verify_disk(*endpoint);
       if (!disk_.get_suspicion().empty()) {
+        // A setting can also make a running member fail every write.
+        if (!options_.etcd_flags.empty() && !co_await can_run_without_disk()) {
+          throw_failure(ErrorCode::kBadRequest,
+                        "keeping the disk: etcd does not work on an empty one; check --etcd-flag");
+        }
         reporter_.report_state("discarding the disk, because {}", disk_.get_suspicion());
         co_return co_await rejoin_as_learner(*endpoint);
       }
@@ -287,8 +294,8 @@ class Supervisor {
     co_return !has_space;
   }
 
-  // etcd checks some settings only later, so this runs a store of one member until it answers. It has ports of its own,
-  // so that no node reaches it.
+  // etcd checks some settings only later, so this runs a store of one member until it commits a write. It has ports of
+  // its own, so that no node reaches it.
   Task<bool> run_probe_store(std::filesystem::path parent) {
     SupervisorOptions probe_options = options_;
     std::error_code error;
@@ -304,17 +311,18 @@ class Supervisor {
     probe_options.advertised_url = options_.make_url(probe_options.listen_address);
     probe_options.advertised_peer_address = probe_options.peer_listen_address;
     // The last value of a flag counts.
-    probe_options.etcd_flags.insert(probe_options.etcd_flags.end(),
-                                    {"--data-dir=" + get_etcd_directory(probe_options),
-                                     "--wal-dir=", "--listen-client-urls=" + probe_options.advertised_url,
-                                     "--listen-peer-urls=" + probe_options.get_peer_url()});
+    probe_options.etcd_flags.insert(
+        probe_options.etcd_flags.end(),
+        {"--listen-client-urls=" + probe_options.advertised_url, "--listen-peer-urls=" + probe_options.get_peer_url()});
     ProcessOptions command = make_etcd_command(
         probe_options, {{fmt::format("{}={}", options_.name, probe_options.get_peer_url())}, "probe"});
     command.log_file = "/dev/null";
     ChildProcess process(command);
     const TimePoint deadline = loop_.get_time() + kSettingsProbeTimeout;
     while (!process.poll_exit_status() && loop_.get_time() < deadline) {
-      if (co_await etcd::call_member(*http_client_, probe_options.advertised_url, {etcd::kStatusPath}, kStoreTimeout))
+      const Transaction write{.puts = {{options_.name, std::string(kProbeValueBytes, 'x')}}};
+      if (co_await etcd::execute_on_member(*http_client_, probe_options.advertised_url, std::string(kMarkerKeyPrefix),
+                                           write, kStoreTimeout))
         co_return true;
       co_await sleep_for(loop_, 50ms);
     }

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kConnectTimeout = 2s;
-// Holds the peer address of the process that took this node's name.
+// Exists once another process has taken this node's name, and holds its peer address.
 constexpr const char* kSupersededFileName = "superseded_by";
 
 // A shard's acknowledgements count on its replicas being on different machines.
@@ -31,6 +31,15 @@ Status check_machine(const ClusterMap& map, NodeId node, const std::string& mach
     }
   }
   return Ok{};
+}
+
+Task<bool> accepts_connections(EventLoop& loop, std::string address) {
+  try {
+    co_await connect_socket(loop, parse_host_and_port(address), loop.get_time() + kConnectTimeout);
+    co_return true;
+  } catch (const Failure&) {
+    co_return false;
+  }
 }
 
 Task<> try_map_update(Runtime& runtime, ClusterDirectory& directory, std::function<void(ClusterMap&)> change) {
@@ -105,18 +114,24 @@ Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, 
   co_return make_error(ErrorCode::kConflict, "another process has registered as {} at {}", record.name, address);
 }
 
-Task<Status> check_not_superseded(EventLoop& loop, FileSystem& file_system, std::string data_directory) {
+Task<Status> check_not_superseded(EventLoop& loop, ClusterDirectory& directory, NodeId node, FileSystem& file_system,
+                                  std::string data_directory) {
   const std::string path = fmt::format("{}/{}", data_directory, kSupersededFileName);
-  const Result<std::string> address = capture_failure([&] { return read_whole_file(file_system, path); });
-  if (!address) co_return Ok{};
-  try {
-    co_await connect_socket(loop, parse_host_and_port(*address), loop.get_time() + kConnectTimeout);
-  } catch (const Failure&) {
-    co_return capture_failure([&] { file_system.remove_path(path); });
+  if (!capture_failure([&] { read_whole_file(file_system, path); })) co_return Ok{};
+  (void)co_await directory.refresh_map();
+  const std::shared_ptr<const ClusterMap> map = directory.get_map();
+  const std::string& address = map->nodes.at(node.value).peer_address;
+  // The other process may have been given a name of its own since.
+  const bool is_address_reused = std::ranges::any_of(list_present_nodes(*map), [&](NodeId other) {
+    return other != node && map->nodes[other.value].peer_address == address;
+  });
+  if (!is_address_reused && co_await accepts_connections(loop, address)) {
+    co_return make_error(ErrorCode::kConflict,
+                         "another process has registered under this node's name, and is running at {}; stop it first, "
+                         "or delete {} to take the name back",
+                         address, path);
   }
-  co_return make_error(ErrorCode::kConflict,
-                       "another process has registered under this node's name, and is running at {}; stop it first",
-                       *address);
+  co_return capture_failure([&] { file_system.remove_path(path); });
 }
 
 }  // namespace wintrail

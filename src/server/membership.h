@@ -29,6 +29,7 @@ Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, 
 
 // Yields kConflict while the process that took this one's name still listens. Under a supervisor, the two would
 // otherwise evict each other for ever.
-Task<Status> check_not_superseded(EventLoop& loop, FileSystem& file_system, std::string data_directory);
+Task<Status> check_not_superseded(EventLoop& loop, ClusterDirectory& directory, NodeId node, FileSystem& file_system,
+                                  std::string data_directory);
 
 }  // namespace wintrail

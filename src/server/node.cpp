@@ -132,8 +132,6 @@ void Node::run_until_shutdown() {
 }
 
 Task<Status> Node::serve_cluster() {
-  Status status = co_await check_not_superseded(loop_, *file_system_, options_.data_directory);
-  if (!status) co_return status;
   directory_.start_polling();
   Result<NodeId> node = co_await join_cluster(loop_, directory_, options_.record, has_new_data_directory_);
   // A removed node runs under its last id until its replicas are gone, and only then reports the removal.
@@ -145,6 +143,9 @@ Task<Status> Node::serve_cluster() {
       if (records[id.value].name == options_.record.name) node = id;
     }
   }
+  if (!node) co_return node.get_error();
+  Status status = co_await check_not_superseded(loop_, directory_, *node, *file_system_, options_.data_directory);
+  if (!status) co_return status;
   status = capture_failure([&] {
     services_.emplace(options_, *node, loop_, *file_system_, store_, *store_client_, directory_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());

@@ -7,8 +7,8 @@ from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
 BASE_PORT = 14000
 
 
-# etcd parses each flag. It rejects the first before it opens its data directory, and the others afterwards.
-@pytest.mark.parametrize("flag", ["--heartbeat-interval=200", "--auth-token=unknown",
+# etcd parses each flag. It rejects the first before it opens its data directory, and fails on the others later.
+@pytest.mark.parametrize("flag", ["--heartbeat-interval=200", "--auth-token=unknown", "--max-request-bytes=10",
                                   f"--listen-metrics-urls=http://127.0.0.1:{BASE_PORT}"])
 def test_invalid_etcd_setting_keeps_the_disk_and_the_membership(tmp_path, flag):
     with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
@@ -27,6 +27,15 @@ def test_invalid_etcd_setting_keeps_the_disk_and_the_membership(tmp_path, flag):
         assert "discarding the disk" not in log_path.read_text()
         cluster.run_cluster_command("start", VICTIM)
         wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
+
+
+def test_flag_that_moves_the_files_of_etcd_is_refused(tmp_path):
+    result = LocalCluster(tmp_path, BASE_PORT).run_command(
+        "coordinator", "--name", "a", "--cluster-id", "1", "--data-dir", tmp_path,
+        "--listen", f"127.0.0.1:{BASE_PORT}", "--peer-listen", f"127.0.0.1:{BASE_PORT + 1}",
+        "--store-endpoints", f"http://127.0.0.1:{BASE_PORT}", f"--etcd-flag=--wal-dir={tmp_path}/wal",
+        expected_exit_code=2)
+    assert b"--wal-dir" in result.stderr
 
 
 def test_damaged_member_rejoins_without_a_temporary_directory(tmp_path):

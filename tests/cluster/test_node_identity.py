@@ -97,9 +97,12 @@ def test_superseded_process_stays_out_while_its_successor_runs(tmp_path):
                 with run_node(cluster, *first_arguments) as (restarted, log_path):
                     wait_until(lambda: restarted.poll() is not None or second.poll() is not None, "one of them exits")
                     assert second.poll() is None and "stop it first" in log_path.read_text()
-        with run_node(cluster, *first_arguments):
-            wait_until(lambda: get_node(cluster, "node-2")["url"] == first_url, "the first process is back")
-            cluster.wait_until_healthy()
+        # The second process has got a name of its own.
+        with run_node(cluster, "node-3", "third", BASE_PORT + 32, "--machine", "machine-3"):
+            wait_until(lambda: get_node(cluster, "node-3").get("reachable"), "node-3 has joined")
+            with run_node(cluster, *first_arguments):
+                wait_until(lambda: get_node(cluster, "node-2")["url"] == first_url, "the first process is back")
+                cluster.wait_until_healthy()
 
 
 def test_moved_node_registers_its_machine_and_site_unless_a_peer_is_there(tmp_path):
