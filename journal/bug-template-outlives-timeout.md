@@ -22,7 +22,7 @@ A deletion's filter uses the same scanner, and so the same limits.
 ## Cost
 
 Stages add a counter update for each label and each filter. A template function on a text of over about 25 MB exceeds the default
-`--query-memory`. A tail marks a line on which a stage exceeds a limit, but fails if a filter that runs on columns does.
+`--query-memory`. A tail delivers a line on which a stage or a filter exceeds a limit, with `LimitExceededErr`, and so runs its filters again as it renders.
 
 ## Test
 

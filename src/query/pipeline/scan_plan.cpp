@@ -42,6 +42,9 @@ class PlanBuilder {
       PlannedStage stage =
           std::visit([this](const auto& alternative) { return this->plan_stage(alternative); }, source);
       if (!stage.run) stage.run = compile_stage(source, compiler_, hints_);
+      // A filter that exceeds a limit marks the line.
+      if (plan_.keeps_oversized_lines && stage.may_discard && stage.role == Role::kReplaced)
+        stage.role = Role::kReplacedWithEffect;
       is_message_changed_ |= stage.may_change_message;
       if (stage.may_discard && stage.role == Role::kLinesOnly) plan_.filtering_stage_count = plan_.stages.size() + 1;
       plan_.stages.push_back(std::move(stage));

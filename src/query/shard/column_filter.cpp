@@ -111,7 +111,13 @@ Verdicts evaluate_dictionary(OpenGranule& granule, const ColumnFilter& filter, c
     slice.add_cost(kValueCostNs);
     WorkGuard::add_input_bytes(column.values[code].size());
     const bool is_undecided = column.values[code].empty() && is_empty_value_undecided(filter, code == kAbsentCode);
-    verdicts[code] = is_undecided ? Verdict::kUndecided : evaluate_value(filter, column.values[code]);
+    try {
+      verdicts[code] = is_undecided ? Verdict::kUndecided : evaluate_value(filter, column.values[code]);
+    } catch (const Failure& failure) {
+      if (failure.get_error().code != ErrorCode::kLimitExceeded) throw;
+      // The remaining values stay undecided. The stages have a limit for each line, and see only the selected rows.
+      break;
+    }
   }
   if (std::ranges::count(verdicts, verdicts[0]) == std::ssize(verdicts)) return make_uniform_verdicts(verdicts[0]);
   return granule.map_entries(column.codes, [values = verdicts.data()](uint32_t code) { return values[code]; });

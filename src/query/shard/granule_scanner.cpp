@@ -425,9 +425,14 @@ LogLine& GranuleScanner::load_line(uint32_t row) {
 bool GranuleScanner::verify_message(uint32_t row) {
   if (get_row_check(row) == RowCheck::kNone) return true;
   const std::string_view message = granule_.read_message(row);
-  return std::ranges::all_of(plan_.message_filters, [&](const MessagePredicate& filter) {
-    return filter.is_substring_search() || filter.searches_fields() || filter.matches_message(message);
-  });
+  try {
+    return std::ranges::all_of(plan_.message_filters, [&](const MessagePredicate& filter) {
+      return filter.is_substring_search() || filter.searches_fields() || filter.matches_message(message);
+    });
+  } catch (const Failure& failure) {
+    if (!plan_.keeps_oversized_lines || failure.get_error().code != ErrorCode::kLimitExceeded) throw;
+    return plan_.run_all_stages(load_line(row));
+  }
 }
 
 bool GranuleScanner::verify_row(uint32_t row) {

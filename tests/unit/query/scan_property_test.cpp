@@ -373,6 +373,10 @@ void check_seed(uint64_t seed, bool has_edge_cases = false) {
     }
     for (int index = 0; index < 5; ++index) check_count_scan(shard, generator.draw_count_scan(), draw_tenant());
     for (int index = 0; index < 2; ++index) check_log_scan(shard, draw_log_scan(generator), draw_tenant());
+    if (!has_edge_cases) continue;
+    LogScan tail_scan = draw_log_scan(generator);
+    tail_scan.keeps_oversized_lines = true;
+    check_log_scan(shard, tail_scan, draw_tenant());
   }
 }
 

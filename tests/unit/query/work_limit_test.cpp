@@ -147,6 +147,17 @@ TEST(StageLimitTest, ATailKeepsALineThatIsPastALimit) {
   EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(HasSubstr("__error__"), HasSubstr("__error__")));
 }
 
+TEST(StageLimitTest, ATailKeepsALineThatIsTooLongForAFilter) {
+  TestShard shard;
+  const std::string text = draw_letters(900'000);
+  shard.insert_rows({{1, "a", "", text, {{"value", text}}}, {2, "a", "", "ab", {{"value", "ab"}}}});
+  for (const char* filter : {"|~", "| value=~"}) {
+    LogScan scan{.query = fmt::format("{{}} {} `[ab]*a[ab]{{900}}[cd]`", filter), .limit = 9};
+    scan.keeps_oversized_lines = true;
+    EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(HasSubstr("LimitExceededErr"))) << filter;
+  }
+}
+
 TEST(WorkGuardTest, ACancelledQueryStopsWithinALine) {
   QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
   const CancellationFlag is_cancelled = true;
