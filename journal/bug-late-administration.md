@@ -27,3 +27,6 @@ It has an expected-to-fail test.
 **Second fix.** An independent tester (a model) showed that a late `drain` applied after a retry and an `undrain`, because the state was the
 same again. Each command on a node now writes a random id into a store key of that node, and the precondition has those ids. That costs one read and
 one write a command.
+
+**Third fix.** That tester paused a node just after it had started a deletion without `scope`, so that it read the bounds 15 s later. They must now
+arrive within 5 s (`test_node_that_pauses_before_it_has_the_scope_deletes_nothing`).

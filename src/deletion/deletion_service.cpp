@@ -17,6 +17,8 @@ constexpr CallOptions kListOptions{.timeout = 5s};
 // A second round outlasts an election or a failover.
 constexpr int kRoundCount = 2;
 constexpr Duration kRoundDelay = 1s;
+// Outlasts the failover from a frozen replica. After a longer time, the client may have left a proxy.
+constexpr Duration kScopeTimeout = 5s;
 
 // Every replica would fail in the same way, after the same work.
 bool is_final_error(const Error& error) {
@@ -87,6 +89,7 @@ DeletionRequest DeletionService::make_request(std::string tenant, TimeRange time
 // Every shard takes part, whatever the selector: each must also prove that none of its unlogged files holds a line.
 Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest request,
                                                            std::optional<DeletionScope> scope) {
+  const TimePoint scope_deadline = environment_.runtime.get_time() + kScopeTimeout;
   Status status = co_await run_work(environment_.runtime, WorkClass::kQuery,
                                     [scan = LogScan{.query = request.filter, .dialect = request.dialect}] {
                                       make_scan_plan(parse_scan_query(scan));
@@ -103,6 +106,10 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
   if (!scope) {
     auto current_scope = co_await read_scope(map);
     if (!current_scope) co_return current_scope.get_error();
+    if (!request.is_dry_run && environment_.runtime.get_time() > scope_deadline) {
+      co_return make_error(ErrorCode::kTimeout, "reading the deletion's scope took over {} s, so nothing was deleted",
+                           kScopeTimeout / 1s);
+    }
     scope = std::move(*current_scope);
   }
   if (scope->cluster_id != map->cluster_id) {

@@ -133,6 +133,26 @@ def test_paused_node_refuses_a_deletion_whose_proxy_keeps_the_connection_open(tm
         assert len(cluster.export_lines("app")) == 2
 
 
+def test_node_that_pauses_before_it_has_the_scope_deletes_nothing(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.run_cluster_command("up", "--detach", "--nodes", 4)
+        with closing(cluster.open_connection("node-3")) as connection:
+            cluster.send_signal(signal.SIGSTOP, *NODES)
+            try:
+                connection.request("POST", "/loki/api/v1/delete", 'query={service="app"}&start=1700000000',
+                                   {"Content-Type": "application/x-www-form-urlencoded"})
+                time.sleep(0.2)
+                cluster.send_signal(signal.SIGSTOP, "node-3")
+                cluster.send_signal(signal.SIGCONT, *NODES)
+                time.sleep(5.5)
+                cluster.run_command("insert", stdin=b'{"service": "app", "timestamp": 1700000001}')
+            finally:
+                cluster.send_signal(signal.SIGCONT, *NODES, "node-3")
+            assert connection.getresponse().status == 503
+        cluster.wait_until_healthy()
+        assert cluster.run_command("query", '{service="app"}', "--since", "2023-01-01T00:00:00Z").stdout
+
+
 @known_bug("a deletion without a scope that a proxy queues before it forwards it equals a new request")
 def test_loki_deletion_that_a_proxy_has_queued_spares_later_lines(tmp_path):
     with make_cluster(tmp_path) as cluster, socket.create_server(("127.0.0.1", BASE_PORT + 31)) as proxy:
