@@ -6,9 +6,14 @@
 
 **Cause.** Only log queries read up to 5 s beyond the clock.
 
-**Fix.** A metric query without `end` or `time` first counts its lines of the next 5 s, and is evaluated at the latest. Always
-evaluating 5 s later would lower every rate, and a longer window would raise that of a sender that is always ahead.
+**Fix.** In an instant query without `end` or `time`, each window reaches 5 s further, as a log query does. The windows of rates
+stay as they are, because a longer one would raise the rate of a sender that is always ahead.
 
-**Cost.** One more round of shard requests for such a query. Grafana always sends its times.
+**Failed attempt.** The first fix counted the lines of the next 5 s, and evaluated the query at the latest. An independent tester (a
+model) showed that one such line then lowered every other service's `rate[10s]` from 100 to 55.
 
-**Test.** `test_default_time_covers_a_line_ahead_of_the_clock` in `tests/cluster/test_query_metadata.py`.
+**What remains.** A rate, and the last point of a range query, omit such a line until the clock reaches it. Windows of one length cannot
+end at different times. Grafana always sends its times.
+
+**Tests.** `test_default_time_covers_a_line_ahead_of_the_clock`, whose range queries are expected to fail, and
+`test_line_ahead_of_the_clock_leaves_other_series_unchanged` in `tests/cluster/test_query_metadata.py`.

@@ -59,6 +59,9 @@ struct MetricRequest {
   logql::Dialect dialect = logql::Dialect::kNative;
   // Loki's structured metadata does not tell series apart.
   bool ignores_metadata = false;
+  // The windows of a single point reach this far past it, for senders whose clocks are ahead. Those of rates do not,
+  // since they are divided by their length, and neither do those with an offset.
+  Duration lookahead{};
 };
 
 struct Sample {

@@ -122,7 +122,6 @@ Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request)
   QueryParameters parameters(request, gateway);
   if (logql::is_log_query(parameters.get_query()))
     co_return co_await serve_log_query(gateway, parameters, get_line_format(request));
-  co_await parameters.include_lines_ahead_of_clock(gateway);
   MetricRequest metric{parameters.get_query(), parameters.get_start_ns(), parameters.get_end_ns()};
   const Duration default_step(metric.end_ns / kDefaultPointCount - metric.start_ns / kDefaultPointCount);
   metric.step =
@@ -136,9 +135,12 @@ Task<HttpResponse> serve_instant_query(QueryGateway& gateway, HttpRequest reques
   if (logql::is_log_query(parameters.get_query())) {
     throw_failure(ErrorCode::kBadRequest, "a log query cannot be an instant query; use /loki/api/v1/query_range");
   }
-  co_await parameters.include_lines_ahead_of_clock(gateway);
   const int64_t time_ns = parameters.find_time_ns("time").value_or(parameters.get_end_ns());
-  co_return co_await serve_metric_query(gateway, {parameters.get_query(), time_ns, time_ns},
+  co_return co_await serve_metric_query(gateway,
+                                        {.query = parameters.get_query(),
+                                         .start_ns = time_ns,
+                                         .end_ns = time_ns,
+                                         .lookahead = parameters.get_lookahead()},
                                         parameters.get_read_options(), /*is_instant=*/true);
 }
 

@@ -133,8 +133,9 @@ Task<HttpResponse> serve_query(QueryGateway& gateway, HttpRequest request) {
   QueryParameters parameters(request, gateway);
   ReadOptions options = parameters.get_read_options();
   if (!logql::is_log_query(parameters.get_query())) {
-    co_await parameters.include_lines_ahead_of_clock(gateway);
-    co_return co_await serve_metric_query(gateway, make_metric_request(parameters), std::move(options));
+    MetricRequest metric = make_metric_request(parameters);
+    metric.lookahead = parameters.get_lookahead();
+    co_return co_await serve_metric_query(gateway, std::move(metric), std::move(options));
   }
   LogScan scan = make_log_scan(parameters, get_line_format(request), options);
   co_return co_await serve_log_query(gateway, std::move(scan), std::move(options));

@@ -107,13 +107,8 @@ TimeRange QueryParameters::get_time_range() const {
   return end_ns == start_ns ? TimeRange{1, 0} : TimeRange{start_ns, end_ns - 1};
 }
 
-// Always evaluating later would leave the end of each window empty, and so lower every rate.
-Task<> QueryParameters::include_lines_ahead_of_clock(QueryGateway& gateway) {
-  if (find_text("end") || find_text("time")) co_return;
-  const MetricRequest request{.query = get_query(), .start_ns = now_ns_, .end_ns = now_ns_, .dialect = dialect_};
-  const Result<int64_t> time_ns = co_await gateway.find_evaluation_time(request, get_read_options());
-  // The query itself reports and counts an error in its text.
-  if (time_ns || time_ns.get_error().code != ErrorCode::kBadRequest) now_ns_ = *time_ns;
+Duration QueryParameters::get_lookahead() const {
+  return find_text("end") || find_text("time") ? 0s : kClockSkewAllowance;
 }
 
 std::optional<bool> QueryParameters::find_is_forward() const {

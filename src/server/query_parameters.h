@@ -44,8 +44,8 @@ class QueryParameters {
   int64_t get_start_ns() const;
   // From `start` up to, but not including, `end`.
   TimeRange get_time_range() const;
-  // For a metric query without `end` or `time`: advances the present to its latest line, as far as a log query reads.
-  Task<> include_lines_ahead_of_clock(QueryGateway& gateway);
+  // See MetricRequest::lookahead. Without `end` or `time`, it is as far as a log query reads.
+  Duration get_lookahead() const;
   std::optional<bool> find_is_forward() const;
   ReadOptions get_read_options() const;
   logql::Dialect get_dialect() const { return dialect_; }

@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster
 
 BASE_PORT = 17100
@@ -32,7 +33,9 @@ def get_json(cluster, path, **parameters):
     return cluster.send_request("GET", path, **parameters).require_success().parse_json()
 
 
-@pytest.mark.parametrize("client", ["instant", "range", "loki", "command", "command-range"])
+@pytest.mark.parametrize("client", ["instant", "loki", "command", *(
+    pytest.param(name, marks=known_bug("the last point of a range query omits a line that is ahead of the clock"))
+    for name in ("range", "command-range"))])
 def test_default_time_covers_a_line_ahead_of_the_clock(cluster, client):
     query = f'sum(count_over_time({{service_name="ahead-{client}"}}[1h]))'
 
@@ -47,9 +50,29 @@ def test_default_time_covers_a_line_ahead_of_the_clock(cluster, client):
             all_series = get_json(cluster, "/api/v1/query", query=query, step="1m" * (client == "range"))["series"]
         return sum(series["values"][-1][1] for series in all_series)
 
-    insert_events(cluster, f"ahead-{client}", [{"timestamp": time.time_ns() + offset_ms * 10**6}
+    insert_time_ns = time.time_ns()
+    insert_events(cluster, f"ahead-{client}", [{"timestamp": insert_time_ns + offset_ms * 10**6}
                                                for offset_ms in (0, 4900, 1_000_000)])
-    assert read_last_value() == 2
+    value = read_last_value()
+    assert value in (1, 2)
+    if client.endswith("range") and time.time_ns() > insert_time_ns + 4800 * 10**6:
+        pytest.skip("the clock reached the line before the answer came")
+    with expect_known_bug():
+        assert value == 2
+
+
+def test_line_ahead_of_the_clock_leaves_other_series_unchanged(cluster):
+    now_ns = time.time_ns()
+    insert_events(cluster, "steady", [{"timestamp": now_ns - 298 * SECOND_NS + index * SECOND_NS}
+                                      for index in range(0, 298, 2)])
+    insert_events(cluster, "fast", [{"timestamp": time.time_ns() + 4900 * 10**6}])
+    for function, factor in (("rate", 300), ("count_over_time", 1)):
+        query = f'sum by (service) ({function}({{service=~"steady|fast"}}[300s]))'
+        all_series = get_json(cluster, "/api/v1/query", query=query)["series"]
+        [[seconds, value]] = next(series["values"] for series in all_series if series["labels"]["service"] == "steady")
+        assert seconds <= time.time() + 0.001
+        expected_count = sum(now_ns / SECOND_NS - 298 + index > seconds - 300 for index in range(0, 298, 2))
+        assert abs(value * factor - expected_count) < 1.01
 
 
 def test_default_time_is_the_present_without_a_line_ahead(cluster):

@@ -52,41 +52,6 @@ Task<Result<std::shared_ptr<const MetricPlan>>> QueryGateway::plan_metric_query(
   });
 }
 
-Task<Result<int64_t>> QueryGateway::find_evaluation_time(MetricRequest request, ReadOptions options) {
-  static constexpr Duration kResolution = 10ms;
-  const auto plan = co_await plan_metric_query(request);
-  if (!plan) co_return plan.get_error();
-  const int64_t now_ns = request.end_ns;
-  std::vector<CountScan> scans;
-  for (const CountScan& scan : (*plan)->scans) {
-    if (scan.time_range.max_ns != now_ns) continue;  // It has an offset.
-    scans.push_back({.query = scan.query,
-                     .time_range = {now_ns + 1, now_ns + kClockSkewAllowance.count()},
-                     .step = kResolution,
-                     .range = kResolution,
-                     .dialect = scan.dialect,
-                     .accumulation = scan.accumulation == Accumulation::kCount ? scan.accumulation : Accumulation::kSum,
-                     .accepts_bucket_logs = true});
-  }
-  if (scans.empty()) co_return now_ns;
-  ScatterGather shards(context_, client_, get_map_, std::move(options));
-  const Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = scans});
-  if (!replies) co_return replies.get_error();
-  co_return co_await run_sized_work(
-      context_.runtime, 4 * count_result_bytes(*replies), [scans, replies, memory = shards.get_memory(), now_ns] {
-        int64_t bucket_count = 0;
-        for (size_t index = 0; index < scans.size(); ++index) {
-          CountMerger merger(scans[index], *memory, kNeverCancelled);
-          for (const auto& [shard, reply] : *replies) merger.add_result(reply.results.at(index));
-          merger.visit_series([&](std::string_view, std::span<const BucketEntry> entries) {
-            for (const BucketEntry& entry : entries)
-              bucket_count = std::max(bucket_count, static_cast<int64_t>(entry.bucket) + 1);
-          });
-        }
-        return now_ns + (bucket_count * kResolution).count();
-      });
-}
-
 Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request, ReadOptions options) {
   const auto plan = co_await plan_metric_query(request);
   if (!plan) co_return plan.get_error();

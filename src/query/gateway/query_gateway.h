@@ -27,9 +27,6 @@ class QueryGateway {
   // Holds all pages of the same at once, within the memory limit.
   Task<Result<LogResult>> query_logs(LogScan scan, ReadOptions options);
   Task<Result<MetricResult>> query_metric(MetricRequest request, ReadOptions options);
-  // Yields the time at which `request`, an instant query of the present, also covers the lines of its range
-  // aggregations that are up to kClockSkewAllowance ahead.
-  Task<Result<int64_t>> find_evaluation_time(MetricRequest request, ReadOptions options);
   Task<Result<LabelCountResult>> count_labels(LabelCountRequest request, ReadOptions options);
   Task<Result<TailResult>> tail_logs(TailRequest request);
 

@@ -133,16 +133,21 @@ CountScan make_count_scan(const MetricExpression& aggregation, LabelSelection la
   const Accumulation accumulation = select_accumulation(aggregation);
 
   // The window of time t is (t - offset - range, t - offset].
-  const __int128_t first_end_ns = __int128_t{request.start_ns} - aggregation.offset.count();
-  const __int128_t min_ns = first_end_ns - aggregation.range.count() + 1;
+  const Operation operation = aggregation.operation;
+  const bool is_rate =
+      operation == Operation::kRate || operation == Operation::kBytesRate || operation == Operation::kRateCounter;
+  const Duration lookahead =
+      request.start_ns == request.end_ns && aggregation.offset == 0s && !is_rate ? request.lookahead : 0s;
+  const __int128_t first_end_ns = __int128_t{request.start_ns} - aggregation.offset.count() + lookahead.count();
+  const __int128_t min_ns = first_end_ns - aggregation.range.count() - lookahead.count() + 1;
   const __int128_t max_ns = first_end_ns + __int128_t{request.step.count()} * (point_count - 1);
-  if (min_ns < INT64_MIN || max_ns > INT64_MAX || max_ns - min_ns > INT64_MAX) {
+  if (min_ns < INT64_MIN || max_ns > INT64_MAX || max_ns - min_ns >= INT64_MAX) {
     throw_failure(ErrorCode::kBadRequest, "the windows must lie between the years 1678 and 2262, within 292 years");
   }
   return {.query = aggregation.log_query.text,
           .time_range = {static_cast<int64_t>(min_ns), static_cast<int64_t>(max_ns)},
-          .step = point_count == 1 ? aggregation.range : request.step,
-          .range = aggregation.range,
+          .step = point_count == 1 ? aggregation.range + lookahead : request.step,
+          .range = aggregation.range + lookahead,
           .labels = std::move(labels),
           .counts_bytes =
               aggregation.operation == Operation::kBytesOverTime || aggregation.operation == Operation::kBytesRate,
