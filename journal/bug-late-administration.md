@@ -30,3 +30,7 @@ one write a command.
 
 **Third fix.** That tester paused a node just after it had started a deletion without `scope`, so that it read the bounds 15 s later. They must now
 arrive within 5 s (`test_node_that_pauses_before_it_has_the_scope_deletes_nothing`).
+
+**Open.** A withheld `--give-up` still applies to the next outage if the first ended with the machine's return, since no restore completed. The
+store's incarnation would tell the two apart, but each coordinator's unchecked start changes it, which would refuse commands that are not late. That was not
+built. `test_late_consent_does_not_outlive_the_return_of_its_machine` is expected to fail.

@@ -32,12 +32,12 @@ constexpr Duration kStableRunTime = 1min;
 constexpr int kSuspectExitCount = 2;
 // A member that was added and has not started by then has been given up, and blocks the only learner slot.
 constexpr Duration kUnstartedMemberTimeout = 1min;
-// Lets a leader hand over its leadership.
 constexpr Duration kSettingsProbeTimeout = 10s;
 // etcd preallocates two log segments of 64 MB.
 constexpr uintmax_t kProbeSpaceBytes = 160'000'000;
 // More than a marker.
 constexpr size_t kProbeValueBytes = 1024;
+// Lets a leader hand over its leadership.
 constexpr Duration kStopTimeout = 2s;
 
 std::shared_ptr<TlsContext> make_member_tls_context(const SupervisorOptions& options) {

@@ -118,6 +118,24 @@ def test_late_consent_does_not_apply_to_a_later_outage(tmp_path, flags):
         cluster.check_lines()
 
 
+@known_bug("a give-up outlives an outage that ended without a restore")
+def test_late_consent_does_not_outlive_the_return_of_its_machine(tmp_path):
+    def cut_power():
+        cluster.kill_processes(*COORDINATORS, *NODES)
+        cluster.start_processes(*COORDINATORS, "node-0", "node-1")
+        wait_until(lambda: "--give-up" in str(cluster.get_status()), "the shard waits for node-2")
+
+    with make_cluster(tmp_path) as cluster:
+        cluster.insert_lines(1)
+        cut_power()
+        deliver_request = withhold_request(cluster, "restore-log", "--give-up", "machine-2")
+        cluster.start_processes("node-2")
+        cluster.wait_until_healthy()
+        cut_power()
+        with expect_known_bug():
+            assert deliver_request().status == 409
+
+
 def test_paused_node_refuses_a_deletion_whose_proxy_keeps_the_connection_open(tmp_path):
     with make_cluster(tmp_path) as cluster, closing(cluster.open_connection("node-2")) as connection:
         cluster.send_signal(signal.SIGSTOP, "node-2")
