@@ -16,5 +16,9 @@ and would not survive a failover.
 **Still open.** A streamed answer omits the lines that are deleted while it is read, so that a deletion ends no export.
 `test_streamed_answer_reflects_its_positions_through_a_deletion` in `tests/cluster/test_tail_completeness.py` is expected to fail.
 
-**Tests.** The last three in
+Another independent tester (a model) showed that the reset also happens if only other services' lines expire, because the bounds cover
+whole parts. Bounds for the query's services would need the index of parts that most queries never open. The fix stays, since the
+answer now fails instead of being wrong; `ExpiryOfAnotherServicesLinesIsHarmless` is expected to fail.
+
+**Tests.** The last four in
 `tests/unit/query/changing_shards_test.cpp`.

@@ -21,6 +21,7 @@ CLUSTER_DIRECTORIES = ["tests/cluster", "tests/faults"]
 # Each pytest worker runs a cluster of about ten processes.
 CORES_PER_PYTEST_WORKER = 4
 CTEST_TIMEOUT_SECONDS = 1500
+EXPECTED_FAILURE_PATHS = ["skipped[@type='pytest.xfail']", "properties/property[@name='known_bug']"]
 
 
 @dataclass
@@ -35,7 +36,7 @@ class Totals:
             for case in ElementTree.parse(path).iter("testcase"):
                 if case.find("failure") is not None or case.find("error") is not None:
                     self.failures.append(f"{case.get('classname')}.{case.get('name')}")
-                elif case.find("skipped[@type='pytest.xfail']") is not None:
+                elif any(case.find(path) is not None for path in EXPECTED_FAILURE_PATHS):
                     self.expected_failure_count += 1
                 elif case.find("skipped") is not None or case.get("status") == "notrun":
                     self.skipped_count += 1

@@ -1,7 +1,7 @@
 // Queries whose shards gain aliases, or lose parts, before or while they are read.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include "support/known_bug.h"
 
 #include "part/service_alias.h"
 #include "unit/query/test_cluster.h"
@@ -94,14 +94,13 @@ TEST_F(ChangingShardsTest, LineIsFoundAfterItsAliasRowHasExpired) {
   EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
 }
 
-// A known issue, so the check must fail.
 TEST_F(ChangingShardsTest, LineFarAheadOfItsInsertIsMissedAfterItsAliasRowHasExpired) {
   scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1h).count();
   insert_aliased_line(scan.time_range.min_ns);
   ASSERT_EQ(query_logs(scan)->lines.size(), 1);
   expire_first_part();
   const size_t line_count = query_logs(scan)->lines.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(line_count, 1), "line_count");
+  EXPECT_KNOWN_BUG(EXPECT_EQ(line_count, 1), "line_count");
 }
 
 TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
@@ -159,6 +158,16 @@ TEST_F(ChangingShardsTest, AnswerThatHasBegunFailsIfItsLinesExpire) {
     ASSERT_FALSE(timestamps);
     EXPECT_EQ(timestamps.get_error().code, ErrorCode::kDataUnavailable);
   }
+}
+
+TEST_F(ChangingShardsTest, ExpiryOfAnotherServicesLinesIsHarmless) {
+  cluster.insert_rows({{.timestamp_ns = 1000, .service = "other", .routing_key = "alias"}});
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+    cluster.get_node(index).snapshots[kAliasShard.value].parts.back().running_max_timestamp_ns = 1000;
+  insert_lines(2000);
+  ASSERT_EQ(stream_timestamps(scan, [] {})->size(), 100);
+  const auto timestamps = stream_timestamps(scan, [this] { expire_first_part(); });
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(timestamps), "timestamps");
 }
 
 TEST_F(ChangingShardsTest, ExpiryOfLinesBeyondTheLimitOrRangeIsHarmless) {
