@@ -10,7 +10,8 @@ empty disk. Reads omitted 30 of 31 blocks. Giving up two replicas of an old log 
 
 **Fix.** A node records its successors' position before it deletes a replica, in the name of an empty file. No log that ends
 before it starts on the peers' evidence. `restore-log` then asks every node for a later log, and otherwise needs
-`--allow-data-loss`. So does a give-up of two voters.
+`--allow-data-loss`. So does a give-up of two voters. A give-up of one needs every other node to answer or be given up,
+unless two replicas have run throughout: the given-up voter and an old disk may have moved the shard to any of them.
 
 A version for each shard's placement was rejected: a fork can move the shard too, and the previous release would drop the field.
 
@@ -18,4 +19,6 @@ A version for each shard's placement was rejected: a fork can move the shard too
 the replicas move back.
 
 **Test.** `SupersededReplicas.RetiredNodeIsNoEmptyDiskInAForkOfTheMapWithTheSameNodes`,
-`RestoreFindsTheLogsThatAForkOfTheMapDoesNotPlace` and `TwoVotersAreNotGivenUpWithoutConsentToDataLoss`.
+`RestoreFindsTheLogsThatAForkOfTheMapDoesNotPlace` and `TwoVotersAreNotGivenUpWithoutConsentToDataLoss`, and
+`GiveUpWaitsForTheNodesThatMayHaveTakenOverTheShard`. Seeds find the planted bugs `forget-retirement` and
+`give-up-without-other-nodes`.

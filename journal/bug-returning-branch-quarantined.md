@@ -13,7 +13,8 @@ log's last fence.
 The other causes of a quarantine have no exact fix in the stored format. A part does not say which rows belong to which
 key. Subtracting the rows of the kept block fails, because a line without a timestamp gets another one at each attempt, and
 equal lines of different batches would cancel. Once the kept history has dropped its keys, nothing tells whether it stored
-a retry. Across a fence, the block's services may belong to shards that never saw its keys.
+a retry. Across a fence, the block's services may belong to shards that never saw its keys. `tests/cluster/test_known_restore_bugs.py`
+expects that case to fail.
 
 **Cost and limits.** They outlive the retention until the operator deletes them. Blocks with partly shared keys, across
 routing fences, or after a fork older than the deduplication window are still quarantined.

@@ -172,7 +172,14 @@ Task<Status> ClusterDirectory::restore_map(std::vector<ClusterMap> peer_maps) {
 Task<> ClusterDirectory::poll_store() {
   tasks_.spawn_task(save_maps());
   while (true) {
+    const TimePoint send_time = runtime_.get_time();
+    const bool had_lease = has_map_lease();
     const Status status = co_await refresh_map();
+    if (status || had_lease) {
+      const bool has_lapsed = !has_map_lease();
+      poll_time_ = send_time;
+      if (has_lapsed) changed_.notify_all();
+    }
     const bool has_quorum = status || status.get_error().code != ErrorCode::kNoQuorum;
     if (has_quorum != has_quorum_) {
       spdlog::warn("the coordination store {}", has_quorum ? "has a quorum again" : "has no quorum");
@@ -180,7 +187,7 @@ Task<> ClusterDirectory::poll_store() {
       changed_.notify_all();
     }
     if (!status && has_quorum) spdlog::error("cannot read the cluster map: {}", status.get_error().message);
-    co_await (map_ && has_quorum ? wait_for_tick() : sleep_for(runtime_, 200ms));
+    co_await (map_ && has_quorum && has_map_lease() ? wait_for_tick() : sleep_for(runtime_, 200ms));
   }
 }
 
@@ -244,7 +251,8 @@ void ClusterDirectory::load_map() {
     if (!payload) throw_failure(ErrorCode::kCorrupt, "{}/{} fails its checksum", data_directory_, kMapFileName);
     return decode_map(*payload);
   });
-  has_map_read_error_ = !map && map.get_error().code == ErrorCode::kDiskFailure;
+  has_map_read_error_ =
+      !map && (map.get_error().code == ErrorCode::kDiskFailure || map.get_error().code == ErrorCode::kOverloaded);
   if (map) {
     if (map->cluster_id == cluster_id_) saved_shard_count_ = map->shards.size();
     adopt_map(std::move(*map));

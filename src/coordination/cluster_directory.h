@@ -54,6 +54,15 @@ class ClusterDirectory {
   // True if the store answers but its map is missing, damaged or no successor of this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
 
+  // A process that registers a new address may supersede one that still runs. Its replicas start only this long after
+  // the registration, and no replica relies on a peer or confirms an entry unless it has polled within this time.
+  static constexpr Duration kMapLeaseTime = 5s;
+  // Failed polls count while they follow each other, so that queries outlast an outage of the store. After a pause of
+  // this process, only a successful one does. get_change_signal is notified when this becomes true.
+  bool has_map_lease() const { return runtime_.get_time() < poll_time_ + kMapLeaseTime; }
+  void set_replica_start_time(TimePoint time) { replica_start_time_ = time; }
+  bool may_start_replicas() const { return runtime_.get_time() >= replica_start_time_; }
+
   // Polls now. After a success the map is at least as new as the store's was at the call.
   Task<Status> refresh_map();
 
@@ -113,6 +122,9 @@ class ClusterDirectory {
   // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;
   StoreLease lease_;
+  // When the last poll that counts for has_map_lease was sent.
+  TimePoint poll_time_ = runtime_.get_time();
+  TimePoint replica_start_time_;
   bool has_quorum_ = true;
   bool is_store_behind_ = false;
   bool has_read_store_ = false;

@@ -147,6 +147,13 @@ Task<Status> BranchRecovery::quarantine_block(AppendBlockRequest request, BlockN
 }
 
 Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
+  const auto is_stored = co_await append_block(request);
+  if (!is_stored || *is_stored || !request.quarantine_id) co_return is_stored;
+  const Status status = co_await quarantine_block(request, request.quarantine_id->first, request.quarantine_id->second);
+  co_return status ? Result<bool>(true) : status.get_error();
+}
+
+Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
   const TimePoint deadline = core_.context.get_time() + kAppendTimeout;
   std::optional<Proposal> proposal;
   std::vector<DeletionRequest> checked_deletions;
@@ -170,9 +177,7 @@ Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
     }
     if (!blocks.empty() || request.keys.empty() || request.fence_version != routing.get_fence_version() ||
         !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
-      if (!request.quarantine_id) co_return false;
-      status = co_await quarantine_block(request, request.quarantine_id->first, request.quarantine_id->second);
-      co_return status ? Result<bool>(true) : status.get_error();
+      co_return false;
     }
     if (auto deletions = list_later_deletions(core_.log, request); deletions != checked_deletions) {
       checked_deletions = std::move(deletions);

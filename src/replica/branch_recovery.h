@@ -39,6 +39,7 @@ class BranchRecovery {
   Task<Status> recover_next_blocks(AbandonedPart abandoned);
   Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part);
   Task<Status> quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part);
+  Task<Result<bool>> append_block(AppendBlockRequest request);
   Task<Result<Proposal>> build_proposal(AppendBlockRequest request);
   Task<Status> append_proposal(Proposal& proposal, TimePoint deadline);
 

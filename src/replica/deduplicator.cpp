@@ -239,7 +239,10 @@ Task<Result<std::vector<BlockKeys>>> Deduplicator::salvage_keys(BlockRange range
     // so the clocks end the wait.
     const Duration remaining_time = Duration(part.max_insert_time_ns - core_.log.get_time_bounds().min_time_ns) +
                                     core_.context.options.deduplication_time;
-    if (remaining_time > 0s) {
+    const bool is_loss_accepted = std::ranges::any_of(core_.log.get_state().epoch_starts, [&](const EpochStart& start) {
+      return part.blocks.last <= start.last_lost_block;
+    });
+    if (remaining_time > 0s && !is_loss_accepted) {
       co_return make_error(ErrorCode::kNotEnoughReplicas,
                            "no replica holds the batch keys of blocks {} to {} of shard {}, so it cannot recognise "
                            "retries until a copy returns or {} s have passed",

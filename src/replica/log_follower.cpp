@@ -35,6 +35,9 @@ LogFollower::LogFollower(NodeContext& context, ShardLog& log)
 void LogFollower::start_following() { tasks_.spawn_task(follow_log()); }
 
 Task<Result<LogExchange>> LogFollower::sync_with_peer(NodeId peer) {
+  if (!context_.directory.has_map_lease()) {
+    if (const Status status = co_await wait_for_map_lease(); !status) co_return status.get_error();
+  }
   while (true) {
     const Position position = log_.get_position();
     const SyncLogRequest request{log_.get_shard(), log_.make_request_exchange(peer)};
@@ -118,6 +121,18 @@ Task<Status> LogFollower::sync_with_verified_store() {
                        "shard {} reaches no peer, and cannot rule out that the store was rolled back since it last "
                        "reached one; allow_stale=true reads what this replica has",
                        log_.get_shard());
+}
+
+Task<Status> LogFollower::wait_for_map_lease() {
+  ClusterDirectory& directory = context_.directory;
+  if (co_await directory.get_change_signal().wait_until(context_.get_time() + kPeerTimeout,
+                                                        [&] { return directory.has_map_lease(); })) {
+    co_return Ok{};
+  }
+  co_return make_error(ErrorCode::kNoQuorum,
+                       "node {} has not read the cluster map since a pause, so another process may have replaced it "
+                       "or a peer",
+                       context_.node);
 }
 
 Status LogFollower::check_store() const {

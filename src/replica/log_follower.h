@@ -38,6 +38,8 @@ class LogFollower {
   // only if the store cannot have been rolled back since two current replicas compared their logs with it.
   Task<Status> sync_with_verified_store();
 
+  // Fails unless ClusterDirectory::has_map_lease holds soon.
+  Task<Status> wait_for_map_lease();
   // Fails if an append is bound to fail: no quorum, or a store that disagrees with this log.
   Status check_store() const;
   StoreRelation get_store_relation() const;

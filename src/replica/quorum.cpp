@@ -216,6 +216,9 @@ Task<Status> Quorum::confirm_locally(ChainPoint point, BlockRange blocks, TimePo
   if (is_durable && !log.is_stored(point.position)) {
     if (const Status status = co_await core_.follower.confirm_stored(point.position); !status) co_return status;
   }
+  if (!core_.context.directory.has_map_lease()) {
+    if (const Status status = co_await core_.follower.wait_for_map_lease(); !status) co_return status;
+  }
   if (const Status status = log.check_participation(); !status) co_return status;
   if (is_durable && history == std::pair(log.get_epoch(), log.get_generation())) co_return Ok{};
   co_return make_error(ErrorCode::kReplicaBehind, "position {} or blocks {} to {} are not on its disk", point.position,

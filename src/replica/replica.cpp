@@ -83,7 +83,9 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
       return read_batch_keys(*held.make_input(file_system), 0, 0);
     });
     if (blocks && blocks->size() == 1) report.batch_keys[part.id] = std::move(blocks->front().keys);
-    if (!blocks && blocks.get_error().code == ErrorCode::kDiskFailure) co_return blocks.get_error();
+    if (!blocks &&
+        (blocks.get_error().code == ErrorCode::kDiskFailure || blocks.get_error().code == ErrorCode::kOverloaded))
+      co_return blocks.get_error();
   }
   co_return report;
 }

@@ -64,7 +64,8 @@ class ShardRestore {
         (replaced.head && replaced.head->epoch >= epoch)) {
       throw_failure(ErrorCode::kConflict, "another restore-log is running");
     }
-    Checkpoint checkpoint = plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2);
+    Checkpoint checkpoint =
+        plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2, consent_.allows_data_loss);
     if (const RoutingState& routing = checkpoint.state.routing;
         can_restore_routing(*environment_.directory.get_map(), routing)) {
       const auto restore_routing = [&routing](ClusterMap& map) {
@@ -164,8 +165,8 @@ class ShardRestore {
         std::ranges::copy(list_logged_nodes(report.checkpoint.state), std::back_inserter(nodes));
       }
       // A fork of the map may not name the replicas that a node has retired for.
-      if (calls.empty() && has_unexplained_retirement()) {
-        std::ranges::copy(list_present_nodes(*environment_.directory.get_map()), std::back_inserter(nodes));
+      if (calls.empty() && (has_unexplained_retirement() || (has_log() && may_give_up_move(RestorePlan(reports_))))) {
+        std::ranges::copy(list_storage_nodes(), std::back_inserter(nodes));
       }
       for (const NodeId node : std::exchange(nodes, {})) {
         if (asked_nodes.insert(node).second) calls.spawn_task(collect_report(node, request));
@@ -203,15 +204,30 @@ class ShardRestore {
     co_return true;
   }
 
+  ReplicaSet list_storage_nodes() const {
+    const ClusterMap& map = *environment_.directory.get_map();
+    ReplicaSet nodes = list_present_nodes(map);
+    std::erase_if(nodes, [&](NodeId node) { return map.nodes[node.value].is_gateway_only; });
+    return nodes;
+  }
+
+  // A given-up voter and one whose disk is old may have moved the shard. Any node may then hold a later log and map.
+  bool may_give_up_move(const RestorePlan& plan) const {
+    return !consent_.given_up_nodes.empty() && !list_missing_nodes(plan).empty() && count_current_voters(plan) < 2;
+  }
+
+  ptrdiff_t count_current_voters(const RestorePlan& plan) const {
+    return std::ranges::count_if(get_voters(reports_.at(plan.get_source()).checkpoint.state), [this](NodeId node) {
+      const auto report = reports_.find(node);
+      return report != reports_.end() && report->second.checkpoint.epoch != Epoch(0) &&
+             !report->second.provenance.last_current_position;
+    });
+  }
+
   bool is_waiting_for_missing_node(const RestorePlan& plan) const {
-    const auto current_count =
-        std::ranges::count_if(get_voters(reports_.at(plan.get_source()).checkpoint.state), [this](NodeId node) {
-          const auto report = reports_.find(node);
-          return report != reports_.end() && report->second.checkpoint.epoch != Epoch(0) &&
-                 !report->second.provenance.last_current_position;
-        });
     const auto lacks_evidence = [](const auto& pair) { return pair.second.lacks_evidence; };
-    return current_count < 2 && (!list_missing_nodes(plan).empty() || std::ranges::any_of(reports_, lacks_evidence));
+    return count_current_voters(plan) < 2 &&
+           (!list_missing_nodes(plan).empty() || std::ranges::any_of(reports_, lacks_evidence));
   }
 
   void check_missing_nodes(const ReplicaSet& nodes) const {
@@ -223,7 +239,10 @@ class ShardRestore {
 
   void check_consent(const RestorePlan& plan) const {
     if (consent_.allows_data_loss) return;
-    const ReplicaSet nodes = list_missing_nodes(plan);
+    ReplicaSet nodes = list_missing_nodes(plan);
+    for (const NodeId node : may_give_up_move(plan) ? list_storage_nodes() : ReplicaSet()) {
+      if (!reports_.contains(node) && !contains_node(nodes, node)) nodes.push_back(node);
+    }
     check_missing_nodes(nodes);
     if (const auto node = plan.find_later_retirement(); node && is_routed()) {
       throw_failure(ErrorCode::kNotEnoughReplicas,

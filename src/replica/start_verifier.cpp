@@ -83,7 +83,7 @@ Task<> StartVerifier::verify_log() {
   if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) co_return;
   lacks_evidence_ = !has_evidence && has_store_matched && (survey.has_retired_node || needs_store);
   if (has_evidence) {
-    log_.mark_current();
+    if (context_.directory.may_start_replicas()) log_.mark_current();
   } else if (!survey.silent_nodes.empty()) {
     awaited_nodes_ = std::move(survey.silent_nodes);
     problem_ = fmt::format("shard {} cannot rule out that this disk and the store were rolled back: {}",

@@ -50,6 +50,9 @@ class PeerClient::Connection final : public FrameConnection {
     calls_.clear();
   }
 
+  bool has_outdated_address() const {
+    return address_ && address_ != peer_.context_.options.resolve_address(peer_.node_);
+  }
   bool is_stalled() const { return silent_tick_count_ >= kMaxSilentTicks; }
   // An established connection that merely broke proves nothing: the node may have restarted already. Neither does a
   // background connection, which may precede the node's start.
@@ -66,9 +69,9 @@ class PeerClient::Connection final : public FrameConnection {
 
   Task<std::unique_ptr<Stream>> open_stream() override {
     const TcpNetworkOptions& options = get_context().options;
-    const std::optional<std::string> address = options.resolve_address(peer_.node_);
-    if (!address) throw_failure(ErrorCode::kUnreachable, "its address is unknown");
-    const HostAndPort host_and_port = parse_host_and_port(*address);
+    address_ = options.resolve_address(peer_.node_);
+    if (!address_) throw_failure(ErrorCode::kUnreachable, "its address is unknown");
+    const HostAndPort host_and_port = parse_host_and_port(*address_);
     // The ticks provide the timeout, and each round trip restarts it.
     auto stream = std::make_unique<Stream>(co_await connect_socket(get_context().loop, host_and_port, kNoDeadline));
     silent_tick_count_ = 0;
@@ -140,6 +143,7 @@ class PeerClient::Connection final : public FrameConnection {
   bool is_busy() const override { return !calls_.empty() || !is_established(); }
 
   PeerClient& peer_;
+  std::optional<std::string> address_;
   // A call stays until its reply, even if the caller has left, so that short timeouts still detect a silent node.
   absl::flat_hash_map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
@@ -199,6 +203,9 @@ void PeerClient::note_incoming_frame(FrameKind kind) {
 
 std::shared_ptr<PeerClient::Connection> PeerClient::get_connection(TrafficClass traffic_class) {
   std::shared_ptr<Connection> connection = find_connection(traffic_class);
+  // A superseded process may still answer at the old address.
+  if (connection && connection->has_outdated_address())
+    std::exchange(connection, {})->close_connection("its address has changed");
   if (!connection) {
     connections_[traffic_class] = connection = std::make_shared<Connection>(*this);
     scope_.spawn_task(run_connection(connection));

@@ -92,8 +92,12 @@ Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, 
   const auto get_location = [](const NodeRecord& value) {
     return std::tuple(value.peer_address, value.url, value.machine, value.site);
   };
+  const auto has_other_address = [&] { return get_stored_record().peer_address != record.peer_address; };
+  if (has_other_address()) directory.set_replica_start_time(kNoDeadline);
   // The saved map may predate another process's registration, which would then pass for one after this start.
   while (!is_removed() && !co_await directory.refresh_map()) co_await sleep_for(runtime, kRetryInterval);
+  const bool may_supersede_process = !is_removed() && has_other_address();
+  if (may_supersede_process) directory.set_replica_start_time(kNoDeadline);
   while (!is_removed() && get_location(get_stored_record()) != get_location(record)) {
     if (const Status status = check_machine(*directory.get_map(), node, record.machine); !status) co_return status;
     co_await try_map_update(runtime, directory, [&](ClusterMap& map) {
@@ -103,6 +107,7 @@ Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, 
           get_location(record);
     });
   }
+  directory.set_replica_start_time(runtime.get_time() + (may_supersede_process ? ClusterDirectory::kMapLeaseTime : 0s));
   co_await directory.get_change_signal().wait_until(kNoDeadline, [&] {
     const NodeRecord& stored_record = directory.get_map()->nodes.at(node.value);
     return stored_record.name == record.name && (is_removed() || stored_record.peer_address != record.peer_address);

@@ -52,8 +52,10 @@ struct EpochStart {
   BlockNumber last_valid_block;
   // Of the kept log. A later version may have been given up, and then taken by another change.
   RoutingVersion fence_version;
+  // The last block of a part that no replica held, and whose loss the operator has accepted; otherwise 0.
+  BlockNumber last_lost_block;
 
-  // An earlier release drops `fence_version` from the checkpoints that it sends.
+  // An earlier release drops the last two fields from the checkpoints that it sends.
   bool operator==(const EpochStart& other) const {
     return position == other.position && last_valid_position == other.last_valid_position &&
            last_valid_block == other.last_valid_block;

@@ -1,6 +1,7 @@
 #include "shard_state/restore_plan.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 namespace wintrail {
@@ -134,7 +135,7 @@ std::vector<LoggedPart> RestorePlan::list_key_parts() const {
   return parts;
 }
 
-Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const {
+Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss) const {
   const LogChain& kept = get_kept_chain();
   Position last_valid_position = kept.get_state().head.position;
   if (!list_missing_nodes().empty() || !check_log_count() || find_later_retirement()) {
@@ -154,7 +155,8 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const
         std::max(Position(((epoch.value - 1) * kPositionsPerEpoch) + offset), chain.get_state().head.position + 1);
     append_if_valid(chain, {.type = EntryType::kStartEpoch,
                             .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
-                                             kept.get_state().routing.get_fence_version()}}});
+                                             kept.get_state().routing.get_fence_version(),
+                                             allows_data_loss ? find_last_lost_block(kept) : BlockNumber(0)}}});
   }
   std::set<BatchKey> appended_keys;
   for (const Branch& branch : branches) {
@@ -212,13 +214,14 @@ bool RestorePlan::is_extended(const LogChain& chain) const {
   });
 }
 
-bool RestorePlan::are_parts_held(const LogChain& chain) const {
+BlockNumber RestorePlan::find_last_lost_block(const LogChain& chain) const {
   const auto is_held = [this](PartId id) {
     return std::ranges::any_of(reports_, [&](const auto& pair) { return pair.second.held_parts.contains(id); });
   };
-  return std::ranges::all_of(chain.get_state().parts, [&](const LoggedPart& part) {
-    return is_held(part.id) && (!part.mask || is_held(part.mask->file_id));
-  });
+  for (const LoggedPart& part : chain.get_state().parts | std::views::reverse) {
+    if (!is_held(part.id) || (part.mask && !is_held(part.mask->file_id))) return part.blocks.last;
+  }
+  return BlockNumber(0);
 }
 
 std::vector<RestorePlan::Branch> RestorePlan::list_branches() const {

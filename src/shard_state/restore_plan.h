@@ -74,7 +74,7 @@ class RestorePlan {
   std::vector<LoggedPart> list_key_parts() const;
   // The kept log, then a StartEpoch entry if `skips_positions`, then the blocks of other branches that can be appended
   // as they are. The replicas that hold other branches recover their remaining blocks; see BranchRecovery.
-  Checkpoint make_checkpoint(Epoch epoch, bool skips_positions) const;
+  Checkpoint make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss = false) const;
 
  private:
   // A log of the kept epoch that contradicts the kept log.
@@ -88,7 +88,8 @@ class RestorePlan {
   const LogChain& get_kept_chain() const { return chains_.at(source_); }
   std::optional<ChainPoint> find_agreed_point(Epoch epoch) const;
   bool is_extended(const LogChain& chain) const;
-  bool are_parts_held(const LogChain& chain) const;
+  bool are_parts_held(const LogChain& chain) const { return find_last_lost_block(chain) == BlockNumber(0); }
+  BlockNumber find_last_lost_block(const LogChain& chain) const;
   std::vector<Branch> list_branches() const;
   // Returns false, and adds none, if the keys of `part` are unknown or one of them is in `keys`.
   bool add_distinct_keys(const LoggedPart& part, std::set<BatchKey>& keys) const;

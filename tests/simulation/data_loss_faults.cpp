@@ -101,6 +101,7 @@ Task<> FaultInjector::revive_replaced_replicas() {
   std::erase(nodes, lost_node_);
   if (random_.draw_bool(0.5)) std::ranges::reverse(nodes);
   cluster_.kill_node(nodes[0]);
+  join_node();
   const StoreImage image = cluster_.get_store().get_image();
   const size_t image_count = save_disk_image();
   co_await complete_move(nodes[0], old_replicas);
@@ -113,7 +114,37 @@ Task<> FaultInjector::revive_replaced_replicas() {
   (this->*random_.draw_element(disk_losses_).inject)();
   if (may_lose_store()) replace_store(image);
   start_node_later(nodes[0]);
+  if (is_store_lost_ && !absent_node_ && random_.draw_bool(0.6)) {
+    // The nodes that know of the moves are down while the operator acts on the old map.
+    for (const NodeId node : cluster_.get_nodes()) {
+      node == lost_node_ || node == nodes[0] ? cluster_.start_node(node) : cluster_.kill_node(node);
+    }
+    co_await sleep_for(cluster_.get_clock(), 8s);
+    co_await (random_.draw_bool(0.5) ? fork_cluster_map(nodes[0]) : give_up_awaited_nodes(nodes[0]));
+    cluster_.start_node(nodes[1]);
+  }
   is_replacing_replicas_ = false;
+}
+
+Task<> FaultInjector::fork_cluster_map(NodeId node) {
+  cluster_.count_event("fault fork cluster map");
+  for (int count = 0; count < 12; ++count) {
+    (void)co_await cluster_.update_map(node, [count](ClusterMap& map) { map.are_merges_paused = count % 2 == 0; });
+  }
+}
+
+// Runs the command that the status of `node` gives.
+Task<> FaultInjector::give_up_awaited_nodes(NodeId node) {
+  const auto status = cluster_.get_replica_status(node);
+  const NodeProcess* const process = cluster_.find_process(node);
+  // A give-up can lose a fence, and nothing can stand in for a node that no map at hand names.
+  if (!status || status->awaited_nodes.empty() || cluster_.get_options().max_shard_count > 0 ||
+      process->directory->get_map()->nodes.size() < cluster_.get_nodes().size()) {
+    co_return;
+  }
+  cluster_.count_event("fault give up awaited nodes");
+  has_given_up_ = true;
+  (void)co_await cluster_.restore_logs(node, {{status->awaited_nodes.begin(), status->awaited_nodes.end()}});
 }
 
 size_t FaultInjector::save_disk_image() {

@@ -109,6 +109,14 @@ void DeletionChecker::check_files(const Deletion& deletion) {
   // A retry that P6 does not cover is a new insert, which may be staged now.
   const bool keeps_keys = options.deduplication_time >= 1h && options.retention >= 1h;
   for (const NodeId node : cluster_.get_nodes()) {
+    // A deletion covers the nodes of the cluster.
+    const auto is_removed = [&](NodeId observer) {
+      const NodeProcess* const process = cluster_.find_process(observer);
+      if (process == nullptr) return false;
+      const std::vector<NodeRecord>& records = process->directory->get_map()->nodes;
+      return node.value < records.size() && records[node.value].state == NodeState::kRemoved;
+    };
+    if (std::ranges::any_of(cluster_.get_nodes(), is_removed)) continue;
     // An old disk may have been put in after the node answered.
     if (disk_loss_times_.contains(node) && disk_loss_times_.at(node) >= deletion.start_time) continue;
     MemoryFileSystem& disk = cluster_.get_disk(node);

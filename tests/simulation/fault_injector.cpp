@@ -12,14 +12,23 @@ constexpr Duration kMaxStall = 4s;
 // Does nothing if the rules of ShardPlacement forbid the move.
 void move_if_allowed(ClusterMap& map, const ReplicaMove& move) {
   const ShardPlacement& placement = get_placement(map, move.shard);
+  if (move.target.value >= map.nodes.size() || map.nodes[move.target.value].state == NodeState::kRemoved) return;
   if (contains_node(placement.replicas, move.source) && !contains_node(placement.replicas, move.target) &&
       (placement.retiring_replicas.empty() || placement.incoming_replica == move.source)) {
     start_move(map, move);
   }
 }
 
-bool has_unfinished_move(const ClusterMap& map) {
-  return std::ranges::any_of(map.shards, [](const ShardPlacement& shard) { return !shard.retiring_replicas.empty(); });
+// True if a move's target has not started yet, so that its log counts as empty.
+bool has_unstarted_target(CheckedCluster& cluster) {
+  const ClusterMap map = cluster.get_newest_map();
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    const ShardPlacement& placement = map.shards[shard.value];
+    if (placement.retiring_replicas.empty()) continue;
+    const auto status = cluster.get_replica_status(placement.incoming_replica, shard);
+    if (!status || !status->is_voting) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -42,10 +51,13 @@ FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
            {"fail disk operations", &FaultInjector::fail_disk_operations},
            {"fill disk", &FaultInjector::fill_disk},
            {"degrade store", &FaultInjector::degrade_store},
+           {"damage store values", &FaultInjector::damage_store_values},
            {"lose quorum", &FaultInjector::lose_quorum},
            {"cut off store", &FaultInjector::cut_off_store},
            {"toggle merges", &FaultInjector::toggle_merges},
            {"move replica", &FaultInjector::move_replica},
+           {"join node", &FaultInjector::join_node},
+           {"remove node", &FaultInjector::remove_node},
            {"run restore-log", &FaultInjector::run_restore_log}}) {
     if (random_.draw_bool(share)) kinds_.push_back(kind);
   }
@@ -56,7 +68,7 @@ void FaultInjector::start_round() {
   verified_incarnation_ = has_formed_ ? find_incarnation() : std::nullopt;
   if (absent_node_) cluster_.start_node(*std::exchange(absent_node_, {}));
   is_round_running_ = true;
-  is_store_lost_ = has_given_up_ = has_added_shards_ = false;
+  is_store_lost_ = is_store_damaged_ = has_given_up_ = has_added_shards_ = false;
   lost_node_ = draw_node();
   loss_ =
       random_.draw_element({RoundLoss::kNone, RoundLoss::kMachine, RoundLoss::kMachine, RoundLoss::kStoreAndMachine,
@@ -80,8 +92,8 @@ void FaultInjector::start_round() {
     }
     if (random_.draw_bool(0.7)) disk_losses_ = {random_.draw_element(disk_losses_)};
   }
-  is_replacing_replicas_ =
-      may_lose_machine() && !given_up_node_ && cluster_.get_nodes().size() >= 5 && random_.draw_bool(0.5);
+  is_replacing_replicas_ = may_lose_machine() && !given_up_node_ && !removed_node_ &&
+                           cluster_.get_nodes().size() >= 5 && random_.draw_bool(0.5);
   if (is_replacing_replicas_) {
     round_tasks_.spawn_task(revive_replaced_replicas());
     return;
@@ -106,6 +118,7 @@ void FaultInjector::stop_round() {
   cluster_.get_network().set_conditions({});
   cluster_.get_network().unblock_links();
   cluster_.get_store().set_conditions({});
+  cluster_.get_store().set_damage_probability(0);
   cluster_.get_store().set_quorum(true);
   cluster_.get_store().reconnect_nodes();
   for (const NodeId node : cluster_.get_nodes()) {
@@ -277,6 +290,12 @@ void FaultInjector::degrade_store() {
   undo_later([this] { cluster_.get_store().set_conditions({}); });
 }
 
+void FaultInjector::damage_store_values() {
+  is_store_damaged_ = true;
+  cluster_.get_store().set_damage_probability(random_.draw_element({0.02, 0.3}));
+  undo_later([this] { cluster_.get_store().set_damage_probability(0); });
+}
+
 void FaultInjector::lose_quorum() {
   cluster_.get_store().set_quorum(false);
   undo_later([this] { cluster_.get_store().set_quorum(true); });
@@ -298,6 +317,23 @@ void FaultInjector::move_replica() {
                          draw_node()};
   if (move.target != absent_node_)
     round_tasks_.spawn_task(update_map([move](ClusterMap& map) { move_if_allowed(map, move); }));
+}
+
+void FaultInjector::join_node() {
+  if (const NodeId node = cluster_.get_nodes().back(); node != absent_node_) cluster_.start_node(node);
+}
+
+void FaultInjector::remove_node() {
+  if (cluster_.get_nodes().size() < 5 || is_replacing_replicas_) return;
+  if (!removed_node_) removed_node_ = draw_node();
+  round_tasks_.spawn_task(update_map([node = *removed_node_](ClusterMap& map) {
+    const auto holds_replica = [node](const ShardPlacement& shard) {
+      return contains_node(shard.replicas, node) || contains_node(shard.retiring_replicas, node);
+    };
+    if (map.nodes.size() >= 5 && std::ranges::none_of(map.shards, holds_replica)) {
+      map.nodes[node.value].state = NodeState::kRemoved;
+    }
+  }));
 }
 
 // Returns once `source` neither holds shard 0 nor is retiring from it.
@@ -357,11 +393,11 @@ Task<> FaultInjector::repair_as_operator() {
     // While the store has kept its data and its quorum, the loss of a machine must need no command but the move.
     // A round that loses no data must need no command at all, even after an outage of the store.
     const bool has_lost_evidence = may_lose_machine() && find_incarnation() != verified_incarnation_;
-    if (needs_restore && (is_store_lost_ || has_given_up_ || has_lost_evidence)) {
+    if (needs_restore && (is_store_lost_ || is_store_damaged_ || has_given_up_ || has_lost_evidence)) {
       RestoreConsent consent;
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
       // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.
-      const bool has_new_replica = has_added_shards_ || has_unfinished_move(cluster_.get_newest_map());
+      const bool has_new_replica = has_added_shards_ || has_unstarted_target(cluster_);
       consent.allows_data_loss = (!verified_incarnation_ || has_new_replica) && failure_count > 4;
       failure_count += co_await cluster_.restore_logs(draw_node(), consent) ? 0 : 1;
     }

@@ -55,10 +55,13 @@ class FaultInjector {
   void fail_disk_operations();
   void fill_disk();
   void degrade_store();
+  void damage_store_values();
   void lose_quorum();
   void cut_off_store();
   void toggle_merges();
   void move_replica();
+  void join_node();
+  void remove_node();
   void run_restore_log();
   void change_routing();
 
@@ -71,6 +74,8 @@ class FaultInjector {
   void replace_store(const StoreImage& image);
   Task<> hide_acknowledged_entries();
   Task<> revive_replaced_replicas();
+  Task<> fork_cluster_map(NodeId node);
+  Task<> give_up_awaited_nodes(NodeId node);
   Task<> complete_move(NodeId source, ReplicaSet excluded_nodes);
   bool may_lose_machine() const { return loss_ != RoundLoss::kNone && loss_ != RoundLoss::kStoreRollback; }
   bool may_lose_store() const { return loss_ != RoundLoss::kNone && loss_ != RoundLoss::kMachine; }
@@ -102,6 +107,9 @@ class FaultInjector {
   bool has_formed_ = false;
   bool has_added_shards_ = false;
   bool is_store_lost_ = false;
+  bool is_store_damaged_ = false;
+  // At most one node is removed in a seed. It keeps running, as it does while it has a replica.
+  std::optional<NodeId> removed_node_;
   bool is_round_running_ = false;
   bool is_replacing_replicas_ = false;
   std::vector<std::vector<DiskImage>> disk_images_;

@@ -241,10 +241,14 @@ std::optional<std::string> PromiseChecker::find_unrecovered_block() const {
     if (is_damaged(node) || cluster_.get_time() - block->write_time > cluster_.get_options().replica.retention)
       continue;
     std::set<PieceId> quarantined_pieces;
-    for (const std::string& path : cluster_.get_disk(node).list_file_paths()) {
-      if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
-      for (const PieceId id : read_part_pieces(*cluster_.get_disk(node).find_contents(path)))
-        quarantined_pieces.insert(id);
+    // A removed node has a replica quarantine its blocks.
+    for (const NodeId holder : cluster_.get_nodes()) {
+      if (holder != node && is_damaged(holder)) continue;
+      for (const std::string& path : cluster_.get_disk(holder).list_file_paths()) {
+        if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
+        for (const PieceId id : read_part_pieces(*cluster_.get_disk(holder).find_contents(path)))
+          quarantined_pieces.insert(id);
+      }
     }
     for (const PieceId id : block->pieces) {
       if (!quarantined_pieces.contains(id) && !may_be_deleted(id) &&

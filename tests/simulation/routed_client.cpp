@@ -66,11 +66,18 @@ void RoutedClient::check_acknowledgement(TestPiece piece, const Positions& posit
     const auto shard_problem = checker_.record_acknowledgement(piece, position->second, start_time);
     if (!shard_problem) {
       // `block` may be the copy of an attempt on another fork, which retention never drops.
+      const size_t known_count = acknowledged_blocks_[piece.service].size();
       for (const ModelEntry* const entry : checker_.get_model(block->shard).list_entries_at(position->second)) {
         for (const ModelBlock* const copy : checker_.get_piece_blocks(piece.id)) {
           if (copy->shard == block->shard && is_predecessor(copy, entry->last_block))
             acknowledged_blocks_[piece.service].emplace_back(piece.id, copy);
         }
+      }
+      // Only a deleted piece can be acknowledged by its key alone, and no routed piece is deleted.
+      if (acknowledged_blocks_[piece.service].size() == known_count) {
+        checker_.report_violation(
+            "P1: routed piece {} is acknowledged at position {} of shard {}, where no block holds it", piece.id,
+            position->second, block->shard);
       }
       return;
     }

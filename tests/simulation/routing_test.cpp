@@ -266,9 +266,9 @@ TEST_F(Routing, ChangeThatOnlyAFenceRemembersReturnsToTheMap) {
   for (const NodeId node : {kNodeA, kNodeB, kNodeD}) cluster->start_node(node);
   cluster->run_for(10s);
   // The first run gives B a map, so that it can answer the second.
-  (void)cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC}}));
+  (void)cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}}));
   cluster->run_for(3s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC}})));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}})));
   cluster->run_for(5s);
   EXPECT_EQ(cluster->get_newest_map().routing_changes, changed_map.routing_changes);
   heal_faults();

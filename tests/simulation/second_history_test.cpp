@@ -221,6 +221,24 @@ TEST_F(SecondHistory, GivenUpReplicaAppendsItsBlocksOnceWhenItReturns) {
   EXPECT_EQ(cluster->find_process(kNodeA)->host->get_statistics().quarantined_block_count, 0);
 }
 
+TEST_F(SecondHistory, InsertsResumeAfterConsentToTheLossOfARecentPart) {
+  start_cluster();
+  old_disk = cluster->get_disk(kNodeB).take_image();
+  old_store = cluster->get_store().get_image();
+  drop_requests(MessageType::kStagePart, kNodeC);
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  insert_pieces(kNodeA, 1);
+  wait_until([&] { return get_status(kNodeC).pending_part_count == 1; });
+  cluster->disable_checks();
+  cluster->replace_disk(kNodeA);
+  roll_back_machine_b(old_disk);
+  heal_faults();
+  cluster->run_for(5s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+  cluster->run_for(10s);
+  insert_pieces(kNodeC, 1);
+}
+
 TEST_F(SecondHistory, ReplicaWithTheOnlyCopyOfALoggedPartIsNotGivenUp) {
   start_cluster();
   old_disk = cluster->get_disk(kNodeB).take_image();

@@ -54,6 +54,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
     options.shards_per_group = random.draw_element({1U, 2U});
     options.max_shard_count = options.shard_count + random.draw_element({1U, 2U, 3U});
   }
+  options.has_joining_node = options.node_count > 3 && random.draw_bool(0.4);
   return options;
 }
 
@@ -113,7 +114,7 @@ class SeededRun {
     }
     generators_.spawn_task(follow_tail(draw_shard()));
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
-    cluster_.run_until([this] { return !injector_.is_replacing_replicas(); }, 25s);
+    cluster_.run_until([this] { return !injector_.is_replacing_replicas(); }, 40s);
     cluster_.run_for(random_.draw_duration(3s, 20s));
     injector_.stop_round();
     generators_.cancel_tasks();

@@ -1,6 +1,13 @@
 #include "simulation/simulated_cluster.h"
 
 namespace wintrail {
+namespace {
+
+NodeRecord make_node_record(uint32_t index) {
+  return {fmt::format("node-{}", index), fmt::format("machine-{}", index)};
+}
+
+}  // namespace
 
 SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : options_(options),
@@ -16,15 +23,16 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     nodes_.emplace_back(index);
     machines_.push_back(std::make_unique<Machine>(random_.draw_bits()));
     machines_.back()->disk.set_discards_on_close(true);
-    initial_map_.nodes.push_back({fmt::format("node-{}", index), fmt::format("machine-{}", index)});
+    initial_map_.nodes.push_back(make_node_record(index));
   }
+  if (options.has_joining_node) initial_map_.nodes.pop_back();
   for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
     ReplicaSet& replicas = initial_map_.shards.emplace_back().replicas;
-    for (uint32_t rank = 0; rank < 3; ++rank) replicas.emplace_back((shard + rank) % options.node_count);
+    for (uint32_t rank = 0; rank < 3; ++rank) replicas.emplace_back((shard + rank) % initial_map_.nodes.size());
   }
   clock_.run_task(initialize_cluster(store_, initial_map_)).throw_if_error();
   if (options.has_coordinators) surviving_coordinator_.spawn_task(run_coordinator(0s, /*starts_incarnation=*/false));
-  for (const NodeId node : nodes_) start_node(node);
+  for (NodeId node; node.value < initial_map_.nodes.size(); node = node + 1) start_node(node);
 }
 
 Task<> SimulatedCluster::run_coordinator(Duration start_delay, bool starts_incarnation) {
@@ -79,6 +87,12 @@ void SimulatedCluster::start_node(NodeId node) {
 Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   ClusterDirectory& directory = *process.directory;
   co_await directory.get_change_signal().wait_until(kNoDeadline, [&] { return directory.get_map() != nullptr; });
+  while (process.node.value >= directory.get_map()->nodes.size()) {
+    const Status status = co_await directory.update_map([index = process.node.value](ClusterMap& map) {
+      if (map.nodes.size() == index) map.nodes.push_back(make_node_record(index));
+    });
+    if (!status) co_await sleep_for(process.runtime, 1s);
+  }
   process.network = network_.attach_node(process.node, process.runtime);
   process.flow_control = std::make_unique<FlowControl>(process.node, process.runtime, *process.network,
                                                        [&directory] { return directory.get_map(); });

@@ -30,6 +30,8 @@ struct ClusterOptions {
   uint32_t shards_per_group = 1;
   // The cluster may grow to this many shards. 0 if the routing never changes.
   uint32_t max_shard_count = 0;
+  // The last node is not in the first map. It registers whenever it starts with a map that lacks it.
+  bool has_joining_node = false;
 
   uint32_t get_max_shard_count() const { return std::max(shard_count, max_shard_count); }
 };
@@ -58,7 +60,7 @@ struct NodeProcess {
 
 class SimulatedCluster {
  public:
-  // Initializes the store and starts every node.
+  // Initializes the store and starts every node of the first map.
   explicit SimulatedCluster(const ClusterOptions& options);
   ~SimulatedCluster();
 

@@ -180,6 +180,19 @@ TEST_F(SupersededReplicas, RestoreFindsTheLogsThatAForkOfTheMapDoesNotPlace) {
   expect_convergence();
 }
 
+TEST_F(SupersededReplicas, GiveUpWaitsForTheNodesThatMayHaveTakenOverTheShard) {
+  replace_two_replicas();
+  for (const NodeId node : {kNodeB, kNodeD, kNodeE}) cluster->kill_node(node);
+  roll_back_machine_a(old_disk);
+  ASSERT_EQ(get_status(kNodeC).awaited_nodes, ReplicaSet{kNodeB});
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeB}}));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("node-3"));
+  heal_faults();
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
 TEST_F(SupersededReplicas, TwoVotersAreNotGivenUpWithoutConsentToDataLoss) {
   replace_two_replicas();
   for (const NodeId node : {kNodeB, kNodeD, kNodeE}) cluster->kill_node(node);
@@ -187,7 +200,7 @@ TEST_F(SupersededReplicas, TwoVotersAreNotGivenUpWithoutConsentToDataLoss) {
   cluster->roll_back_store({});
   cluster->start_node(kNodeC);
   cluster->run_for(10s);
-  const Status status = cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA, kNodeB}}));
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA, kNodeB, kNodeD, kNodeE}}));
   ASSERT_FALSE(status);
   EXPECT_THAT(status.get_error().message, HasSubstr("--allow-data-loss"));
   heal_faults();

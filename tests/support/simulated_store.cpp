@@ -1,6 +1,9 @@
 #include "support/simulated_store.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "coordination/store_lease.h"
 
 namespace wintrail {
 namespace {
@@ -78,6 +81,14 @@ Duration SimulatedStore::draw_delay() {
   return random_.draw_duration(0s, is_stalled ? conditions_.max_stall : conditions_.max_delay);
 }
 
+void SimulatedStore::damage_values(TransactionResult& result) {
+  for (auto& [key, value] : result.reads | std::views::join) {
+    if (key == kHeartbeatKey || value.empty() || !random_.draw_bool(damage_probability_)) continue;
+    char& byte = value[random_.draw_index(value.size())];
+    byte = static_cast<char>(byte ^ (1 << random_.draw_index(8)));
+  }
+}
+
 void SimulatedStore::send_copy(const std::shared_ptr<Request>& request) {
   const TransactionDelays delays =
       interceptor_ ? interceptor_(request->node, request->transaction) : TransactionDelays{};
@@ -86,6 +97,7 @@ void SimulatedStore::send_copy(const std::shared_ptr<Request>& request) {
   clock_.schedule_timer(clock_.get_time() + *delays.request + draw_delay(), [this, request, delays] {
     if (!has_quorum_ || clock_.get_time() < start_time_) return;
     TransactionResult result = apply_transaction(request->node, request->transaction);
+    if (damage_probability_ > 0) damage_values(result);
     if (!delays.reply || cut_off_nodes_.contains(request->node)) return;
     if (random_.draw_bool(conditions_.reply_loss_probability)) return;
     clock_.schedule_timer(

@@ -51,6 +51,8 @@ class SimulatedStore : public KeyValueStore {
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
   // Sees each transaction just after its writes were applied.
   void set_observer(Observer observer) { observer_ = std::move(observer); }
+  // Each value that is read, except the heartbeat, has one bit flipped with this probability.
+  void set_damage_probability(double probability) { damage_probability_ = probability; }
   void set_quorum(bool has_quorum) { has_quorum_ = has_quorum; }
   void cut_off_node(NodeId node) { cut_off_nodes_.insert(node); }
   void reconnect_nodes() { cut_off_nodes_.clear(); }
@@ -73,6 +75,7 @@ class SimulatedStore : public KeyValueStore {
                                                         Duration timeout);
   void send_copy(const std::shared_ptr<Request>& request);
   Duration draw_delay();
+  void damage_values(TransactionResult& result);
   TransactionResult apply_transaction(NodeId node, const Transaction& transaction);
 
   SimulatedRuntime& clock_;
@@ -81,6 +84,7 @@ class SimulatedStore : public KeyValueStore {
   Interceptor interceptor_;
   Observer observer_;
   bool has_quorum_ = true;
+  double damage_probability_ = 0;
   std::set<NodeId> cut_off_nodes_;
   std::map<NodeId, std::optional<StoreImage>> stale_images_;
   StoreImage values_;

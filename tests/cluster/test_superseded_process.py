@@ -1,0 +1,101 @@
+"""A node is started again at another address while its old process still exists."""
+
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from known_bugs import expect_known_bug, known_bug
+from local_cluster import make_lines, wait_until
+from operated_cluster import COORDINATORS, OperatedCluster
+from tcp_proxy import run_tcp_proxy
+
+BASE_PORT = 13040
+
+
+@contextmanager
+def run_node(cluster, name, *flags):
+    with cluster.start_command("node", "--config", cluster.get_process(name)["config_file"], *flags,
+                               stderr=subprocess.DEVNULL) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def make_address_flags(port):
+    address, peer_address = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
+    return ["--listen", address, "--advertise-url", f"http://{address}", "--peer-listen", peer_address,
+            "--peer-advertise", peer_address]
+
+
+def is_request_accepted(cluster, *arguments, **options):
+    try:
+        return cluster.send_request(*arguments, **options).status == 200
+    except OSError:
+        return False
+
+
+def insert_line(cluster, index):
+    wait_until(lambda: is_request_accepted(cluster, "POST", "/api/v1/insert", make_lines("app", 1, index),
+                                           {"Idempotency-Key": f"key-{index}"}, name="node-2"), "an insert succeeds")
+
+
+def query_node_1(cluster):
+    return cluster.send_request("GET", "/api/v1/query", name="node-1", query='{service="app"}')
+
+
+@pytest.mark.parametrize("frozen_names", [[], COORDINATORS])
+def test_thawed_processes_do_not_answer_without_later_lines(tmp_path, frozen_names):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), ["--shutdown-delay", "0s"]) as cluster:
+        insert_line(cluster, 0)
+        cluster.wait_until_settled()
+        query_node_1(cluster).require_success()
+        cluster.send_signal(signal.SIGSTOP, "node-0", "node-1")
+        with run_node(cluster, "node-0", "--data-dir", tmp_path / "new", *make_address_flags(BASE_PORT + 20)):
+            insert_line(cluster, 1)
+        cluster.kill_processes("node-2")
+        cluster.send_signal(signal.SIGSTOP, *frozen_names)
+        with ThreadPoolExecutor() as executor:
+            query = executor.submit(query_node_1, cluster)
+            time.sleep(0.3)
+            cluster.send_signal(signal.SIGCONT, "node-1", "node-0")
+            response = query.result()
+        cluster.send_signal(signal.SIGCONT, *frozen_names)
+        assert response.status == 503 or len(response.parse_json()["lines"]) == 2
+
+
+@known_bug("two replicas that are cut off from the store and the third one cannot learn that one was superseded")
+def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
+    is_partitioned = threading.Event()
+
+    def forward_bytes(chunk):
+        return None if is_partitioned.is_set() else chunk
+
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), ["--shutdown-delay", "0s"]) as cluster, \
+            ExitStack() as stack:
+        peer_address = f"127.0.0.1:{BASE_PORT + 24}"
+        store_url, peer_url = (stack.enter_context(run_tcp_proxy(url, forward_bytes, forward_bytes))
+                               for url in (cluster.get_process("coordinator-0")["url"], f"http://{peer_address}"))
+        proxy_address = peer_url.removeprefix("http://")
+        cluster.kill_processes("node-0", "node-1")
+        stack.enter_context(run_node(cluster, "node-0", "--store-endpoints", store_url))
+        stack.enter_context(run_node(cluster, "node-1", "--store-endpoints", store_url, "--peer-listen", peer_address,
+                                     "--peer-advertise", proxy_address))
+        cluster.wait_until_settled(lambda status: status["nodes"][1]["peer_address"] == proxy_address)
+        insert_line(cluster, 0)
+        query_node_1(cluster).require_success()
+
+        # The two never learn the new address of node-2.
+        is_partitioned.set()
+        cluster.kill_processes("node-2")
+        stack.enter_context(run_node(cluster, "node-2", *make_address_flags(BASE_PORT + 22)[4:]))
+        stack.enter_context(run_node(cluster, "node-0", "--data-dir", tmp_path / "new",
+                                     *make_address_flags(BASE_PORT + 20)))
+        insert_line(cluster, 1)
+        response = query_node_1(cluster)
+        with expect_known_bug():
+            assert response.status == 503 or len(response.parse_json()["lines"]) == 2
