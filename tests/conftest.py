@@ -5,7 +5,8 @@ import shutil
 import pytest
 
 
-def remove_directories_unless_failed(request, tmp_path_factory):
+@pytest.fixture(scope="module", autouse=True)
+def remove_module_directories(request, tmp_path_factory):
     base_directory = tmp_path_factory.getbasetemp()
     earlier_paths = set(base_directory.iterdir())
     failure_count = request.session.testsfailed
@@ -15,11 +16,9 @@ def remove_directories_unless_failed(request, tmp_path_factory):
             shutil.rmtree(path, ignore_errors=True)
 
 
-@pytest.fixture(scope="module", autouse=True)
-def remove_module_directories(request, tmp_path_factory):
-    yield from remove_directories_unless_failed(request, tmp_path_factory)
-
-
-@pytest.fixture(autouse=True)
-def remove_test_directories(request, tmp_path_factory):
-    yield from remove_directories_unless_failed(request, tmp_path_factory)
+@pytest.fixture
+def tmp_path(request, tmp_path):
+    failure_count = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(tmp_path, ignore_errors=True)
