@@ -8,6 +8,8 @@ constexpr uint64_t kMaxWindowBytes = 16 << 20;
 // A pause of either process makes round trips late too, but only a queue keeps all of them late for this long.
 constexpr Duration kShrinkInterval = 100ms;
 constexpr Duration kExternalDelayInterval = 1s;
+// An external delay varies, so it is forgotten over about this many shorter round trips, not at the first.
+constexpr int kExternalDelaySampleCount = 64;
 // Bounds the CPU time of pings on a fast link.
 constexpr Duration kMinPingInterval = 4ms;
 constexpr Duration kCongestionTime = 2s;
@@ -53,7 +55,7 @@ Task<LinkWindow::Credit> LinkWindow::acquire_credit(Flow flow, uint64_t byte_cou
 
 void LinkWindow::record_round_trip(uint64_t byte_count, Duration round_trip, Duration min_round_trip) {
   const Duration delay = get_queueing_delay(round_trip, min_round_trip);
-  external_delay_ = std::min(external_delay_, delay);
+  if (delay < external_delay_) external_delay_ -= (external_delay_ - delay) / kExternalDelaySampleCount;
   adjust_window(byte_count, delay > kTargetDelay + (2 * external_delay_));
   if (late_start_time_ && runtime_.get_time() >= *late_start_time_ + kExternalDelayInterval) external_delay_ = delay;
 }

@@ -30,13 +30,14 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   const bool is_large = piece.piece_class == PieceClass::kLarge;
   std::optional<Flow> offer_flow;
   // At format version 1, a message carries one shard.
-  MessageKey key(writer, false, 0, environment_.directory.get_map()->format_version > 1 ? 0 : piece.shard.value);
+  MessageKey key(writer, TransferMode::kPush, 0,
+                 environment_.directory.get_map()->format_version > 1 ? 0 : piece.shard.value);
   const TransferMode mode = client_.select_transfer_mode(writer, piece, now);
   if (mode == TransferMode::kPush) {
     attempt.observer->record_transfer(attempt.piece_index, 0s);
   } else {
     offer_flow = {tenant_hash, piece.piece_class == PieceClass::kOrdinary ? 0 : piece.service_hash};
-    key = {writer, true, offer_flow->tenant_hash, offer_flow->service_hash};
+    key = {writer, mode, offer_flow->tenant_hash, offer_flow->service_hash};
   }
 
   HeldMessage& held = held_messages_[key];
@@ -49,7 +50,7 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   }
   message.deadline = std::max(message.deadline, deadline);
   message.is_resent |= is_resent;
-  message.is_guaranteed &= mode == TransferMode::kGuaranteedOffer;
+  message.is_guaranteed = mode == TransferMode::kGuaranteedOffer;
   message.pieces.push_back(piece);
   message.attempts.push_back(std::move(attempt));
   message.charged_bytes += byte_count;

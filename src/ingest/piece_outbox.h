@@ -30,8 +30,9 @@ class PieceOutbox {
   const WriterClient& get_client() const { return client_; }
 
  private:
-  // The pieces with equal keys share a message: the writer, whether they are offered, and their tenant and service.
-  using MessageKey = std::tuple<NodeId, bool, uint64_t, uint64_t>;
+  // The pieces with equal keys share a message: the writer, the transfer mode, and their tenant and service. A piece
+  // within the guaranteed rate must not share an offer with one that waits for the link, and may be refused.
+  using MessageKey = std::tuple<NodeId, TransferMode, uint64_t, uint64_t>;
   struct HeldMessage {
     PieceMessage message;
     uint64_t row_bytes = 0;

@@ -104,6 +104,20 @@ TEST_F(LinkCredits, DelayThatNoWindowRemovesStopsShrinkingIt) {
   EXPECT_EQ(counts[kQuietService].refused_count, 0);
 }
 
+TEST_F(LinkCredits, OneShortRoundTripDoesNotMakeAnExternalDelayShrinkIt) {
+  const auto record_round_trips = [&](Duration duration) {
+    for (int step = 0; step < duration / 20ms; ++step) {
+      link.record_round_trip(kChunkBytes, 200ms, round_trip_time);
+      runtime.run_for(20ms);
+    }
+  };
+  record_round_trips(5s);
+  ASSERT_FALSE(link.is_congested());
+  link.record_round_trip(kChunkBytes, round_trip_time, round_trip_time);
+  record_round_trips(500ms);
+  EXPECT_FALSE(link.is_congested());
+}
+
 TEST_F(LinkCredits, FollowsALinkThatSlowsDown) {
   chunk_time = 1ms;
   run_storm(2s);
