@@ -16,13 +16,17 @@ constexpr size_t kMinRetainedAccountCount = 1024;
 
 }  // namespace
 
-ClientCredits::ClientCredits(Runtime& runtime) : runtime_(runtime) {
+ClientCredits::ClientCredits(Runtime& runtime, const CommitWindowOptions& window_options) : runtime_(runtime) {
   for (size_t index = 0; index < kMaxClassBytes.size(); ++index) {
-    size_classes_.push_back({{}, FairQueue(runtime, [this, index] {
-                               return size_classes_[index].account.has_credit(runtime_.get_time(),
-                                                                              kFreeRequestsPerClass);
+    size_classes_.push_back({{}, CommitWindow(runtime, window_options), FairQueue(runtime, [this, index] {
+                               return has_class_credit(size_classes_[index]);
                              })});
   }
+}
+
+bool ClientCredits::has_class_credit(SizeClass& size_class) {
+  return size_class.window.has_capacity(size_class.account.held_bytes) &&
+         size_class.account.has_credit(runtime_.get_time(), kFreeRequestsPerClass);
 }
 
 bool ClientCredits::Account::has_credit(TimePoint now, uint64_t free_request_count) const {
@@ -40,9 +44,8 @@ bool ClientCredits::has_flow_credit(Flow flow) const {
   return account == flow_accounts_.end() || account->second.has_credit(runtime_.get_time(), 1);
 }
 
-bool ClientCredits::has_credit(Flow flow, uint64_t byte_count) const {
-  return has_flow_credit(flow) &&
-         size_classes_[select_size_class(byte_count)].account.has_credit(runtime_.get_time(), kFreeRequestsPerClass);
+bool ClientCredits::has_credit(Flow flow, uint64_t byte_count) {
+  return has_flow_credit(flow) && has_class_credit(size_classes_[select_size_class(byte_count)]);
 }
 
 ClientCredits::Credit ClientCredits::try_acquire_credit(Flow flow, uint64_t byte_count) {
@@ -75,7 +78,7 @@ Task<ClientCredits::Credit> ClientCredits::wait_for_credit(Flow flow, uint64_t b
   co_return credit;
 }
 
-void ClientCredits::redeem_credit(Credit credit, Duration transit_time) {
+CommitWindow::Reservation ClientCredits::redeem_credit(Credit credit, Duration transit_time) {
   const auto [flow, byte_count] = credit.get_deleter();
   const TimePoint now = runtime_.get_time();
   const double gain = 1 + (convert_to_seconds(std::clamp<Duration>(transit_time, 0s, kMaxTransitTime)) /
@@ -84,6 +87,7 @@ void ClientCredits::redeem_credit(Credit credit, Duration transit_time) {
        {&flow_accounts_.at(flow.get_hash()), &size_classes_[select_size_class(byte_count)].account}) {
     account->taken_bytes.add_term(now, gain * static_cast<double>(byte_count));
   }
+  return size_classes_[select_size_class(byte_count)].window.reserve_bytes(byte_count);
 }
 
 void ClientCredits::serve_waiters() {

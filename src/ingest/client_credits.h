@@ -3,13 +3,15 @@
 // A request holds credit from its decoding until its writers have taken its rows. The bytes that they take earn new
 // credit, worth kTargetDelay of their rate. By Little's law that bounds the queueing, whether the bottleneck is the
 // decoders, a link or a writer. The waits for the seal and the store hold no credit, so a slow store throttles nobody.
-// Each flow has an account, and the flows with requests of similar size share another. See journal/byte-credits.md.
+// Each flow has an account, and the flows with requests of similar size share another, and a CommitWindow.
+// See journal/byte-credits.md.
 #pragma once
 
 #include <deque>
 
 #include "flow_control/decaying_sum.h"
 #include "flow_control/fair_queue.h"
+#include "ingest/commit_window.h"
 
 namespace wintrail {
 
@@ -26,20 +28,23 @@ class ClientCredits {
 
   static constexpr Duration kTargetDelay = 250ms;
 
-  explicit ClientCredits(Runtime& runtime);
+  explicit ClientCredits(Runtime& runtime, const CommitWindowOptions& window_options = {});
 
-  bool has_credit(Flow flow, uint64_t byte_count) const;
+  bool has_credit(Flow flow, uint64_t byte_count);
   bool has_flow_credit(Flow flow) const;
   // Returns null if the request must wait.
   Credit try_acquire_credit(Flow flow, uint64_t byte_count);
   // Yields null at `deadline`. The request also waits until `has_buffer` returns true.
   Task<Credit> wait_for_credit(Flow flow, uint64_t byte_count, TimePoint deadline, std::function<bool()> has_buffer);
   // Returns the credit of a request whose rows the writers have taken, which earns more. The `transit_time` on the
-  // network is no queueing, and extends the delay that the new credit is worth.
-  void redeem_credit(Credit credit, Duration transit_time = 0s);
+  // network is no queueing, and extends the delay that the new credit is worth. The request holds the
+  // result until it ends.
+  CommitWindow::Reservation redeem_credit(Credit credit, Duration transit_time = 0s);
   // Call this when a `has_buffer` may have become true.
   void serve_waiters();
 
+  // True while requests of this size are limited by their CommitWindow.
+  bool is_short_of_cpu(uint64_t byte_count) { return size_classes_[select_size_class(byte_count)].window.is_limited(); }
   uint64_t get_held_bytes() const;
 
  private:
@@ -53,10 +58,12 @@ class ClientCredits {
   };
   struct SizeClass {
     Account account;
+    CommitWindow window;
     FairQueue queue;
   };
 
   static size_t select_size_class(uint64_t byte_count);
+  bool has_class_credit(SizeClass& size_class);
   void erase_idle_accounts();
 
   Runtime& runtime_;

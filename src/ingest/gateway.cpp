@@ -20,8 +20,8 @@ constexpr uint64_t kBusyServiceBytes = 256 << 10;
 
 // How long an upload pauses for the credit of its size class while its own flow has some.
 constexpr Duration kMaxClassPause = 500ms;
-// How long a refused body that has been read waits for the link's credit.
-constexpr Duration kMaxRefusalPause = 2s;
+// The latest time after its arrival to which a refusal is delayed. Many clients time out after 5 s, and then reconnect.
+constexpr Duration kMaxRefusalDelay = 3500ms;
 
 // How long a retry is promised to be stored once.
 constexpr Duration kRetryWindow = 1h;
@@ -96,7 +96,8 @@ class IngestGateway::Pipeline {
         body_budget_(options.buffer_bytes / 2),
         piece_budget_(options.buffer_bytes / 2),
         report_budget_(std::make_shared<FairBudget>(options.buffer_bytes / 4)),
-        credits_(runtime_),
+        credits_(runtime_, {options.part_interval, [&health] { return health.is_loop_late(); },
+                            [this] { return directory_.has_quorum(); }}),
         decoder_(runtime_, options.decode, options.max_request_bytes),
         sender_(environment, options.part_interval, options.request_timeout),
         batch_router_(environment, sender_),
@@ -147,13 +148,12 @@ class IngestGateway::Pipeline {
       credits_.serve_waiters();
     };
     const uint64_t upload_bytes = request.body.size();
-    Result<InsertResult> result = co_await store_batch(std::move(request));
+    const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
+    bool is_admitted = false;
+    Result<InsertResult> result = co_await store_batch(std::move(request), is_admitted);
     if (result) co_return result;
     ++statistics_.failed_request_counts[result.get_error().code];
-    // A body of one step has crossed the link without credit, and so will its retry. It pays like any refused body.
-    if (result.get_error().code == ErrorCode::kOverloaded && upload_bytes <= kBodyStepBytes) {
-      co_await link_.wait_for_discard_credit(upload_bytes, /*has_started=*/false, kMaxRefusalPause);
-    }
+    co_await delay_refusal(result.get_error().code, upload_bytes, is_admitted, start_time + kMaxRefusalDelay);
     co_return result;
   }
 
@@ -171,7 +171,8 @@ class IngestGateway::Pipeline {
   }
 
  private:
-  Task<Result<InsertResult>> store_batch(InsertRequest request) {
+  // Sets `is_admitted` once the request has its credit.
+  Task<Result<InsertResult>> store_batch(InsertRequest request, bool& is_admitted) {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
 
     const uint64_t body_bytes = std::min(estimate_body_bytes(request), max_request_bytes_);
@@ -184,6 +185,7 @@ class IngestGateway::Pipeline {
     if (has_piece_buffer(request, byte_count)) credit = credits_.try_acquire_credit(flow, byte_count);
     if (!credit) credit = co_await wait_for_credit(request, flow, byte_count);
     if (!credit) co_return make_credit_error();
+    is_admitted = true;
 
     request.format_version = directory_.get_map()->format_version;
     if (request.format_version > 1 && !version_1_end_time_) version_1_end_time_ = runtime_.get_time();
@@ -213,16 +215,33 @@ class IngestGateway::Pipeline {
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
     traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
+    CommitWindow::Reservation commit;
     auto receipt = co_await batch_router_.send_batch(
         {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); }},
         {flow.tenant_hash, std::move(reservation),
-         [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
+         [&](Duration transit_time) { commit = credits_.redeem_credit(std::move(credit), transit_time); }});
     if (!receipt) co_return receipt.get_error();
+    if (CommitWindow* const window = commit.get()) window->record_acknowledgement(std::move(commit));
     key_lease.mark_acknowledged();
     InsertResult result = record_success(format, std::move(*batch), std::move(*receipt));
     result.report_reservation = std::move(report_reservation);
     co_return result;
+  }
+
+  // A client repeats a refused request soon, so only the time until the refusal bounds what its retries cost.
+  Task<> delay_refusal(ErrorCode code, uint64_t upload_bytes, bool is_admitted, TimePoint deadline) {
+    // A body of one step has crossed the link without credit, and so will its retry.
+    const bool has_used_link = code == ErrorCode::kOverloaded && upload_bytes <= kBodyStepBytes;
+    // Reading and refusing a body takes about half the CPU time of storing it.
+    const bool has_used_cpu = (code == ErrorCode::kOverloaded || code == ErrorCode::kNoQuorum) &&
+                              credits_.is_short_of_cpu(upload_bytes + kRequestOverheadBytes);
+    // A writer's refusal does not show that uploads fill this link: a slow network makes it look congested too.
+    if (has_used_cpu || (has_used_link && !is_admitted && link_.is_congested())) {
+      co_await sleep_until(runtime_, deadline);
+    } else if (has_used_link) {
+      co_await link_.wait_for_discard_credit(upload_bytes, /*has_started=*/false, deadline - runtime_.get_time());
+    }
   }
 
   // How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the

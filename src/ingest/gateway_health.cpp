@@ -11,14 +11,14 @@ namespace {
 
 constexpr Duration kSamplePeriod = HealthScore::kPeriod / 3;
 constexpr Duration kIdleSamplePeriod = 1s;
+// Between comparisons while most gateways are slow.
+constexpr Duration kCommonSlownessPeriod = 5s;
 constexpr Duration kClientTimeout = 10s;
 // An insert passes the event loop about four times, and its acknowledgement has 200 ms of slack.
 constexpr Duration kMaxDelay = 50ms;
 constexpr size_t kMaxPeerCount = 16;
 // A single one would get all of this node's load, and every handshake.
 constexpr size_t kMinFastPeerCount = 2;
-// In a smaller cluster, a node that reaches no peer is as likely to be the last one running.
-constexpr size_t kMinIsolationNodeCount = 24;
 
 }  // namespace
 
@@ -36,6 +36,8 @@ Status GatewayHealth::check_health() const {
   if (!get_demotion_start_time()) return Ok{};
   return make_error(ErrorCode::kOverloaded, "this node is much slower than the other gateways");
 }
+
+bool GatewayHealth::is_loop_late() const { return sustained_delay_ > kMaxDelay; }
 
 std::optional<TimePoint> GatewayHealth::get_demotion_start_time() const {
   return score_.is_demoted(environment_.runtime.get_time()) ? std::optional(demotion_start_time_) : std::nullopt;
@@ -56,9 +58,9 @@ Task<> GatewayHealth::sample_delays() {
     // A saturated loop still runs its timers soon, between slices of its backlog.
     const Duration delay = std::max(now - due_time, runtime.get_busy_time());
     mean_delay_ += (delay - mean_delay_) / 4;
+    sustained_delay_ += (std::min(delay, 3 * kMaxDelay) - sustained_delay_) / 4;
     const bool is_slow = score_.record_sample(now, delay > kMaxDelay) && has_clients() && !score_.is_demoted(now);
-    const bool may_be_isolated = !environment_.directory.has_quorum() &&
-                                 environment_.directory.get_map()->nodes.size() >= kMinIsolationNodeCount;
+    const bool may_be_isolated = !environment_.directory.has_quorum();
     is_isolated_ &= may_be_isolated;
     if ((is_slow || may_be_isolated) && comparison_.get_task_count() == 0) {
       comparison_.spawn_task(compare_with_peers(is_slow));
@@ -114,7 +116,10 @@ Task<> GatewayHealth::compare_with_peers(bool is_slow) {
     spdlog::warn("sending clients to other gateways for {} s: the event loop is {:.3f} s behind",
                  convert_to_seconds(score_.get_demotion_time()), convert_to_seconds(own_delay));
   }
-  co_await sleep_until(runtime, start_time + (is_slow ? HealthScore::kPeriod : kIdleSamplePeriod));
+  // Under a common cause, every gateway's questions would add to it.
+  const bool is_slowness_common = slow_count > fast_count && slow_count > 1;
+  const Duration period = is_slow ? HealthScore::kPeriod : kIdleSamplePeriod;
+  co_await sleep_until(runtime, start_time + (is_slow && is_slowness_common ? kCommonSlownessPeriod : period));
 }
 
 }  // namespace wintrail

@@ -15,6 +15,9 @@ constexpr uint64_t kMaxEarlyPieceCount = 32;
 // The cluster's budget is 15 early seals a second, a quarter of the regular ones at 60 shards, and a burst of 600.
 constexpr Duration kEarlySealPeriod = 66ms;
 constexpr Duration kMaxEarlySealDebt = 40s;
+// A failover brings resent pieces for about a second. Later ones come from an overload, which more parts would feed.
+constexpr int kResendSealBurstCount = 10;
+constexpr int kIntervalsPerResendSeal = 2;
 
 // More periods make more calls; fewer add latency when clocks disagree or a flush is late.
 constexpr int kFlushesPerInterval = 20;
@@ -68,9 +71,16 @@ void SealPolicy::record_piece(const Arrival& arrival) {
   last_piece_time_ = arrival.time;
   did_previous_buffer_qualify_ |= was_idle;
   byte_count_ += arrival.byte_count;
-  has_resent_piece_ |= arrival.is_resent;
+  if (arrival.is_resent && !has_resent_piece_) has_resent_piece_ = take_resend_token(arrival.time);
   has_late_piece_ |= arrival.age + (regular_seal_time_ - arrival.time) > part_interval_ + kMaxSealLateness;
   are_all_senders_waiting_ &= arrival.is_sender_waiting || was_idle;
+}
+
+bool SealPolicy::take_resend_token(TimePoint now) {
+  const Duration period = kIntervalsPerResendSeal * part_interval_;
+  if (resend_refill_time_ >= now + (kResendSealBurstCount * period)) return false;
+  resend_refill_time_ = std::max(resend_refill_time_, now) + period;
+  return true;
 }
 
 void SealPolicy::record_seal(TimePoint now) {

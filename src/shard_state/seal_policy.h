@@ -75,11 +75,14 @@ class SealPolicy {
 
  private:
   bool has_few_waiting_senders() const;
+  // From a token bucket of this shard, so that waiting senders cannot spend what a failover needs.
+  bool take_resend_token(TimePoint now);
 
   Duration part_interval_;
   TimePoint last_seal_time_;
   TimePoint regular_seal_time_;
   TimePoint last_piece_time_;
+  TimePoint resend_refill_time_;
   uint64_t piece_count_ = 0;
   uint64_t byte_count_ = 0;
   bool has_resent_piece_ = false;

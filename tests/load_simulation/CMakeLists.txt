@@ -5,6 +5,8 @@ target_link_libraries(wintrail-load-simulator wintrail_ingest wintrail_query win
 foreach(scenario steady burst new-agents storm slow-store slow-network bad-machines)
   add_test(NAME load_simulation_${scenario} COMMAND wintrail-load-simulator ${scenario} --shrink 3)
 endforeach()
+# A third of the cluster reaches a fifth more goodput, which would hide a miss.
+add_test(NAME load_simulation_new-agents-full-size COMMAND wintrail-load-simulator new-agents)
 add_test(NAME load_simulation_slow-gateway COMMAND wintrail-load-simulator slow-gateway --shrink 2 --dedicated-gateways)
 # With groups of one shard, a third of the storm still exceeds the link of its writer.
 add_test(NAME load_simulation_burst-and-storm

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "busy_runtime.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -13,24 +14,18 @@ constexpr uint32_t kNodeCount = 40;
 // The last nodes. With the local one there are twelve gateways.
 constexpr uint32_t kPeerGatewayCount = 11;
 
-class BusyRuntime : public SimulatedRuntime {
- public:
-  Duration get_busy_time() const override { return busy_time; }
-
-  Duration busy_time{};
-};
-
 class GatewayHealthTest : public testing::Test {
  protected:
-  GatewayHealthTest() {
-    ClusterMap map{.cluster_id = ClusterId(1), .nodes = std::vector<NodeRecord>(kNodeCount), .format_version = 2};
-    for (NodeId node; node.value < kNodeCount; node = node + 1) {
+  explicit GatewayHealthTest(uint32_t node_count = kNodeCount) {
+    ClusterMap map{.cluster_id = ClusterId(1), .nodes = std::vector<NodeRecord>(node_count), .format_version = 2};
+    for (NodeId node; node.value < node_count; node = node + 1) {
       map.nodes[node.value].machine = std::to_string(node.value / 2);
       if (node.value > 0) peers.push_back(network.attach_node(node, runtime));
       if (node.value < kNodeCount - kPeerGatewayCount) continue;
       map.nodes[node.value].is_gateway_only = true;
       const auto serve = [](GatewayHealthReply reply) -> Task<Result<GatewayHealthReply>> { co_return reply; };
       serve_requests<GatewayHealthRequest>(*peers.back(), [this, node, serve](NodeId, GatewayHealthRequest) {
+        ++request_count;
         return serve(replies[kNodeCount - 1 - node.value]);
       });
     }
@@ -57,6 +52,7 @@ class GatewayHealthTest : public testing::Test {
   FlowControl flow_control{NodeId(0), runtime, *endpoint, [this] { return directory.get_map(); }};
   std::vector<GatewayHealthReply> replies{kPeerGatewayCount, {.mean_delay = 5ms}};
   std::vector<std::unique_ptr<Network>> peers;
+  size_t request_count = 0;
   std::optional<GatewayHealth> health;
 };
 
@@ -80,6 +76,12 @@ TEST_F(GatewayHealthTest, StaysWhileTheOthersAreNotMuchFaster) {
   std::ranges::fill(replies, GatewayHealthReply{.mean_delay = 70ms});
   serve_clients(5s, 200ms);
   EXPECT_TRUE(health->check_health());
+}
+
+TEST_F(GatewayHealthTest, RarelyAsksTheOthersWhileAllAreSlow) {
+  std::ranges::fill(replies, GatewayHealthReply{.mean_delay = 200ms});
+  serve_clients(9s, 200ms);
+  EXPECT_LE(request_count, 2 * kPeerGatewayCount);
 }
 
 TEST_F(GatewayHealthTest, StaysUnlessClientsUseTwoOtherGateways) {
@@ -113,6 +115,18 @@ TEST_F(GatewayHealthTest, IsolationNeedsTheLossOfBothTheStoreAndAllOtherMachines
   store.set_quorum(true);
   ASSERT_TRUE(runtime.run_task(directory.get_change_signal().wait_for_notification(runtime.get_time() + 5s)));
   EXPECT_TRUE(health->check_health());
+}
+
+class SmallClusterHealthTest : public GatewayHealthTest {
+ protected:
+  SmallClusterHealthTest() : GatewayHealthTest(3) {}
+};
+
+TEST_F(SmallClusterHealthTest, IsolationIsReported) {
+  store.set_quorum(false);
+  peers.clear();
+  runtime.run_for(5s);
+  EXPECT_FALSE(health->check_health());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // The gateway and its piece sender on virtual time, against scripted writers.
 #include "ingest/gateway.h"
 
+#include "busy_runtime.h"
 #include "decoding.h"
 #include "replica/insert_messages.h"
 #include "support/memory_file_system.h"
@@ -30,7 +31,7 @@ struct Attempt {
 // Two groups of one shard, each on nodes 0, 1 and 2.
 class Gateway : public testing::Test {
  protected:
-  explicit Gateway(uint32_t format_version = kClusterFormatVersion) {
+  explicit Gateway(uint32_t format_version = kClusterFormatVersion, uint64_t buffer_bytes = 4 << 20) {
     const ShardPlacement placement{.replicas = {NodeId(0), NodeId(1), NodeId(2)}};
     const ClusterMap map{.cluster_id = ClusterId(1),
                          .shards_per_group = 1,
@@ -48,7 +49,7 @@ class Gateway : public testing::Test {
       });
     }
     gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory, flow_control},
-                    IngestOptions{.buffer_bytes = 4 << 20});
+                    IngestOptions{.buffer_bytes = buffer_bytes});
   }
 
   void change_map(const std::function<void(ClusterMap&)>& change) {
@@ -67,6 +68,10 @@ class Gateway : public testing::Test {
       EXPECT_EQ(rows->back().size(), request.offer->row_bytes.back());
     }
     attempts.push_back({node, request});
+    if (piece_cpu_time > 0s) {
+      cpu_idle_time = std::max(cpu_idle_time, runtime.get_time()) + (piece_cpu_time * std::ssize(request.pieces));
+      co_await sleep_until(runtime, cpu_idle_time);
+    }
     co_await sleep_for(runtime, scripts[node].delay);
     if (scripts[node].error) co_return *scripts[node].error;
     InsertPiecesReply reply{.service_time = runtime.get_time() - start_time};
@@ -124,12 +129,15 @@ class Gateway : public testing::Test {
     return body;
   }
 
-  SimulatedRuntime runtime;
+  BusyRuntime runtime;
   MemoryFileSystem disk;
   SimulatedStore store{runtime};
   SimulatedNetwork network{runtime};
   ClusterDirectory directory{runtime, disk, store, ClusterId(1), "/data"};
   std::array<WriterScript, 3> scripts;
+  // The writers share one core, which takes this long for a piece.
+  Duration piece_cpu_time{};
+  TimePoint cpu_idle_time;
   std::optional<ShardId> failing_shard;
   std::vector<Attempt> attempts;
   std::set<std::pair<ShardId, BatchKey>> stored_keys;
@@ -279,6 +287,90 @@ TEST_F(Gateway, ResendsFewPiecesAndRefusesNoneWhileAllWritersAreSlow) {
   }
   EXPECT_EQ(finish_inserts(inserts), 500);
   EXPECT_LE(gateway->get_statistics().resent_piece_count, 55U);
+}
+
+class LoadedGateway : public Gateway {
+ protected:
+  LoadedGateway() : Gateway(kClusterFormatVersion, IngestOptions().buffer_bytes) {}
+
+  // Sends 200 batches of 20 kB a second, and yields how many of them were acknowledged in that time.
+  int run_load(Duration duration) {
+    acknowledged_count = 0;
+    failures.clear();
+    for (const TimePoint end_time = runtime.get_time() + duration; runtime.get_time() < end_time;) {
+      inserts.spawn_task(insert_and_count());
+      runtime.run_for(5ms);
+    }
+    return acknowledged_count;
+  }
+
+  Task<> insert_and_count() {
+    const TimePoint start_time = runtime.get_time();
+    const auto result = co_await gateway->insert_batch({.body = make_line("s", 20'000)});
+    acknowledged_count += result ? 1 : 0;
+    if (!result) failures.emplace_back(result.get_error(), runtime.get_time() - start_time);
+  }
+
+  int acknowledged_count = 0;
+  std::vector<std::pair<Error, Duration>> failures;
+  TaskScope inserts;
+};
+
+TEST_F(LoadedGateway, KeepsItsGoodputAndRefusesTheRestWhileShortOfCpu) {
+  runtime.busy_time = 200ms;
+  piece_cpu_time = 10ms;
+  run_load(20s);
+  EXPECT_GT(run_load(10s), 800);
+  for (const auto& [error, duration] : failures) {
+    ASSERT_EQ(error.code, ErrorCode::kOverloaded);
+    ASSERT_FALSE(error.is_outcome_unknown);
+    ASSERT_EQ(duration, 3500ms);
+  }
+  runtime.busy_time = piece_cpu_time = 0s;
+  run_load(8s);
+  run_load(2s);
+  EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+TEST_F(LoadedGateway, IsNotLimitedByALateLoopOrSlowCommitsAlone) {
+  runtime.busy_time = 200ms;
+  run_load(5s);
+  EXPECT_THAT(failures, testing::IsEmpty());
+  runtime.busy_time = 0s;
+  runtime.run_for(1s);
+  for (WriterScript& script : scripts) script.delay = 2s;
+  run_load(10s);
+  EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+TEST_F(LoadedGateway, RefusesNothingWhenItResumesAfterAFreeze) {
+  for (WriterScript& script : scripts) script.delay = 900ms;
+  run_load(5s);
+  // The pending replies, one late timer and the requests of three seconds all arrive at the end of the freeze.
+  for (WriterScript& script : scripts) script.delay = 3s;
+  run_load(50ms);
+  for (WriterScript& script : scripts) script.delay = 900ms;
+  runtime.run_for(2900ms);
+  runtime.busy_time = 3s;
+  runtime.run_for(HealthScore::kPeriod / 3);
+  runtime.busy_time = 0s;
+  for (int index = 0; index < 600; ++index) inserts.spawn_task(insert_and_count());
+  run_load(6s);
+  EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+TEST_F(LoadedGateway, StalledUploadsDoNotDelayAnother) {
+  constexpr uint64_t kUploadBytes = 16 << 20;
+  const auto read_upload = [&](uint64_t byte_count) {
+    InsertRequest request;
+    for (uint64_t offset = 0; offset < byte_count; offset += kBodyStepBytes) {
+      ASSERT_TRUE(runtime.run_task(gateway->wait_for_upload_credit(request, {kUploadBytes, offset, kBodyStepBytes})));
+    }
+  };
+  for (int index = 0; index < 100; ++index) read_upload(2 * kBodyStepBytes);
+  const TimePoint start_time = runtime.get_time();
+  read_upload(kUploadBytes);
+  EXPECT_LT(runtime.get_time() - start_time, 1s);
 }
 
 TEST_F(Gateway, RetriesHaveABudget) {

@@ -171,6 +171,21 @@ TEST(SealPolicy, PieceThatHasMissedItsSealGetsAnEarlyOneFromTheBudget) {
   EXPECT_EQ(policy.get_seal_time(0, false), now + 1s);
 }
 
+TEST(SealPolicy, ResentPiecesGetABurstOfImmediateSealsAndThenFew) {
+  SealPolicy policy(1s);
+  const TimePoint start_time(1h);
+  std::vector<Duration> seal_times;
+  for (Duration time = 0s; time < 30s; time += 10ms) {
+    const TimePoint now = start_time + time;
+    policy.record_piece({now, start_time + floor<std::chrono::seconds>(time) + 1s, 1, /*is_resent=*/true});
+    if (policy.get_seal_time(0, false) > now) continue;
+    policy.record_seal(now);
+    seal_times.push_back(time);
+  }
+  EXPECT_EQ(seal_times.at(9), 900ms);
+  EXPECT_LT(seal_times.size(), 60);
+}
+
 TEST(EarlySealBudget, GivesAllNodesTogetherFifteenSealsASecond) {
   for (const size_t node_count : {1, 3, 60}) {
     EarlySealBudget budget;
