@@ -21,7 +21,7 @@ model-reviewed, and come from reading unless a run is named.
 | Load simulator, query p99 | `0e48c8f` divides it by half the scale, so the limit of 50 ms is 200 ms at `--scale 8`. | Scaled queries are slower, but by about 2 times, not 4. `bad-machines` passes scaled with 112 ms, and **fails unscaled** with 51 ms while a machine has a delay of 150 ms. The old limit would fail in CTest. |
 | Load simulator, model | In `4acd27a`, a client has at most three requests in flight, and a full link no longer makes heartbeats late. Full queues now drop segments, which is harder. | Overloads are milder than first modelled, although latency still counts from the due time. The old model was not run again. |
 | Gateway's hedge under load | `SaturatedGatewayHedgesOnlyAfterAStall` allowed no hedge for 1 s, and `SlowGatewayHedgesLater` allows none for 400 ms. | The delay now follows measured round trips, so the inputs are not comparable. |
-| Overload unit tests without a successor | A frozen gateway refuses nothing when it resumes; wide queries are refused first; lagging replicas refuse the same queries; a backlogged replica's refusal causes no retries; a stalled upload delays another for a bounded time. | Their mechanisms are deleted. The reviewer found only the broader flood and overload scenarios in their stead. |
+| Overload unit tests without a successor | A frozen gateway refuses nothing when it resumes; wide queries are refused first; lagging replicas refuse the same queries; a backlogged replica's refusal causes no retries; a stalled upload delays another for a bounded time. | Their mechanisms are deleted. The reviewer found only the broader flood and overload scenarios in their stead. Successors since: `RefusesNothingWhenItResumesAfterAFreeze`, `RefusalsCauseRetriesOnlyWithinTheBudget` (a fifth more requests, where the old test allowed none) and `StalledUploadsDoNotDelayAnother`. `AFloodIsRefusedAtOnceAndDoesNotDelayAnotherShape` covers a narrow query beside a flood. Nothing checks that replicas refuse the same queries. |
 
 ## Narrower because the promise changed
 

@@ -223,6 +223,27 @@ TEST_F(InsertTransfer, GatewayThatKeepsPausingMovesNoShard) {
   EXPECT_EQ(get_statistics(kNodeB).sealed_part_count + get_statistics(kNodeC).sealed_part_count, 0);
 }
 
+// The parameter is when the fault starts, in tenths of a second of the part interval.
+class StalledStoreLink : public InsertTransfer, public testing::WithParamInterface<int> {};
+
+TEST_P(StalledStoreLink, OfAWriterDelaysNoAcknowledgementBeyondTheLimit) {
+  options.replica.part_interval = kDefaultPartInterval;
+  start_cluster();
+  start_load(kNodeA, {}, 70ms);
+  start_load(kNodeD, {}, 30ms);
+  start_load(NodeId(4), {}, 800ms);
+  cluster->run_for(3s + (GetParam() * 100ms));
+  cluster->intercept_transactions([](NodeId node, const Transaction& /*transaction*/) {
+    return TransactionDelays{.request = node == kNodeA ? 1700ms : 0ms};
+  });
+  cluster->run_for(6s);
+  heal_faults();
+  stop_load();
+  EXPECT_LT(std::ranges::max(acknowledgement_times), 2500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnyPhase, StalledStoreLink, testing::Range(0, 9));
+
 TEST_F(InsertTransfer, StandbyTakesOverWithoutReadingAPart) {
   start_cluster();
   EXPECT_TRUE(wait_for_insert(start_piece(kNodeD, 8, 0)));

@@ -120,6 +120,16 @@ TEST_P(TcpNetworkTest, EchoesLargePayloadsAtEachProtocolVersion) {
   }
 }
 
+// For ThreadSanitizer: a tick must not touch the parser while a worker reads a payload into it.
+TEST_P(TcpNetworkTest, TicksWhileLargePayloadsArrive) {
+  options.unresponsive_timeout = kTestTimeout;
+  client = start_node(kClient, loop);
+  options.unresponsive_timeout = 1ms;
+  server = start_node(kServer, loop);
+  const std::string payload = make_random_bytes(8'000'000);
+  for (int index = 0; index < 8; ++index) ASSERT_TRUE(call_echo(payload)->get_view() == payload);
+}
+
 TEST_P(TcpNetworkTest, MultiplexesCallsOfEverySize) {
   start_nodes();
   RunningTask first(loop, start_call(kWait, "first"));

@@ -66,7 +66,7 @@ def _run_trial(experiment: Experiment, name: str, inject_fault: Callable[[str], 
     is_still_leader = cluster.get_store_status(leader)["header"]["member_id"] in leader_ids
     experiment.expect_at_most(f"{name}: is_still_leader", is_still_leader, 0, is_speed=True)
     experiment.expect_at_most(f"{name}: max_ms", latencies["max_ms"], ACKNOWLEDGEMENT_LIMIT_MILLISECONDS, is_speed=True)
-    experiment.expect_at_most(f"{name}: failed_queries", report["counters"]["failed_queries"], 0, is_speed=True)
+    experiment.expect_at_most(f"{name}: failed_queries", report["counters"]["failed_queries"], 0)
 
 
 def run_bad_machine(experiment: Experiment) -> None:

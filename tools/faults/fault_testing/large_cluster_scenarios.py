@@ -5,7 +5,7 @@ import subprocess
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Iterator
+from typing import Any, Iterator
 
 from harness import ScenarioError, run_command
 
@@ -16,6 +16,7 @@ DELAY_MICROSECONDS = 1000  # In each direction.
 LOSS_PERCENT = 0.5
 OUTAGE_SECONDS = 8
 LINES_PER_BATCH = 500
+MAX_MISSING_GOODPUT_FRACTION = 0.05
 
 
 def _raise_priority(pid: int | None) -> None:
@@ -62,6 +63,14 @@ def _delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
             forwarder.kill()
 
 
+def check_load_report(experiment: Experiment, report: dict[str, Any], lines_per_second: float) -> None:
+    for name in ("failed_queries", "unacknowledged_lines"):
+        experiment.expect_at_most(name, report["counters"][name], 0)
+    experiment.expect_at_most("missing_goodput_fraction", 1 - report["figures"]["lines_per_second"] / lines_per_second,
+                              MAX_MISSING_GOODPUT_FRACTION, is_speed=True)
+    experiment.expect_at_most("insert_max_ms", report["latencies"]["insert"]["max_ms"], 2500, is_speed=True)
+
+
 def _kill_machines(experiment: Experiment, lines_per_second: float) -> None:
     cluster = experiment.cluster
     flags = (f"--rate {lines_per_second} --senders {lines_per_second / LINES_PER_BATCH:.0f} --query-rate 20 --faults "
@@ -84,8 +93,8 @@ def _kill_machines(experiment: Experiment, lines_per_second: float) -> None:
             time.sleep(OUTAGE_SECONDS)
     for name in ("lines_per_second", "lines_per_cpu_second"):
         experiment.figures[name] = round(report["figures"][name])
-    experiment.figures |= {"seconds_until_healthy": convergence_seconds, "insert": report["latencies"]["insert"],
-                           "failed_queries": report["counters"]["failed_queries"]}
+    experiment.figures |= {"seconds_until_healthy": convergence_seconds, "insert": report["latencies"]["insert"]}
+    check_load_report(experiment, report, lines_per_second)
 
 
 def _make_scenario(node_count: int, shard_count: int, lines_per_second: float) -> Scenario:

@@ -34,8 +34,7 @@ def expect_recovery(experiment: Experiment, normal_flags: str, urls: list[str] |
     experiment.expect(any(inserts.get(second) for second in seconds[RECOVERY_SECONDS:]), "the normal load has ended")
     recovery_time = max((second + 1 for second in seconds if not is_on_time(second)), default=end_time)
     experiment.expect_at_most("recovery_seconds", recovery_time - end_time, RECOVERY_SECONDS, is_speed=True)
-    experiment.expect_at_most("unacknowledged_normal_lines", report["counters"]["unacknowledged_lines"], 0,
-                              is_speed=True)
+    experiment.expect_at_most("unacknowledged_normal_lines", report["counters"]["unacknowledged_lines"], 0)
 
 
 def expect_recovery_from_flood(experiment: Experiment, normal_flags: str, flood_flags: str,

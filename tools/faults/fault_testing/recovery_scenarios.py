@@ -93,7 +93,7 @@ def run_operations(experiment: Experiment) -> None:
         figures["rebalance_seconds"] = _wait_for_placement(experiment, third, True)
     figures["counters"] = report["counters"]
     experiment.expect_at_most("insert_max_ms", report["latencies"]["insert"]["max_ms"], 2500, is_speed=True)
-    experiment.expect_at_most("failed_queries", report["counters"]["failed_queries"], 0, is_speed=True)
+    experiment.expect_at_most("failed_queries", report["counters"]["failed_queries"], 0)
 
 
 RESTORE = Scenario("restore-log after a wiped and a rolled-back store",

@@ -56,7 +56,7 @@ def run_merge_backlog(experiment: Experiment) -> None:
                            "final_part_count": _take_snapshot(cluster).part_count, "latencies": report["latencies"]}
     experiment.expect_at_most("drain_seconds", drain_time, 120, is_speed=True)
     experiment.expect_at_most("insert_p99_ms", report["latencies"]["insert"]["p99_ms"], 1200, is_speed=True)
-    experiment.expect_at_most("failed_queries", report["counters"]["failed_queries"], 0, is_speed=True)
+    experiment.expect_at_most("failed_queries", report["counters"]["failed_queries"], 0)
     # Trimming is done in batches, so a log may reach twice its retention.
     max_log_length = 2 * _get_backlog_log_retention(experiment.settings)
     experiment.expect_at_most("max_log_length", max(sample["log_length"] for sample in samples), max_log_length)

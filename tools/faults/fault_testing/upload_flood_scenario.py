@@ -33,7 +33,7 @@ def run_upload_flood(experiment: Experiment) -> None:
     experiment.figures |= {"goodput_by_10_seconds": [round(mean, 2) for mean in means], "counters": report["counters"]}
     experiment.expect_at_most("unused_link_fraction", 1 - statistics.mean(second_half), 1 - MIN_GOODPUT_FRACTION,
                               is_speed=True)
-    experiment.expect_at_most("unacknowledged_lines", report["counters"]["unacknowledged_lines"], 0, is_speed=True)
+    experiment.expect_at_most("unacknowledged_lines", report["counters"]["unacknowledged_lines"], 0)
     expect_recovery_from_flood(experiment, f"--rate {NORMAL_RATE} {BATCH_FLAGS}",
                                f"--rate {FLOOD_FACTOR * NORMAL_RATE} {BATCH_FLAGS}", urls)
 

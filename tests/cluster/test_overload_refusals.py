@@ -1,0 +1,35 @@
+"""How and when an overloaded gateway refuses inserts."""
+
+import resource
+import socket
+from contextlib import ExitStack, closing
+from urllib.parse import urlsplit
+
+from known_bugs import expect_known_bug, known_bug
+from local_cluster import LocalCluster
+
+BASE_PORT = 12200
+QUERY_CONNECTION_COUNT = 70
+MAX_HANDSHAKE_COUNT = 4096
+
+
+@known_bug("a new connection for inserts from the address of a query flood is closed without a 503")
+def test_insert_from_the_address_of_a_query_flood_gets_a_response(tmp_path):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    options = ["--secure", "--shards", "1"]
+    with LocalCluster(tmp_path, BASE_PORT, options, ["--header-timeout", "5m"]) as cluster, ExitStack() as connections:
+        headers = {"Authorization": "Bearer " + cluster.read_token("admin")}
+        for _ in range(QUERY_CONNECTION_COUNT):
+            connection = connections.enter_context(closing(cluster.open_connection()))
+            connection.request("GET", "/api/v1/query?query=%7B%7D&limit=1", headers=headers)
+            response = connection.getresponse()
+            assert response.status in (200, 503), response.read()
+        url = urlsplit(cluster.get_process("node-0")["url"])
+        for _ in range(MAX_HANDSHAKE_COUNT + 100):
+            connections.enter_context(socket.create_connection((url.hostname, url.port)))
+        try:
+            status = cluster.send_request("POST", "/api/v1/insert", b"line\n", headers).status
+        except OSError:
+            status = None
+        with expect_known_bug():
+            assert status in (200, 503)
