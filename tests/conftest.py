@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+obsolete_paths = []
+
 
 @pytest.fixture(scope="module", autouse=True)
 def remove_module_directories(request, tmp_path_factory):
@@ -12,8 +14,15 @@ def remove_module_directories(request, tmp_path_factory):
     failure_count = request.session.testsfailed
     yield
     if request.session.testsfailed == failure_count:
-        for path in set(base_directory.iterdir()) - earlier_paths:
-            shutil.rmtree(path, ignore_errors=True)
+        obsolete_paths.extend(set(base_directory.iterdir()) - earlier_paths)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_teardown():
+    """The module's other fixtures may stop their clusters after the one above has ended."""
+    yield
+    while obsolete_paths:
+        shutil.rmtree(obsolete_paths.pop(), ignore_errors=True)
 
 
 @pytest.fixture
