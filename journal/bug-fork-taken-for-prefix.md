@@ -11,13 +11,17 @@ been replaced on another history of the same epoch; the other history had trimme
 **Fix.** Retirement needs the replicas' heads on its own chain, and otherwise recovers its blocks first. Without a shared
 chain point, a peer looks up one row of the last block that passes for a common one, and a mismatch starts a binary search.
 
+An independent tester (a model) broke the first version twice: it sampled alias rows, which are equal in every block, and
+any deletion in the peer's part made a missing row pass. Alias rows are now skipped, and the peer offers a row of its own.
+
 Two cheaper comparisons fail. The parts' times and row counts miss a short fork inside a merged part, which is the usual
 case. Batch keys expire after an hour.
 
-**Cost and limits.** One more message at the start of a rebuild from an old log. The comparison cannot see a fork if the
-peer's part has lost rows to a deletion, if the peers run an earlier release, or if a retry took the same block number in
+**Cost and limits.** One more message at the start of a rebuild from an old log. The comparison cannot see a fork if
+deletions have emptied the peer's copies of its blocks, if the peers run an earlier release, or if a retry took the same block number in
 both histories. `restore-log` itself still treats such a log's positions as valid.
 
 **Test.** `SupersededReplicas.ReplacedReplicaOnAForkAppendsItsBlocksBeforeItRetires`,
 `ForkThatTheStoreHasTrimmedIsNotTakenForAPrefix` and `BranchOfAnEqualGiveUpIsAppended`. `TrimmedPrefixIsNotQuarantined`
-guards the ordinary case.
+guards the ordinary case. `ForkIsRecoveredDespiteADeletionInTheOtherHistory` and `tests/cluster/test_returning_machine.py`
+cover the tester's two.

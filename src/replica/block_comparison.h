@@ -15,10 +15,16 @@ struct RowSample {
   bool operator==(const RowSample&) const = default;
 };
 
-// The reply is false only if the receiver's `block` certainly never had `row`.
+struct CompareBlockReply {
+  bool has_row = false;
+  // If not: a deletion may have removed it. `other_row` is then one that the block still has, if the search found any.
+  bool has_omitted_rows = false;
+  std::optional<RowSample> other_row;
+};
+
 struct CompareBlockRequest {
   static constexpr MessageType kType = MessageType::kCompareBlock;
-  using Reply = bool;
+  using Reply = CompareBlockReply;
 
   ShardId shard;
   // The history that the sender asks about.
@@ -35,10 +41,15 @@ class BlockComparison {
   // Like find_branch_point for this log, but without a shared chain point it also compares the last block that passes
   // for a common one with the copy of the replicas of `kept`. Fails if none of them answers.
   Task<Result<std::optional<BranchPoint>>> locate_branch(const LogChain& kept);
-  Task<Result<bool>> serve_comparison(CompareBlockRequest request);
+  Task<Result<CompareBlockReply>> serve_comparison(CompareBlockRequest request);
 
  private:
   Task<Result<bool>> may_be_common(const LogChain& kept, BlockNumber block);
+  // Yields whether both histories have the same `block`, or std::nullopt if their rows do not show it.
+  Task<Result<std::optional<bool>>> compare_block(const LogChain& kept, BlockNumber block);
+  Task<Result<std::optional<RowSample>>> search_part(VisiblePart held, BlockNumber block,
+                                                     std::optional<RowSample> expected,
+                                                     size_t max_granule_count = SIZE_MAX);
 
   NodeContext& context_;
   ShardLog& log_;

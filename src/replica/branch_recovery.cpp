@@ -180,6 +180,8 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
       co_return false;
     }
     if (auto deletions = list_later_deletions(core_.log, request); deletions != checked_deletions) {
+      // The log may have forgotten further ones.
+      if (deletions.size() == kMaxLoggedDeletionCount) co_return false;
       checked_deletions = std::move(deletions);
       const auto is_covered = co_await run_work(core_.context.runtime, WorkClass::kTransfer,
                                                 std::bind_front(has_covered_row, request.rows, checked_deletions));

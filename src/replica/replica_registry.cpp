@@ -129,6 +129,18 @@ Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId sha
   co_return EpochPosition(history.first, std::ranges::min(durable_positions));
 }
 
+Task<Status> ReplicaRegistry::prepare_removal(ShardId shard, EpochPosition replacement) {
+  const Status status = co_await record_retirement(*context_, shard, replacement);
+  if (status) co_return status;
+  spdlog::warn("shard {}: cannot record the retirement: {}", shard, status.get_error().message);
+  // Even an empty file needs an inode. The log stays until the record exists, but the parts need not.
+  if (status.get_error().code == ErrorCode::kDiskFull && is_replaceable(shard)) {
+    for (const PartFileStatus& file : replicas_.at(shard)->get_core().parts.list_files())
+      context_->deletions->add_path(file.path);
+  }
+  co_return status;
+}
+
 Task<> ReplicaRegistry::remove_retired_replicas() {
   co_await open_leftover_replicas();
   has_listed_directories_ = true;
@@ -137,7 +149,7 @@ Task<> ReplicaRegistry::remove_retired_replicas() {
     for (const ShardId shard : list_shards()) {
       if (context_->is_placed_here(shard)) continue;
       const std::optional<EpochPosition> replacement = co_await find_replacement(shard);
-      if (!replacement || !co_await record_retirement(*context_, shard, *replacement) || !is_replaceable(shard)) {
+      if (!replacement || !co_await prepare_removal(shard, *replacement) || !is_replaceable(shard)) {
         co_await sleep_for(context_->runtime, kRetirementCheckInterval);
         continue;
       }

@@ -28,6 +28,7 @@ class ReplicaRegistry {
   Task<bool> is_disk_full();
   // Yields how far the replicas that replace this one have fsynced their logs, once this one may be deleted.
   Task<std::optional<EpochPosition>> find_replacement(ShardId shard);
+  Task<Status> prepare_removal(ShardId shard, EpochPosition replacement);
   Task<> remove_retired_replicas();
 
   std::shared_ptr<NodeContext> context_;

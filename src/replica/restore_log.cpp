@@ -95,8 +95,11 @@ class ShardRestore {
       co_return ShardRestoreReport{shard_, false, head->epoch};
     }
     // An earlier restore may have fenced the replicas, and its source may have lost its log since.
-    const Epoch epoch = is_routed() ? std::max({Epoch(1), get_highest_epoch(), head ? head->epoch : Epoch(0)}) + 1
-                                    : std::max({Epoch(1), get_highest_epoch(), head ? head->epoch + 1 : Epoch(0)});
+    const Epoch epoch =
+        is_routed()
+            ? std::max({environment_.directory.get_map()->epoch, get_highest_epoch(), head ? head->epoch : Epoch(0)}) +
+                  1
+            : std::max({Epoch(1), get_highest_epoch(), head ? head->epoch + 1 : Epoch(0)});
     const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
     if (shard_.value >= map->shards.size())
       throw_failure(ErrorCode::kConflict, "the cluster map changed during the restore");
@@ -331,7 +334,10 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
   if (std::ranges::any_of(reports, &ShardRestoreReport::is_restored)) {
     const bool is_complete =
         std::ranges::all_of(reports, [](const ShardRestoreReport& report) { return report.error.empty(); });
-    const Status status = co_await record_restore(environment, *previous_epoch, is_complete);
+    // The map is all that knows a shard's epoch once its logs are lost.
+    const Epoch shard_epoch = std::ranges::max(reports, {}, &ShardRestoreReport::epoch).epoch;
+    const Epoch epoch = *previous_epoch == Epoch(0) ? Epoch(0) : std::max(*previous_epoch, shard_epoch - 1);
+    const Status status = co_await record_restore(environment, epoch, is_complete);
     if (!status) co_return status.get_error();
   }
   co_return reports;

@@ -1,8 +1,8 @@
 // Disks and a store that go back in time together: the start rule, restore-log, and positions across both.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -353,7 +353,7 @@ TEST_F(SecondHistory, TailCursorOfAnUnconfirmedEntryOutlivesTheRecentEntries) {
   expect_convergence();
   const auto pieces = read_pieces(kNodeC, {}, cursor);
   ASSERT_TRUE(pieces || pieces.get_error().code == kUnknownPointCode);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pieces), "pieces");
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(pieces), "pieces");
 }
 
 }  // namespace

@@ -229,6 +229,65 @@ TEST_F(SupersededReplicas, ForkThatTheStoreHasTrimmedIsNotTakenForAPrefix) {
   EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
 }
 
+TEST_F(SupersededReplicas, ForkIsRecoveredDespiteADeletionInTheOtherHistory) {
+  options.replica.merge_policy.fan_in = 4;
+  start_second_history(3);
+  insert_pieces(kNodeB, 2);
+  // It has the number of the fork's last block.
+  const TestPiece deleted_piece = cluster->make_piece();
+  insert_piece(kNodeB, deleted_piece);
+  insert_pieces(kNodeB, 60);
+  ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeB, {}, {deleted_piece.id})));
+  cluster->run_for(20s);
+  ASSERT_EQ(get_status(kNodeB).masked_row_count, 0);
+  cluster->start_node(kNodeA);
+  acknowledged_pieces[{}].erase(deleted_piece.id);
+  expect_every_piece_once(kNodeB);
+}
+
+TEST_F(SupersededReplicas, BlockIsQuarantinedOnceTheLogHasForgottenALaterDeletion) {
+  options.replica.log_retention_entries = 5000;
+  start_with_stopped_replica();
+  insert_pieces(kNodeA, 1);
+  cluster->disable_checks();
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  cluster->run_for(5s);
+  for (size_t index = 0; index < kMaxLoggedDeletionCount; ++index) {
+    ASSERT_TRUE(cluster->run_call(cluster->run_on_node<uint64_t>(kNodeC, [index](NodeProcess& process) {
+      DeletionRequest request;
+      request.id = decltype(request.id)(index + 1);
+      request.tenant = "other";
+      return process.host->mask_rows({}, request, [](auto&&...) -> Task<Result<RowMask>> { co_return RowMask(); });
+    })));
+  }
+  cluster->start_node(kNodeA);
+  cluster->run_for(20s);
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 1);
+}
+
+TEST_F(SupersededReplicas, DiskWithoutInodesRetires) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  cluster->disable_checks();
+  const std::string part_path = list_part_paths(kNodeC).at(0);
+  bool has_free_inode = false;
+  cluster->get_disk(kNodeC).set_fault_hook([&](FileOperation operation, const std::string& path) {
+    has_free_inode |= operation == FileOperation::kRemove && path == part_path;
+    return !has_free_inode && path.find("retired-") != std::string::npos ? std::optional(ErrorCode::kDiskFull)
+                                                                         : std::nullopt;
+  });
+  move_replica(kNodeC, kNodeD);
+  wait_until([&] { return !cluster->get_replica_status(kNodeC); });
+  cluster->get_disk(kNodeC).set_fault_hook({});
+}
+
 TEST_F(SupersededReplicas, TrimmedPrefixIsNotQuarantined) {
   options.replica.deduplication_blocks = 4;
   options.replica.deduplication_time = 1s;
@@ -292,6 +351,25 @@ TEST_F(SupersededReplicas, ShardWithoutAnyLogRestartsEmptyOnlyWithConsent) {
   insert_pieces(kNodeA, 20);
   expect_every_piece_once(kNodeC);
   EXPECT_FALSE(read_pieces(kNodeA, {}, {.min_position = Position(10)}));
+}
+
+TEST_F(SupersededReplicas, EmptyRestartReusesNoEpoch) {
+  start_cluster();
+  cluster->roll_back_store({});
+  cluster->run_for(10s);
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+  const Epoch epoch = get_status(kNodeA).epoch;
+  cluster->disable_checks();
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC}) cluster->replace_disk(node);
+  cluster->roll_back_store({});
+  heal_faults();
+  cluster->run_for(10s);
+  // The first run gives the empty nodes a map.
+  (void)cluster->run_call(cluster->restore_logs(kNodeD));
+  cluster->run_for(5s);
+  EXPECT_EQ(restore_logs({.allows_data_loss = true}), "");
+  EXPECT_GT(cluster->get_store_head({})->epoch, epoch);
 }
 
 TEST_F(SupersededReplicas, LogOfARetiringNodeDoesNotExcuseTwoEmptyLogs) {

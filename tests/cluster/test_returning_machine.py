@@ -1,0 +1,35 @@
+"""Two give-ups start the same epoch, and the machine of the first history returns after the second has trimmed it."""
+
+import json
+
+from local_cluster import wait_until
+from operated_cluster import COORDINATORS, NODES, OperatedCluster
+
+BASE_PORT = 13100
+NODE_FLAGS = ["--part-interval", "10ms", "--log-retention-entries", "8", "--shutdown-delay", "0s"]
+
+
+def test_fork_with_alias_rows_is_recovered(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
+        def insert_lines(count):
+            for _ in range(count):
+                cluster.messages.append(f"line {len(cluster.messages)}")
+                line = {"service": "operated", "service_name": "alias", "message": cluster.messages[-1]}
+                cluster.run_text_command("insert", stdin=json.dumps(line))
+
+        insert_lines(1)
+        wait_until(lambda: all(list(cluster.directory.glob(f"{node}/shards/0/*.part")) for node in NODES),
+                   "every node holds the first part")
+        cluster.wait_until_settled()
+        running_nodes = NODES
+        for survivor, absent_node, line_count in [("node-0", "node-2", 3), ("node-2", "node-0", 30)]:
+            cluster.kill_processes(*COORDINATORS, *running_nodes)
+            cluster.erase_disks(*COORDINATORS, "node-1")
+            running_nodes = ["node-1", survivor]
+            cluster.run_cluster_command("start", *COORDINATORS, *running_nodes)
+            wait_until(lambda: cluster.run_text_command("admin", "restore-log", "--give-up", absent_node,
+                                                        check=False).returncode == 0, "the log is restored")
+            insert_lines(line_count)
+        cluster.run_cluster_command("start", "node-0")
+        wait_until(lambda: len(cluster.export_lines("operated")) >= len(cluster.messages), "the fork is recovered")
+        cluster.check_lines()
