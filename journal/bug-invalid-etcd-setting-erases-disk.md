@@ -23,3 +23,6 @@ blocked every repair. It now tries the data directory first (`test_damaged_membe
 **Third fix.** That tester also erased a disk with `--wal-dir`, which the probe had to override, and with `--max-request-bytes=10`, under which
 etcd runs but commits no write. Flags that move etcd's files are now refused. With any other flag, no disk is discarded for any reason unless the
 probe commits a write.
+
+**Fourth fix.** With under 160 MB free, no probe could run, and the disk counted as full. A further tester (a model) erased one that way with
+80 MB free and a port in use. It now counts as full only below the 64 MB of one log segment (`test_disk_without_room_for_a_probe_is_kept`).

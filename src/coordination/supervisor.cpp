@@ -33,7 +33,8 @@ constexpr int kSuspectExitCount = 2;
 // A member that was added and has not started by then has been given up, and blocks the only learner slot.
 constexpr Duration kUnstartedMemberTimeout = 1min;
 constexpr Duration kSettingsProbeTimeout = 10s;
-// etcd preallocates two log segments of 64 MB.
+constexpr uintmax_t kLogSegmentBytes = 64'000'000;
+// etcd preallocates two segments.
 constexpr uintmax_t kProbeSpaceBytes = 160'000'000;
 // More than a marker.
 constexpr size_t kProbeValueBytes = 1024;
@@ -281,7 +282,8 @@ class Supervisor {
     co_return std::filesystem::exists(get_etcd_directory(probe_options) + "/member", error);
   }
 
-  // Either directory may lack the space for etcd's log. If both do, the full disk explains the exits.
+  // Either directory may lack the space for etcd's log. If both do, only a disk without room for one segment
+  // explains the exits.
   Task<bool> can_run_without_disk() {
     std::error_code error;
     bool has_space = false;
@@ -291,7 +293,7 @@ class Supervisor {
       has_space = true;
       if (co_await run_probe_store(parent)) co_return true;
     }
-    co_return !has_space;
+    co_return !has_space && std::filesystem::space(options_.data_directory, error).available < kLogSegmentBytes;
   }
 
   // etcd checks some settings only later, so this runs a store of one member until it commits a write. It has ports of

@@ -1,10 +1,29 @@
 """A start that fails because of its settings deletes nothing that it did not create."""
 
+import os
+import shutil
+import subprocess
+
 import pytest
 from coordinator_disks import DISK_FAULTS, VICTIM, get_voter_ids, run_checked_cluster, wait_for_new_member
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
 
 BASE_PORT = 14000
+
+
+def run_until_judged(cluster, tmp_path, flag):
+    """Runs the stopped victim with `flag`, and returns its log."""
+    log_path = tmp_path / "coordinator.log"
+    arguments = ["--config", cluster.get_process(VICTIM)["config_file"], f"--etcd-flag={flag}"]
+    with log_path.open("w") as log:
+        process = cluster.start_command("coordinator", *arguments, stdout=log, stderr=log)
+    try:
+        wait_until(lambda: any(f"{verb} the disk" in log_path.read_text() for verb in ("keeping", "discarding")),
+                   "the coordinator has judged its disk")
+    finally:
+        process.terminate()
+        process.wait(TIMEOUT_SECONDS)
+    return log_path.read_text()
 
 
 # etcd parses each flag. It rejects the first before it opens its data directory, and fails on the others later.
@@ -14,19 +33,28 @@ def test_invalid_etcd_setting_keeps_the_disk_and_the_membership(tmp_path, flag):
     with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
         old_ids = get_voter_ids(cluster)
         cluster.run_cluster_command("stop", VICTIM)
-        log_path = tmp_path / "coordinator.log"
-        arguments = ["--config", cluster.get_process(VICTIM)["config_file"], f"--etcd-flag={flag}"]
-        with log_path.open("w") as log:
-            process = cluster.start_command("coordinator", *arguments, stdout=log, stderr=log)
-        try:
-            wait_until(lambda: any(f"{verb} the disk" in log_path.read_text() for verb in ("keeping", "discarding")),
-                       "the coordinator has judged its disk")
-        finally:
-            process.terminate()
-            process.wait(TIMEOUT_SECONDS)
-        assert "discarding the disk" not in log_path.read_text()
+        assert "discarding the disk" not in run_until_judged(cluster, tmp_path, flag)
         cluster.run_cluster_command("start", VICTIM)
         wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_disk_without_room_for_a_probe_is_kept(tmp_path):
+    with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
+        cluster.run_cluster_command("stop", VICTIM)
+        directory = cluster.directory / VICTIM
+        shutil.copytree(directory, tmp_path / "saved")
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", directory], check=True)
+        try:
+            shutil.copytree(tmp_path / "saved", directory, dirs_exist_ok=True)
+            size = shutil.disk_usage(directory).used + 100_000_000
+            subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
+            cluster.environment["TMPDIR"] = str(directory)
+            log = run_until_judged(cluster, tmp_path, f"--listen-metrics-urls=http://127.0.0.1:{BASE_PORT}")
+        finally:
+            subprocess.run(["umount", "--lazy", directory], check=True)
+        assert "discarding the disk" not in log
+        cluster.run_cluster_command("start", VICTIM)
 
 
 def test_flag_that_moves_the_files_of_etcd_is_refused(tmp_path):
