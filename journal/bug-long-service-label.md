@@ -13,6 +13,10 @@ service.
 A selector with such a value asks every shard. The first query that needs a granule's service labels compares them with its
 services, and the result stays with the cached index page. Writing alias rows for long labels would have left stored parts wrong.
 
+The first attempt took every differing field for an alias. Another tester (a model) showed that a merge then hid lines of format
+version 1, which have no alias rows, from both selectors. A short field now counts only if the part has its alias row. As before, such a
+line is still missed if its granule also has a true alias, or if the query must run all its stages on it.
+
 ## Cost
 
 For streams with a `service` or `service_name` label, a count by service reads one column of each granule whose index page was

@@ -14,13 +14,16 @@ Reading the code found the other three ways below.
 
 A limit on text times instructions alone would refuse `\pL+` on a line of 250 kB, which the DFA searches in a millisecond. So
 beyond that product a match runs under RE2's hooks: it is refused when the DFA gives up, and checks for cancellation
-whenever the DFA's cache is full. Groups are captured only from a match within the product. The slowest of seven hostile expressions
-took 2.7 s at that limit.
+whenever the DFA's cache is full. Groups are captured only from a match within the product.
+
+The first limit was 2^28 and counted instructions. Another tester (a model) showed that it refused an expression for e-mail
+addresses on a line of 4 kB. A class has many instructions but only one live state, so the limit now counts positions in the
+expression, and is 2^30.
 
 ## Cost
 
-RE2 is linked statically, because Debian's shared library does not export the hooks. A query fails if it captures from a match of
-several MB, or with several `\pL` from one of about 100 kB.
+RE2 is linked statically, because Debian's shared library does not export the hooks. A hostile match can hold a worker for about 10 s. A query fails
+if an expression with hundreds of positions needs the NFA on a line of a few MB.
 
 ## Test
 

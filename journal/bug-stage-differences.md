@@ -4,10 +4,13 @@ Seen by an independent tester (a model) of the queries.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A bare `json` added no label to an event without a message | It skipped such a line, whose members are fields already | It parses every line, so the labels get the suffix `_extracted` |
+| A bare `json` added no label to an event without a message | It skipped such a line, whose members are fields already | It parses every line, and such a field then tells series apart |
 | `unwrap` of a JSON `null` was a 400, and under `/loki` so was a numeric filter | The field's text was converted | Both take the field as absent |
 | Under `/loki`, `.` in a label filter matched a line feed | The selector's option applied to all matchers | It follows `logcli --stdin` 3.5.8, except that an expression stays anchored |
 | Under `/loki`, `json` kept U+FFFD | Loki replaces it with a space | So do `json`, `logfmt` and `unpack` |
+
+The first attempt added each field again as `NAME_extracted`. Another tester (a model) showed that this copy outlived `unwrap`,
+`without` and `drop`, which gave one series for each value.
 
 ## Cost
 

@@ -22,7 +22,8 @@ A deletion's filter uses the same scanner, and so the same limits.
 ## Cost
 
 Stages add a counter update for each label and each filter. A template function on a text of over about 25 MB exceeds the default
-`--query-memory`. A tail delivers a line on which a stage or a filter exceeds a limit, with `LimitExceededErr`, and so runs its filters again as it renders.
+`--query-memory`. A tail delivers a line on which a stage or a filter exceeds a limit, with `LimitExceededErr`, and so runs its filters again as it renders. At first a later filter could still discard
+such a line silently, which another tester (a model) found.
 
 ## Test
 

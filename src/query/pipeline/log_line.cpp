@@ -206,6 +206,13 @@ bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bo
   return !is_renamed;
 }
 
+bool LogLine::mark_parsed_field(std::string_view name) {
+  Label* const label = is_message_derived_ ? find_label(name) : nullptr;
+  if (label == nullptr || label->origin != Origin::kField) return false;
+  label->is_parsed = true;
+  return true;
+}
+
 void LogLine::add_empty_label(std::string_view name) {
   if (dialect_ == Dialect::kLoki && find_label(name) == nullptr && !find_label_value(name))
     labels_.push_back({name, ""});

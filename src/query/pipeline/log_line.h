@@ -25,6 +25,8 @@ struct Label {
   Origin origin = Origin::kStage;
   const Field* field = nullptr;  // For kStream and kField.
 
+  bool is_parsed = false;  // A field that a parser has found in the derived text. It tells series apart.
+
   // Columns do not tell an empty field from an absent one.
   std::optional<std::string_view> find_value() const {
     return value.empty() && origin != Origin::kStage ? std::nullopt : std::optional(value);
@@ -73,6 +75,8 @@ class LogLine {
   // Adds kConflictSuffix if a stored label has the name. Replaces the label of a stage only if `replaces_stage_label`,
   // and a field with the suffixed name only in the Loki dialect. Returns true if it has set a label called `name`.
   bool add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label = false);
+  // If the text is derived and `name` is one of its fields, marks that as parsed and returns true.
+  bool mark_parsed_field(std::string_view name);
   // In the Loki dialect, adds an empty label unless the line has a value for `name`.
   void add_empty_label(std::string_view name);
   // Only the Loki dialect keeps the details.

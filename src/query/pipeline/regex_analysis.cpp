@@ -195,6 +195,52 @@ bool are_digits_interchangeable(std::string_view expression) {
   return true;
 }
 
+uint64_t estimate_steps_per_byte(std::string_view expression) {
+  // A class tries its byte ranges in turn.
+  constexpr size_t kBytesPerRange = 3;
+  constexpr uint64_t kUnicodeClassStepCount = 8;
+  static const re2::LazyRE2 kRepetition = {R"(\{(?:(?:0|[1-9]\d{0,3}),)?(0|[1-9]\d{0,3}),?\})"};
+  static const re2::LazyRE2 kEscape = {R"(\\(?:[pPx]\{[^}]*\}|[pP].|x..|[0-7]+|.))"};
+  static const re2::LazyRE2 kFlags = {R"(\(\?[a-zA-Z-]*\))"};
+  if (expression.find("\\Q") != kNotFound) return UINT64_MAX;
+  std::vector<uint64_t> group_totals = {0};
+  uint64_t element_steps = 0;  // Of what a repetition would apply to.
+  for (re2::StringPiece rest(expression.data(), expression.size()); !rest.empty();) {
+    const size_t offset = expression.size() - rest.size();
+    const char first = rest[0];
+    if (uint64_t count = 0; first == '{' && RE2::Consume(&rest, *kRepetition, &count)) {
+      group_totals.back() += (element_steps + 1) * count;
+      element_steps += (element_steps + 1) * count;
+      if (element_steps > UINT32_MAX) return UINT64_MAX;
+      continue;
+    }
+    if (first == '(' && RE2::Consume(&rest, *kFlags)) continue;
+    if (first == '[') {
+      const size_t end = skip_class(expression, offset);
+      if (end == kNotFound) return UINT64_MAX;
+      rest.remove_prefix(end - offset);
+    } else if (first != '\\' || !RE2::Consume(&rest, *kEscape)) {
+      rest.remove_prefix(1);
+    }
+    const std::string_view element = expression.substr(offset, expression.size() - rest.size() - offset);
+    if (first == '(') {
+      group_totals.push_back(2);
+    } else if (first == ')' && group_totals.size() > 1) {
+      element_steps = group_totals.back();
+      group_totals.pop_back();
+      group_totals.back() += element_steps;
+    } else if (first == '*' || first == '+' || first == '?' || (static_cast<uint8_t>(first) & 0xc0) == 0x80) {
+      ++element_steps;
+      ++group_totals.back();
+    } else {
+      const bool is_unicode = element.find("\\p") != kNotFound || element.find("\\P") != kNotFound;
+      element_steps = (is_unicode ? kUnicodeClassStepCount : 1) + (first == '.' ? 1 : element.size() / kBytesPerRange);
+      group_totals.back() += element_steps;
+    }
+  }
+  return group_totals.size() == 1 ? group_totals[0] : UINT64_MAX;
+}
+
 std::vector<std::string> find_required_id_tokens(const RequiredLiteral& literal) {
   if (literal.ignores_case) return {};
   const std::string_view text = literal.text;

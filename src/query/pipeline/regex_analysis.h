@@ -39,6 +39,10 @@ std::vector<RegexBranch> analyze_regex(std::string_view expression);
 // True if replacing a digit of a text by another cannot change where `expression`, which RE2 has accepted, matches.
 bool are_digits_interchangeable(std::string_view expression);
 
+// Estimates the most steps that RE2's NFA takes for one byte: a character class is in one state at a time, however
+// large its program. `expression` is one that RE2 has accepted. Returns UINT64_MAX for unknown syntax.
+uint64_t estimate_steps_per_byte(std::string_view expression);
+
 // Returns the id tokens that any text containing `literal` is indexed under.
 std::vector<std::string> find_required_id_tokens(const RequiredLiteral& literal);
 

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include "query/logql/parser.h"
+#include "query/pipeline/regex_analysis.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
@@ -17,8 +18,8 @@ constexpr uint64_t kUnicodeClassSize = 100;
 // The NFA may have a thread for each instruction, and each thread has its own groups.
 constexpr uint64_t kMaxCaptureSize = uint64_t{1} << 22;
 
-// The NFA may run each instruction for each byte. This many steps take a few seconds at most.
-constexpr uint64_t kMaxStepCount = uint64_t{1} << 28;
+// Of the NFA, if every position of the expression matches at every byte. They take about 10 s.
+constexpr uint64_t kMaxStepCount = uint64_t{1} << 30;
 constexpr uint64_t kGroupsPerStep = 32;
 constexpr uint64_t kStepsPerWorkUnit = 64;
 
@@ -79,9 +80,12 @@ bool match_regex(const RE2& regex, std::string_view text, RE2::Anchor anchor, st
   };
   const size_t text_size = text.size() - offset;
   const uint64_t program_size = regex.ProgramSize();
-  const uint64_t steps_per_byte = program_size * (1 + (groups.size() / kGroupsPerStep));
+  const uint64_t group_factor = 1 + (groups.size() / kGroupsPerStep);
+  uint64_t steps_per_byte = program_size * group_factor;
   WorkGuard::count_work((text_size + 1) * (1 + (steps_per_byte / kStepsPerWorkUnit)));
   if (groups.size() > 1) WorkGuard::reserve_bytes(groups.size() * program_size * sizeof(re2::StringPiece));
+  if (text_size * steps_per_byte > kMaxStepCount)
+    steps_per_byte = std::min(program_size, estimate_steps_per_byte(regex.pattern())) * group_factor;
   if (text_size * steps_per_byte <= kMaxStepCount) return match_groups(groups.size());
 
   // Without the reverse program, RE2 skips the DFA.

@@ -239,25 +239,29 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   return label;
 }
 
-bool ScanPlan::run_stage(const PlannedStage& stage, LogLine& line) const {
-  try {
-    WorkGuard::count_work(line.get_text_bytes());
-    return stage.run(line);
-  } catch (const Failure& failure) {
-    if (!keeps_oversized_lines || failure.get_error().code != ErrorCode::kLimitExceeded) throw;
-    line.set_error(kLimitError, "");
-    return true;
+bool ScanPlan::run_leading_stages(LogLine& line, size_t stage_count, bool runs_replaced_stages) const {
+  // The filters after a skipped stage lack its results, so they cannot discard the line.
+  bool has_skipped_stage = false;
+  for (const PlannedStage& stage : std::span(stages).first(stage_count)) {
+    if (stage.role == Role::kReplaced && !runs_replaced_stages) continue;
+    try {
+      WorkGuard::count_work(line.get_text_bytes());
+      if (!stage.run(line) && !has_skipped_stage) return false;
+    } catch (const Failure& failure) {
+      if (!keeps_oversized_lines || failure.get_error().code != ErrorCode::kLimitExceeded) throw;
+      has_skipped_stage = true;
+    }
   }
+  if (has_skipped_stage) line.set_error(kLimitError, "");
+  return true;
 }
 
 bool ScanPlan::run_stages(LogLine& line, size_t stage_count) const {
-  return std::ranges::all_of(std::span(stages).first(stage_count), [&](const PlannedStage& stage) {
-    return stage.role == Role::kReplaced || run_stage(stage, line);
-  });
+  return run_leading_stages(line, stage_count, /*runs_replaced_stages=*/false);
 }
 
 bool ScanPlan::run_all_stages(LogLine& line) const {
-  return std::ranges::all_of(stages, [&](const PlannedStage& stage) { return run_stage(stage, line); });
+  return run_leading_stages(line, stages.size(), /*runs_replaced_stages=*/true);
 }
 
 ScanPlan make_scan_plan(const logql::LogQuery& query) { return PlanBuilder().build_plan(query); }

@@ -98,7 +98,7 @@ struct ScanPlan {
 
   // Returns std::nullopt if only running the stages gives the value that the label has after them.
   std::optional<LabelReference> find_label_reference(const std::string& name, logql::Dialect name_dialect) const;
-  bool run_stage(const PlannedStage& stage, LogLine& line) const;
+  bool run_leading_stages(LogLine& line, size_t stage_count, bool runs_replaced_stages) const;
   // Runs the first `stage_count` stages on a row that the filters have accepted. Returns false if one discards it.
   bool run_stages(LogLine& line, size_t stage_count) const;
   // For a row that the filters have left undecided.

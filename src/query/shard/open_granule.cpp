@@ -1,6 +1,6 @@
 #include "query/shard/open_granule.h"
 
-#include "part/service_key.h"
+#include "part/service_alias.h"
 
 namespace wintrail {
 namespace {
@@ -27,7 +27,16 @@ ThreadReaders& get_thread_readers() {
   return readers;
 }
 
-bool has_value_other_than_service(GranuleReader& reader, const Granule& granule, const ColumnKey& key) {
+// Format version 1 wrote no alias rows, and selected a row only by its service, whatever its fields.
+bool is_alias(const PartReader& part, std::string_view service_key, const ColumnKey& key, std::string_view value) {
+  const std::string_view service = get_key_service(service_key);
+  if (value.empty() || value == service) return false;
+  if (is_stream_label(key.path) || value.size() > kMaxServiceBytes) return true;
+  const std::string alias_key = make_alias_key(get_key_tenant(service_key), value, service);
+  return !part.find_granules({.service = alias_key, .max_timestamp_ns = kAliasTimestampNs}).empty();
+}
+
+bool has_alias_value(const PartReader& part, GranuleReader& reader, const Granule& granule, const ColumnKey& key) {
   const std::optional<Column> column = reader.read_column(key);
   if (!column) return true;
   const bool is_by_row = column->entry_kind == EntryKind::kRow;
@@ -36,14 +45,14 @@ bool has_value_other_than_service(GranuleReader& reader, const Granule& granule,
     uint32_t previous_code = kAbsentCode;
     for (uint32_t row = run.first_row; row < run.first_row + run.row_count; ++row) {
       const uint32_t code = column->codes[is_by_row ? row : entries[row]];
-      if (code == std::exchange(previous_code, code) || column->values[code].empty()) continue;
-      if (column->values[code] != get_key_service(run.service)) return true;
+      if (code != std::exchange(previous_code, code) && is_alias(part, run.service, key, column->values[code]))
+        return true;
     }
   }
   return false;
 }
 
-// Alias rows cannot tell: a long label has none. The result stays with the granule's cached index page.
+// Alias rows alone cannot tell: a long label has none. The result stays with the granule's cached index page.
 bool has_service_alias(const PartReader& part, const std::shared_ptr<const Granule>& granule) {
   const std::atomic_ref state(granule->alias_state);
   if (state == Granule::AliasState::kUnknown) {
@@ -52,7 +61,7 @@ bool has_service_alias(const PartReader& part, const std::shared_ptr<const Granu
     bool has_alias = false;
     for (const std::string_view name : {kServiceLabel, kServiceAliasLabel}) {
       for (const ColumnKey& key : reader.find_columns(ColumnSource::kFields, compute_name_code(name)))
-        has_alias = has_alias || has_value_other_than_service(reader, *granule, key);
+        has_alias = has_alias || has_alias_value(part, reader, *granule, key);
     }
     state = has_alias ? Granule::AliasState::kPresent : Granule::AliasState::kAbsent;
   }

@@ -58,6 +58,21 @@ TEST(ServiceShortcutTest, ALabelThatIsTooLongForAnAliasRowCounts) {
   }
 }
 
+TEST(ServiceShortcutTest, AFieldOfFormatVersion1IsNoAliasAfterAMerge) {
+  TestShard shard;
+  shard.insert_rows({{1, "checkout", "", "old", {{"service_name", "payments"}}}}, 1);
+  // The last block gives the part an alias row, but of another granule.
+  std::vector<TestRow> rows(20'000, {2, "web", "", "new"});
+  shard.insert_rows(rows);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(shard.read_all_pages({.query = "{service_name=`checkout`}", .is_forward = true, .limit = 9}).size(), 1);
+    if (round == 1) shard.insert_rows({{3, "worker", "", "new", {{"service_name", "billing"}}}});
+    if (shard.get_part_count() > 1) shard.merge_all_parts();
+  }
+  expect_line_count(shard, "{service_name=`billing`}", 1);
+  expect_line_count(shard, "{service_name=`worker`}", 0);
+}
+
 TEST(ServiceShortcutTest, LabelsThatEqualTheServiceAreCountedFromTheIndex) {
   TestShard shard({.count_cache_bytes = 0});
   shard.insert_rows({{1, "billing", "", "m", {{std::string(kStreamLabelPrefix) + "service_name", "billing"}}}});

@@ -175,7 +175,7 @@ TEST(LokiStageTest, AddressFiltersSearchText) {
 TEST(LokiStageTest, LineWithoutMessageIsItsFieldsAsJson) {
   const TestRow row{0, "s", "", "", {{"a\xffx", "1", FieldType::kJson}, {"id", "abc-123"}, {"a\xffy\xffz", "2"}}};
   const std::string text = R"({"a":{"x":1,"y":{"z":"2"}},"id":"abc-123"})";
-  EXPECT_EQ(run_stages("|= `abc` | json", row), text + "; a_x_extracted=1; a_y_z_extracted=2; id_extracted=abc-123");
+  EXPECT_EQ(run_stages("|= `abc` | json", row), text);
   EXPECT_EQ(run_stages("| drop id | json | keep id", row), text + "; id=abc-123");
   EXPECT_EQ(run_stages(R"(|~ any_field(`^abc\b`) != any_field(`id`))", row), text);
   EXPECT_EQ(run_stages("|= `t1`", make_pushed_row("")), "discarded");

@@ -157,6 +157,23 @@ TEST(MetricTest, ShardsAndTheGatewayGroupAlike) {
   }
 }
 
+TEST(MetricTest, JsonGivesAnEventWithoutAMessageTheSeriesOfItsText) {
+  TestCluster events;
+  TestCluster messages;
+  for (int index = 1; index <= 4; ++index) {
+    const std::string route = index < 4 ? "a" : "b";
+    events.insert_rows(
+        {{15 * kSecond, "s", "", "", {{"route", route}, {"took", std::to_string(index), FieldType::kJson}}}});
+    messages.insert_rows({{15 * kSecond, "s", "", fmt::format(R"({{"route":"{}","took":{}}})", route, index)}});
+  }
+  EXPECT_EQ(evaluate_query(events, "avg_over_time({} | json | unwrap took [10s])"),
+            "route=a service=s [1]2; route=b service=s [1]4");
+  for (const char* query : {"count_over_time({} | json [10s])", "count_over_time({} | json | drop took [10s])",
+                            "sum without (took) (count_over_time({} | json [10s]))"}) {
+    EXPECT_EQ(evaluate_query(events, query), evaluate_query(messages, query)) << query;
+  }
+}
+
 TEST(MetricTest, ANullFieldIsNoQuantity) {
   TestCluster cluster;
   cluster.insert_rows({{15 * kSecond, "a", "", "m", {{"n", "null", FieldType::kJson}}},

@@ -139,6 +139,10 @@ bool extract_all_members(ModelLine& line, bool is_json) {
     const bool is_skipped =
         is_json ? !member.is_string && (member.value == "null" || member.value[0] == '[') : member.value.empty();
     std::string name = member.get_label_name();
+    if (line.is_text_derived && line.fields.contains(name)) {
+      if (!is_skipped) line.parsed_field_names.insert(name);
+      continue;
+    }
     // Loki's spelling of the two non-ASCII names is "__", which either of them takes.
     if (line.query.is_loki && !absl::ascii_isascii(name[0]) && !line.query.read_names.contains(name)) {
       if (line.parsed.contains("状態") || line.parsed.contains("状態_extracted")) continue;

@@ -33,6 +33,7 @@ struct ModelLine {
   Labels stream;
   Labels fields;
   Labels parsed;
+  std::set<std::string> parsed_field_names;  // Those that `json` has found in a derived text.
   double sample = 0;
 };
 

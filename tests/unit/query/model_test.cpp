@@ -90,8 +90,11 @@ struct MetricQuery {
       names.insert({pipeline.is_loki ? "service_name" : "service", "level"});
       if (!is_without) names.insert(pipeline.kept_names.begin(), pipeline.kept_names.end());
       for (const Labels* labels : {&line.stream, &line.fields, &line.parsed}) {
-        if (labels == &line.fields && !is_without && (!pipeline.is_loki || line.row.stream.empty())) continue;
-        for (const auto& [name, value] : *labels) names.insert(name);
+        const bool needs_parser =
+            labels == &line.fields && !is_without && (!pipeline.is_loki || line.row.stream.empty());
+        for (const auto& [name, value] : *labels) {
+          if (!needs_parser || line.parsed_field_names.contains(name)) names.insert(name);
+        }
       }
       std::erase_if(names, [&](const std::string& name) {
         return name == pipeline.sample_name || (groups_lines && grouping && grouping->names.contains(name));

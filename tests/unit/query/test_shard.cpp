@@ -84,7 +84,8 @@ TestShard::TestShard(const QueryOptions& options) : options_(options) { file_sys
 void TestShard::insert_rows(std::vector<TestRow> rows, uint32_t format_version) {
   const BlockNumber block = snapshot_.blocks.last = snapshot_.blocks.last + 1;
   RowBatchBuilder builder;
-  for (const std::string& key : list_alias_keys(rows)) builder.add_row({kAliasTimestampNs, key});
+  for (const std::string& key : format_version > 1 ? list_alias_keys(rows) : std::set<std::string>())
+    builder.add_row({kAliasTimestampNs, key});
   for (TestRow& row : rows) {
     visit_as_row(row, [&](const Row& view) { builder.add_row(view); });
     std::tie(row.block, row.input_index) = std::tuple(block, rows_.empty() ? 0 : rows_.back().input_index + 1);

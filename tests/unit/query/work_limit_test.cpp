@@ -81,6 +81,17 @@ TEST(RegexLimitTest, ALargeExpressionSearchesAHugeLine) {
   EXPECT_EQ(run_stages(R"(|~ `\pL+=\pL+` | regexp `user=(?P<user>\pL+)` | user="José")", text), "1 lines");
 }
 
+TEST(RegexLimitTest, OrdinaryExpressionsWithLargeProgramsMatchLongLines) {
+  SeededRandom random(1);
+  std::string text = "panic: ";
+  while (text.size() < 200'000) text += random.draw_element({"error ", "retry ", "user ", "at Foo.bar(Foo.java:12) "});
+  text += "error timeout for ann@example.com";
+  for (const char* stages : {R"(|~ `[\pL\d._-]{1,64}@\pL+\.com`)", "|~ `error.{0,200}timeout`",
+                             R"(| regexp `^(?P<kind>\pL{1,20}): (?P<text>.*)` | kind="panic")"}) {
+    EXPECT_EQ(run_stages(stages, text), "1 lines") << stages;
+  }
+}
+
 TEST(RegexLimitTest, ManyLargeExpressionsAreCharged) {
   const QueryOptions options{.max_query_memory_bytes = 32 << 20};
   EXPECT_THAT(run_stages(join_numbered(R"(!~ `{}\pL{{9}}`)", 60, " "), "hello", options), HasSubstr("memory limit"));
@@ -149,13 +160,22 @@ TEST(StageLimitTest, ATailKeepsALineThatIsPastALimit) {
 
 TEST(StageLimitTest, ATailKeepsALineThatIsTooLongForAFilter) {
   TestShard shard;
-  const std::string text = draw_letters(900'000);
+  const std::string text = draw_letters(1'300'000);
   shard.insert_rows({{1, "a", "", text, {{"value", text}}}, {2, "a", "", "ab", {{"value", "ab"}}}});
   for (const char* filter : {"|~", "| value=~"}) {
     LogScan scan{.query = fmt::format("{{}} {} `[ab]*a[ab]{{900}}[cd]`", filter), .limit = 9};
     scan.keeps_oversized_lines = true;
     EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(HasSubstr("LimitExceededErr"))) << filter;
   }
+}
+
+TEST(StageLimitTest, NoFilterOfATailDiscardsALineAfterASkippedStage) {
+  TestShard shard;
+  shard.insert_rows({{1, "a", "", "hello"}});
+  LogScan scan{.query = R"({} | label_format n=`{{repeat 9000000 "a"}}` | n!="" | pattern `<all>` | all="hello")",
+               .limit = 9};
+  scan.keeps_oversized_lines = true;
+  EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(HasSubstr("LimitExceededErr")));
 }
 
 TEST(WorkGuardTest, ACancelledQueryStopsWithinALine) {
