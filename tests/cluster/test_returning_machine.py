@@ -33,3 +33,18 @@ def test_fork_with_alias_rows_is_recovered(tmp_path):
         cluster.run_cluster_command("start", "node-0")
         wait_until(lambda: len(cluster.export_lines("operated")) >= len(cluster.messages), "the fork is recovered")
         cluster.check_lines()
+
+
+def test_position_that_a_restore_invalidated_gets_log_diverged(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
+        cluster.insert_lines(1)
+        cluster.kill_processes(*COORDINATORS)
+        cluster.erase_disks(*COORDINATORS)
+        cluster.run_cluster_command("start", *COORDINATORS)
+        wait_until(lambda: cluster.run_text_command("admin", "restore-log", check=False).returncode == 0,
+                   "the log is restored")
+        cluster.insert_lines(1)
+        cluster.wait_until_settled()
+        response = cluster.send_request("GET", "/api/v1/query", query="{}", min_positions="0:500")
+        assert response.status == 503
+        assert b'"log_diverged"' in response.body
