@@ -11,6 +11,10 @@ constexpr Duration kFloodTime = 2s;
 
 }  // namespace
 
+bool ClientHosts::has_query_flood() const {
+  return query_connection_count_ > kFreeConnectionCount + insert_connection_count_;
+}
+
 ClientHosts::Connection::Connection(ClientHosts& hosts, std::string address)
     : hosts_(hosts), entry_(&*hosts.hosts_.try_emplace(std::move(address)).first) {
   add_to_counts(1);
@@ -28,6 +32,7 @@ ClientHosts::Connection::~Connection() {
 void ClientHosts::Connection::add_to_counts(int difference) {
   entry_->second.connection_counts[static_cast<size_t>(kind_)] += difference;
   if (kind_ == RequestKind::kInsert) hosts_.insert_connection_count_ += difference;
+  if (kind_ == RequestKind::kQuery) hosts_.query_connection_count_ += difference;
 }
 
 void ClientHosts::Connection::record_request(RequestKind kind) {

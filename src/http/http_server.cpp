@@ -31,7 +31,7 @@ class TcpHttpServer final : public HttpServer {
 
   HttpServerStatistics get_statistics() const override {
     return {sessions_.size(), context_.active_request_count, context_.body_budget.get_used_bytes(),
-            dropped_connection_count_};
+            dropped_connection_count_, context_.hosts.has_query_flood()};
   }
 
   Task<> stop_gracefully(TimePoint deadline) override {

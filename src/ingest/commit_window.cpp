@@ -25,6 +25,8 @@ CommitWindow::CommitWindow(Runtime& runtime, CommitWindowOptions options)
       acknowledged_bytes_(kAveragedTargetCount * target_time_) {}
 
 bool CommitWindow::is_limited() {
+  // The flood would take whatever CPU time the inserts gave up.
+  if (options_.has_query_flood()) return false;
   const TimePoint now = runtime_.get_time();
   // A starved node takes a late answer of the store for a lost quorum, and then starts no request that could be
   // overdue.

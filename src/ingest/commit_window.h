@@ -21,6 +21,7 @@ struct CommitWindowOptions {
   Duration part_interval = kDefaultPartInterval;
   std::function<bool()> is_loop_late = [] { return false; };
   std::function<bool()> has_quorum = [] { return true; };
+  std::function<bool()> has_query_flood = [] { return false; };
 };
 
 class CommitWindow {

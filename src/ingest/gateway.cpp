@@ -97,7 +97,7 @@ class IngestGateway::Pipeline {
         piece_budget_(options.buffer_bytes / 2),
         report_budget_(std::make_shared<FairBudget>(options.buffer_bytes / 4)),
         credits_(runtime_, {options.part_interval, [&health] { return health.is_loop_late(); },
-                            [this] { return directory_.has_quorum(); }}),
+                            [this] { return directory_.has_quorum(); }, options.has_query_flood}),
         decoder_(runtime_, options.decode, options.max_request_bytes),
         sender_(environment, options.part_interval, options.request_timeout),
         batch_router_(environment, sender_),

@@ -27,6 +27,8 @@ struct IngestOptions {
   Duration part_interval = kDefaultPartInterval;
   // Reported to Elasticsearch clients. Filebeat refuses a server that is older than itself.
   std::string elasticsearch_version = "8.19.0";
+  // True while queries, not inserts, are the likely cause of a late event loop.
+  std::function<bool()> has_query_flood = [] { return false; };
   // The load simulation wraps this, to charge its CPU time.
   BatchDecoder decode = decode_batch;
 };

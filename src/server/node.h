@@ -45,6 +45,8 @@ class Node {
   std::unique_ptr<HttpClient> store_client_;
   EtcdStore store_;
   ClusterDirectory directory_;
+  // As of the last upload. The gateway also asks while server_ is being destroyed.
+  bool has_query_flood_ = false;
   std::optional<NodeServices> services_;
   RequestDispatcher dispatcher_;
   std::unique_ptr<HttpServer> server_;

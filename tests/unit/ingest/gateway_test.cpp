@@ -49,7 +49,7 @@ class Gateway : public testing::Test {
       });
     }
     gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory, flow_control},
-                    IngestOptions{.buffer_bytes = buffer_bytes});
+                    IngestOptions{.buffer_bytes = buffer_bytes, .has_query_flood = [this] { return has_query_flood; }});
   }
 
   void change_map(const std::function<void(ClusterMap&)>& change) {
@@ -138,6 +138,7 @@ class Gateway : public testing::Test {
   // The writers share one core, which takes this long for a piece.
   Duration piece_cpu_time{};
   TimePoint cpu_idle_time;
+  bool has_query_flood = false;
   std::optional<ShardId> failing_shard;
   std::vector<Attempt> attempts;
   std::set<std::pair<ShardId, BatchKey>> stored_keys;
@@ -340,6 +341,14 @@ TEST_F(LoadedGateway, IsNotLimitedByALateLoopOrSlowCommitsAlone) {
   runtime.run_for(1s);
   for (WriterScript& script : scripts) script.delay = 2s;
   run_load(10s);
+  EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+TEST_F(LoadedGateway, IsNotLimitedWhileAQueryFloodDelaysIt) {
+  has_query_flood = true;
+  runtime.busy_time = 200ms;
+  for (WriterScript& script : scripts) script.delay = 2s;
+  run_load(15s);
   EXPECT_THAT(failures, testing::IsEmpty());
 }
 
