@@ -223,18 +223,20 @@ TEST_F(InsertTransfer, GatewayThatKeepsPausingMovesNoShard) {
   EXPECT_EQ(get_statistics(kNodeB).sealed_part_count + get_statistics(kNodeC).sealed_part_count, 0);
 }
 
-// The parameter is when the fault starts, in tenths of a second of the part interval.
-class StalledStoreLink : public InsertTransfer, public testing::WithParamInterface<int> {};
+// The parameters are in milliseconds: when the fault starts within the part interval, and the delay of each request.
+class StalledStoreLink : public InsertTransfer, public testing::WithParamInterface<std::tuple<int, int>> {};
 
 TEST_P(StalledStoreLink, OfAWriterDelaysNoAcknowledgementBeyondTheLimit) {
+  const auto [start_ms, delay_ms] = GetParam();
   options.replica.part_interval = kDefaultPartInterval;
   start_cluster();
-  start_load(kNodeA, {}, 70ms);
+  // With a longer delay, node A refuses its own clients for lack of a quorum.
+  if (delay_ms < 1800) start_load(kNodeA, {}, 70ms);
   start_load(kNodeD, {}, 30ms);
   start_load(NodeId(4), {}, 800ms);
-  cluster->run_for(3s + (GetParam() * 100ms));
-  cluster->intercept_transactions([](NodeId node, const Transaction& /*transaction*/) {
-    return TransactionDelays{.request = node == kNodeA ? 1700ms : 0ms};
+  cluster->run_for(3s + (start_ms * 1ms));
+  cluster->intercept_transactions([delay = delay_ms * 1ms](NodeId node, const Transaction& /*transaction*/) {
+    return TransactionDelays{.request = node == kNodeA ? delay : 0ms};
   });
   cluster->run_for(6s);
   heal_faults();
@@ -242,7 +244,8 @@ TEST_P(StalledStoreLink, OfAWriterDelaysNoAcknowledgementBeyondTheLimit) {
   EXPECT_LT(std::ranges::max(acknowledgement_times), 2500ms);
 }
 
-INSTANTIATE_TEST_SUITE_P(AnyPhase, StalledStoreLink, testing::Range(0, 9));
+INSTANTIATE_TEST_SUITE_P(AnyPhase, StalledStoreLink,
+                         testing::Combine(testing::Range(0, 900, 200), testing::Values(500, 700, 900, 1200, 1700, 4000)));
 
 TEST_F(InsertTransfer, StandbyTakesOverWithoutReadingAPart) {
   start_cluster();

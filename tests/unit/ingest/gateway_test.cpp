@@ -4,6 +4,7 @@
 #include "busy_runtime.h"
 #include "decoding.h"
 #include "replica/insert_messages.h"
+#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -305,9 +306,9 @@ class LoadedGateway : public Gateway {
     return acknowledged_count;
   }
 
-  Task<> insert_and_count() {
+  Task<> insert_and_count(size_t message_size = 20'000) {
     const TimePoint start_time = runtime.get_time();
-    const auto result = co_await gateway->insert_batch({.body = make_line("s", 20'000)});
+    const auto result = co_await gateway->insert_batch({.body = make_line("s", message_size)});
     acknowledged_count += result ? 1 : 0;
     if (!result) failures.emplace_back(result.get_error(), runtime.get_time() - start_time);
   }
@@ -366,6 +367,20 @@ TEST_F(LoadedGateway, RefusesNothingWhenItResumesAfterAFreeze) {
   for (int index = 0; index < 600; ++index) inserts.spawn_task(insert_and_count());
   run_load(6s);
   EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+TEST_F(LoadedGateway, RefusesALargeUploadWithinFiveSeconds) {
+  constexpr uint64_t kUploadBytes = 8 << 20;
+  for (WriterScript& script : scripts) script.offer_delay = 1min;
+  // Earlier uploads of the same sender keep holding its credit.
+  for (int index = 0; index < 6; ++index) inserts.spawn_task(insert_and_count(kUploadBytes));
+  runtime.run_for(100ms);
+  InsertRequest request;
+  const TimePoint start_time = runtime.get_time();
+  const Status status = runtime.run_task(gateway->wait_for_upload_credit(request, {kUploadBytes, 0, kBodyStepBytes}));
+  const Duration wait_time = runtime.get_time() - start_time;
+  ASSERT_FALSE(status);
+  EXPECT_KNOWN_BUG(EXPECT_LE(wait_time, 5s), "wait_time");
 }
 
 TEST_F(LoadedGateway, StalledUploadsDoNotDelayAnother) {
