@@ -245,7 +245,29 @@ TEST_P(StalledStoreLink, OfAWriterDelaysNoAcknowledgementBeyondTheLimit) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AnyPhase, StalledStoreLink,
-                         testing::Combine(testing::Range(0, 900, 200), testing::Values(500, 700, 900, 1200, 1700, 4000)));
+                         testing::Combine(testing::Range(0, 900, 200),
+                                          testing::Values(500, 700, 900, 1200, 1700, 4000)));
+
+// The parameters are when the fault starts, in milliseconds of the part interval, and the node that loses the writer.
+class StalledPeerLink : public InsertTransfer, public testing::WithParamInterface<std::tuple<int, uint32_t>> {};
+
+TEST_P(StalledPeerLink, OfAWriterDelaysNoAcknowledgementBeyondTheLimit) {
+  const auto [start_ms, node_index] = GetParam();
+  options.replica.part_interval = kDefaultPartInterval;
+  start_cluster();
+  for (const NodeId gateway : {kNodeA, kNodeB, kNodeC, kNodeD}) start_load(gateway, {}, 50ms);
+  cluster->run_for(3s + (start_ms * 1ms));
+  cluster->get_network().block_link(kNodeA, NodeId(node_index));
+  cluster->get_network().block_link(NodeId(node_index), kNodeA);
+  cluster->run_for(3s);
+  heal_faults();
+  cluster->run_for(3s);
+  stop_load();
+  EXPECT_LT(std::ranges::max(acknowledgement_times), 2500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnyPhase, StalledPeerLink,
+                         testing::Combine(testing::Range(0, 900, 200), testing::Range(1U, 4U)));
 
 TEST_F(InsertTransfer, StandbyTakesOverWithoutReadingAPart) {
   start_cluster();
