@@ -13,6 +13,7 @@ chain point, a peer looks up one row of the last block that passes for a common 
 
 An independent tester (a model) broke the first version twice: it sampled alias rows, which are equal in every block, and
 any deletion in the peer's part made a missing row pass. Alias rows are now skipped, and the peer offers a row of its own.
+Blocks that the fork's own deletions have emptied are skipped too (`ForkWhoseLastBlocksWereDeletedIsRecovered`).
 
 Two cheaper comparisons fail. The parts' times and row counts miss a short fork inside a merged part, which is the usual
 case. Batch keys expire after an hour.

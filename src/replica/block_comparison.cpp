@@ -43,6 +43,28 @@ std::optional<RowSample> find_row(FileSystem& file_system, const VisiblePart& he
   return std::nullopt;
 }
 
+// Returns the last block up to `max_block` of which `cover` holds a row other than an alias row, or else 0.
+BlockNumber find_last_filled_block(FileSystem& file_system, const std::vector<VisiblePart>& cover,
+                                   BlockNumber max_block) {
+  PartCache cache(kCacheBytes);
+  BlockNumber last_block;
+  for (auto held = cover.rbegin(); held != cover.rend() && last_block == BlockNumber(0); ++held) {
+    const PartReader part(cache, held->part.id, held->make_input(file_system));
+    GranuleReader reader;
+    for (const GranuleMatch& match : part.find_granules({})) {
+      if (last_block == max_block) break;
+      reader.open_granule(part, match.granule);
+      const auto block_indexes = reader.read_block_indexes();
+      for (uint32_t index = 0; index < block_indexes.size(); ++index) {
+        const BlockNumber block = held->part.blocks.first + block_indexes[index];
+        if (block > last_block && block <= max_block && !is_alias_key(reader.read_row(index).service))
+          last_block = block;
+      }
+    }
+  }
+  return last_block;
+}
+
 }  // namespace
 
 Task<Result<std::optional<BranchPoint>>> BlockComparison::locate_branch(const LogChain& kept) {
@@ -64,9 +86,14 @@ Task<Result<std::optional<BranchPoint>>> BlockComparison::locate_branch(const Lo
   co_return std::optional(BranchPoint{common_block, log_.get_state().routing.fences});
 }
 
-// A fork before `block` also shows in the blocks just before it.
+// A fork before `block` also shows in the blocks just before it. Those that are empty here have nothing to recover.
 Task<Result<bool>> BlockComparison::may_be_common(const LogChain& kept, BlockNumber block) {
   for (int count = 0; count < kMaxInconclusiveBlockCount; ++count, block = block - 1) {
+    const auto filled_block =
+        co_await run_work(context_.runtime, WorkClass::kTransfer,
+                          std::bind_front(find_last_filled_block, std::ref(context_.file_system),
+                                          parts_.find_cover({log_.get_state().blocks.first, block}), block));
+    if (filled_block) block = *filled_block;
     const auto is_common = co_await compare_block(kept, block);
     if (!is_common) co_return is_common.get_error();
     if (is_common->has_value()) co_return **is_common;

@@ -72,7 +72,7 @@ class SupersededReplicas : public Scenario {
 
   // A and B acknowledge `piece_count` pieces. B and C then start a second history in the same epoch, as nodes of 0.1.0
   // do, while A is down. The checker's model has only one.
-  void start_second_history(size_t piece_count) {
+  void start_second_history(size_t piece_count, size_t deleted_count = 0) {
     start_cluster();
     insert_pieces(kNodeA, 20);
     expect_convergence();
@@ -80,6 +80,14 @@ class SupersededReplicas : public Scenario {
     old_disk = cluster->get_disk(kNodeB).take_image();
     old_store = cluster->get_store().get_image();
     insert_pieces(kNodeA, piece_count);
+    for (size_t index = 0; index < deleted_count; ++index) {
+      const TestPiece piece = cluster->make_piece();
+      insert_piece(kNodeA, piece);
+      ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeA, {}, {piece.id})));
+      acknowledged_pieces[{}].erase(piece.id);
+      wait_until([&] { return get_status(kNodeA).masked_row_count == 0; });
+      cluster->run_for(3s);
+    }
     cluster->disable_checks();
     cluster->cut_power(kNodeA);
     cluster->replace_disk(kNodeB, old_disk);
@@ -286,6 +294,13 @@ TEST_F(SupersededReplicas, DiskWithoutInodesRetires) {
   move_replica(kNodeC, kNodeD);
   wait_until([&] { return !cluster->get_replica_status(kNodeC); });
   cluster->get_disk(kNodeC).set_fault_hook({});
+}
+
+TEST_F(SupersededReplicas, ForkWhoseLastBlocksWereDeletedIsRecovered) {
+  start_second_history(3, 12);
+  insert_pieces(kNodeB, 120);
+  cluster->start_node(kNodeA);
+  expect_every_piece_once(kNodeB);
 }
 
 TEST_F(SupersededReplicas, TrimmedPrefixIsNotQuarantined) {
