@@ -18,3 +18,8 @@ part can span days of blocks whose keys have expired.
 **Cost.** One round trip for each page. A peer of an earlier release ignores the limit and answers in one reply, as before.
 
 **Tests.** `KeyLoading.WindowMayTakeLongerThanOneCall` and `KeyLoading.FailureKeepsTheLoadedKeys` both failed before the fix.
+
+**On real processes.** Three nodes on one shared 32-vCPU host took 28.35 million one-line batches into one shard, with
+`--part-interval 100ms`. That is more keys than a message of 256 MiB holds. The writer was then killed and restarted with an empty disk,
+under 1,000 inserts a second. It loaded its keys in 19.4 s, the slowest acknowledgement took 302 ms, and no line was lost or duplicated.
+With 21.06 million keys the figures were 11.2 s and 359 ms. Each was run once, on `79fdbd2`, and neither on the old code.

@@ -13,6 +13,10 @@ and fetches the parts that are gone. A local error no longer makes a source susp
 Another tester then moved the directory back, and the replica confirmed inserts into an unlinked log. Each append, and the periodic
 check, now compares the size of the file at the log's path with the size that was written.
 
+**Still open.** Until the node restarts, it does not know the part files of a directory that has returned. They outlive their
+retention, and a deletion stays pending, as a third tester showed. Adopting them safely needs a list of the files that writers still own.
+`FilesOfADirectoryThatHasReturnedAreCleanedUp` is expected to fail.
+
 **Cost.** One `open` for each append, and for each replica every 3 s.
 
 **Tests.** `StorageFailure.VanishedShardDirectoryIsRepairedWithoutARestart` and

@@ -3,6 +3,7 @@
 
 #include "replica/local_log.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -136,6 +137,25 @@ TEST_F(StorageFailure, LogThatWasReplacedByAnOlderFileConfirmsNothingUntilItIsRe
   insert_pieces(kNodeA, 1);
   const LogFileContents log = parse_log_file(read_whole_file(disk, directory + "/log"));
   EXPECT_EQ(log.header.checkpoint.state.head.position + log.entries.size(), get_status(kNodeA).log_position);
+}
+
+TEST_F(StorageFailure, FilesOfADirectoryThatHasReturnedAreCleanedUp) {
+  options.replica.retention = 30s;
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  const std::string part_path = find_part_path(kNodeB, 1);
+  const std::string directory = part_path.substr(0, part_path.rfind('/'));
+  MemoryFileSystem& disk = cluster->get_disk(kNodeB);
+  const DiskImage image = disk.take_image();
+  cluster->get_checker().record_disk_damage(kNodeB);
+  disk.remove_path(directory);
+  cluster->run_for(10s);
+  for (const auto& [name, contents] : image.at(directory)) replace_file(disk, directory, name, contents);
+  cluster->run_for(3min);
+  ASSERT_EQ(get_status(kNodeB).target_part_count, 0);
+  const size_t file_count = list_part_paths(kNodeB).size();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(file_count, 0), "file_count");
 }
 
 TEST_F(StorageFailure, RetryIsRefusedWhileEveryCopyOfItsBlockIsMissing) {
