@@ -8,7 +8,7 @@ import socket
 import subprocess
 import time
 from collections import Counter
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -168,6 +168,23 @@ def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path):
         assert count_stored_lines(cluster, "regrouped") == Counter(range(5))
 
 
+@known_bug("winston-loki resends a batch together with newer lines, which stores it twice after a lost response")
+def test_winston_loki_stores_lines_once_after_a_lost_response(cluster):
+    response_counter = itertools.count(1)
+
+    def drop_first_response(status):
+        if status < 300 and next(response_counter) == 1:
+            raise ConnectionResetError
+
+    with run_proxy(cluster.get_process("node-0")["url"], drop_first_response) as proxy:
+        url = f"http://127.0.0.1:{proxy.server_port}"
+        assert start_shipper("winston_json", url, "merged", LINE_COUNT).wait(60) == 0
+    counts = count_stored_lines(cluster, "merged")
+    assert sorted(counts) == list(range(LINE_COUNT))
+    with expect_known_bug():
+        assert counts == Counter(range(LINE_COUNT))
+
+
 @contextmanager
 def refuse_inserts(cluster):
     coordinators = cluster.list_processes("coordinator")[:2]
@@ -218,6 +235,32 @@ def test_rsyslog_loses_nothing_if_it_restarts_while_inserts_are_refused(cluster,
     with run_rsyslog(get_node_port(cluster), tmp_path):
         wait_until_all_stored(cluster, "restarted")
     assert count_stored_lines(cluster, "restarted") == Counter(range(LINE_COUNT))
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_rsyslog_loses_nothing_if_it_restarts_after_a_burst(cluster, tmp_path, is_refused):
+    line_count, service = 40_000, f"burst-{is_refused}"
+    timestamp = datetime.now(timezone.utc).isoformat()
+    lines = "".join(f"<12>1 {timestamp} host {service} - - - line {index}\n" for index in range(line_count))
+    with (refuse_inserts(cluster) if is_refused else nullcontext(),
+          run_rsyslog(get_node_port(cluster), tmp_path) as process):
+        with socket.create_connection(("127.0.0.1", SYSLOG_PORT), TIMEOUT_SECONDS) as connection:
+            connection.sendall(lines.encode())
+            connection.shutdown(socket.SHUT_WR)
+            assert connection.recv(1) == b""  # rsyslog has read every line.
+        process.terminate()
+        if is_refused:
+            # rsyslog waits to be killed, and must save its backlog before that.
+            wait_until(lambda: (tmp_path / "main.qi").exists() or is_line_queued(tmp_path, line_count - 1),
+                       "the backlog is on disk")
+        else:
+            assert process.wait(TIMEOUT_SECONDS) == 0
+    with run_rsyslog(get_node_port(cluster), tmp_path):
+        # The disk queue is slow, so each tenth of the lines has its own timeout.
+        for count in range(0, line_count + 1, line_count // 10):
+            wait_until(lambda count=count: len(count_stored_lines(cluster, service)) >= count,
+                       f"{count} lines are stored")
+    assert count_stored_lines(cluster, service) == Counter(range(line_count))
 
 
 def test_rsyslog_divides_a_backlog_of_wide_lines(cluster, tmp_path):
