@@ -50,6 +50,18 @@ def test_steps_count_exactly_the_lines_of_the_range(cluster, open_search, browse
     assert browser.get_texts("#legend") == [""]
 
 
+@pytest.mark.parametrize(("query", "expected"), [
+    ('sum(rate({service="NAME"}[10s]))', "0.1"), ('sum(count_over_time({service="NAME"}[10s])) / 10', "0.1"),
+    ('absent_over_time({service="NAME"}[10s]) or vector(0)', "0")])
+def test_a_short_first_step_does_not_change_a_rate_or_an_absence(cluster, open_search, browser, query, expected):
+    service = f"steady-{len(query)}"
+    insert_lines(cluster, [{"timestamp": START_SECONDS + 10 * index, "service": service} for index in range(-5, 250)])
+    start = START_SECONDS + (0 if "rate" in query else 1)
+    open_search(query=f"max({query.replace('NAME', service)})", start=start, end=start + 2402)
+    browser.wait_for_texts("#lines td.numeric", [expected] * 3)
+    browser.wait_for_substring("#legend", "reach back to")
+
+
 def test_a_window_that_is_longer_than_the_step_names_its_earliest_time(open_search, browser):
     open_search(query="sum(rate({}[1h]))", start="2027-01-08 10:00", end="2027-01-08 11:00")
     browser.wait_for_substring("#legend", "reach back to 2027-01-08 09:00:15")

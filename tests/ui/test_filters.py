@@ -5,7 +5,8 @@ import re
 import time
 
 import pytest
-from local_cluster import ROOT, LocalCluster
+from known_bugs import expect_known_bug, known_bug
+from local_cluster import ROOT, LocalCluster, wait_until
 from search_helpers import MESSAGES, call_function, insert_lines
 from selenium.webdriver import Keys
 
@@ -107,6 +108,17 @@ def test_surrounding_lines_of_a_parsed_line_are_those_of_its_stored_service(clus
     browser.wait_for_substring("#context [role=status]", "its neighbours may be missing")
 
 
+@pytest.mark.parametrize(("selector", "expected"), [
+    ('service="cart"', "cart"), ('service="shop"', "shop"), ('service=~"cart|shop"', "all services")])
+def test_surrounding_lines_do_not_guess_a_dropped_service(cluster, open_search, browser, selector, expected):
+    timestamp, message = int(time.time()) - 5, f"timeout for {expected}"
+    insert_lines(cluster, [{"timestamp": timestamp, "service": name, "message": message} for name in ("cart", "shop")])
+    open_search(query=f'{{{selector}}} |= "{message}" | keep level')
+    browser.click_element(".line summary")
+    browser.click_button("Surrounding lines")
+    browser.wait_for_texts("#context h2", [f"Surrounding lines of {expected}"])
+
+
 def test_a_repeated_key_shows_and_copies_both_values(cluster, open_search, browser):
     members = r'"tag":"first","tag":"second","2":"a\\","1":{"x":"\",{","x":[1,{"y":1,"y":2}]},"empty":{}'
     cluster.run_command("insert", stdin=f'{{"service":"repeated","message":"m",{members}}}'.encode())
@@ -129,6 +141,19 @@ def test_a_field_that_shares_its_label_with_a_later_one_filters(cluster, open_se
     browser.click_element(".line summary")
     browser.click_element(f'[aria-label="{title}: a_b"]')
     browser.wait_for_texts(MESSAGES, [expected_message])
+
+
+@known_bug("no label names a shadowed field, so its filter matches the value in any field")
+def test_the_filter_of_a_shadowed_field_ignores_other_fields(cluster, open_search, browser):
+    insert_lines(cluster, [{"service": "shadowed", "message": "unrelated", "c": "x"},
+                           {"service": "shadowed", "message": "other", "a": {"b": "y"}},
+                           {"service": "shadowed", "message": "both", "a": {"b": "x"}, "a_b": "z"}])
+    open_search(query='{service="shadowed"}')
+    browser.click_element(".line summary")
+    browser.click_element('[aria-label="Only lines with this value: a_b"]')
+    wait_until(lambda: browser.get_texts(MESSAGES) in (["both"], ["both", "unrelated"]), "the filter is applied")
+    with expect_known_bug():
+        assert browser.get_texts(MESSAGES) == ["both"]
 
 
 def test_the_hint_normalises_a_level_as_the_node_does(cluster, open_search, browser):

@@ -6,7 +6,7 @@ import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
 import { fetchLines, getServiceLabel, isStandardField, listFields, resolveField } from "./log_line.js";
 import { escapeText } from "./log_text.js";
-import { addFieldFilter, addFilter, findLastLabelStage, removeComments } from "./logql.js";
+import { addFieldFilter, addFilter, findLastLabelStage, removeComments, removeLabelStages } from "./logql.js";
 
 /** @import { Parameters } from "../common/api.js" */
 /** @import { LogLine } from "./log_line.js" */
@@ -74,14 +74,17 @@ function makeLineMatcher(line, ignoredNames = []) {
  * @param {LogLine} line
  * @param {Search} search
  * @param {AbortSignal} signal
- * @returns {Promise<LogLine>} `line` itself if no stored line matches it.
+ * @returns {Promise<LogLine>} `line` itself if no stored line matches it, or lines of several services do.
  */
 async function findStoredLine(line, { form }, signal) {
   if (!findLastLabelStage(removeComments(form.query))) return line;
-  const query = `{} |= ${JSON.stringify([...line.message].slice(0, MAX_FILTER_LENGTH).join(""))}`;
+  const text = JSON.stringify([...line.message].slice(0, MAX_FILTER_LENGTH).join(""));
+  const query = `${removeLabelStages(removeComments(form.query))} |= ${text}`;
   const range = { start: line.timestamp, end: getNextTimestamp(line.timestamp) };
   const { lines } = await fetchLines("query", { ...form, ...range, query, limit: MIN_PAGE_LINE_COUNT }, signal);
-  return lines.find(makeLineMatcher(line)) ?? lines.find(makeLineMatcher(line, ["service", "level"])) ?? line;
+  const isSameLine = makeLineMatcher(line);
+  const candidates = lines.filter(lines.some(isSameLine) ? isSameLine : makeLineMatcher(line, ["service", "level"]));
+  return new Set(candidates.map(({ service }) => service)).size === 1 ? candidates[0] : line;
 }
 
 /**

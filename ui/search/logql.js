@@ -99,6 +99,24 @@ export function mapWindows(query, getNewWindowMs) {
 }
 
 /**
+ * True if `query` only aggregates the lines of its window. A rate, an absence and a calculation depend on its length.
+ * @param {string} query A metric query.
+ */
+export function canShrinkWindow(query) {
+  const text = removeComments(query).replace(new RegExp(STRING, "g"), "");
+  return /^[\w\s(),.]*\{[^[\]]*\[[^\]]*\](?:[^()]*\))?[\w\s(),]*$/.test(text) &&
+    !/\b(rate|bytes_rate|rate_counter|absent_over_time)\s*\(/i.test(text);
+}
+
+/**
+ * The part of a log query that precedes its first stage that may change labels.
+ * @param {string} query Without comments.
+ */
+export function removeLabelStages(query) {
+  return query.slice(0, [...query.matchAll(LABEL_STAGE_OR_STRING)].find(([, stage]) => stage !== undefined)?.index);
+}
+
+/**
  * The last stage of `query` that may change labels.
  * @param {string} query Without comments.
  */

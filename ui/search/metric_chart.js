@@ -5,7 +5,7 @@ import { formatCount, formatQuantity } from "../common/format.js";
 import { formatDuration, formatEvaluationTime, formatExactDuration, formatShortTime } from "../common/time.js";
 import { isEveryShardMissing } from "./explanations.js";
 import { escapeText } from "./log_text.js";
-import { listWindowsMs, mapWindows } from "./logql.js";
+import { canShrinkWindow, listWindowsMs, mapWindows } from "./logql.js";
 import { chooseStepMs, showChart } from "./time_chart.js";
 
 /** @import { TimeRange } from "../common/time.js" */
@@ -77,7 +77,7 @@ function planSteps(query, range) {
 
 /**
  * Evaluates `query` at the end of each step, the last of which ends with `range`. So the first step may be shorter,
- * and windows of one step then shrink with it, to count no line from before `range`.
+ * and windows of one step then shrink with it if they can, to count no line from before `range`.
  * @param {Search} search
  * @param {string} query
  * @param {TimeRange} range
@@ -89,7 +89,7 @@ async function fetchSamples({ form, signal }, query, range, stepMs) {
   const firstStepMs = (range.endMs - range.startMs) % stepMs || stepMs;
   const firstEndMs = range.startMs + firstStepMs;
   const maxWindowMs = Math.max(...listWindowsMs(query));
-  const shrinksWindows = firstStepMs < stepMs && maxWindowMs === stepMs;
+  const shrinksWindows = firstStepMs < stepMs && maxWindowMs === stepMs && canShrinkWindow(query);
   /** @type {(text: string, startMs: number, endMs: number) => Promise<MetricResponse> | []} */
   const evaluateQuery = (text, startMs, endMs) => (startMs > endMs ? [] : callApi("query", {
     form: {
