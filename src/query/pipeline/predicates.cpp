@@ -75,6 +75,25 @@ bool is_escaped_json_text(std::string_view text) {
   return backslash != std::string_view::npos && text.find('"') < backslash;
 }
 
+// Returns `text` with the escapes of its JSON text and its quoted logfmt values decoded, or std::nullopt if it has
+// none. Other backslashes, as in a Windows path, are not escapes.
+std::optional<std::string> decode_embedded_escapes(std::string_view text) {
+  if (text.find('\\') == std::string_view::npos) return std::nullopt;
+  if (is_escaped_json_text(text)) return decode_letter_escapes(text);
+  static const re2::LazyRE2 kEscapedText = {
+      R"re((?s)\{\s*"[^"]*"\s*:.*\}|\[\s*(?:\{\s*)?".*["}]\s*\]|\w="(?:[^"\\]|\\["\\/bfnrtu])*")re", RE2::Latin1};
+  std::string decoded;
+  size_t offset = 0;
+  for (re2::StringPiece match; kEscapedText->Match(text, offset, text.size(), RE2::UNANCHORED, &match, 1);) {
+    WorkGuard::count_work(text.size() - offset);
+    const auto start = static_cast<size_t>(match.data() - text.data());
+    decoded += text.substr(offset, start - offset);
+    decoded += decode_letter_escapes(text.substr(start, match.size()));
+    offset = start + match.size();
+  }
+  return offset == 0 ? std::nullopt : std::optional(decoded.append(text.substr(offset)));
+}
+
 bool has_escaped_character(const RequiredLiteral& literal) {
   return literal.text.find_first_of(kEscapedCharacters) != std::string::npos;
 }
@@ -343,7 +362,9 @@ bool MessagePredicate::matches_line(const LogLine& line) const {
     // A substring search is decided on the stored text by the column scan, so it must not differ here.
     if (is_substring_search_) return is_found_in(text);
     if (is_array && text.find('\\') != std::string_view::npos) return is_found_in(decode_letter_escapes(text));
-    return is_found_in(text) || (is_escaped_json_text(text) && is_found_in(decode_letter_escapes(text)));
+    if (is_found_in(text)) return true;
+    const std::optional<std::string> decoded = decode_embedded_escapes(text);
+    return decoded && is_found_in(*decoded);
   };
   const auto matches_field = [&](const Field& field) {
     return matches_value(field.value, field.type == FieldType::kJson);
