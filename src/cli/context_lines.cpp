@@ -13,41 +13,73 @@ namespace {
 
 constexpr int64_t kContextRangeNs = Duration(24h).count();
 
-// A pushed label "service" with another value, which the line shows as "service_raw", takes that name in a query.
-std::string make_service_selector(const ParsedResultLine& line) {
-  const auto has_field = [&](std::string_view name) {
-    return std::ranges::any_of(line.fields, [&](const auto& field) { return field.first == name; });
-  };
-  std::string selector = has_field("service_raw") && !has_field("service_name") ? "{service_name=" : "{service=";
-  append_json_string(selector, line.service);
+std::string make_selector(std::string_view label, std::string_view service) {
+  std::string selector = fmt::format("{{{}=", label);
+  append_json_string(selector, service);
   return selector + '}';
 }
 
 int64_t parse_line_time(const ParsedResultLine& line) { return parse_rfc3339(line.timestamp).value_or(0); }
 
-// The lines of one service at one time: their timestamp and their selector.
+// The lines of one service at one time: their timestamp and their service.
 using GroupKey = std::pair<int64_t, std::string>;
 // Equal lines differ only in their index within their group.
 using LineId = std::pair<GroupKey, size_t>;
 // The text of each match, by its index within its group.
 using GroupMatches = std::map<size_t, std::string>;
 
-// Yields, oldest first, a service's lines at `key` and those just before and after. Each group is whole.
-Task<std::vector<std::string>> read_window(ApiClient& client, GroupKey key, NameValuePairs parameters,
-                                           ContextSize size) {
-  const auto& [time_ns, selector] = key;
+// Both lists are subsequences of one list, whose order the result keeps as far as they show it.
+std::vector<std::string> merge_lines(const std::vector<std::string>& first, const std::vector<std::string>& second) {
+  std::multiset<std::string_view> remaining_lines(first.begin(), first.end());
+  std::vector<std::string> merged;
+  auto next = first.begin();
+  for (const std::string& line : second) {
+    if (!remaining_lines.contains(line)) {
+      merged.push_back(line);
+      continue;
+    }
+    do {
+      remaining_lines.extract(*next);
+      merged.push_back(*next++);
+    } while (merged.back() != line);
+  }
+  merged.insert(merged.end(), next, first.end());
+  return merged;
+}
+
+// Yields, oldest first, the lines that `search` yields with any of `selectors` as its query.
+Task<std::vector<std::string>> read_union(ApiClient& client, LogSearch search, std::vector<std::string> selectors) {
+  std::vector<std::string> lines;
+  for (const std::string& selector : selectors) {
+    search.logql = selector;
+    lines = merge_lines(lines, (co_await read_lines(client, search)).lines);
+  }
+  if (selectors.size() == 1) co_return lines;
+  std::multimap<int64_t, std::string> lines_by_time;
+  for (const std::string& line : lines) lines_by_time.emplace(parse_line_time(parse_result_line(line)), line);
+  std::ranges::transform(lines_by_time, lines.begin(), [](const auto& entry) { return entry.second; });
+  if (lines.size() > search.limit) {
+    if (!search.is_forward) lines.erase(lines.begin(), lines.end() - static_cast<ptrdiff_t>(search.limit));
+    lines.resize(search.limit);
+  }
+  co_return lines;
+}
+
+// Yields, oldest first, the lines of `selectors` at `time_ns` and those just before and after. Each group is whole.
+Task<std::vector<std::string>> read_window(ApiClient& client, int64_t time_ns, std::vector<std::string> selectors,
+                                           NameValuePairs parameters, ContextSize size) {
   const auto get_next_ns = [](int64_t last_ns) { return std::min(last_ns, INT64_MAX - 1) + 1; };
   const int64_t min_ns = std::max(time_ns, INT64_MIN + kContextRangeNs) - kContextRangeNs;
   const int64_t max_ns = std::min(time_ns, INT64_MAX - kContextRangeNs) + kContextRangeNs;
-  LogSearch window{selector, time_ns, get_next_ns(time_ns), true, UINT64_MAX, parameters};
+  LogSearch window{"", time_ns, get_next_ns(time_ns), true, UINT64_MAX, parameters};
   // One more line tells whether the window adjoins what has been printed.
-  const LineRange before =
-      co_await read_lines(client, {selector, min_ns, time_ns, false, uint64_t{size.before_count} + 1, parameters});
-  const LineRange after =
-      co_await read_lines(client, {selector, window.end_ns, max_ns, true, size.after_count, parameters});
-  if (!before.lines.empty()) window.start_ns = parse_line_time(parse_result_line(before.lines.front()));
-  if (!after.lines.empty()) window.end_ns = get_next_ns(parse_line_time(parse_result_line(after.lines.back())));
-  co_return std::move((co_await read_lines(client, window)).lines);
+  const std::vector<std::string> before =
+      co_await read_union(client, {"", min_ns, time_ns, false, uint64_t{size.before_count} + 1, parameters}, selectors);
+  const std::vector<std::string> after =
+      co_await read_union(client, {"", window.end_ns, max_ns, true, size.after_count, parameters}, selectors);
+  if (!before.empty()) window.start_ns = parse_line_time(parse_result_line(before.front()));
+  if (!after.empty()) window.end_ns = get_next_ns(parse_line_time(parse_result_line(after.back())));
+  co_return co_await read_union(client, window, selectors);
 }
 
 // Stages add and drop labels, so a match is the line with its message that shares the most with it.
@@ -92,13 +124,13 @@ struct WindowLine {
   bool is_match = false;
 };
 
-std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, const std::string& selector,
+std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, const std::string& service,
                                        const std::map<GroupKey, std::vector<std::string>>& matches_by_group) {
   std::map<int64_t, std::vector<std::string>> groups;
   for (const std::string& line : lines) groups[parse_line_time(parse_result_line(line))].push_back(line);
   std::vector<WindowLine> window;
   for (const auto& [time_ns, group] : groups) {
-    const GroupKey key{time_ns, selector};
+    const GroupKey key{time_ns, service};
     const auto matches = matches_by_group.find(key);
     const GroupMatches located =
         matches == matches_by_group.end() ? GroupMatches() : locate_matches(matches->second, group);
@@ -115,15 +147,23 @@ std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, co
 Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, const std::vector<std::string>& matches,
                                 NameValuePairs parameters, ContextSize size) {
   std::map<GroupKey, std::vector<std::string>> matches_by_group;
+  // A pushed label "service" with another value, which the line shows as "service_raw", takes that name in a query.
+  std::set<std::string> shadowed_services;
   for (const std::string& match : matches) {
     const ParsedResultLine line = parse_result_line(match);
-    matches_by_group[{parse_line_time(line), make_service_selector(line)}].push_back(match);
+    matches_by_group[{parse_line_time(line), line.service}].push_back(match);
+    if (std::ranges::any_of(line.fields, [](const auto& field) { return field.first == "service_raw"; })) {
+      shadowed_services.insert(line.service);
+    }
   }
 
   std::set<LineId> printed_ids;
   for (const auto& [key, group] : matches_by_group) {
+    const auto& [time_ns, service] = key;
+    std::vector<std::string> selectors = {make_selector("service", service)};
+    if (shadowed_services.contains(service)) selectors.push_back(make_selector("service_name", service));
     const std::vector<WindowLine> window =
-        identify_lines(co_await read_window(client, key, parameters, size), key.second, matches_by_group);
+        identify_lines(co_await read_window(client, time_ns, selectors, parameters, size), service, matches_by_group);
     std::set<size_t> indexes;
     for (size_t index = 0; index < window.size(); ++index) {
       if (!window[index].is_match || window[index].id.first != key) continue;

@@ -73,6 +73,26 @@ def test_context_tells_a_parsed_match_from_a_line_with_its_message(cluster):
     assert actual == [("code=2", "b", True), ("code=2", "c", False), ("code=2", "d", True)]
 
 
+def test_context_prints_each_line_once_if_a_match_has_a_second_service(cluster):
+    events = [(0, {"message": "a"}), (1, {"message": "hit 1"}),
+              (2, {"message": "hit 2", "service_name": "second", "service": ["x", "y"]}), (3, {"message": "b"})]
+    actual = query_context(cluster, "second", events, '|= "hit"')
+    assert actual == [("a", None, True), ("hit 1", None, False), ("hit 2", None, False), ("b", None, True)]
+
+
+def test_context_includes_lines_whose_labels_shadow_either_service_name(cluster):
+    now_ns = time.time_ns()
+    streams = [{"stream": {"service_name": "shadowed", "service": "other", "app": "shadowed"},
+                "values": [[str(now_ns - 4), "hit 1"], [str(now_ns - 1), "b"]]},
+               {"stream": {"service": "shadowed", "app": "shadowed"},
+                "values": [[str(now_ns - 5), "a"], [str(now_ns - 3), "between"], [str(now_ns - 2), "hit 2"]]}]
+    cluster.send_request("POST", "/loki/api/v1/push", json.dumps({"streams": streams}),
+                         {"Content-Type": "application/json"})
+    output = cluster.run_command("query", '{app="shadowed"} |= "hit"', "-C", 1).stdout
+    assert [(line["message"], "_context" in line) for line in map(json.loads, output.splitlines())] == [
+        ("a", True), ("hit 1", False), ("between", True), ("hit 2", False), ("b", True)]
+
+
 def test_death_of_a_node_resets_an_unchunked_response(cluster):
     with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
         connection.sendall(f"GET {WIDE_QUERY_TARGET} HTTP/1.0\r\n\r\n".encode())
