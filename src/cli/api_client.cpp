@@ -16,8 +16,6 @@ namespace wintrail {
 namespace {
 
 constexpr std::string_view kDefaultUrl = "http://127.0.0.1:3100";
-// A cluster that has never answered is more likely a wrong URL than an outage.
-constexpr Duration kFirstContactTimeout = 2s;
 // Above the 20 s for which an overloaded node pauses an upload, and below the 30 s after which it refuses a slow one.
 constexpr Duration kMinSlowSendTime = 25s;
 constexpr Duration kMaxFastSendTime = 2s;
@@ -135,7 +133,7 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
     error = std::exchange(refusal, std::nullopt).value_or(error);
     error.is_outcome_unknown = is_outcome_unknown;
     const Duration elapsed = loop_.get_time() - start_time;
-    if (!has_reached_node_ && elapsed >= std::min(kFirstContactTimeout, policy.retry_timeout)) {
+    if (!has_reached_node_ && elapsed >= std::min(policy.first_contact_timeout, policy.retry_timeout)) {
       error.message += "\nNo node answered. Check --url or WINTRAIL_URL, and that the cluster is running.";
       throw Failure(error);
     }

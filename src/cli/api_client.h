@@ -26,6 +26,8 @@ struct RetryPolicy {
   // No attempt starts later than this after the first, except that every URL is tried once. It counts from the end of
   // the first if its connection broke or stalled.
   Duration retry_timeout = 3s;
+  // Limits retry_timeout until a node has answered, because a wrong URL is then more likely than an outage.
+  Duration first_contact_timeout = 2s;
 };
 
 class ApiClient {

@@ -106,9 +106,9 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   is_object_held_ &= is_cut_by_time;
   next_line_number_ += std::ranges::count(batch.body, '\n');
   if (batch.body.empty()) return batch;
-  // A line that lacked only its newline has been sent whole.
-  const bool was_complete =
-      fragment_.find('\n') == std::string::npos && (batch.body.starts_with('\n') || batch.body.starts_with("\r\n"));
+  // A line or an object that lacked only its newline has been sent whole.
+  const bool was_complete = (batch.body.starts_with('\n') || batch.body.starts_with("\r\n")) &&
+                            !fragment_.ends_with('\n') && find_complete_size(fragment_ + '\n') > fragment_.size();
   if (!was_complete) batch.body.insert(0, fragment_);
   fragment_ = end_offsets_.contains(taken_byte_count_) ? batch.body.substr(find_complete_size(batch.body)) : "";
   return batch;

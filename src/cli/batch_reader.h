@@ -39,6 +39,7 @@ class BatchReader {
   void make_cuts_repeatable(std::set<uint64_t> end_offsets) {
     are_cuts_repeatable_ = true;
     end_offsets_ = std::move(end_offsets);
+    if (!end_offsets_.empty()) array_splitter_.set_flush_size(*end_offsets_.begin());
   }
   // Makes read_batch, also one that is waiting on another thread, return the buffered lines, then end. It fails instead
   // of returning an incomplete line.

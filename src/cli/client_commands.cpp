@@ -80,7 +80,9 @@ void register_insert_command(CLI::App& parent, const SharedConnection& connectio
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   add_duration_option(command, "--flush-interval", options->flush_interval, "How long lines from a pipe wait for more");
-  add_duration_option(command, "--retry-timeout", options->retry_timeout, "How long to retry a batch");
+  add_duration_option(command, "--retry-timeout", options->retry_policy.retry_timeout,
+                      "How long to retry a batch; if given, also before any node has answered")
+      ->each([options](const std::string&) { options->retry_policy.first_contact_timeout = Duration::max(); });
   command.add_flag("-q,--quiet", options->is_quiet, "Print only warnings and errors");
   command.add_flag("--json", options->prints_json, "Print the summary as JSON, with positions");
   set_command_action(command, [=] { return run_insert(*connection, *options); });

@@ -172,8 +172,7 @@ class Uploader {
       request.body = std::move(batch.body);
     }
     try {
-      const std::string body =
-          co_await client_.send_request(std::move(request), {.retry_timeout = options_.retry_timeout});
+      const std::string body = co_await client_.send_request(std::move(request), options_.retry_policy);
       record_response(json::parse(body).as_object(), input_name, batch.first_line_number);
       stored_byte_count_ += byte_count;
       report_progress();

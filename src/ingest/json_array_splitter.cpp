@@ -27,8 +27,11 @@ void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool 
     if (state_ == State::kBeforeArray) {
       match_array_start(character, buffer);
     } else if (rewrite_character(character)) {
-      const bool continues_on_later_line = spans_lines_ && held_lines_.ends_with('\n');
-      if (is_confirmed_ || continues_on_later_line || held_text_.size() > kMaxHeldBytes) confirm_array(buffer);
+      const bool continues_on_later_line = spans_lines_ && !has_bare_text_ && held_lines_.ends_with('\n');
+      const bool was_flushed = state_ == State::kBeforeArray && held_lines_.size() == flush_size_;
+      if (is_confirmed_ || continues_on_later_line || was_flushed || held_text_.size() > kMaxHeldBytes) {
+        confirm_array(buffer);
+      }
     } else if (is_confirmed_) {
       throw_failure(ErrorCode::kBadRequest, "the JSON array has a syntax error on line {}", line_number_);
     } else {
@@ -37,7 +40,9 @@ void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool 
     line_number_ += character == '\n' ? 1 : 0;
   }
   if (!is_at_end || state_ == State::kPassing) return;
-  if (state_ == State::kInMalformedElement && !is_confirmed_) return pass_held_text(buffer);
+  if ((is_malformed_ || (has_bare_text_ && state_ != State::kBeforeArray)) && !is_confirmed_) {
+    return pass_held_text(buffer);
+  }
   if (state_ != State::kBeforeArray) {
     throw_failure(ErrorCode::kBadRequest, "the JSON array is truncated on line {}", line_number_);
   }
@@ -46,7 +51,11 @@ void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool 
 }
 
 void JsonArraySplitter::flush_closed_array(std::string& buffer) {
-  if (state_ == State::kBeforeArray && matched_count_ == 0 && !held_lines_.empty()) confirm_array(buffer);
+  if (state_ != State::kBeforeArray || matched_count_ > 0 || held_lines_.empty()) return;
+  // What follows the array is written alike whenever it is flushed.
+  std::string indentation = held_text_.substr(held_text_.find_last_of("]\n") + 1);
+  confirm_array(buffer);
+  held_text_ = std::move(indentation);
 }
 
 void JsonArraySplitter::confirm_array(std::string& output) {
@@ -62,35 +71,68 @@ void JsonArraySplitter::pass_held_text(std::string& output) {
 }
 
 void JsonArraySplitter::match_array_start(char character, std::string& output) {
+  starts_on_own_line_ |= character == '\n' && matched_count_ > 0;
   if (character == kArrayStart[matched_count_]) {
     if (++matched_count_ < kArrayStart.size()) return;
     matched_count_ = 0;
     held_lines_ += kArrayStart.substr(1);
-    depth_ = 1;
+    outer_bracket_ = '{';
+    depth_ = outer_depth_ = 1;
+    string_outer_depth_ = 0;
     is_after_value_ = true;
     state_ = State::kInString;
   } else if (!absl::ascii_isspace(character) && !kByteOrderMark.starts_with(held_text_)) {
     pass_held_text(output);
+  } else if (character == '\n' && is_confirmed_ && matched_count_ == 0) {
+    held_text_.clear();
   } else if (held_text_.size() > kMaxHeldBytes) {
     flush_closed_array(output);
-    if (!held_text_.empty()) pass_held_text(output);
+    if (held_text_.size() > kMaxHeldBytes) pass_held_text(output);
   }
 }
 
-// The quotes of such an element are unreliable, so only its brackets tell where it ends.
+void JsonArraySplitter::end_element(char separator) {
+  held_lines_ += '\n';
+  has_bare_text_ &= outer_bracket_ == 0;
+  is_after_value_ = is_malformed_ = false;
+  outer_bracket_ = 0;
+  depth_ = outer_depth_ = string_outer_depth_ = 0;
+  state_ = separator == ']' ? State::kBeforeArray : State::kInArray;
+}
+
+int64_t JsonArraySplitter::get_outer_depth_change(char character) const {
+  if (outer_bracket_ == 0) return 0;
+  return character == outer_bracket_ ? 1 : character == (outer_bracket_ == '{' ? '}' : ']') ? -1 : 0;
+}
+
+// Either the quotes or the brackets of such an element may be unbalanced. It therefore ends at a separator that follows
+// its last bracket by either count: of all brackets outside strings, or of its outer kind regardless of strings.
 bool JsonArraySplitter::copy_malformed_character(char character) {
+  if (may_end_element_ && (character == ',' || character == ']')) return end_element(character), true;
   held_lines_ += character == '\n' || character == '\r' ? ' ' : character;
-  if (character == '{' || character == '[') ++depth_;
-  if (character == '}' || character == ']') --depth_;
-  state_ = depth_ == 0 ? State::kInArray : State::kInMalformedElement;
-  is_after_value_ = true;
-  return character != '\n' || is_confirmed_;
+  const bool is_in_string = state_ == State::kInString;
+  if (state_ == State::kInEscape) {
+    state_ = State::kInString;
+  } else if (character == '"' || (is_in_string && character == '\\')) {
+    state_ = !is_in_string ? State::kInString : character == '"' ? State::kInArray : State::kInEscape;
+  } else if (!is_in_string) {
+    if (character == '{' || character == '[') ++depth_;
+    if (character == '}' || character == ']') --depth_;
+  }
+  outer_depth_ += get_outer_depth_change(character);
+  if (character == '\n') return is_confirmed_ || (!has_bare_text_ && (spans_lines_ || starts_on_own_line_));
+  if (absl::ascii_isspace(character)) return true;
+  const bool is_closed = state_ == State::kInArray && depth_ <= 0;
+  may_end_element_ =
+      outer_bracket_ == 0 ? is_closed : get_outer_depth_change(character) < 0 && (is_closed || outer_depth_ <= 0);
+  return true;
 }
 
 bool JsonArraySplitter::rewrite_character(char character) {
-  if (state_ == State::kInMalformedElement) return copy_malformed_character(character);
+  if (is_malformed_) return copy_malformed_character(character);
   if (state_ == State::kInString || state_ == State::kInEscape) {
     held_lines_ += character;
+    string_outer_depth_ += get_outer_depth_change(character);
     if (state_ == State::kInEscape) {
       state_ = State::kInString;
     } else if (character == '\\' || character == '"') {
@@ -99,21 +141,27 @@ bool JsonArraySplitter::rewrite_character(char character) {
     return character != '\n';
   }
   const bool follows_literal = std::exchange(state_, State::kInArray) == State::kInLiteral;
-  if (depth_ == 0 && (character == ',' || character == ']')) {
-    held_lines_ += '\n';
-    is_after_value_ = false;
-    if (character == ']') state_ = State::kBeforeArray;
-    return true;
-  }
+  if (depth_ == 0 && (character == ',' || character == ']')) return end_element(character), true;
   const bool is_separator = absl::ascii_isspace(character) || character == ',' || character == ':';
   const bool starts_value = !is_separator && character != '}' && character != ']' &&
                             (!follows_literal || character == '"' || character == '{' || character == '[');
-  if (starts_value && is_after_value_) return depth_ > 0 && copy_malformed_character(character);
+  if (starts_value && is_after_value_) {
+    // Text after a closed object, as in `[{"a":1} is wrong]`, is not part of an element.
+    if (depth_ == 0 && outer_bracket_ != 0) return false;
+    is_malformed_ = true;
+    has_bare_text_ = outer_bracket_ == 0;
+    may_end_element_ = false;
+    outer_depth_ += string_outer_depth_;
+    return copy_malformed_character(character);
+  }
   spans_lines_ |= character == '\n';
   held_lines_ += character == '\n' || character == '\r' ? ' ' : character;
   if (absl::ascii_isspace(character)) return true;
   is_after_value_ = false;
   if (is_separator) return true;
+  if (depth_ == 0 && (character == '{' || character == '[')) outer_bracket_ = character;
+  outer_depth_ += get_outer_depth_change(character);
+  string_outer_depth_ = 0;
   if (character == '{' || character == '[') return ++depth_, true;
   is_after_value_ = true;
   if (character == '}' || character == ']') return depth_-- > 0;

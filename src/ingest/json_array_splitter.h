@@ -15,23 +15,19 @@ class JsonArraySplitter {
   void rewrite_suffix(std::string& buffer, size_t offset, bool is_at_end);
   // Appends a complete array that is held back only because text could follow it.
   void flush_closed_array(std::string& buffer);
+  // Flushes a closed array of `byte_count` rewritten bytes at once, as an earlier reader of this input has done.
+  void set_flush_size(uint64_t byte_count) { flush_size_ = byte_count; }
   bool has_split_array() const { return is_confirmed_; }
 
  private:
-  enum class State : uint8_t {
-    kBeforeArray,
-    kInArray,
-    kInLiteral,
-    kInString,
-    kInEscape,
-    kInMalformedElement,
-    kPassing
-  };
+  enum class State : uint8_t { kBeforeArray, kInArray, kInLiteral, kInString, kInEscape, kPassing };
 
   void match_array_start(char character, std::string& output);
   // Both return false if the array cannot continue with `character`. A malformed element becomes a line of its own.
   bool rewrite_character(char character);
   bool copy_malformed_character(char character);
+  void end_element(char separator);
+  int64_t get_outer_depth_change(char character) const;
   void confirm_array(std::string& output);
   void pass_held_text(std::string& output);
 
@@ -44,9 +40,21 @@ class JsonArraySplitter {
   // In kBeforeArray: how many characters of an array's start have matched.
   size_t matched_count_ = 0;
   // Open brackets within the current element.
-  uint64_t depth_ = 0;
+  int64_t depth_ = 0;
+  // The bracket that opened the current element, or 0. The depth counts only brackets of that kind, and those of the
+  // latest string are counted apart.
+  char outer_bracket_ = 0;
+  int64_t outer_depth_ = 0;
+  int64_t string_outer_depth_ = 0;
+  bool is_malformed_ = false;
+  // In a malformed element: a comma or a closing bracket would now end it.
+  bool may_end_element_ = false;
+  // Words have followed the last bracketed element, so that the input may be text.
+  bool has_bare_text_ = false;
   bool is_after_value_ = false;
+  bool starts_on_own_line_ = false;
   bool spans_lines_ = false;
+  uint64_t flush_size_ = 0;
   uint64_t line_number_ = 1;
 };
 

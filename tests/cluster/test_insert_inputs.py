@@ -12,6 +12,7 @@ import time
 import zlib
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
 
 
@@ -101,13 +102,38 @@ def test_text_that_starts_like_an_array_is_unchanged(cluster, service, first_lin
 
 @pytest.mark.parametrize(("service", "element", "separator"), [
     ("quoted", '{"msg":"no file "a.txt" here"}', ","), ("inches", '{"msg":"a 5" disk","tags":[{"a":1},{"a":2}]}', ","),
-    ("multiline", '{"msg":"a" "b"}', ",\n")])
+    ("multiline", '{"msg":"a" "b"}', ",\n"), ("closing", '{"msg":"token "x" has a stray ]"}', ","),
+    ("opening", '{"msg":"value "x" is not in [0, 5)"}', ",\n"), ("brace", '{"msg":"token "x" lacks {, or }}"}', ","),
+    ("odd", '{"msg":"a 5" disk is \\u001b[31mfull"}', ","), ("embedded", '{"msg":"got [{"a":1},{"a":2}], twice"}', ","),
+    ("unquoted", '{"msg":"got {"a":"b"}, twice"}', ","), ("bare", "oops bad", ","), ("bare-line", "oops bad", ",\n")])
 def test_malformed_element_changes_only_its_own_row(cluster, service, element, separator):
     body = ("[" + separator.join(['{"msg":"a"}', '{"msg":"b"}', element, '{"msg":"c"}']) + "]\n").encode()
     summary = cluster.run_command("insert", "--json", "--service", service, stdin=body).stdout
     assert json.loads(summary)["warning_count"] == 1
     cluster.send_request("POST", "/api/v1/insert", body, service=service)
     assert [message.strip() for message in list_values(cluster, service)] == 2 * ["a", "b", element, "c"]
+
+
+def test_malformed_first_element_of_an_indented_array(cluster):
+    text = json.dumps([{"msg": "a X b", "code": 1}, {"msg": "c"}], indent=1).replace("X", '"x"')
+    cluster.run_command("insert", "--service", "indented-first", stdin=text.encode())
+    assert [" ".join(message.split()) for message in list_values(cluster, "indented-first")] == [
+        '{"msg": "a "x" b", "code": 1 }', "c"]
+
+
+def test_explicit_retry_timeout_waits_for_a_node_that_has_never_answered(cluster):
+    cluster.kill_processes("node-0")
+    with cluster.start_command("insert", "--service", "early", "--retry-timeout", "24h", "--url",
+                               cluster.list_urls()[0], stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            process.stdin.write(b"first\n")
+            process.stdin.close()
+            first_diagnostic = process.stderr.readline()  # It warns after 3 s of retries.
+        finally:
+            cluster.run_cluster_command("start", "node-0")
+            cluster.wait_until_healthy()
+        assert process.wait(TIMEOUT_SECONDS) == 0 and b"retrying" in first_diagnostic
+    assert list_values(cluster, "early") == ["first"]
 
 
 def test_batch_of_a_text_file_may_start_like_an_array(cluster):
@@ -213,6 +239,19 @@ def test_slow_pipe_with_a_key_is_flushed_and_resumed(cluster, tmp_path):
         key = re.search(r"with --idempotency-key (.+)", diagnostic)[1]
     cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(chunks))
     assert list_values(cluster, "flushed", "index") == list(range(9))
+
+
+@known_bug("a second run under the user's own key does not know where a pause has cut the first")
+def test_two_runs_with_one_key_store_a_paused_pipe_once(cluster):
+    chunks = [make_lines("paused", 3, first_index) for first_index in (0, 3)]
+    with cluster.start_command("insert", "--idempotency-key", "paused", stdin=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(chunks[0])
+        wait_until(lambda: cluster.export_lines("paused"), "the first lines are stored")
+        process.communicate(chunks[1], TIMEOUT_SECONDS)
+    assert process.returncode == 0 and list_values(cluster, "paused", "index") == list(range(6))
+    cluster.run_command("insert", "--idempotency-key", "paused", "--flush-interval", "1h", stdin=b"".join(chunks))
+    with expect_known_bug():
+        assert list_values(cluster, "paused", "index") == list(range(6))
 
 
 def test_lines_without_a_timestamp_keep_their_order(cluster):

@@ -7,6 +7,7 @@ import threading
 import time
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, send_request
 from tcp_proxy import run_tcp_proxy
 
@@ -19,6 +20,18 @@ def cluster(tmp_path_factory):
 
 def list_messages(cluster, service):
     return [line["message"] for line in cluster.export_lines(service)]
+
+
+@known_bug("the retry of a small batch without a key equals a second event, so a lost response stores it twice")
+def test_small_batch_is_stored_once_after_a_lost_response(cluster):
+    target = "/api/v1/insert?service=unanswered"
+    with (run_tcp_proxy(cluster.list_urls()[0], transform_response=lambda chunk: b"") as url,
+          pytest.raises((OSError, http.client.HTTPException))):
+        send_request("POST", url, target, b"once")
+    assert list_messages(cluster, "unanswered") == ["once"]
+    assert cluster.send_request("POST", target, b"once").status == 200
+    with expect_known_bug():
+        assert list_messages(cluster, "unanswered") == ["once"]
 
 
 def test_equal_bodies_with_durations_are_both_stored(cluster):

@@ -140,6 +140,41 @@ TEST(BatchReaderTest, LineThatAnOffsetDividesIsRepeatedWhole) {
     EXPECT_EQ(reader.read_batch(1s)->body, body);
 }
 
+TEST(BatchReaderTest, ObjectThatAnOffsetDividesIsRepeatedUnlessItLackedOnlyItsNewline) {
+  const std::string object = "{\n  \"a\": 1\n}";
+  for (size_t offset = 1; offset <= object.size(); ++offset) {
+    const FileDescriptor file = make_file({object + "\nnext\n"}, Encoding::kPlain);
+    BatchReader reader(get_descriptor_path(file), 1000);
+    reader.make_cuts_repeatable({offset});
+    EXPECT_EQ(reader.read_batch(1s)->body, object.substr(0, offset));
+    EXPECT_EQ(reader.read_batch(1s)->body, (offset == object.size() ? "" : object) + "\nnext\n") << offset;
+  }
+}
+
+TEST(BatchReaderTest, ResumedRunSplitsAnArrayThatAPauseHasFlushed) {
+  const std::string array = R"([{"a":1},{"a":2}])";
+  const std::string input = array + " \n  text\n";
+  for (size_t pause_offset = array.size(); pause_offset <= input.find("text"); ++pause_offset) {
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(pipe(descriptors.data()), 0);
+    const FileDescriptor read_end(descriptors[0]);
+    FileDescriptor write_end(descriptors[1]);
+    BatchReader reader(get_descriptor_path(read_end), 1000);
+    write_bytes(write_end, input.substr(0, pause_offset));
+    LineBatch first;
+    while (first.body.empty()) first = *reader.read_batch(20ms);
+    write_bytes(write_end, input.substr(pause_offset));
+    write_end = FileDescriptor();
+    EXPECT_EQ(read_all_batches(reader), "  text\n");
+
+    const FileDescriptor file = make_file({input}, Encoding::kPlain);
+    BatchReader resumed_reader(get_descriptor_path(file), 1000);
+    resumed_reader.make_cuts_repeatable({first.end_offset});
+    EXPECT_EQ(resumed_reader.read_batch(1s)->body, first.body);
+    EXPECT_EQ(read_all_batches(resumed_reader), "  text\n");
+  }
+}
+
 std::vector<std::string> read_batches(const std::string& text, size_t batch_bytes) {
   const FileDescriptor file = make_file({text}, Encoding::kPlain);
   BatchReader reader(get_descriptor_path(file), batch_bytes);
