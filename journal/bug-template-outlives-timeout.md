@@ -17,6 +17,10 @@ that a stage made of a line counted as query memory.
 - Stored texts, label values, template values and decoded distributions are charged before they are allocated.
 - A chain of `_extracted` conflicts is resolved once for each name, and series keys are batched by size.
 
+The limit first applied to all values of a granule's column together, and another tester (a model) showed that this refused a list
+of 1,500 ids on short lines. Leaving the remaining values to the stages was worse, because each step evaluates the column again. It now applies
+to each value, so a slow label filter can hold a worker for a whole granule, until its query is cancelled.
+
 A deletion's filter uses the same scanner, and so the same limits.
 
 ## Cost

@@ -1,4 +1,4 @@
-// Bounds the time and memory of what a query does in one step: with one line, the columns of one granule, or one
+// Bounds the time and memory of what a query does in one step: with one line, one value of a column, or one
 // series. The functions apply to the WorkGuard of the calling thread, because RE2's hooks take no context. Without
 // one, they do nothing.
 #pragma once

@@ -109,14 +109,13 @@ Verdicts evaluate_dictionary(OpenGranule& granule, const ColumnFilter& filter, c
     if (verdicts[code] == Verdict::kRejected) continue;
     slice.context.check_cancellation();
     slice.add_cost(kValueCostNs);
-    WorkGuard::add_input_bytes(column.values[code].size());
+    granule.begin_value(column.values[code]);
     const bool is_undecided = column.values[code].empty() && is_empty_value_undecided(filter, code == kAbsentCode);
     try {
       verdicts[code] = is_undecided ? Verdict::kUndecided : evaluate_value(filter, column.values[code]);
     } catch (const Failure& failure) {
       if (failure.get_error().code != ErrorCode::kLimitExceeded) throw;
-      // The remaining values stay undecided. The stages have a limit for each line, and see only the selected rows.
-      break;
+      // The value stays undecided, so it fails the query only if one of its rows is selected.
     }
   }
   if (std::ranges::count(verdicts, verdicts[0]) == std::ssize(verdicts)) return make_uniform_verdicts(verdicts[0]);

@@ -257,6 +257,7 @@ bool GranuleScanner::decide_level(std::string_view level) {
 
 bool GranuleScanner::accepts_service(std::string_view service_key) {
   const std::string_view service = get_key_service(service_key);
+  granule_.begin_value(service);
   if (plan_.services) return accepts_value(plan_.service_filters, service);
   const auto [decision, is_new] = service_decisions_.try_emplace(absl::string_view(service.data(), service.size()));
   if (is_new) {

@@ -108,6 +108,12 @@ class OpenGranule {
   // These two are valid until the next call of either.
   std::string_view read_message(uint32_t row);
   Row read_row(uint32_t row);
+  // Restarts the WorkGuard's limits, which apply to each value of a column as to a line.
+  void begin_value(std::string_view value) {
+    guard_.begin_step();
+    WorkGuard::add_input_bytes(value.size());
+  }
+
   // True once reading rows has taken so long that the rest of the granule belongs in another step.
   bool is_step_over();
 

@@ -92,6 +92,25 @@ TEST(RegexLimitTest, OrdinaryExpressionsWithLargeProgramsMatchLongLines) {
   }
 }
 
+TEST(RegexLimitTest, ASlowFilterIsDecidedOnTheColumnOfManyShortValues) {
+  SeededRandom random(1);
+  const auto draw_id = [&] { return fmt::format("{:016x}", random.draw_bits()); };
+  std::vector<std::string> ids(2500);
+  std::ranges::generate(ids, draw_id);
+  std::vector<TestRow> rows(5000);
+  for (TestRow& row : rows) {
+    row = {1, "a", "", "m", {{"url", "/"}}};
+    for (int index = 0; index < 8; ++index) row.fields[0].value += draw_id();
+  }
+  rows.back().fields[0].value += ids[0];
+  TestShard shard;
+  shard.insert_rows(std::move(rows));
+  const std::string query = fmt::format("{{}} | url=~`.*({}).*`", fmt::join(ids, "|"));
+  EXPECT_EQ(shard.run_scan(LogScan{.query = query, .limit = 9}).lines.size(), 1);
+  // This estimate does not depend on the machine. Reading the rows instead would cost several times as much.
+  EXPECT_LT(shard.max_slice_cost.count(), 600'000);
+}
+
 TEST(RegexLimitTest, ManyLargeExpressionsAreCharged) {
   const QueryOptions options{.max_query_memory_bytes = 32 << 20};
   EXPECT_THAT(run_stages(join_numbered(R"(!~ `{}\pL{{9}}`)", 60, " "), "hello", options), HasSubstr("memory limit"));
