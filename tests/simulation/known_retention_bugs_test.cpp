@@ -1,0 +1,33 @@
+// Lines that outlive the retention, as the README's known issues describe.
+#include "simulation/scenario.h"
+#include "support/known_bug.h"
+
+namespace wintrail {
+namespace {
+
+using KnownRetentionBugs = Scenario;
+
+TEST_F(KnownRetentionBugs, PartFromAFastClockExpiresInTimeAfterEveryReplicaRestarts) {
+  options.replica.retention = 60s;
+  start_cluster();
+  cluster->kill_node(kNodeC);
+  cluster->set_wall_clock_offset(kNodeA, 30s);
+  restart_node(kNodeA);
+  wait_until([&] { return get_status(kNodeA).accepts_inserts; });
+  insert_pieces(kNodeA, 1);
+  cluster->set_wall_clock_offset(kNodeA, 0s);
+  heal_faults();
+  // The new processes see a timestamp that is no longer in the future.
+  cluster->run_for(35s);
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  cluster->run_for(20s);
+  ASSERT_EQ(get_status(kNodeA).target_part_count, 1);
+  cluster->run_for(20s);
+  const uint64_t overdue_part_count = get_status(kNodeA).target_part_count;
+  cluster->run_for(25s);
+  ASSERT_EQ(get_status(kNodeA).target_part_count, 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(overdue_part_count, 0), "overdue_part_count");
+}
+
+}  // namespace
+}  // namespace wintrail
