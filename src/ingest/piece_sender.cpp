@@ -188,7 +188,9 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     }
     piece.refusal_time = error.is_outcome_unknown ? kNoDeadline : runtime_.get_time();
     piece.may_be_stored |= error.is_outcome_unknown;
-    if (is_stale_routing(error) && !final_error_) {
+    // Format version 1 has no routing changes, and writers of release 0.1.0 use the same code for other conflicts.
+    const ClusterMap& map = *sender_.environment_.directory.get_map();
+    if (is_stale_routing(error) && map.format_version > 1 && !final_error_) {
       final_error_ = std::make_unique<Error>(error);
       deadline_ = runtime_.get_time();
     }
@@ -202,7 +204,6 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
                             !error.is_outcome_unknown && flow_control_.health.is_this_node_late();
     piece.may_return_to_writer = piece.attempt_count == 1 && (was_silent || was_unread);
     piece.next_attempt_time = runtime_.get_time() + (piece.may_return_to_writer ? kSilenceGracePeriod : 0s);
-    const ClusterMap& map = *sender_.environment_.directory.get_map();
     const size_t round = piece.attempt_count / map.shards[piece.request.shard.value].replicas.size();
     if (round == 0) return;
     const Duration backoff = std::min(kMaxBackoff, kMinBackoff * static_cast<int64_t>(round * round));

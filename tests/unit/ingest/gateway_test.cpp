@@ -421,6 +421,20 @@ TEST_F(Version1Gateway, SendsOneShardPerMessageAndNoOffer) {
   EXPECT_TRUE(attempts.empty());
 }
 
+TEST_F(Version1Gateway, ResendsAfterAConflictInsteadOfWaitingForANewRouting) {
+  int request_count = 0;
+  const auto write_shard = [&](NodeId /*sender*/,
+                               InsertShardRequest request) -> Task<Result<std::vector<PieceOutcome>>> {
+    std::vector<PieceOutcome> outcomes(request.pieces.size());
+    if (request_count++ == 0)
+      outcomes.front().error = Error{ErrorCode::kConflict, "another entry took the position", true};
+    co_return outcomes;
+  };
+  for (const auto& writer : writers) serve_requests<InsertShardRequest>(*writer, std::ref(write_shard));
+  EXPECT_TRUE(insert_body("line"));
+  EXPECT_LT(latency, 1s);
+}
+
 TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {
   scripts[0].delay = 1min;
   ASSERT_TRUE(insert_body("a"));
