@@ -66,7 +66,8 @@ async function createPinoPipeShipper() {
 async function createElasticsearchShipper(isRetrying = false) {
   const { Client } = await import("@elastic/elasticsearch");
   const { PassThrough } = await import("node:stream");
-  const client = new Client({ node: url, compression: true, ...(isRetrying && { maxRetries: 100_000 }) });
+  const limits = isRetrying ? { maxRetries: Number.MAX_SAFE_INTEGER } : {};
+  const client = new Client({ node: url, compression: true, ...limits });
   const lines = new PassThrough({ objectMode: true });
   const bulk = client.helpers.bulk({
     datasource: lines,

@@ -353,6 +353,17 @@ def test_documented_settings_outlast_an_outage(cluster):
         assert count_stored_lines(cluster, client) == Counter(range(LINE_COUNT)), client
 
 
+def test_elasticsearch_client_never_runs_out_of_retries(cluster):
+    with refuse_inserts(cluster):
+        old_count = int(count_refused_bulk_requests(cluster))
+        process = start_shipper("elasticsearch_retrying", cluster.get_process("node-0")["url"], "unlimited", 1)
+        # It repeats a 503 without a pause.
+        for count in range(old_count + 10_000, old_count + 110_001, 10_000):
+            wait_until(lambda count=count: process.poll() is not None or count_refused_bulk_requests(cluster) > count,
+                       f"{count} requests are refused")
+    assert process.wait(TIMEOUT_SECONDS) == 0 and count_stored_lines(cluster, "unlimited") == Counter([0])
+
+
 @pytest.mark.parametrize("client", ["otlp_retrying", "elasticsearch_retrying"])
 def test_documented_settings_store_a_small_batch_once(cluster, client):
     response_counter = itertools.count(1)
