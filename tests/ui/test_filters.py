@@ -112,7 +112,8 @@ def test_surrounding_lines_of_a_parsed_line_are_those_of_its_stored_service(clus
     ('service="cart"', "cart"), ('service="shop"', "shop"), ('service=~"cart|shop"', "all services")])
 def test_surrounding_lines_do_not_guess_a_dropped_service(cluster, open_search, browser, selector, expected):
     timestamp, message = int(time.time()) - 5, f"timeout for {expected}"
-    insert_lines(cluster, [{"timestamp": timestamp, "service": name, "message": message} for name in ("cart", "shop")])
+    insert_lines(cluster, [{"timestamp": timestamp, "service": name, "message": message}
+                           for name in 250 * ["cart"] + 250 * ["shop"]])
     open_search(query=f'{{{selector}}} |= "{message}" | keep level')
     browser.click_element(".line summary")
     browser.click_button("Surrounding lines")

@@ -74,14 +74,16 @@ function makeLineMatcher(line, ignoredNames = []) {
  * @param {LogLine} line
  * @param {Search} search
  * @param {AbortSignal} signal
- * @returns {Promise<LogLine>} `line` itself if no stored line matches it, or lines of several services do.
+ * @returns {Promise<LogLine>} `line` itself if no stored line matches it, or lines of several services may.
  */
 async function findStoredLine(line, { form }, signal) {
   if (!findLastLabelStage(removeComments(form.query))) return line;
   const text = JSON.stringify([...line.message].slice(0, MAX_FILTER_LENGTH).join(""));
   const query = `${removeLabelStages(removeComments(form.query))} |= ${text}`;
   const range = { start: line.timestamp, end: getNextTimestamp(line.timestamp) };
-  const { lines } = await fetchLines("query", { ...form, ...range, query, limit: MIN_PAGE_LINE_COUNT }, signal);
+  const { lines, next_cursor: cursor } =
+    await fetchLines("query", { ...form, ...range, query, limit: MAX_PAGE_LINE_COUNT }, signal);
+  if (cursor !== null) return line;
   const isSameLine = makeLineMatcher(line);
   const candidates = lines.filter(lines.some(isSameLine) ? isSameLine : makeLineMatcher(line, ["service", "level"]));
   return new Set(candidates.map(({ service }) => service)).size === 1 ? candidates[0] : line;
