@@ -144,7 +144,8 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
 }
 
 void BatchReader::read_input(Duration timeout) {
-  bool is_stopped = is_stop_requested_;
+  if (is_stop_requested_ && !stop_offset_) stop_offset_ = input_.get_read_byte_count() + input_.count_unread_bytes();
+  bool is_stopped = stop_offset_ && input_.get_read_byte_count() >= *stop_offset_ && !input_.has_buffered_bytes();
   std::string bytes;
   is_at_end_ = is_stopped || !input_.append_bytes(bytes, timeout);
   const size_t old_size = buffer_.size();

@@ -41,8 +41,8 @@ class BatchReader {
     end_offsets_ = std::move(end_offsets);
     if (!end_offsets_.empty()) array_splitter_.set_flush_size(*end_offsets_.begin());
   }
-  // Makes read_batch, also one that is waiting on another thread, return the buffered lines, then end. It fails instead
-  // of returning an incomplete line.
+  // Makes read_batch, also one that is waiting on another thread, return the lines that have reached the pipe, then
+  // end. It fails instead of returning an incomplete line.
   void stop_reading() { is_stop_requested_ = true; }
   const InputStream& get_input() const { return input_; }
 
@@ -67,6 +67,8 @@ class BatchReader {
   std::string fragment_;
   bool is_at_end_ = false;
   std::atomic<bool> is_stop_requested_ = false;
+  // After stop_reading: the input ends here, before decompression.
+  std::optional<uint64_t> stop_offset_;
   // The previous timed cut left an unfinished object at the start of buffer_.
   bool is_object_held_ = false;
   std::optional<Error> error_;

@@ -3,6 +3,7 @@
 #define ZLIB_CONST
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <zlib.h>
 #include <zstd.h>
@@ -106,6 +107,11 @@ void InputStream::read_input(Duration timeout) {
   input_.resize(old_size + std::max<ssize_t>(byte_count, 0));
   read_byte_count_ += input_.size() - old_size;
   is_at_end_ = byte_count == 0;
+}
+
+uint64_t InputStream::count_unread_bytes() const {
+  int byte_count = 0;
+  return ioctl(descriptor_.get(), FIONREAD, &byte_count) == 0 ? static_cast<uint64_t>(std::max(byte_count, 0)) : 0;
 }
 
 // Returns false if it needs more input.

@@ -22,6 +22,11 @@ class InputStream {
   // Appends at most a few hundred kilobytes, or nothing if no input arrives within `timeout`. Returns false at the end.
   bool append_bytes(std::string& output, Duration timeout);
 
+  // The bytes that a pipe holds, before decompression.
+  uint64_t count_unread_bytes() const;
+  // True if append_bytes has output without reading.
+  bool has_buffered_bytes() const { return is_format_known_ && (!input_.empty() || has_pending_output_); }
+
   const std::string& get_name() const { return name_; }
   bool is_regular_file() const { return is_regular_file_; }
   // Before decompression.

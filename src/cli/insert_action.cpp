@@ -25,8 +25,7 @@ constexpr uint64_t kMaxResumableTimedCuts = 100;
 
 bool contains_json_line(std::string_view body) {
   const size_t first = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
-  return (first != std::string_view::npos && (body[first] == '{' || body.substr(first).starts_with("[{\""))) ||
-         body.find("\n{") != std::string_view::npos;
+  return (first != std::string_view::npos && body[first] == '{') || body.find("\n{") != std::string_view::npos;
 }
 
 // Decodes `body` as a node will. A body that a node will refuse counts as having no timestamps.
@@ -154,7 +153,7 @@ class Uploader {
                           {"level_field", decoding.level_field},
                           {"message_field", decoding.message_field}};
     std::erase_if(request.parameters, [](const auto& parameter) { return parameter.second.empty(); });
-    request.headers = {{"content-type", is_json ? "application/x-ndjson; arrays=split" : "text/plain"},
+    request.headers = {{"content-type", is_json ? "application/x-ndjson; arrays=split" : "text/plain; arrays=split"},
                        {"idempotency-key",
                         fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index, first_line_number)}};
     return request;
@@ -190,6 +189,7 @@ class Uploader {
 
   void record_error(const Error& error) {
     if (!error_) error_ = error;
+    error_->is_outcome_unknown |= error.is_outcome_unknown;
   }
 
   void record_response(const json::object& response, const std::string& input_name, uint64_t first_line_number) {

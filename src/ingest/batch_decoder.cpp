@@ -101,8 +101,8 @@ struct BodyDecoder {
 
   // For the `batch` that decode_rows has just returned for `request`.
   void add_former_decodings(DecodedBatch& batch, const InsertRequest& request) const {
-    const bool differs_at_version_2 =
-        context.has_repaired || get_former_index(request) != request.parameters.default_index;
+    // An index with a slash does not count: its former key is also that of a request to the shorter index.
+    const bool differs_at_version_2 = context.has_repaired;
     const bool differs_at_version_1 = request.may_repeat_version_1 && context.cursor.has_read_non_finite_number();
     if (!batch.identifies_retry || request.format_version == 1 || (!differs_at_version_2 && !differs_at_version_1))
       return;

@@ -49,7 +49,8 @@ struct InsertRequest {
   Compression compression = Compression::kNone;
   std::string body;
   DecodeParameters parameters;
-  // False if the client has split any array, so that a body which starts like one is a part of some text.
+  // False if the client has split any array, and has checked the format of its input. A body that starts like an array
+  // or a binary format is then a part of some text.
   bool may_be_array = true;
   std::optional<std::string> idempotency_key;
   std::string tenant;  // Empty for the default tenant.

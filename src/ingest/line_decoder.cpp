@@ -56,10 +56,10 @@ std::optional<std::string> split_array(std::string_view body) {
 }  // namespace
 
 void decode_lines(std::string_view body, const InsertRequest& request, DecodeContext& context) {
-  if (body.starts_with("\xff\xfe") || body.starts_with("\xfe\xff")) {
+  if (request.may_be_array && (body.starts_with("\xff\xfe") || body.starts_with("\xfe\xff"))) {
     throw_failure(ErrorCode::kBadRequest, "line 1 starts with a UTF-16 byte-order mark; convert the text to UTF-8");
   }
-  refuse_binary_body(body);
+  if (request.may_be_array) refuse_binary_body(body);
   const bool expects_json = request.format == BodyFormat::kLines;
   EventMapper mapper(request.parameters, context.sink);
   if (expects_json && decode_event_array(body, mapper, context)) return;

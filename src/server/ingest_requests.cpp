@@ -33,7 +33,8 @@ Compression select_compression(const HttpRequest& request, BodyFormat format) {
   }
   // A compressed file that is posted without the header would otherwise be stored as garbage.
   const bool is_protobuf = format == BodyFormat::kLokiProtobuf || format == BodyFormat::kOtlpProtobuf;
-  return is_protobuf ? Compression::kNone : detect_compression(request.body);
+  const bool is_part_of_text = has_content_type(request, "arrays=split");
+  return is_protobuf || is_part_of_text ? Compression::kNone : detect_compression(request.body);
 }
 
 std::string check_name(std::string_view parameter, std::string_view value) {

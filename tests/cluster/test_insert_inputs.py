@@ -14,6 +14,7 @@ import zlib
 import pytest
 from known_bugs import expect_known_bug, known_bug
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
+from tcp_proxy import run_tcp_proxy
 
 
 @pytest.fixture(scope="module")
@@ -67,6 +68,22 @@ def test_empty_alias_field_does_not_repeat_a_key(cluster):
                          {"Content-Type": "application/json"})
     [line] = cluster.export_lines("aliased")
     assert (line["detected_level"], line["detected_level_extracted"]) == ("error", "")
+
+
+@pytest.mark.parametrize(("stage", "expected"), [
+    ("drop service_name", {"detected_level", "host"}), ("keep host", {"host"}),
+    ("keep detected_level", {"detected_level"}), ("drop host", {"service_name", "detected_level"})])
+def test_drop_and_keep_apply_to_an_empty_alias_field(cluster, stage, expected):
+    event = {"service": stage, "level": "info", "message": "m", "service_name": "", "detected_level": "", "host": "h"}
+    cluster.run_command("insert", stdin=json.dumps(event).encode())
+    line = json.loads(cluster.run_command("query", f'{{service="{stage}"}} | {stage}').stdout)
+    assert set(line) - {"timestamp", "service", "level", "message"} == expected
+
+
+def test_bulk_request_to_an_index_with_a_slash_is_no_retry_of_its_prefix(cluster):
+    for index in ("regional", "regional%2Feu"):
+        cluster.send_request("POST", f"/{index}/_bulk", '{"create":{"_id":"1"}}\n{"message":"event"}\n')
+    assert list_values(cluster, "regional") == list_values(cluster, "regional/eu") == ["event"]
 
 
 def test_retry_completes_the_attempt_of_an_earlier_release(cluster):
@@ -134,6 +151,25 @@ def test_explicit_retry_timeout_waits_for_a_node_that_has_never_answered(cluster
             cluster.wait_until_healthy()
         assert process.wait(TIMEOUT_SECONDS) == 0 and b"retrying" in first_diagnostic
     assert list_values(cluster, "early") == ["first"]
+
+
+def test_line_that_starts_a_later_batch_is_text_whatever_it_resembles(cluster):
+    lines = [b"first line of text", b"x^2 took 5 \xb5s", b"BZh91AY&SY upload", b"PK\x03\x04 upload", b"\xff\xfe text",
+             b"\x1f\x8b\x08 dump", b'[{"id":1},{"id":2}]', b"last"]
+    for service, batch_size in (("resembling", "1"), ("undivided", "1MiB")):
+        cluster.run_command("insert", "--service", service, "--batch-size", batch_size, stdin=b"\n".join(lines))
+    messages = list_values(cluster, "resembling")
+    assert len(messages) == len(lines) and messages == list_values(cluster, "undivided")
+
+
+def test_read_error_prints_a_key_if_an_earlier_batch_may_be_stored(cluster, tmp_path):
+    (tmp_path / "old.xz").write_bytes(lzma.compress(b"old\n"))
+    with run_tcp_proxy(cluster.list_urls()[0], transform_response=lambda chunk: b"") as url:
+        result = cluster.run_command("insert", "--url", url, "--service", "unknown-outcome", "--retry-timeout", "1s",
+                                     "-", tmp_path / "old.xz", stdin=b"event\n", expected_exit_code=None)
+    key = re.search(r"with --idempotency-key (.+)", result.stderr.decode())[1]
+    cluster.run_command("insert", "--service", "unknown-outcome", "--idempotency-key", key, stdin=b"event\n")
+    assert list_values(cluster, "unknown-outcome") == ["event"]
 
 
 def test_batch_of_a_text_file_may_start_like_an_array(cluster):

@@ -53,6 +53,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, bool derives_text) {
   is_message_derived_ = derives_text && has_derived_text(row);
   derived_text_.clear();
   labels_.clear();
+  empty_built_in_fields_.clear();
   storage_->arena.release();
   text_bytes_ = row.message.size();
   for (const Field& field : row.fields) load_label(field);
@@ -70,7 +71,9 @@ void LogLine::load_label(const Field& field) {
   }
   text_bytes_ += field.path.size() + field.value.size();
   has_stream_labels_ |= label.origin == Origin::kStream;
-  if (label.value.empty() && get_label_source(label.name) != LabelSource::kField) return;
+  if (label.value.empty() && get_label_source(label.name) != LabelSource::kField) {
+    return empty_built_in_fields_.push_back(label);
+  }
   if (dialect_ == Dialect::kNative && label.name == kLevelLabel) label.value = level_;
   labels_.push_back(label);
 }

@@ -51,6 +51,8 @@ class LogLine {
 
   // All but the built-in labels. Several fields may have one name, in which case the last one counts.
   const std::vector<Label>& get_labels() const { return labels_; }
+  // The empty fields under a built-in label's name, which are no labels, but which stages remove like labels.
+  const std::vector<Label>& get_empty_built_in_fields() const { return empty_built_in_fields_; }
   // The built-in service_name and detected_level (without "unknown"). Empty if a stage has removed them.
   std::string_view get_service() const { return service_; }
   std::string_view get_level() const { return level_; }
@@ -95,7 +97,9 @@ class LogLine {
     };
     if (is_built_in_removed(kServiceLabel, kServiceAliasLabel, service_)) service_ = {};
     if (is_built_in_removed(kLevelLabel, kDetectedLevelLabel, level_)) remove_level();
-    std::erase_if(labels_, [&](const Label& label) { return is_listed(label.name, label.value) == removes_listed; });
+    const auto is_removed = [&](const Label& label) { return is_listed(label.name, label.value) == removes_listed; };
+    std::erase_if(labels_, is_removed);
+    std::erase_if(empty_built_in_fields_, is_removed);
   }
 
   // Keeps a copy of `text` until the next load_row. Throws Failure(kLimitExceeded) if stages inflate the line without
@@ -136,6 +140,7 @@ class LogLine {
   std::string_view message_;
   std::span<const Field> fields_;
   std::vector<Label> labels_;
+  std::vector<Label> empty_built_in_fields_;
   double sample_ = 0;
   std::string_view sample_label_;
 

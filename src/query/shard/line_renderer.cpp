@@ -93,10 +93,9 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     fields.push_back(field);
   }
   // An empty field under an alias of a built-in name is no label.
-  for (const Field& field : line.get_fields()) {
-    if (!field.value.empty() || is_stream_label(field.path)) continue;
-    const std::string_view name = get_field_label_name(field.path, texts.emplace_front());
-    if (get_label_source(name) == LabelSource::kField || resolve_label_alias(name) == name) continue;
+  for (const Label& label : line.get_empty_built_in_fields()) {
+    if (label.origin == Origin::kStream || resolve_label_alias(label.name) == label.name) continue;
+    const Field& field = *label.field;
     const bool is_displaced = std::ranges::count(fields, field.path, &Field::path) > 0;
     fields.push_back(is_displaced ? Field{texts.emplace_front(std::string(field.path).append(kConflictSuffix))}
                                   : field);

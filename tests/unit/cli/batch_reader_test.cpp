@@ -98,6 +98,17 @@ TEST(BatchReaderTest, SlowPipeYieldsCompleteLinesWithoutWaitingForMore) {
   EXPECT_EQ(read_all_batches(reader), "two");
 }
 
+TEST(BatchReaderTest, StopReturnsTheLinesThatAreInThePipe) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  BatchReader reader(get_descriptor_path(read_end), 1000);
+  write_bytes(write_end, "one\ntwo\n");
+  reader.stop_reading();
+  EXPECT_EQ(read_all_batches(reader), "one\ntwo\n");
+}
+
 TEST(BatchReaderTest, SlowPipeHoldsAnUnfinishedObject) {
   std::array<int, 2> descriptors{};
   ASSERT_EQ(pipe(descriptors.data()), 0);

@@ -162,7 +162,7 @@ TEST(BatchKey, DiffersFromThatOfEachFormerDecoding) {
   }
 }
 
-TEST(BatchKey, OfAnIndexWithASlashIsFoundAcrossReleases) {
+TEST(BatchKey, OfAnIndexWithASlashIsThatOfItsPrefixOnlyAtVersion1) {
   const auto decode_bulk = [](const std::string& index, uint32_t format_version) {
     return decode_request({.format = BodyFormat::kElasticsearchBulk,
                            .body = "{\"index\":{}}\n{}",
@@ -171,7 +171,8 @@ TEST(BatchKey, OfAnIndexWithASlashIsFoundAcrossReleases) {
                            .format_version = format_version});
   };
   EXPECT_EQ(decode_bulk("a/b", 1).content_hash, decode_bulk("a", 1).content_hash);
-  EXPECT_EQ(decode_bulk("a/b", 2).former_decodings.at(0).content_hash, decode_bulk("a", 2).content_hash);
+  EXPECT_NE(decode_bulk("a/b", 2).content_hash, decode_bulk("a", 2).content_hash);
+  EXPECT_TRUE(decode_bulk("a/b", 2).former_decodings.empty());
 }
 
 TEST(BatchKey, CoversTheHeaderTheParametersAndTheBody) {
