@@ -423,14 +423,15 @@ TEST_F(Version1Gateway, SendsOneShardPerMessageAndNoOffer) {
 
 TEST_F(Version1Gateway, ResendsAfterAConflictInsteadOfWaitingForANewRouting) {
   int request_count = 0;
-  const auto write_shard = [&](NodeId /*sender*/,
-                               InsertShardRequest request) -> Task<Result<std::vector<PieceOutcome>>> {
-    std::vector<PieceOutcome> outcomes(request.pieces.size());
-    if (request_count++ == 0)
-      outcomes.front().error = Error{ErrorCode::kConflict, "another entry took the position", true};
-    co_return outcomes;
+  const auto reply = [](std::optional<Error> error) -> Task<Result<std::vector<PieceOutcome>>> {
+    co_return std::vector<PieceOutcome>{{.error = std::move(error)}};
   };
-  for (const auto& writer : writers) serve_requests<InsertShardRequest>(*writer, std::ref(write_shard));
+  const Error conflict{ErrorCode::kConflict, "another replica is storing the same rows"};
+  for (const auto& writer : writers) {
+    serve_requests<InsertShardRequest>(*writer, [&](NodeId /*sender*/, const InsertShardRequest& /*request*/) {
+      return reply(request_count++ == 0 ? std::optional(conflict) : std::nullopt);
+    });
+  }
   EXPECT_TRUE(insert_body("line"));
   EXPECT_LT(latency, 1s);
 }
