@@ -131,6 +131,14 @@ def test_malformed_element_changes_only_its_own_row(cluster, service, element, s
     assert [message.strip() for message in list_values(cluster, service)] == 2 * ["a", "b", element, "c"]
 
 
+@known_bug("an element whose quotes and braces are both unbalanced has no recognisable end")
+def test_element_with_unbalanced_quotes_and_braces_changes_only_its_own_row(cluster):
+    element = '{"msg":"a 5" disk {"}'
+    cluster.run_command("insert", "--service", "endless", stdin=f'[{{"msg":"a"}},{element},{{"msg":"b"}}]'.encode())
+    with expect_known_bug():
+        assert list_values(cluster, "endless") == ["a", element, "b"]
+
+
 def test_malformed_first_element_of_an_indented_array(cluster):
     text = json.dumps([{"msg": "a X b", "code": 1}, {"msg": "c"}], indent=1).replace("X", '"x"')
     cluster.run_command("insert", "--service", "indented-first", stdin=text.encode())
