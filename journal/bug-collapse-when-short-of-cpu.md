@@ -48,4 +48,6 @@ Lines a second during the overload, on one core. These are single runs on a host
 - Holding requests for 10 s gave 280,000 lines/s with 36 nodes, twice, but 40,000 on average at 8 s. In `new-agents`, whose clients time out after 5 s, it lowered the goodput to 0.80.
 - The window also throttled inserts when a flood of queries made the loop late: their median was 4.6 s against 1.0 s in one pair of runs. It now stays open then
   (`IsNotLimitedWhileAQueryFloodDelaysIt`), so an overload of inserts during such a flood can still collapse.
+- The window let a shard that was down delay healthy ones for a minute after one stall of the gateway, as an independent tester (a model) showed: the dead
+  shard's requests kept it full. The limit now ends once a request is long overdue while the loop is not late (`RequestsOfAnUnavailableShardDoNotProlong…`).
 - A silence timeout of 2 s instead of 0.5 s did not help.

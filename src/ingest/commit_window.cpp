@@ -45,8 +45,12 @@ bool CommitWindow::has_capacity(uint64_t admitted_bytes) {
   const TimePoint now = runtime_.get_time();
   const double window_bytes = kMinWindowBytes + (acknowledged_bytes_.get_value(now) / kAveragedTargetCount);
   if (options_.has_quorum() && static_cast<double>(reserved_bytes_ + admitted_bytes) < window_bytes) return true;
-  // The limit is why the loop is no longer late, and its backlog would bring the overload back at once.
-  limit_end_time_ = std::min(now + kOverloadTime, late_time_ + kMaxLimitTime);
+  // A request that is long overdue, although the loop has not been late since, waits for something else, such as a
+  // shard.
+  const bool has_other_cause =
+      !requests_.empty() && requests_.front().due_time + target_time_ < now && late_time_ + (2 * target_time_) < now;
+  // Otherwise the limit is why the loop is no longer late, and its backlog would bring the overload back at once.
+  limit_end_time_ = has_other_cause ? now : std::min(now + kOverloadTime, late_time_ + kMaxLimitTime);
   return false;
 }
 

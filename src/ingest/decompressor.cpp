@@ -72,7 +72,6 @@ std::string_view find_binary_format(std::string_view bytes) {
                                                                 {"lzma", "\x5d\0\0"sv},
                                                                 {"lzip", "LZIP\x01"},
                                                                 {"lzop", "\x89LZO"},
-                                                                {"bzip2", "1AY&SY", 4},
                                                                 {"zip", "PK\x03\x04"},
                                                                 {"7z", "7z\xbc\xaf"},
                                                                 {"compress", "\x1f\x9d"},
@@ -89,6 +88,7 @@ std::string_view find_binary_format(std::string_view bytes) {
       std::to_array<std::string_view>({"", "gzip", "deflate", "zstd", "snappy", "lz4"});
   const Compression compression = detect_compression(bytes);
   if (compression != Compression::kNone) return kCompressionNames[static_cast<size_t>(compression)];
+  if (bytes.starts_with("BZh") && bytes.size() > 4 && bytes.substr(4).starts_with("1AY&SY")) return "bzip2";
   for (const auto& [name, magic, offset] : kSignatures) {
     if (bytes.size() > offset && bytes.substr(offset).starts_with(magic)) return name;
   }

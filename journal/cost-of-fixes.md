@@ -1,0 +1,17 @@
+# What the correctness fixes cost in speed
+
+**Method.** Six nodes with 60 shards on one otherwise idle 32-vCPU AMD EPYC VM, and
+`wintrail-bench run --rate 1e6 --query-rate 200 --duration 30s`. `1eb9553` and `f1f5a7b` ran alternately, three times each.
+
+| | `1eb9553` | `f1f5a7b` |
+|---|---|---|
+| Lines per server CPU-second | 204,444; 224,888; 244,659 | 218,739; 223,832; 223,864 |
+| Acknowledgement p99, ms | 1,245; 1,023; 1,013 | 1,028; 1,011; 1,018 |
+| Newest-N p99, ms | 34; 25; 20 | 31; 23; 22 |
+| One service's aggregation or search p99, ms | 49; 31; 28 | 42; 38; 31 |
+| Cross-service p99, ms | 76; 95; 98 | 94; 99; 87 |
+
+The medians of the first row differ by 0.5%, and the old commit's own runs by 20%, so this shows no cost and could hide a small one. No run lost a line
+or gave a wrong answer. Each whole run, with the cluster's start and stop, took about 3 s longer.
+
+**Not measured:** several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bug-*.md` names its own cost.

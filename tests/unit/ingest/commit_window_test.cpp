@@ -1,0 +1,28 @@
+#include "ingest/commit_window.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_runtime.h"
+
+namespace wintrail {
+namespace {
+
+TEST(CommitWindow, RequestsOfAnUnavailableShardDoNotProlongTheLimitOfAnIdleGateway) {
+  SimulatedRuntime runtime;
+  bool is_loop_late = true;
+  CommitWindow window(runtime, {.is_loop_late = [&] { return is_loop_late; }});
+  CommitWindow::Reservation request = window.reserve_bytes(1 << 20);
+  runtime.run_for(2s);
+  ASSERT_FALSE(window.has_capacity(0));
+  is_loop_late = false;
+  // Each request fails after 5 s, and the next one takes its bytes.
+  for (int step = 1; step <= 24; ++step) {
+    runtime.run_for(500ms);
+    if (step % 10 == 1) request = window.reserve_bytes(1 << 20);
+    window.has_capacity(0);
+  }
+  EXPECT_TRUE(window.has_capacity(0));
+}
+
+}  // namespace
+}  // namespace wintrail
