@@ -20,3 +20,6 @@ Such uploads now fail. A binary format without a known signature is still stored
 
 `test_zstd_may_start_with_a_skippable_frame`, `test_other_binary_formats_are_refused_by_name` in
 `tests/cluster/test_insert_inputs.py`.
+
+The fuzzer then found that `1AY&SY` at offset 4 of any line passed for bzip2, so that signature now includes `BZh`
+(`BinaryFormat.NeedsTheWholeSignatureOfBzip2`).

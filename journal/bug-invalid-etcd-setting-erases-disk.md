@@ -26,3 +26,4 @@ probe commits a write.
 
 **Fourth fix.** With under 160 MB free, no probe could run, and the disk counted as full. A further tester (a model) erased one that way with
 80 MB free and a port in use. It now counts as full only below the 64 MB of one log segment (`test_disk_without_room_for_a_probe_is_kept`).
+A damaged member with between 64 and 160 MB free now keeps its disk until the operator empties it.

@@ -19,3 +19,7 @@ continue. To the new process it looks exactly like two dead machines, where a ne
 given up to close this. Both ordinary faults would then stop a shard, for a case that needs a node to be started twice.
 
 **Test.** `tests/cluster/test_superseded_process.py`, in which the partition is expected to fail.
+
+**A new outage.** An independent tester (a model) showed that a pause of 6 s at every replica, while the store has no quorum, now stops queries until the
+store returns. A resumed process cannot tell whether it was superseded meanwhile, so the fix stays: the old bug was a wrong answer.
+`tests/cluster/test_pause_in_store_outage.py` is expected to fail.

@@ -105,7 +105,7 @@ std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optiona
       }
     }
   }
-  return cluster.get_checker().find_unrecovered_block();
+  return cluster.get_checker().find_unrecovered_block(cluster.get_newest_map());
 }
 
 bool check_garbage_collection(CheckedCluster& cluster) {

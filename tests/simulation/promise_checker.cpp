@@ -236,14 +236,15 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
   return events;
 }
 
-std::optional<std::string> PromiseChecker::find_unrecovered_block() const {
+std::optional<std::string> PromiseChecker::find_unrecovered_block(const ClusterMap& map) const {
   for (const auto& [node, block] : recoverable_blocks_) {
     if (is_damaged(node) || cluster_.get_time() - block->write_time > cluster_.get_options().replica.retention)
       continue;
     std::set<PieceId> quarantined_pieces;
     // A removed node has a replica quarantine its blocks.
+    const bool is_removed = node.value < map.nodes.size() && map.nodes[node.value].state == NodeState::kRemoved;
     for (const NodeId holder : cluster_.get_nodes()) {
-      if (holder != node && is_damaged(holder)) continue;
+      if (holder != node && (!is_removed || is_damaged(holder))) continue;
       for (const std::string& path : cluster_.get_disk(holder).list_file_paths()) {
         if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
         for (const PieceId id : read_part_pieces(*cluster_.get_disk(holder).find_contents(path)))

@@ -38,7 +38,7 @@ class PromiseChecker {
   std::vector<std::string> check_restore(ShardId shard, ChainPoint head);
   // Describes a given-up block whose holder has returned with its disk, and whose rows are neither stored nor
   // quarantined.
-  std::optional<std::string> find_unrecovered_block() const;
+  std::optional<std::string> find_unrecovered_block(const ClusterMap& map) const;
   void record_consent(NodeId given_up_node) { given_up_nodes_.insert(given_up_node); }
 
   void record_attempt(const TestPiece& piece) {
