@@ -35,10 +35,13 @@ def test_metrics_pass_promtool_and_cover_the_alert_rules(tmp_path):
     with LocalCluster(tmp_path, 10220, ["--shards", "2", "--secure"]) as cluster:
         headers = {"Authorization": "Bearer " + cluster.read_token("admin")}
         cluster.send_request("POST", "/api/v1/insert", b"not gzip", headers | {"Content-Encoding": "gzip"})
+        # A node reports coordinators only after its first inspection of them, which a status includes.
+        assert cluster.send_request("GET", "/api/v1/status", None, headers).status == 200
         metrics = cluster.send_request("GET", "/metrics", None, headers).body
     subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
     rules = (ROOT / "monitoring/alerts.yml").read_text()
-    assert set(re.findall(r"wintrail_\w+", rules)) <= set(re.findall(r"^\w+", metrics.decode(), re.MULTILINE))
+    missing_names = set(re.findall(r"wintrail_\w+", rules)) - set(re.findall(r"^\w+", metrics.decode(), re.MULTILINE))
+    assert not missing_names
     runbook = (ROOT / "docs/runbook.md").read_text()
     assert set(re.findall(r"alert: (\w+)", rules)) == set(re.findall(r"## (Wintrail\w+)", runbook))
 
