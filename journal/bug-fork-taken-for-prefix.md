@@ -18,9 +18,8 @@ Blocks that the fork's own deletions have emptied are skipped too (`ForkWhoseLas
 Two cheaper comparisons fail. The parts' times and row counts miss a short fork inside a merged part, which is the usual
 case. Batch keys expire after an hour.
 
-**Cost and limits.** One more message at the start of a rebuild from an old log. The comparison cannot see a fork if
-deletions have emptied the peer's copies of its blocks, if the peers run an earlier release, or if a retry took the same block number in
-both histories. `restore-log` itself still treats such a log's positions as valid.
+**Cost and limits.** One more message at the start of a rebuild from an old log. The comparison missed three kinds of fork, and
+[was replaced](bug-unproven-blocks-deleted.md). `restore-log` itself still treats such a log's positions as valid.
 
 **Test.** `SupersededReplicas.ReplacedReplicaOnAForkAppendsItsBlocksBeforeItRetires`,
 `ForkThatTheStoreHasTrimmedIsNotTakenForAPrefix` and `BranchOfAnEqualGiveUpIsAppended`. `TrimmedPrefixIsNotQuarantined`

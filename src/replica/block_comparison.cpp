@@ -1,160 +1,196 @@
 #include "replica/block_comparison.h"
 
-#include <numeric>
-
 #include "common/checksum.h"
 #include "part/reader.h"
-#include "part/service_alias.h"
-#include "shard_state/deletion_fold.h"
+#include "replica/shard_core.h"
 
 namespace wintrail {
 namespace {
 
-constexpr Duration kComparisonTimeout = 5s;
+constexpr Duration kProbeTimeout = 5s;
+// The receiver may read every row of a part of the largest size.
+constexpr Duration kComparisonTimeout = 30min;
 constexpr uint64_t kCacheBytes = uint64_t{1} << 20;
-// Keeps the search for any row of a block that a deletion has emptied within kComparisonTimeout.
-constexpr size_t kMaxSearchedGranuleCount = 2000;
-constexpr int kMaxInconclusiveBlockCount = 8;
+constexpr uint64_t kPageKeyCount = 1 << 16;
 
-// Returns the first row of `block` in `held`, or with `expected`, the first that equals it. Masked rows count.
-// Alias rows do not, since they are equal in every block.
-std::optional<RowSample> find_row(FileSystem& file_system, const VisiblePart& held, BlockNumber block,
-                                  const std::optional<RowSample>& expected, size_t max_granule_count) {
-  PartCache cache(kCacheBytes);
-  const PartReader part(cache, held.part.id, held.make_input(file_system));
-  GranuleFilter filter;
-  if (expected) {
-    filter.service = expected->service;
-    filter.min_timestamp_ns = filter.max_timestamp_ns = expected->timestamp_ns;
-  }
-  GranuleReader reader;
-  for (const GranuleMatch& match : part.find_granules(filter)) {
-    if (max_granule_count-- == 0) break;
-    reader.open_granule(part, match.granule);
-    const auto block_indexes = reader.read_block_indexes();
-    for (uint32_t index = 0; index < block_indexes.size(); ++index) {
-      if (held.part.blocks.first + block_indexes[index] != block) continue;
-      const Row row = reader.read_row(index);
-      if (is_alias_key(row.service)) continue;
-      RowSample sample{std::string(row.service), row.timestamp_ns, compute_checksum(row.message)};
-      if (!expected || sample == *expected) return sample;
+void add_key_digests(FileSystem& file_system, const VisiblePart& held, BlockRange blocks, BlockDigests& digests) {
+  const auto file = held.make_input(file_system);
+  const BlockNumber first_block = held.part.blocks.first;
+  for (BlockNumber next_block = std::max(blocks.first, first_block); next_block <= blocks.last;) {
+    const auto page = read_batch_keys(*file, 0, INT64_MAX, {next_block.value - first_block.value, kPageKeyCount});
+    if (page.empty()) break;
+    for (const BlockKeys& keys : page) {
+      const BlockNumber block = first_block + keys.block_index;
+      if (block <= blocks.last)
+        digests.values[block] = compute_checksum(encode_value(std::pair(keys.insert_time_ns, keys.keys)));
+      next_block = block + 1;
     }
   }
-  return std::nullopt;
 }
 
-// Returns the last block up to `max_block` of which `cover` holds a row other than an alias row, or else 0.
-BlockNumber find_last_filled_block(FileSystem& file_system, const std::vector<VisiblePart>& cover,
-                                   BlockNumber max_block) {
+uint64_t compute_row_checksum(const Row& row, std::string& buffer) {
+  buffer.clear();
+  const auto append_text = [&](std::string_view text) {
+    encoding::append_varint(buffer, text.size());
+    buffer += text;
+  };
+  encoding::append_varint(buffer, row.timestamp_ns);
+  for (const std::string_view text : {row.service, row.level, row.message}) append_text(text);
+  for (const Field& field : row.fields) {
+    append_text(field.path);
+    append_text(field.value);
+  }
+  return compute_checksum(buffer);
+}
+
+void add_row_digests(FileSystem& file_system, const VisiblePart& held, const CompareBlockRequest& request,
+                     BlockDigests& digests) {
+  const auto [min_time_ns, max_time_ns] = *request.row_time_range_ns;
   PartCache cache(kCacheBytes);
-  BlockNumber last_block;
-  for (auto held = cover.rbegin(); held != cover.rend() && last_block == BlockNumber(0); ++held) {
-    const PartReader part(cache, held->part.id, held->make_input(file_system));
-    GranuleReader reader;
-    for (const GranuleMatch& match : part.find_granules({})) {
-      if (last_block == max_block) break;
-      reader.open_granule(part, match.granule);
-      const auto block_indexes = reader.read_block_indexes();
-      for (uint32_t index = 0; index < block_indexes.size(); ++index) {
-        const BlockNumber block = held->part.blocks.first + block_indexes[index];
-        if (block > last_block && block <= max_block && !is_alias_key(reader.read_row(index).service))
-          last_block = block;
-      }
+  const PartReader part(cache, held.part.id, held.make_input(file_system));
+  GranuleReader reader;
+  std::string buffer;
+  for (const auto& match : part.find_granules({.min_timestamp_ns = min_time_ns, .max_timestamp_ns = max_time_ns})) {
+    reader.open_granule(part, match.granule);
+    const auto block_indexes = reader.read_block_indexes();
+    const auto masked_rows = held.mask ? held.mask->list_rows(match.granule->index) : std::vector<uint32_t>();
+    for (uint32_t index = 0; index < block_indexes.size(); ++index) {
+      const BlockNumber block = held.part.blocks.first + block_indexes[index];
+      if (!request.blocks.contains({block, block}) || std::ranges::binary_search(masked_rows, index)) continue;
+      const Row row = reader.read_row(index);
+      // A sum, because a merge may reorder a block's rows.
+      if (row.timestamp_ns >= min_time_ns && row.timestamp_ns <= max_time_ns)
+        digests.values[block] += compute_row_checksum(row, buffer);
     }
   }
-  return last_block;
+}
+
+BlockNumber find_last_proven_block(const ShardState& own, const ShardState& kept) {
+  BlockNumber block = find_last_shared_block(own.writer_sessions, kept.writer_sessions);
+  // Both logs extend that of the merger. An inserted part proves nothing, since restore-log copies it between branches.
+  for (const LoggedPart& part : own.parts) {
+    const auto targets = find_target_parts(kept, part.blocks);
+    if (part.level > 0 && !targets.empty() && targets.front().id == part.id) block = std::max(block, part.blocks.last);
+  }
+  return block;
 }
 
 }  // namespace
 
-Task<Result<std::optional<BranchPoint>>> BlockComparison::locate_branch(const LogChain& kept) {
-  const std::optional<BranchPoint> point = find_branch_point(log_.get_chain(), kept);
-  const BlockRange blocks = log_.get_state().blocks;
-  const auto cover = parts_.find_cover({blocks.first, point ? point->last_block : blocks.last});
-  if (cover.empty() || log_.get_chain().find_shared_point(kept)) co_return point;
-  const BlockNumber last_block = std::min(cover.back().part.blocks.last, point ? point->last_block : blocks.last);
-  // The first probe is at `last_block`, and for a prefix it is the only one.
-  BlockNumber common_block = blocks.first - 1;
-  BlockNumber differing_block = last_block + 1;
-  for (BlockNumber block = last_block; common_block + 1 < differing_block;
-       block = BlockNumber(std::midpoint(common_block.value, differing_block.value))) {
-    const auto is_common = co_await may_be_common(kept, block);
-    if (!is_common) co_return is_common.get_error();
-    (*is_common ? common_block : differing_block) = block;
+Task<std::optional<BranchPoint>> BlockComparison::locate_branch(const LogChain& kept) {
+  const std::optional<BranchPoint> logged_point = find_branch_point(core_.log.get_chain(), kept);
+  if (core_.log.get_chain().find_shared_point(kept)) co_return logged_point;
+  const ShardState& state = core_.log.get_state();
+  BranchPoint point{find_last_proven_block(state, kept.get_state()), state.routing.fences};
+  point.is_lower_bound = true;
+  // A writer that is restored with its memory continues its session on a fork.
+  if (const auto cover = core_.parts.find_cover({kept.get_state().blocks.first, point.last_block}); !cover.empty()) {
+    const BlockNumber block = std::min(cover.back().part.blocks.last, point.last_block);
+    Comparison probe{cover.back(),
+                     {core_.shard, kept.get_epoch(), kept.get_state().head, {block, block}},
+                     kept.get_state().replicas,
+                     kProbeTimeout};
+    std::erase(probe.nodes, core_.context.node);
+    const auto matches = co_await run_comparison(std::move(probe));
+    if (matches && matches->is_forked) point.last_block = BlockNumber(0);
   }
-  if (common_block == last_block) co_return find_branch_point(log_.get_chain(), kept);
-  co_return std::optional(BranchPoint{common_block, log_.get_state().routing.fences});
+  if (logged_point && logged_point->last_block <= point.last_block)
+    point.common_fence_version = logged_point->common_fence_version;
+  co_return point.last_block == state.blocks.last ? std::nullopt : std::optional(point);
 }
 
-// A fork before `block` also shows in the blocks just before it. Those that are empty here have nothing to recover.
-Task<Result<bool>> BlockComparison::may_be_common(const LogChain& kept, BlockNumber block) {
-  for (int count = 0; count < kMaxInconclusiveBlockCount; ++count, block = block - 1) {
-    const auto filled_block =
-        co_await run_work(context_.runtime, WorkClass::kTransfer,
-                          std::bind_front(find_last_filled_block, std::ref(context_.file_system),
-                                          parts_.find_cover({log_.get_state().blocks.first, block}), block));
-    if (filled_block) block = *filled_block;
-    const auto is_common = co_await compare_block(kept, block);
-    if (!is_common) co_return is_common.get_error();
-    if (is_common->has_value()) co_return **is_common;
-  }
-  co_return true;
+Task<Result<BlockMatches>> BlockComparison::compare_blocks(VisiblePart held, BlockRange blocks) {
+  const ShardState& state = core_.log.get_state();
+  blocks = {std::max(blocks.first, state.blocks.first), std::min(blocks.last, state.blocks.last)};
+  if (blocks.empty()) co_return BlockMatches{};
+  Comparison comparison{std::move(held),
+                        {core_.shard, core_.log.get_epoch(), state.head, blocks},
+                        core_.list_other_holders(),
+                        kComparisonTimeout};
+  comparison.nodes.insert(comparison.nodes.begin(), core_.context.node);
+  co_return co_await run_comparison(std::move(comparison));
 }
 
-Task<Result<std::optional<bool>>> BlockComparison::compare_block(const LogChain& kept, BlockNumber block) {
-  const ShardState& state = kept.get_state();
-  if (block > state.blocks.last) co_return std::optional(false);
-  if (block < state.blocks.first) co_return std::optional(true);
-  const auto cover = parts_.find_cover({block, block});
-  if (cover.empty()) co_return std::optional<bool>();
-  const auto row = co_await search_part(cover.front(), block, std::nullopt);
-  if (!row || !*row) co_return std::optional<bool>();
-  const CompareBlockRequest request{log_.get_shard(), kept.get_epoch(), state.head, block, **row};
-  Result<std::optional<bool>> result =
-      make_error(ErrorCode::kNotEnoughReplicas, "no replica of shard {} compared block {}", request.shard, block);
-  for (const NodeId node : state.replicas) {
-    if (node == context_.node) continue;
-    const auto reply = co_await call_node(context_.network, node, request, {.timeout = kComparisonTimeout});
-    if (reply && (reply->has_row || !reply->has_omitted_rows)) co_return std::optional(reply->has_row);
-    if (reply && !reply->other_row) co_return std::optional<bool>();
-    if (reply) {
-      const auto own_row = co_await search_part(cover.front(), block, reply->other_row);
-      co_return own_row ? std::optional(own_row->has_value()) : std::nullopt;
+// Batch keys come first, because they are cheap to read and no deletion changes them.
+Task<Result<BlockMatches>> BlockComparison::run_comparison(Comparison comparison) {
+  const auto key_digests = co_await read_digests(comparison);
+  if (!key_digests) co_return key_digests.get_error();
+  const auto& [own_keys, kept_keys] = *key_digests;
+  BlockMatches matches;
+  std::set<BlockNumber> undecided_blocks;
+  const BlockRange blocks = comparison.request.blocks;
+  for (BlockNumber block = blocks.last; block >= blocks.first; block = block - 1) {
+    if (own_keys.values.contains(block) && kept_keys.values.contains(block)) {
+      const bool is_equal = own_keys.values.at(block) == kept_keys.values.at(block);
+      matches.last_shared_block = is_equal ? std::max(matches.last_shared_block, block) : BlockNumber(0);
+      matches.is_forked |= !is_equal;
+    } else if (block > matches.last_shared_block) {
+      undecided_blocks.insert(block);
     }
-    // A peer that lacks the block, or runs an earlier release, must not keep this replica from rebuilding.
-    const ErrorCode code = reply.get_error().code;
-    if (code == ErrorCode::kNotFound || code == ErrorCode::kUnsupported) result = std::optional(true);
+    if (block <= matches.last_shared_block) matches.common_blocks.insert(block);
   }
-  co_return result;
+  if (undecided_blocks.empty()) co_return matches;
+
+  const PartSummary& summary = comparison.held.part.summary;
+  comparison.request.row_time_range_ns = {summary.min_timestamp_ns, summary.max_timestamp_ns};
+  comparison.request.blocks = {*undecided_blocks.begin(), *undecided_blocks.rbegin()};
+  const auto row_digests = co_await read_digests(comparison);
+  if (!row_digests) co_return row_digests.get_error();
+  const auto& [own_rows, kept_rows] = *row_digests;
+  for (const BlockNumber block : undecided_blocks) {
+    if (!own_rows.values.contains(block) ||
+        (kept_rows.values.contains(block) && own_rows.values.at(block) == kept_rows.values.at(block))) {
+      matches.common_blocks.insert(block);
+    } else {
+      matches.is_forked |= !own_rows.has_deleted_rows && !kept_rows.has_deleted_rows;
+    }
+  }
+  co_return matches;
 }
 
-Task<Result<CompareBlockReply>> BlockComparison::serve_comparison(CompareBlockRequest request) {
-  const ChainRelation relation = log_.get_chain().relate_point(request.head);
-  const auto cover = parts_.find_cover({request.block, request.block});
-  if (log_.get_epoch() != request.epoch || relation == ChainRelation::kForked || relation == ChainRelation::kAhead ||
-      cover.empty()) {
-    co_return make_error(ErrorCode::kNotFound, "node {} does not hold block {} of epoch {} of shard {}", context_.node,
-                         request.block, request.epoch, request.shard);
+Task<Result<std::pair<BlockDigests, BlockDigests>>> BlockComparison::read_digests(Comparison comparison) {
+  const CompareBlockRequest& request = comparison.request;
+  const CallOptions options{.timeout = comparison.timeout, .is_bulk = true, .cancels_handler = true};
+  for (const NodeId node : comparison.nodes) {
+    auto kept = co_await call_node(core_.context.network, node, request, options);
+    if (!kept) continue;
+    auto own = co_await compute_digests(std::vector(1, comparison.held), request);
+    if (!own) co_return own.get_error();
+    co_return std::pair(std::move(*own), std::move(*kept));
   }
-  const VisiblePart& held = cover.front();
-  // An outdated file may hold rows that the sender has already omitted.
-  const bool may_send_row = !is_outdated(log_.get_state(), held.part);
-  auto row = co_await search_part(held, request.block, request.row);
-  CompareBlockReply reply{row && row->has_value(), held.part.omitted_row_count > 0};
-  if (row && !reply.has_row && reply.has_omitted_rows && may_send_row) {
-    row = co_await search_part(held, request.block, std::nullopt, kMaxSearchedGranuleCount);
-    if (row) reply.other_row = *row;
-  }
-  if (!row) co_return make_error(ErrorCode::kNotFound, "{}", row.get_error().message);
-  co_return reply;
+  co_return make_error(ErrorCode::kNotEnoughReplicas, "no replica of shard {} compared blocks {} to {}", core_.shard,
+                       request.blocks.first, request.blocks.last);
 }
 
-Task<Result<std::optional<RowSample>>> BlockComparison::search_part(VisiblePart held, BlockNumber block,
-                                                                    std::optional<RowSample> expected,
-                                                                    size_t max_granule_count) {
-  return run_work(context_.runtime, WorkClass::kTransfer,
-                  std::bind_front(find_row, std::ref(context_.file_system), std::move(held), block, std::move(expected),
-                                  max_granule_count));
+Task<Result<BlockDigests>> BlockComparison::serve_comparison(CompareBlockRequest request) {
+  const ChainRelation relation = core_.log.get_chain().relate_point(request.head);
+  if (core_.log.get_epoch() != request.epoch || relation == ChainRelation::kForked ||
+      relation == ChainRelation::kAhead || !core_.parts.holds_blocks(request.blocks)) {
+    co_return make_error(ErrorCode::kNotFound, "node {} does not hold blocks {} to {} of epoch {} of shard {}",
+                         core_.context.node, request.blocks.first, request.blocks.last, request.epoch, request.shard);
+  }
+  auto cover = core_.parts.find_cover(request.blocks);
+  if (request.row_time_range_ns) {
+    if (const Status status = core_.masks.attach_masks(cover); !status) co_return status.get_error();
+  }
+  co_return co_await compute_digests(std::move(cover), request);
+}
+
+Task<Result<BlockDigests>> BlockComparison::compute_digests(std::vector<VisiblePart> parts,
+                                                            CompareBlockRequest request) {
+  return run_work(core_.context.runtime, WorkClass::kTransfer,
+                  [&file_system = core_.context.file_system, parts = std::move(parts), request] {
+                    BlockDigests digests;
+                    for (const VisiblePart& held : parts) {
+                      digests.has_deleted_rows |= held.part.get_deleted_row_count() > 0;
+                      if (request.row_time_range_ns) {
+                        add_row_digests(file_system, held, request, digests);
+                      } else {
+                        add_key_digests(file_system, held, request.blocks, digests);
+                      }
+                    }
+                    return digests;
+                  });
 }
 
 }  // namespace wintrail

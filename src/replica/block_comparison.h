@@ -1,59 +1,67 @@
-// Compares two histories of a shard by their rows, where one has trimmed every entry that the other retains. Such a log
-// is nearly always a prefix of the longer one, but its files may be deleted only if it is. Both sides are here.
+// Compares two histories of a shard, where one has trimmed every entry that the other retains. Such a log is nearly
+// always a prefix of the longer one, but only the blocks that are shown to be common may be deleted. Both sides are
+// here.
 #pragma once
 
 #include "replica/part_set.h"
 
 namespace wintrail {
 
-// Identifies a row within its block.
-struct RowSample {
-  std::string service;
-  int64_t timestamp_ns = 0;
-  uint64_t message_checksum = 0;
+struct ShardCore;
 
-  bool operator==(const RowSample&) const = default;
-};
-
-struct CompareBlockReply {
-  bool has_row = false;
-  // If not: a deletion may have removed it. `other_row` is then one that the block still has, if the search found any.
-  bool has_omitted_rows = false;
-  std::optional<RowSample> other_row;
+struct BlockDigests {
+  // A block is absent if its batch keys have expired, or if it has no row.
+  std::map<BlockNumber, uint64_t> values;
+  bool has_deleted_rows = false;
 };
 
 struct CompareBlockRequest {
   static constexpr MessageType kType = MessageType::kCompareBlock;
-  using Reply = CompareBlockReply;
+  using Reply = BlockDigests;
 
   ShardId shard;
   // The history that the sender asks about.
   Epoch epoch;
   ChainPoint head;
-  BlockNumber block;
-  RowSample row;
+  BlockRange blocks;
+  // The digests cover the rows with timestamps in this inclusive range; without it, the insert time and the batch keys.
+  std::optional<std::pair<int64_t, int64_t>> row_time_range_ns;
+};
+
+struct BlockMatches {
+  // The blocks whose rows the kept history has, or has deleted.
+  std::set<BlockNumber> common_blocks;
+  // The histories are equal up to this block. 0 if the comparison does not show that.
+  BlockNumber last_shared_block;
+  // Some block differs, and no deletion explains that.
+  bool is_forked = false;
 };
 
 class BlockComparison {
  public:
-  BlockComparison(NodeContext& context, ShardLog& log, PartSet& parts) : context_(context), log_(log), parts_(parts) {}
+  explicit BlockComparison(ShardCore& core) : core_(core) {}
 
-  // Like find_branch_point for this log, but without a shared chain point it also compares the last block that passes
-  // for a common one with the copy of the replicas of `kept`. Fails if none of them answers.
-  Task<Result<std::optional<BranchPoint>>> locate_branch(const LogChain& kept);
-  Task<Result<CompareBlockReply>> serve_comparison(CompareBlockRequest request);
+  // Like find_branch_point for this log. Without a shared chain point, the result is the last block that the two states
+  // prove to be common.
+  Task<std::optional<BranchPoint>> locate_branch(const LogChain& kept);
+  // Compares `blocks` of an abandoned part with this log's. Fails unless this replica or a peer holds those.
+  Task<Result<BlockMatches>> compare_blocks(VisiblePart held, BlockRange blocks);
+  Task<Result<BlockDigests>> serve_comparison(CompareBlockRequest request);
 
  private:
-  Task<Result<bool>> may_be_common(const LogChain& kept, BlockNumber block);
-  // Yields whether both histories have the same `block`, or std::nullopt if their rows do not show it.
-  Task<Result<std::optional<bool>>> compare_block(const LogChain& kept, BlockNumber block);
-  Task<Result<std::optional<RowSample>>> search_part(VisiblePart held, BlockNumber block,
-                                                     std::optional<RowSample> expected,
-                                                     size_t max_granule_count = SIZE_MAX);
+  struct Comparison {
+    VisiblePart held;
+    CompareBlockRequest request;
+    ReplicaSet nodes;
+    Duration timeout{};
+  };
 
-  NodeContext& context_;
-  ShardLog& log_;
-  PartSet& parts_;
+  Task<Result<BlockMatches>> run_comparison(Comparison comparison);
+  // Yields the digests of `comparison.held`, and those of the first node that has any.
+  Task<Result<std::pair<BlockDigests, BlockDigests>>> read_digests(Comparison comparison);
+  Task<Result<BlockDigests>> compute_digests(std::vector<VisiblePart> parts, CompareBlockRequest request);
+
+  ShardCore& core_;
 };
 
 }  // namespace wintrail

@@ -15,6 +15,7 @@ constexpr uint64_t kRowsPerPass = 200'000;
 
 // Returns a request for each of `blocks`, with its rows, keys and insert time.
 std::vector<AppendBlockRequest> extract_blocks(FileSystem& file_system, const VisiblePart& held, BlockRange blocks) {
+  if (blocks.empty()) return {};
   const uint64_t first_index = blocks.first.value - held.part.blocks.first.value;
   const uint64_t block_count = blocks.last.value + 1 - blocks.first.value;
   std::vector<RowBatchBuilder> builders(block_count);
@@ -75,59 +76,80 @@ Task<> BranchRecovery::recover_parts() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
     while (!core_.log.get_abandoned_parts().empty()) {
-      if (!co_await recover_next_blocks(core_.log.get_abandoned_parts().front())) {
+      if (!co_await recover_part(core_.log.get_abandoned_parts().front())) {
         co_await sleep_for(core_.context.runtime, kRetryDelay);
       }
     }
   }
 }
 
-Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
+Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   NodeContext& context = core_.context;
   const LoggedPart& part = abandoned.part;
-  VisiblePart held{part, core_.parts.find_file(part.id)};
-  const Status has_mask = core_.masks.attach_masks({&held, 1});
-  if (!has_mask && core_.parts.find_file(part.mask->file_id)) co_return has_mask;
-  const uint64_t rows_per_block = (part.summary.row_count / (part.blocks.last.value + 1 - part.blocks.first.value)) + 1;
-  const BlockRange blocks{abandoned.next_block,
-                          std::min(part.blocks.last, abandoned.next_block + (kRowsPerPass / rows_per_block))};
-  Result<std::vector<AppendBlockRequest>> requests = Error{ErrorCode::kNotFound, "its file is missing"};
-  if (held.file) {
-    requests = co_await run_work(
-        context.runtime, WorkClass::kTransfer,
-        [&file_system = context.file_system, held, blocks] { return extract_blocks(file_system, held, blocks); });
-  }
-  if (!requests) {
-    const Error& error = requests.get_error();
-    if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
-    spdlog::error("shard {}: cannot recover part {} of an abandoned branch: {}", core_.shard, format_part_name(part),
-                  error.message);
+  BranchPoint& point = abandoned.branch_point;
+  if (part.blocks.last < core_.log.get_state().blocks.first && core_.log.knows_peer_clock() &&
+      has_expired(part.max_insert_time_ns)) {
     core_.log.record_recovery(part.blocks.last);
     co_return Ok{};
   }
-  BlockNumber block = blocks.first;
-  for (AppendBlockRequest& request : *requests) {
-    request.shard = core_.shard;
-    request.epoch = core_.log.get_epoch();
-    request.branch_point = {abandoned.branch_point.last_block};
-    request.fence_version = find_block_version(abandoned.branch_point.fences, block);
-    // Without keys the block is quarantined, so that no deleted line is appended.
-    if (!has_mask || abandoned.lacks_deletions) request.keys.clear();
-    // The kept log may have given the version of a fence that only this branch has to another change.
-    const BranchPoint& point = abandoned.branch_point;
-    if (request.fence_version >
-        std::max(find_block_version(point.fences, point.last_block), point.common_fence_version))
-      request.keys.clear();
-    const Status status = co_await recover_block(std::move(request), block, part.id);
-    if (!status) co_return status;
-    block = block + 1;
+  VisiblePart held{part, core_.parts.find_file(part.id)};
+  if (!held.file) co_return handle_read_error(abandoned, {ErrorCode::kNotFound, "its file is missing"});
+  const Status has_mask = core_.masks.attach_masks({&held, 1});
+  if (!has_mask && core_.parts.find_file(part.mask->file_id)) co_return has_mask;
+  abandoned.lacks_deletions |= !has_mask;
+
+  BlockRange blocks{abandoned.next_block, part.blocks.last};
+  Result<BlockMatches> matches = BlockMatches{};
+  if (point.is_lower_bound) matches = co_await core_.block_comparison.compare_blocks(held, blocks);
+  if (!matches) co_return handle_read_error(abandoned, matches.get_error());
+  core_.log.advance_branch_point(matches->last_shared_block);
+  point = core_.log.get_abandoned_parts().front().branch_point;
+
+  const uint64_t rows_per_block = (part.summary.row_count / (part.blocks.last.value + 1 - part.blocks.first.value)) + 1;
+  for (; blocks.first <= part.blocks.last; blocks.first = blocks.last + 1) {
+    while (matches->common_blocks.contains(blocks.first)) blocks.first = blocks.first + 1;
+    blocks.last = std::min(part.blocks.last, blocks.first + (kRowsPerPass / rows_per_block));
+    auto requests = co_await run_work(context.runtime, WorkClass::kTransfer,
+                                      std::bind_front(extract_blocks, std::ref(context.file_system), held, blocks));
+    if (!requests) co_return handle_read_error(abandoned, requests.get_error());
+    for (size_t index = 0; index < requests->size(); ++index) {
+      const BlockNumber block = blocks.first + index;
+      if (matches->common_blocks.contains(block)) continue;
+      const Status status = co_await recover_block(std::move((*requests)[index]), block, abandoned);
+      if (!status) co_return status;
+    }
+    core_.log.record_recovery(blocks.last);
   }
-  core_.log.record_recovery(blocks.last);
   co_return Ok{};
 }
 
-Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumber block, PartId part) {
+Status BranchRecovery::handle_read_error(const AbandonedPart& abandoned, const Error& error) {
+  if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) return error;
+  spdlog::error("shard {}: cannot recover part {} of an abandoned branch: {}", core_.shard,
+                format_part_name(abandoned.part), error.message);
+  core_.log.record_recovery(abandoned.part.blocks.last);
+  return Ok{};
+}
+
+bool BranchRecovery::has_expired(int64_t insert_time_ns) const {
+  const Duration retention = core_.get_retention().duration;
+  return retention > 0s && core_.log.get_time_bounds().min_time_ns - insert_time_ns > retention.count();
+}
+
+Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumber block,
+                                           const AbandonedPart& abandoned) {
   NodeContext& context = core_.context;
+  const PartId part = abandoned.part.id;
+  const BranchPoint& point = abandoned.branch_point;
+  request.shard = core_.shard;
+  request.epoch = core_.log.get_epoch();
+  request.branch_point = {point.last_block};
+  request.fence_version = find_block_version(point.fences, block);
+  // Without keys the block is quarantined, so that no deleted line is appended.
+  if (abandoned.lacks_deletions) request.keys.clear();
+  // The kept log may have given the version of a fence that only this branch has to another change.
+  if (request.fence_version > std::max(find_block_version(point.fences, point.last_block), point.common_fence_version))
+    request.keys.clear();
   const std::shared_ptr<const ClusterMap> map = context.directory.get_map();
   if (map->nodes.at(context.node.value).state == NodeState::kRemoved) request.quarantine_id = {block, part};
   Result<bool> is_stored = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no replica", core_.shard);
@@ -161,9 +183,7 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
     Status status = core_.check_proposal();
     if (status) status = co_await deduplicator_.complete_index();
     if (!status) co_return status.get_error();
-    const Duration retention = core_.get_retention().duration;
-    if (retention > 0s && core_.log.get_time_bounds().min_time_ns - request.insert_time_ns > retention.count())
-      co_return true;
+    if (has_expired(request.insert_time_ns)) co_return true;
 
     std::vector<BlockNumber> blocks;
     for (const BatchKey& key : request.keys) {

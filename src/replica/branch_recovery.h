@@ -36,8 +36,11 @@ class BranchRecovery {
 
  private:
   Task<> recover_parts();
-  Task<Status> recover_next_blocks(AbandonedPart abandoned);
-  Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part);
+  Task<Status> recover_part(AbandonedPart abandoned);
+  // Ends the recovery of a file that is damaged or gone. Returns any other error.
+  Status handle_read_error(const AbandonedPart& abandoned, const Error& error);
+  bool has_expired(int64_t insert_time_ns) const;
+  Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, const AbandonedPart& abandoned);
   Task<Status> quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part);
   Task<Result<bool>> append_block(AppendBlockRequest request);
   Task<Result<Proposal>> build_proposal(AppendBlockRequest request);

@@ -20,6 +20,8 @@ struct AbandonedPart {
   BlockNumber next_block;
   // Its branch may have deleted rows that neither its file nor its mask leaves out.
   bool lacks_deletions = false;
+  // The end of its branch's log. An earlier release recorded none.
+  EpochPosition branch_end;
 };
 
 struct LogFileHeader {

@@ -150,6 +150,9 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
     if (!status) co_return status.get_error();
   }
   const Baseline baseline = get_baseline();
+  // An append that fails ends the session, because a late copy of it may commit on a fork.
+  if (entry.type == EntryType::kCreatePart && session_generation_ == baseline.generation)
+    entry.session_id = std::exchange(session_id_, std::nullopt);
   const EncodedEntry encoded = encode_entry(entry);
   auto conflict = co_await store_.append_entry(baseline.head.epoch, encoded, select_trim_position(), max_delay);
   Status status = Ok{};
@@ -161,6 +164,10 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
                                conflict->value_or(LogSlice{StoreHead{baseline.head.epoch, encoded.point}, {encoded}}));
   }
   const ChainRelation relation = log_.get_chain().relate_point(encoded.point);
+  if (relation == ChainRelation::kContained && entry.type == EntryType::kCreatePart) {
+    session_id_ = entry.session_id.value_or(encoded.point.hash);
+    session_generation_ = log_.get_generation();
+  }
   if (relation == ChainRelation::kContained) co_return true;
   if (status && relation == ChainRelation::kForked) {
     ++context_.statistics.append_conflict_count;

@@ -76,6 +76,9 @@ class LogFollower {
   Epoch highest_peer_epoch_;
   // The last mismatch, or else the generation of the log that last matched the store.
   Result<std::optional<uint64_t>> store_comparison_{std::nullopt};
+  // The WriterSession that the next block continues, if the log is still in that generation.
+  std::optional<ChainHash> session_id_;
+  uint64_t session_generation_ = 0;
   TaskScope tasks_;
 };
 

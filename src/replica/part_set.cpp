@@ -155,10 +155,11 @@ void PartSet::remove_obsolete_files(bool has_matched_store, bool are_peers_compl
     if (cleanup.position > unsaved_position) break;
     if (cleanup.blocks.first == BlockNumber(0)) remove_covered_parts(cleanup);
   }
-  if ((!missing_.empty() && !are_peers_complete) || !log_.is_current() || !log_.get_abandoned_parts().empty()) return;
+  const bool may_hold_last_copy = !missing_.empty() || !log_.get_abandoned_parts().empty();
+  if ((may_hold_last_copy && !are_peers_complete) || !log_.is_current()) return;
   remove_unlogged_parts(has_matched_store,
                         std::max(log_.get_gc_position(), are_peers_complete ? unsaved_position : Position(0)));
-  if (!missing_.empty()) return;
+  if (may_hold_last_copy) return;
   for (const auto& [id, quarantined] : std::exchange(quarantined_, {})) quarantined.held.file->is_kept = false;
 }
 
@@ -309,10 +310,14 @@ void PartSet::remove_covered_parts(const Cleanup& cleanup) {
 void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position) {
   if (gc_position < mask_release_position_) return;
   const ShardState& state = log_.get_state();
-  const auto mask_files = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
+  auto needed_files = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
+  for (const AbandonedPart& abandoned : log_.get_abandoned_parts()) {
+    needed_files.emplace(abandoned.part.id, abandoned.part);
+    needed_files.merge(list_mask_files({&abandoned.part, 1}));
+  }
   for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {
     auto& [id, unlogged] = *entry++;
-    if (mask_files.contains(id)) continue;
+    if (needed_files.contains(id)) continue;
     // An idle shard would never reach the last position, and would keep the expired rows.
     const bool has_expired =
         unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first && gc_position == log_.get_position();

@@ -7,8 +7,8 @@
 // - a held logged part covers it, or the log dropped its blocks. For a drop, get_unsaved_gc_position suffices,
 //   as it does below once two peers hold every missing part;
 // - it is unlogged and can no longer be committed, and no target part is missing, or two peers hold them all. The log
-//   has then passed its last position, or dropped some of its blocks. None is deleted while the log has abandoned
-//   parts.
+//   has then passed its last position, or dropped some of its blocks. Abandoned parts stay, and count as missing
+//   ones do.
 //
 // A mask file counts as unlogged, and is kept while a target part refers to it. A part that a rewrite has replaced
 // becomes unlogged too.

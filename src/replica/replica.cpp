@@ -94,7 +94,7 @@ Task<Result<bool>> Replica::serve_request(NodeId /*sender*/, AppendBlockRequest 
   return recovery_.serve_append(std::move(request));
 }
 
-Task<Result<CompareBlockReply>> Replica::serve_request(NodeId /*sender*/, CompareBlockRequest request) {
+Task<Result<BlockDigests>> Replica::serve_request(NodeId /*sender*/, CompareBlockRequest request) {
   return core_.block_comparison.serve_comparison(std::move(request));
 }
 

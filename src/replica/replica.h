@@ -29,7 +29,7 @@ class Replica {
   Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
   Task<Result<LogReport>> serve_request(NodeId sender, FenceLogRequest request);
   Task<Result<bool>> serve_request(NodeId sender, AppendBlockRequest request);
-  Task<Result<CompareBlockReply>> serve_request(NodeId sender, CompareBlockRequest request);
+  Task<Result<BlockDigests>> serve_request(NodeId sender, CompareBlockRequest request);
   Task<Result<RoutingVersion>> serve_request(NodeId sender, ChangeRoutingRequest request);
   Task<Result<KeyFilter>> serve_request(NodeId sender, ReadKeyFilterRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);

@@ -20,7 +20,7 @@ struct ShardCore {
         parts(context, log, changed),
         verifier(context, parts),
         follower(context, log),
-        block_comparison(context, log, parts),
+        block_comparison(*this),
         start_verifier(context, log, follower, block_comparison),
         masks(*this) {}
 

@@ -127,13 +127,20 @@ void ShardLog::record_recovery(BlockNumber last_block) {
   request_rewrite();
 }
 
+void ShardLog::advance_branch_point(BlockNumber last_block) {
+  for (AbandonedPart& abandoned : abandoned_parts_) {
+    if (abandoned.branch_end != abandoned_parts_.front().branch_end) break;
+    abandoned.branch_point.last_block = std::max(abandoned.branch_point.last_block, last_block);
+  }
+}
+
 void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& point) {
   if (point) {
     for (const VisiblePart& held : observer_->find_cover({point->last_block + 1, get_state().blocks.last})) {
       if (std::ranges::count(chain.get_state().parts, held.part.id, &LoggedPart::id) > 0) continue;
-      abandoned_parts_.push_back(
-          {held.part, *point, std::max(held.part.blocks.first, point->last_block + 1),
-           count_deleted_rows(get_state(), held.part.blocks) > held.part.get_deleted_row_count()});
+      abandoned_parts_.push_back({held.part, *point, std::max(held.part.blocks.first, point->last_block + 1),
+                                  count_deleted_rows(get_state(), held.part.blocks) > held.part.get_deleted_row_count(),
+                                  EpochPosition(get_epoch(), get_position())});
     }
   }
   chain_ = std::move(chain);

@@ -92,6 +92,8 @@ class ShardLog {
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
   // The blocks of the first abandoned part have been handled up to `last_block`.
   void record_recovery(BlockNumber last_block);
+  // The branch of the first abandoned part equals the kept history up to `last_block`.
+  void advance_branch_point(BlockNumber last_block);
   void fence_epoch(Epoch epoch);
   // Applies `entry` if it directly follows the head and the log is not fenced.
   void apply_committed_entry(EncodedEntry entry);

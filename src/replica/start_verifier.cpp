@@ -227,7 +227,6 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
   const ChainPoint head = checkpoint.state.head;
   const ChainPoint own_head = log_.get_state().head;
   const auto branch_point = co_await block_comparison_.locate_branch(*chain);
-  if (!branch_point) co_return branch_point.get_error();
   const auto slice = co_await store_.read_entries_after(head.position);
   if (!slice) co_return slice.get_error();
   if (!slice->head || slice->head->epoch != checkpoint.epoch ||
@@ -249,7 +248,7 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
     spdlog::warn("shard {}: rebuilding from position {}, with {} parts", log_.get_shard(), head.position,
                  checkpoint.state.parts.size());
   }
-  if (!is_known) log_.replace_chain(std::move(*chain), *branch_point);
+  if (!is_known) log_.replace_chain(std::move(*chain), branch_point);
   log_.finish_checkpoint();
   co_return Ok{};
 }

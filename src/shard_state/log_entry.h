@@ -83,6 +83,8 @@ struct LogEntry {
   std::optional<DeletionStep> deletion;
   // kSetRetention: the new setting. kDropRange: the one under which its blocks have expired.
   std::optional<RetentionSetting> retention;
+  // kCreatePart: the WriterSession that it continues. Without one, it starts a session.
+  std::optional<ChainHash> session_id;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

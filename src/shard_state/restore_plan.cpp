@@ -204,7 +204,7 @@ std::optional<ChainPoint> RestorePlan::find_agreed_point(Epoch epoch) const {
 }
 
 // A log that ends before all that another retains is taken for its prefix: a branch that was never acknowledged is
-// short. Its holder verifies that by the rows before it deletes any; see BlockComparison.
+// short. Its holder verifies that before it deletes any block; see BlockComparison.
 bool RestorePlan::is_extended(const LogChain& chain) const {
   const ChainPoint head = chain.get_state().head;
   return std::ranges::any_of(chains_, [&](const auto& pair) {

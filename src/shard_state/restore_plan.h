@@ -49,6 +49,8 @@ struct BranchPoint {
   RoutingFences fences;
   // Fences up to this version mean the same in both histories, even if they follow `last_block`.
   RoutingVersion common_fence_version;
+  // The entries that would show the fork have been trimmed, so later blocks may be common too.
+  bool is_lower_bound = false;
 };
 
 // Returns std::nullopt if `kept` contains every block of `chain`.

@@ -132,6 +132,8 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
     case EntryType::kCreatePart:
       state.parts.push_back(entry.part);
       state.blocks.last = entry.part.blocks.last;
+      record_session(state.writer_sessions, {entry.session_id.value_or(encoded.point.hash), state.blocks.last},
+                     state.blocks.first);
       break;
     case EntryType::kMergeParts:
       state.parts.insert(erase_target_parts(state, entry.part.blocks), entry.part);

@@ -6,6 +6,7 @@
 
 #include "common/result.h"
 #include "shard_state/log_entry.h"
+#include "shard_state/writer_session.h"
 
 namespace wintrail {
 
@@ -23,6 +24,8 @@ struct ShardState {
   RoutingState routing;
   DeletionLog deletion_log;
   RetentionSetting retention;
+  // An earlier release drops these from its checkpoints, so replicas may differ in them.
+  WriterSessions writer_sessions;
 
   bool operator==(const ShardState&) const = default;
 };
