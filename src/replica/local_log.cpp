@@ -15,10 +15,12 @@ constexpr const char* kForeignLogFileName = "log.foreign";
 // Far above the size of an entry's record. It bounds the bytes that are hashed at each offset.
 constexpr size_t kMaxEntryRecordBytes = 1024;
 
-bool contains_record(std::string_view bytes) {
+// A power cut can keep any pages of the last append, so only a marker proves that the bytes before it were fsynced.
+bool contains_later_append(std::string_view bytes, bool has_append_markers) {
   for (; !bytes.empty(); bytes.remove_prefix(1)) {
     std::string_view candidate = bytes.substr(0, kMaxEntryRecordBytes);
-    if (consume_record(candidate)) return true;
+    const auto record = consume_record(candidate);
+    if (record && (!has_append_markers || *record == kAppendMarker)) return true;
   }
   return false;
 }
@@ -33,8 +35,10 @@ LogFileContents parse_log_file(std::string_view bytes) {
     throw_failure(ErrorCode::kUnsupported, "the local log's format version is not {}", int{kLogFileFormatVersion});
   }
   contents.header = decode_value<LogFileHeader>(header->substr(1));
-  while (const auto entry = consume_record(bytes)) contents.entries.emplace_back(*entry);
-  contents.is_damaged = contains_record(bytes);
+  while (const auto entry = consume_record(bytes)) {
+    if (*entry != kAppendMarker) contents.entries.emplace_back(*entry);
+  }
+  contents.is_damaged = contains_later_append(bytes, contents.header.has_append_markers);
   return contents;
 }
 
@@ -72,6 +76,7 @@ bool LocalLog::prepare_missing_file() {
 
 void LocalLog::rewrite_file(LogFileHeader header) {
   header.genesis = genesis_;
+  header.has_append_markers = true;
   std::string bytes;
   append_record(bytes, kLogFileFormatVersion + encode_value(header));
   const std::scoped_lock lock(mutex_);
@@ -83,6 +88,7 @@ void LocalLog::rewrite_file(LogFileHeader header) {
 
 void LocalLog::append_entries(const std::vector<std::string>& entries) {
   std::string bytes;
+  append_record(bytes, kAppendMarker);
   for (const std::string& entry : entries) append_record(bytes, entry);
   const std::scoped_lock lock(mutex_);
   const uint64_t byte_count = std::exchange(byte_count_, std::nullopt).value_or(0) + bytes.size();

@@ -1,5 +1,5 @@
-// A replica's log file: a LogFileHeader record, then one record for each later entry (see common/record.h).
-// It blocks, for worker threads, and throws Failure.
+// A replica's log file: a LogFileHeader record, then the appends. An append is a marker record and one record for each
+// entry (see common/record.h). It blocks, for worker threads, and throws Failure.
 #pragma once
 
 #include <memory>
@@ -12,6 +12,9 @@
 #include "shard_state/restore_plan.h"
 
 namespace wintrail {
+
+// An entry without fields. Earlier releases skip it, because it does not follow the head.
+inline constexpr std::string_view kAppendMarker("\1\0\0\0\0", 5);
 
 // A part of a branch that restore-log did not keep. Its file stays until BranchRecovery has handled its blocks.
 struct AbandonedPart {
@@ -35,12 +38,14 @@ struct LogFileHeader {
   ChainPoint genesis;
   LogProvenance provenance;
   std::deque<AbandonedPart> abandoned_parts;
+  // False in the files of earlier releases.
+  bool has_append_markers = false;
 };
 
 struct LogFileContents {
   LogFileHeader header;
   std::vector<std::string> entries;
-  // An intact record follows a damaged one, so this is not merely the torn end of an append that was never confirmed.
+  // A later append follows a damaged record, so this is not merely the torn end of an append that was never confirmed.
   bool is_damaged = false;
 };
 

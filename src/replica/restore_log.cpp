@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <set>
 
 #include "coordination/log_store.h"
@@ -73,6 +74,7 @@ class ShardRestore {
       };
       (co_await environment_.directory.update_map(restore_routing)).throw_if_error();
     }
+    co_await place_sources(plan);
     const Position position = checkpoint.state.head.position;
     (co_await store_.replace_log(replaced.bytes, std::move(checkpoint), make_evidence())).throw_if_error();
     spdlog::warn("shard {}: restored the log of node {} as epoch {}, at position {}", shard_, plan.get_source(), epoch,
@@ -114,6 +116,31 @@ class ShardRestore {
     }
     (co_await store_.reset_log(*map, epoch, replaced.bytes, evidence)).throw_if_error();
     co_return ShardRestoreReport{shard_, true, epoch};
+  }
+
+  // Replicas rebuild only from the nodes that the map lists, so a retired node that they need becomes a retiring one.
+  Task<> place_sources(const RestorePlan& plan) {
+    const ReplicaSet sources = plan.list_other_sources(list_placed_nodes());
+    if (sources.empty()) co_return;
+    const ReplicaSet& logged_nodes = reports_.at(plan.get_source()).checkpoint.state.replicas;
+    const auto add_sources = [&](ClusterMap& map) {
+      if (shard_.value >= map.shards.size()) return;
+      ShardPlacement& placement = map.shards[shard_.value];
+      for (const NodeId source : sources) {
+        if (source.value >= map.nodes.size() || contains_node(placement.replicas, source) ||
+            contains_node(placement.retiring_replicas, source)) {
+          continue;
+        }
+        // The incoming replica ends the move once it holds every part.
+        if (placement.retiring_replicas.empty()) {
+          placement.incoming_replica = std::ranges::max(placement.replicas, {}, [&](NodeId node) {
+            return std::pair(!contains_node(logged_nodes, node), reports_.contains(node));
+          });
+        }
+        placement.retiring_replicas.push_back(source);
+      }
+    };
+    (co_await environment_.directory.update_map(add_sources)).throw_if_error();
   }
 
   Task<Ok> collect_report(NodeId node, FenceLogRequest request) {
@@ -227,10 +254,17 @@ class ShardRestore {
     });
   }
 
+  // True if the shard will start by itself, once its nodes have opened their replicas.
+  bool is_first_start_pending(const RestorePlan& plan) const {
+    return is_store_log_initial_ && !plan.find_later_retirement() &&
+           have_same_nodes(reports_.at(plan.get_source()).checkpoint.state.replicas, list_placed_nodes());
+  }
+
   bool is_waiting_for_missing_node(const RestorePlan& plan) const {
     const auto lacks_evidence = [](const auto& pair) { return pair.second.lacks_evidence; };
     return count_current_voters(plan) < 2 &&
-           (!list_missing_nodes(plan).empty() || std::ranges::any_of(reports_, lacks_evidence));
+           (!list_missing_nodes(plan).empty() ||
+            (std::ranges::any_of(reports_, lacks_evidence) && !is_first_start_pending(plan)));
   }
 
   void check_missing_nodes(const ReplicaSet& nodes) const {
@@ -300,9 +334,11 @@ Task<ShardRestoreReport> restore_shard(NodeEnvironment environment, ShardId shar
 }  // namespace
 
 bool is_initial_log(const LogChain& chain, const ClusterMap& map) {
-  const auto& entries = chain.get_recent_entries();
-  return chain.get_state().head.position == Position(0) ||
-         (!entries.empty() && entries.back().entry.epoch_start && entries.back().entry.id == map.cluster_id.value);
+  for (const EncodedEntry& encoded : chain.get_recent_entries() | std::views::reverse) {
+    if (!encoded.entry.epoch_start) return false;
+    if (encoded.entry.id == map.cluster_id.value || encoded.entry.previous.position == Position(0)) return true;
+  }
+  return chain.get_state().head.position == Position(0);
 }
 
 std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes) {

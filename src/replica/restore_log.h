@@ -22,7 +22,7 @@ struct ShardRestoreReport {
 // them empty or damaged, or else `consent`. With consent it also starts the replicas that wait for a given-up node.
 Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, RestoreConsent consent);
 
-// True if `chain` has no entry since the bootstrap: it is empty, or ends in the StartEpoch of a backup's restore.
+// True if `chain` has only StartEpoch entries since the bootstrap, which may have restored a backup.
 bool is_initial_log(const LogChain& chain, const ClusterMap& map);
 
 // Names the machines of `nodes`, and the command that gives them up.

@@ -87,6 +87,11 @@ ReplicaSet ShardLog::list_predecessors() const {
   return is_incomplete() && placement.incoming_replica == context_.node ? placement.retiring_replicas : ReplicaSet();
 }
 
+void ShardLog::mark_complete() {
+  provenance_.is_incomplete = false;
+  request_rewrite();
+}
+
 void ShardLog::mark_lost() {
   if (is_current()) provenance_.last_current_position = get_position();
   if (std::exchange(phase_, ReplicaPhase::kAwaitingCheckpoint) != ReplicaPhase::kAwaitingCheckpoint) request_rewrite();

@@ -77,6 +77,8 @@ class ShardLog {
   // shard before and deleted its log, so their logs must answer for it.
   ReplicaSet list_predecessors() const;
 
+  // Ends is_incomplete without making the replica current.
+  void mark_complete();
   // The transitions of ReplicaPhase.
   void mark_lost();
   void finish_checkpoint() { phase_ = ReplicaPhase::kVerifyingCheckpoint; }

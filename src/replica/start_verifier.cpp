@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kPeerTimeout = 1s;
 constexpr Duration kCheckpointTimeout = 5s;
+constexpr Duration kSaveTimeout = 30s;
 // A delayed write can replace the evidence with that of an earlier incarnation, so it is recorded again, ever less
 // often.
 constexpr Duration kMinEvidenceCheckDelay = 5s;
@@ -83,7 +84,7 @@ Task<> StartVerifier::verify_log() {
   if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) co_return;
   lacks_evidence_ = !has_evidence && has_store_matched && (survey.has_retired_node || needs_store);
   if (has_evidence) {
-    if (context_.directory.may_start_replicas()) log_.mark_current();
+    if (context_.directory.may_start_replicas()) co_await finish_start();
   } else if (!survey.silent_nodes.empty()) {
     awaited_nodes_ = std::move(survey.silent_nodes);
     problem_ = fmt::format("shard {} cannot rule out that this disk and the store were rolled back: {}",
@@ -98,6 +99,15 @@ Task<> StartVerifier::verify_log() {
         survey.has_retired_node ? "a node that its log names has retired from it"
                                 : "two local logs were empty or damaged");
   }
+}
+
+Task<> StartVerifier::finish_start() {
+  // A new shard's third log may still be empty. If this one were empty after a restart too, the shard could not start.
+  if (log_.is_lost() && log_.get_state().blocks.last == BlockNumber(0)) {
+    log_.mark_complete();
+    if (!co_await log_.wait_for_save(context_.get_time() + kSaveTimeout)) co_return;
+  }
+  if (log_.get_phase() != ReplicaPhase::kAwaitingCheckpoint) log_.mark_current();
 }
 
 ReplicaSet StartVerifier::list_possible_confirmers() const {
@@ -203,7 +213,9 @@ Task<Status> StartVerifier::rebuild_log() {
     }
   }
   std::vector<std::pair<NodeId, ReplicaStatus>> peers;
+  bool have_all_answered = true;
   while (auto reply = co_await calls.wait_for_result()) {
+    have_all_answered &= static_cast<bool>(reply->second);
     if (reply->second && reply->second->epoch != Epoch(0)) peers.emplace_back(reply->first, std::move(*reply->second));
   }
   std::ranges::sort(peers, std::greater(), [](const auto& peer) {
@@ -214,10 +226,29 @@ Task<Status> StartVerifier::rebuild_log() {
         co_await call_node(context_.network, node, ReadCheckpointRequest{shard}, {.timeout = kCheckpointTimeout});
     if (checkpoint && co_await install_checkpoint(std::move(*checkpoint))) co_return Ok{};
   }
-  // Until it is first trimmed, the store alone holds the whole log.
-  const auto genesis = co_await store_.read_genesis(context_.directory.get_map());
+  const Status status = co_await install_genesis();
+  problem_.clear();
+  if (!status && status.get_error().code == ErrorCode::kConflict && have_all_answered && peers.empty()) {
+    problem_ = fmt::format(
+        "no replica of shard {} has a local log that the store's continues; check that their disks are mounted, then "
+        "run wintrail admin restore-log",
+        shard);
+  }
+  co_return status;
+}
+
+// Until it is first trimmed, the store alone holds the whole log.
+Task<Status> StartVerifier::install_genesis() {
+  auto genesis = co_await store_.read_genesis(context_.directory.get_map());
   if (!genesis) co_return genesis.get_error();
   if (!*genesis) co_return follower_.record_store_mismatch("it is missing");
+  // restore-log may have started an epoch before the shard's first start, from a log that has been lost since.
+  const auto slice = co_await store_.read_entries_after(Position(0));
+  if (slice && !slice->entries.empty() && slice->head->is_epoch_confirmed((*genesis)->epoch) &&
+      log_.get_position() == Position(0) &&
+      std::ranges::all_of(slice->entries, [](const auto& encoded) { return encoded.entry.epoch_start.has_value(); })) {
+    (*genesis)->epoch = slice->head->epoch;
+  }
   co_return co_await install_checkpoint(**genesis);
 }
 

@@ -44,6 +44,7 @@ class StartVerifier {
 
   Task<> run_verification();
   Task<> verify_log();
+  Task<> finish_start();
   ReplicaSet list_possible_confirmers() const;
   Task<PeerSurvey> survey_peers(ReplicaSet peers);
   Task<Ok> survey_peer(NodeId peer, PeerSurvey& survey);
@@ -51,6 +52,7 @@ class StartVerifier {
   Task<> maintain_store_evidence();
   Task<bool> record_store_evidence(StoreIncarnation incarnation);
   Task<Status> rebuild_log();
+  Task<Status> install_genesis();
   Task<Status> install_checkpoint(Checkpoint checkpoint);
 
   NodeContext& context_;

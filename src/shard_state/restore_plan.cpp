@@ -86,6 +86,28 @@ ReplicaSet RestorePlan::list_missing_nodes() const {
   return nodes;
 }
 
+ReplicaSet RestorePlan::list_other_sources(const ReplicaSet& nodes) const {
+  std::set<PartId> missing_files;
+  for (const LoggedPart& part : get_kept_chain().get_state().parts) {
+    missing_files.insert(part.id);
+    if (part.mask) missing_files.insert(part.mask->file_id);
+  }
+  bool is_log_missing = true;
+  for (const auto& [node, report] : reports_) {
+    if (!contains_node(nodes, node)) continue;
+    is_log_missing &= report.checkpoint.state.head != get_kept_chain().get_state().head;
+    for (const PartId id : report.held_parts) missing_files.erase(id);
+  }
+  ReplicaSet sources;
+  for (const auto& [node, report] : reports_) {
+    if ((is_log_missing && node == source_) ||
+        std::ranges::any_of(report.held_parts, [&](PartId id) { return missing_files.contains(id); })) {
+      sources.push_back(node);
+    }
+  }
+  return sources;
+}
+
 Status RestorePlan::check_log_count() const {
   const ReplicaSet& voters = get_voters(get_kept_chain().get_state());
   // Two voters can have replaced all three, and then other nodes hold lines that no report knows of.

@@ -65,6 +65,8 @@ class RestorePlan {
   NodeId get_source() const { return source_; }
   // The replicas that have not answered, and so may hold acknowledged entries that no report has.
   ReplicaSet list_missing_nodes() const;
+  // The nodes outside `nodes` that have the kept log, or one of its files that none of `nodes` holds.
+  ReplicaSet list_other_sources(const ReplicaSet& nodes) const;
   // Fails if so many disks were found empty or damaged, or so many voters are missing, that an acknowledged entry may
   // be in no log.
   Status check_log_count() const;

@@ -16,7 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   while (input.remaining_bytes() > 0) {
     const std::string entry = input.ConsumeRandomLengthString();
     append_record(file, entry);
-    if (file.size() <= damaged_offset) intact_entries.push_back(entry);
+    if (file.size() <= damaged_offset && entry != kAppendMarker) intact_entries.push_back(entry);
   }
   if (damaged_offset < file.size()) file[damaged_offset] ^= 1;
   const auto contents = capture_failure([&] { return parse_log_file(file); });

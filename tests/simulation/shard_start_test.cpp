@@ -1,0 +1,119 @@
+// Shards that must start again: after a first start that faults interrupted, and after a restore from a retired node.
+#include <gmock/gmock.h>
+
+#include "coordination/placement.h"
+#include "simulation/routed_client.h"
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+constexpr ShardId kAddedShard{1};
+
+class ShardStart : public Scenario {
+ protected:
+  ShardStart() {
+    options.max_shard_count = 2;
+    options.replica.log_retention_entries = 8;
+  }
+
+  void fail_writes(NodeId node, const std::string& path_prefix) {
+    cluster->get_disk(node).set_fault_hook([path_prefix](FileOperation operation, const std::string& path) {
+      return operation != FileOperation::kRead && path.starts_with(path_prefix) ? std::optional(ErrorCode::kDiskFull)
+                                                                                : std::nullopt;
+    });
+  }
+
+  // Leaves A with the only log of kAddedShard, since a node opens an added shard only after it has saved the map.
+  void add_unstarted_shard() {
+    start_cluster();
+    for (const NodeId node : {kNodeB, kNodeC}) fail_writes(node, fmt::format("{}/cluster_map", kDataDirectory));
+    ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) { append_shards(map, 2, {}); })));
+    cluster->run_for(3s);
+  }
+
+  void restore_unstarted_shard() {
+    add_unstarted_shard();
+    cluster->kill_node(kNodeC);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {{kNodeC}})));
+    ASSERT_EQ(cluster->get_store_head(kAddedShard)->epoch, Epoch(2));
+  }
+
+  // It ends the store's incarnation, and with it the evidence.
+  void cut_all_power() {
+    for (const NodeId node : cluster->get_nodes()) {
+      cluster->cut_power(node);
+      cluster->get_disk(node).set_fault_hook({});
+    }
+    cluster->get_store().set_quorum(false);
+    cluster->run_for(10s);
+    heal_faults();
+  }
+};
+
+TEST_F(ShardStart, RestoreLeavesAShardWhoseNodesHaveNotOpenedIt) {
+  add_unstarted_shard();
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));
+  EXPECT_EQ(cluster->get_store_head(kAddedShard)->epoch, Epoch(1));
+  cut_all_power();
+  expect_convergence();
+}
+
+TEST_F(ShardStart, RestoreBeforeTheFirstStartNeedsNoSecondOneAfterAPowerCut) {
+  restore_unstarted_shard();
+  cut_all_power();
+  expect_convergence();
+}
+
+TEST_F(ShardStart, RestoreBeforeTheFirstStartSurvivesTheLossOfItsSource) {
+  restore_unstarted_shard();
+  cluster->replace_disk(kNodeA);
+  cut_all_power();
+  expect_convergence();
+}
+
+TEST_F(ShardStart, ReplicaThatCannotSaveItsFirstLogDoesNotVote) {
+  start_cluster();
+  fail_writes(kNodeB, get_shard_directory(kAddedShard) + "/log");
+  fail_writes(kNodeC, fmt::format("{}/cluster_map", kDataDirectory));
+  (void)cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2));
+  cluster->run_for(5s);
+  cut_all_power();
+  expect_convergence();
+}
+
+TEST_F(ShardStart, StatusAdvisesARestoreIfNoLogIsLeft) {
+  start_cluster();
+  insert_pieces(kNodeA, 30);
+  cluster->disable_checks();
+  for (const NodeId node : cluster->get_nodes()) cluster->replace_disk(node);
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_THAT(get_status(kNodeA).problem, testing::HasSubstr("restore-log"));
+}
+
+TEST_F(ShardStart, ReplicasRebuildFromARestoredLogOfARetiredNode) {
+  options.node_count = 4;
+  start_cluster();
+  cluster->kill_node(kNodeB);
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+  insert_pieces(kNodeA, 30);
+  // C keeps its replica, and follows the log, until B is complete.
+  cluster->run_for(10s);
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeD);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeD);
+  cluster->run_for(10s);
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeB, {{kNodeA}}));
+  ASSERT_TRUE(status) << status.get_error().message;
+  wait_until([&] { return get_status(kNodeD).state == ReplicaState::kActive; });
+  heal_faults();
+  expect_convergence();
+}
+
+}  // namespace
+}  // namespace wintrail
