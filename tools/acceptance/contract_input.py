@@ -128,7 +128,8 @@ def _check_malformed_lines(cluster: LocalCluster) -> None:
     cluster.expect_equal("IN5", "invalid UTF-8", [[line["message"] for line in cluster.read_service("utf8")],
                                                   len(answer["warnings"])], [["a\ufffd\ufffdb", "\ufffd"], 1])
     answer = cluster.insert(b"text\n" * 150, service="many").parse_json()
-    cluster.expect_equal("IN5", "warnings", [len(answer["warnings"]), answer.get("omitted_warnings")], [100, 50])
+    cluster.expect_equal("IN5", "2 KiB of warnings", [
+        [warning["line"] for warning in answer["warnings"]], answer.get("omitted_warnings")], [list(range(1, 25)), 126])
     texts = [f"  line {index}" for index in range(3000)]
     answer = cluster.insert("\n".join(texts).encode(), {"Content-Type": "text/plain"}, service="text").parse_json()
     cluster.expect_equal("IN5", "plain text keeps its order", [answer["warnings"], [
