@@ -1,6 +1,7 @@
 #include "cli/context_lines.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <span>
@@ -12,6 +13,7 @@ namespace wintrail {
 namespace {
 
 constexpr int64_t kContextRangeNs = Duration(24h).count();
+constexpr std::array<std::string_view, 2> kServiceLabels = {"service", "service_name"};
 
 std::string make_selector(std::string_view label, std::string_view service) {
   std::string selector = fmt::format("{{{}=", label);
@@ -47,14 +49,23 @@ std::vector<std::string> merge_lines(const std::vector<std::string>& first, cons
   return merged;
 }
 
-// Yields, oldest first, the lines that `search` yields with any of `selectors` as its query.
-Task<std::vector<std::string>> read_union(ApiClient& client, LogSearch search, std::vector<std::string> selectors) {
-  std::vector<std::string> lines;
-  for (const std::string& selector : selectors) {
-    search.logql = selector;
-    lines = merge_lines(lines, (co_await read_lines(client, search)).lines);
+// Yields, oldest first, at least search.limit lines of `service` that the query matches, or all of them.
+Task<std::vector<std::string>> read_service_lines(ApiClient& client, LogSearch search, std::string service) {
+  for (const uint64_t min_line_count = search.limit;; search.limit *= 4) {
+    LineRange range = co_await read_lines(client, search);
+    std::erase_if(range.lines, [&](const std::string& line) { return parse_result_line(line).service != service; });
+    if (!range.has_more || range.lines.size() >= min_line_count) co_return std::move(range.lines);
   }
-  if (selectors.size() == 1) co_return lines;
+}
+
+// Yields, oldest first, the lines of `service` within the range and the limit of `search`. No single selector does:
+// a pushed label or field named "service" or "service_name" takes that name in a query.
+Task<std::vector<std::string>> read_union(ApiClient& client, LogSearch search, std::string service) {
+  std::vector<std::string> lines;
+  for (const std::string_view label : kServiceLabels) {
+    search.logql = make_selector(label, service);
+    lines = merge_lines(lines, co_await read_service_lines(client, search, service));
+  }
   std::multimap<int64_t, std::string> lines_by_time;
   for (const std::string& line : lines) lines_by_time.emplace(parse_line_time(parse_result_line(line)), line);
   std::ranges::transform(lines_by_time, lines.begin(), [](const auto& entry) { return entry.second; });
@@ -65,8 +76,8 @@ Task<std::vector<std::string>> read_union(ApiClient& client, LogSearch search, s
   co_return lines;
 }
 
-// Yields, oldest first, the lines of `selectors` at `time_ns` and those just before and after. Each group is whole.
-Task<std::vector<std::string>> read_window(ApiClient& client, int64_t time_ns, std::vector<std::string> selectors,
+// Yields, oldest first, the lines of `service` at `time_ns` and those just before and after. Each group is whole.
+Task<std::vector<std::string>> read_window(ApiClient& client, int64_t time_ns, std::string service,
                                            NameValuePairs parameters, ContextSize size) {
   const auto get_next_ns = [](int64_t last_ns) { return std::min(last_ns, INT64_MAX - 1) + 1; };
   const int64_t min_ns = std::max(time_ns, INT64_MIN + kContextRangeNs) - kContextRangeNs;
@@ -74,12 +85,12 @@ Task<std::vector<std::string>> read_window(ApiClient& client, int64_t time_ns, s
   LogSearch window{"", time_ns, get_next_ns(time_ns), true, UINT64_MAX, parameters};
   // One more line tells whether the window adjoins what has been printed.
   const std::vector<std::string> before =
-      co_await read_union(client, {"", min_ns, time_ns, false, uint64_t{size.before_count} + 1, parameters}, selectors);
+      co_await read_union(client, {"", min_ns, time_ns, false, uint64_t{size.before_count} + 1, parameters}, service);
   const std::vector<std::string> after =
-      co_await read_union(client, {"", window.end_ns, max_ns, true, size.after_count, parameters}, selectors);
+      co_await read_union(client, {"", window.end_ns, max_ns, true, size.after_count, parameters}, service);
   if (!before.empty()) window.start_ns = parse_line_time(parse_result_line(before.front()));
   if (!after.empty()) window.end_ns = get_next_ns(parse_line_time(parse_result_line(after.back())));
-  co_return co_await read_union(client, window, selectors);
+  co_return co_await read_union(client, window, service);
 }
 
 // Stages add and drop labels, so a match is the line with its message that shares the most with it.
@@ -147,23 +158,16 @@ std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, co
 Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, const std::vector<std::string>& matches,
                                 NameValuePairs parameters, ContextSize size) {
   std::map<GroupKey, std::vector<std::string>> matches_by_group;
-  // A pushed label "service" with another value, which the line shows as "service_raw", takes that name in a query.
-  std::set<std::string> shadowed_services;
   for (const std::string& match : matches) {
     const ParsedResultLine line = parse_result_line(match);
     matches_by_group[{parse_line_time(line), line.service}].push_back(match);
-    if (std::ranges::any_of(line.fields, [](const auto& field) { return field.first == "service_raw"; })) {
-      shadowed_services.insert(line.service);
-    }
   }
 
   std::set<LineId> printed_ids;
   for (const auto& [key, group] : matches_by_group) {
     const auto& [time_ns, service] = key;
-    std::vector<std::string> selectors = {make_selector("service", service)};
-    if (shadowed_services.contains(service)) selectors.push_back(make_selector("service_name", service));
     const std::vector<WindowLine> window =
-        identify_lines(co_await read_window(client, time_ns, selectors, parameters, size), service, matches_by_group);
+        identify_lines(co_await read_window(client, time_ns, service, parameters, size), service, matches_by_group);
     std::set<size_t> indexes;
     for (size_t index = 0; index < window.size(); ++index) {
       if (!window[index].is_match || window[index].id.first != key) continue;

@@ -93,6 +93,20 @@ def test_context_includes_lines_whose_labels_shadow_either_service_name(cluster)
         ("a", True), ("hit 1", False), ("between", True), ("hit 2", False), ("b", True)]
 
 
+def test_context_follows_the_stored_service_of_a_neighbour_with_a_service_label(cluster):
+    now_ns = time.time_ns()
+    shop, payments = {"service_name": "shop"}, {"service_name": "payments"}
+    entries = [(payments, "ready"), *((shop | {"service": "payments"}, f"call {index}") for index in range(10)),
+               (shop, "order failed"), (payments, "card declined")]
+    streams = [{"stream": labels, "values": [[str(now_ns - 100 + index), message]]}
+               for index, (labels, message) in enumerate(entries)]
+    cluster.send_request("POST", "/loki/api/v1/push", json.dumps({"streams": streams}),
+                         {"Content-Type": "application/json"})
+    for expected in (["call 9", "order failed"], ["ready", "card declined"]):
+        output = cluster.run_command("query", f'{{service=~"shop|payments"}} |= "{expected[1]}"', "-B", 1).stdout
+        assert [json.loads(line)["message"] for line in output.splitlines()] == expected
+
+
 def test_death_of_a_node_resets_an_unchunked_response(cluster):
     with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
         connection.sendall(f"GET {WIDE_QUERY_TARGET} HTTP/1.0\r\n\r\n".encode())
