@@ -15,8 +15,7 @@ may begin with a malformed one.
 
 ## Cost
 
-An element with an odd number of quotes and an unbalanced brace still has no recognisable end. Its array is refused or
-stored as text.
+An element with an odd number of quotes and an unbalanced brace still has no recognisable end. Its array is [refused](bug-broken-array-stored-as-text.md).
 
 ## Test
 

@@ -1,6 +1,7 @@
 #include "ingest/json_array_splitter.h"
 
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include <utility>
 
@@ -10,9 +11,14 @@
 namespace wintrail {
 namespace {
 
-// Apart from whitespace. The quote tells JSON from a text line such as "[{main}] started".
-constexpr std::string_view kArrayStart = "[{\"";
 constexpr size_t kMaxHeldBytes = size_t{1} << 20;
+
+bool ends_like_array(std::string_view text) {
+  text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
+  if (!text.ends_with(']')) return false;
+  text.remove_suffix(1);
+  return text.substr(0, text.find_last_not_of(" \t\r\n,") + 1).ends_with('}');
+}
 
 }  // namespace
 
@@ -23,35 +29,77 @@ void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool 
   for (size_t index = 0; index < input.size(); ++index) {
     if (state_ == State::kPassing) return void(buffer.append(input, index));
     const char character = input[index];
-    if (!is_confirmed_ || state_ == State::kBeforeArray) held_text_ += character;
+    if (!is_array_confirmed() || state_ == State::kBeforeArray) held_text_ += character;
     if (state_ == State::kBeforeArray) {
       match_array_start(character, buffer);
-    } else if (rewrite_character(character)) {
-      const bool continues_on_later_line = spans_lines_ && !has_bare_text_ && held_lines_.ends_with('\n');
-      const bool was_flushed = state_ == State::kBeforeArray && held_lines_.size() == flush_size_;
-      if (is_confirmed_ || continues_on_later_line || was_flushed || held_text_.size() > kMaxHeldBytes) {
-        confirm_array(buffer);
-      }
-    } else if (is_confirmed_) {
-      throw_failure(ErrorCode::kBadRequest, "the JSON array has a syntax error on line {}", line_number_);
+    } else if (state_ == State::kAfterFault) {
+      continue_after_fault(buffer);
     } else {
-      pass_held_text(buffer);
+      continue_array(character, buffer);
     }
     line_number_ += character == '\n' ? 1 : 0;
   }
-  if (!is_at_end || state_ == State::kPassing) return;
-  if ((is_malformed_ || (has_bare_text_ && state_ != State::kBeforeArray)) && !is_confirmed_) {
-    return pass_held_text(buffer);
+  if (is_at_end && state_ != State::kPassing) finish_input(buffer);
+}
+
+void JsonArraySplitter::continue_array(char character, std::string& output) {
+  if (!is_malformed_) fault_line_number_ = line_number_;
+  if (!has_object_ && !absl::ascii_isspace(character)) {
+    has_object_ = is_after_opening_brace_ && character == '"';
+    is_after_opening_brace_ = character == '{' && depth_ == 0 && !is_after_value_ && state_ == State::kInArray;
   }
-  if (state_ != State::kBeforeArray) {
-    throw_failure(ErrorCode::kBadRequest, "the JSON array is truncated on line {}", line_number_);
+  const bool can_continue = rewrite_character(character);
+  if (!has_object_) {
+    if (is_after_opening_brace_ && character != '{') held_lines_.pop_back();  // Whitespace before the first key.
+    const bool is_text_line =
+        has_bare_text_ || (character == '\n' && !starts_on_own_line_ && outer_bracket_ == 0 && is_after_value_);
+    if (!can_continue || is_text_line || state_ == State::kBeforeArray || held_text_.size() > kMaxHeldBytes) {
+      pass_held_text(output);
+    }
+  } else if (can_continue) {
+    const bool continues_on_later_line = spans_lines_ && !has_bare_text_ && held_lines_.ends_with('\n');
+    const bool was_flushed = state_ == State::kBeforeArray && held_lines_.size() == flush_size_;
+    if (is_confirmed_ || continues_on_later_line || was_flushed || held_text_.size() > kMaxHeldBytes) {
+      confirm_array(output);
+    }
+  } else if (is_confirmed_) {
+    throw_syntax_error();
+  } else {
+    state_ = State::kAfterFault;
+    continue_after_fault(output);
   }
-  flush_closed_array(buffer);
-  pass_held_text(buffer);
+}
+
+void JsonArraySplitter::continue_after_fault(std::string& output) {
+  const bool is_full = held_text_.size() > kMaxHeldBytes;
+  if (is_full && RE2::PartialMatch(held_text_.substr(kMaxHeldBytes / 2), R"(\}\s*,\s*\{\s*")")) throw_syntax_error();
+  // An earlier reader that has flushed a part of this input took it for text.
+  if (is_full || flush_size_ > 0) pass_held_text(output);
+}
+
+void JsonArraySplitter::finish_input(std::string& output) {
+  if (state_ != State::kBeforeArray && has_object_) {
+    const bool has_fault = is_malformed_ || state_ == State::kAfterFault;
+    if (has_fault && (is_confirmed_ || ends_like_array(held_text_))) throw_syntax_error();
+    if (!has_fault && (is_confirmed_ || !has_bare_text_)) {
+      throw_failure(ErrorCode::kBadRequest, "the JSON array is truncated on line {}", line_number_);
+    }
+  }
+  flush_closed_array(output);
+  pass_held_text(output);
+}
+
+void JsonArraySplitter::throw_syntax_error() const {
+  throw_failure(ErrorCode::kBadRequest,
+                "the JSON array has a syntax error on line {}: an element has unbalanced quotes or brackets, a line "
+                "break in a string, or no comma after it",
+                fault_line_number_);
 }
 
 void JsonArraySplitter::flush_closed_array(std::string& buffer) {
-  if (state_ != State::kBeforeArray || matched_count_ > 0 || held_lines_.empty()) return;
+  if (state_ == State::kAfterFault && held_text_.ends_with('\n') && !ends_like_array(held_text_))
+    pass_held_text(buffer);
+  if (state_ != State::kBeforeArray || is_opened_ || held_lines_.empty()) return;
   // What follows the array is written alike whenever it is flushed.
   std::string indentation = held_text_.substr(held_text_.find_last_of("]\n") + 1);
   confirm_array(buffer);
@@ -71,19 +119,16 @@ void JsonArraySplitter::pass_held_text(std::string& output) {
 }
 
 void JsonArraySplitter::match_array_start(char character, std::string& output) {
-  starts_on_own_line_ |= character == '\n' && matched_count_ > 0;
-  if (character == kArrayStart[matched_count_]) {
-    if (++matched_count_ < kArrayStart.size()) return;
-    matched_count_ = 0;
-    held_lines_ += kArrayStart.substr(1);
-    outer_bracket_ = '{';
-    depth_ = outer_depth_ = 1;
-    string_outer_depth_ = 0;
-    is_after_value_ = true;
-    state_ = State::kInString;
+  starts_on_own_line_ |= character == '\n' && is_opened_;
+  if (is_opened_ && !absl::ascii_isspace(character)) {
+    is_opened_ = has_object_ = is_after_opening_brace_ = has_bare_text_ = false;
+    state_ = State::kInArray;
+    continue_array(character, output);
+  } else if (character == '[') {
+    is_opened_ = true;
   } else if (!absl::ascii_isspace(character) && !kByteOrderMark.starts_with(held_text_)) {
     pass_held_text(output);
-  } else if (character == '\n' && is_confirmed_ && matched_count_ == 0) {
+  } else if (character == '\n' && is_confirmed_ && !is_opened_) {
     held_text_.clear();
   } else if (held_text_.size() > kMaxHeldBytes) {
     flush_closed_array(output);

@@ -10,18 +10,25 @@ namespace wintrail {
 class JsonArraySplitter {
  public:
   // Rewrites the bytes of `buffer` from `offset` on, which continue the input. Until `is_at_end`, it holds back what
-  // may still be text. Throws Failure(kBadRequest) for a truncated array, or for a syntax error after it has written
-  // elements. The complete lines of `buffer` are then the elements before the fault.
+  // may still be text. Throws Failure(kBadRequest) for a truncated array, and for a syntax error that hides the end of
+  // an element, unless the input is text. The complete lines of `buffer` are then elements before the fault.
   void rewrite_suffix(std::string& buffer, size_t offset, bool is_at_end);
-  // Appends a complete array that is held back only because text could follow it.
+  // Appends a complete array that is held back only because text could follow it, or text that is held back only
+  // because it could still end like an array.
   void flush_closed_array(std::string& buffer);
   // Flushes a closed array of `byte_count` rewritten bytes at once, as an earlier reader of this input has done.
   void set_flush_size(uint64_t byte_count) { flush_size_ = byte_count; }
   bool has_split_array() const { return is_confirmed_; }
 
  private:
-  enum class State : uint8_t { kBeforeArray, kInArray, kInLiteral, kInString, kInEscape, kPassing };
+  // kAfterFault follows a syntax error. The rest of the input tells whether it is text or a broken array.
+  enum class State : uint8_t { kBeforeArray, kInArray, kInLiteral, kInString, kInEscape, kAfterFault, kPassing };
 
+  bool is_array_confirmed() const { return is_confirmed_ && has_object_; }
+  void continue_array(char character, std::string& output);
+  void continue_after_fault(std::string& output);
+  void finish_input(std::string& output);
+  [[noreturn]] void throw_syntax_error() const;
   void match_array_start(char character, std::string& output);
   // Both return false if the array cannot continue with `character`. A malformed element becomes a line of its own.
   bool rewrite_character(char character);
@@ -37,8 +44,11 @@ class JsonArraySplitter {
   std::string held_lines_;
   // The input is taken for JSON, so it can no longer pass as text from within an array.
   bool is_confirmed_ = false;
-  // In kBeforeArray: how many characters of an array's start have matched.
-  size_t matched_count_ = 0;
+  // In kBeforeArray: the opening bracket has been read.
+  bool is_opened_ = false;
+  // An element of the current array starts with a brace and a quote, unlike a text line such as "[{main}] started".
+  bool has_object_ = false;
+  bool is_after_opening_brace_ = false;
   // Open brackets within the current element.
   int64_t depth_ = 0;
   // The bracket that opened the current element, or 0. The depth counts only brackets of that kind, and those of the
@@ -56,6 +66,8 @@ class JsonArraySplitter {
   bool spans_lines_ = false;
   uint64_t flush_size_ = 0;
   uint64_t line_number_ = 1;
+  // Of the last character that was read outside a malformed element.
+  uint64_t fault_line_number_ = 1;
 };
 
 }  // namespace wintrail

@@ -131,12 +131,25 @@ def test_malformed_element_changes_only_its_own_row(cluster, service, element, s
     assert [message.strip() for message in list_values(cluster, service)] == 2 * ["a", "b", element, "c"]
 
 
-@known_bug("an element whose quotes and braces are both unbalanced has no recognisable end")
-def test_element_with_unbalanced_quotes_and_braces_changes_only_its_own_row(cluster):
-    element = '{"msg":"a 5" disk {"}'
-    cluster.run_command("insert", "--service", "endless", stdin=f'[{{"msg":"a"}},{element},{{"msg":"b"}}]'.encode())
-    with expect_known_bug():
-        assert list_values(cluster, "endless") == ["a", element, "b"]
+@pytest.mark.parametrize("element", ['{"msg":"a 5" disk {"}', '{"msg":"a\nb"}', '{"msg":"a"}{"msg":"b"}'])
+@pytest.mark.parametrize(("following_count", "suffix"), [(1, ""), (1, "\r\n"), (100_000, "\n")])
+def test_array_with_an_element_without_a_recognisable_end_is_refused(cluster, element, following_count, suffix):
+    body = ('[{"msg":"a"},' + element + ',{"msg":"b"}' * following_count + "]" + suffix).encode()
+    diagnostic = cluster.run_command("insert", "--service", "endless", stdin=body, expected_exit_code=2).stderr
+    response = cluster.send_request("POST", "/api/v1/insert", body, service="endless")
+    assert response.status == 400
+    assert all(b"array has a syntax error on line 1" in message for message in (diagnostic, response.body))
+    assert set(list_values(cluster, "endless")) <= {"a"}  # The command sends the elements before a distant fault.
+
+
+@pytest.mark.parametrize("element", ["{}", "null", '"header"', '{msg:"a"}'])
+@pytest.mark.parametrize("separator", [",", ",\n"])
+def test_first_element_need_not_be_an_event(cluster, element, separator):
+    service = f"first-{len(element)}-{len(separator)}"
+    body = ("[" + separator.join([element, '{"index":1}', '{"index":2}']) + "]").encode()
+    cluster.run_command("insert", "--service", service, stdin=body)
+    cluster.send_request("POST", "/api/v1/insert", body, service=service)
+    assert list_values(cluster, service, "index") == 2 * [None, 1, 2]
 
 
 def test_malformed_first_element_of_an_indented_array(cluster):
