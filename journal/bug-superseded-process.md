@@ -7,19 +7,27 @@ When the frozen processes thawed, one confirmed the other's freshness, and a que
 
 **Cause.** Nothing fenced the old process until its next poll, and open connections kept using the old address.
 
-**Fix.** A replica relies on a peer, or confirms an entry, only within 5 s of a poll of the map. A process that registers
-a new address starts its replicas 5 s later. A connection closes when the peer's address changes.
+**First fix.** A replica relies on a peer, or confirms an entry, only within 5 s of a poll of the map. A process that registers
+a new address starts its replicas 5 s later. A connection closes when the peer's address changes. That left two bugs:
 
-**Cost.** Those 5 s. A process that was paused for longer during an outage of the store answers no fresh read until the
-store returns; the other replicas do.
+- Failed polls extend the time, so two running processes that were cut off from the store and the third replica still answered.
+- A pause of 6 s at every replica, while the store had no quorum, stopped queries until the store returned. An independent
+  tester (a model) found this.
 
-**Still open.** Failed polls extend the time, so two running processes that are cut off from the store and the third
-replica still answer. To them, that looks exactly like two dead coordinators and one dead replica, where queries must
-continue. To the new process it looks exactly like two dead machines, where a new disk must start. One of the two must be
-given up to close this. Both ordinary faults would then stop a shard, for a case that needs a node to be started twice.
+**Second fix.** To the two old processes, the partition looks like two dead coordinators and one dead replica. To the new process it
+looks like two dead machines. One side must wait, and it is the new process, because an operator is present there and can give a
+machine up. The store's evidence now names the address for which it counts, so the new process needs every peer to know its address.
+A flag in memory was rejected, because a restart after the registration would lose it. Replies carry checksums of the
+replicas' addresses, so a peer that knows the new address no longer vouches for the old process.
 
-**Test.** `tests/cluster/test_superseded_process.py`, in which the partition is expected to fail.
+The same checksums end the outage: every quorum of a new process includes a replica that knows its address, so agreeing answers from all
+other replicas replace the poll.
 
-**A new outage.** An independent tester (a model) showed that a pause of 6 s at every replica, while the store has no quorum, now stops queries until the
-store returns. A resumed process cannot tell whether it was superseded meanwhile, so the fix stays: the old bug was a wrong answer.
-`tests/cluster/test_pause_in_store_outage.py` is expected to fail.
+**Cost.** A node at a new address waits 5 s, and for both other replicas or `restore-log --give-up`. So two lost disks that return at
+new addresses need `--allow-data-loss`. Each reply grows by about 35 bytes. A paused replica that reaches neither the store nor both peers answers no fresh read.
+
+**Still open.** If copies of two replicas' disks start at new addresses together, each answers for the other's old process. That equals
+a cluster whose addresses changed during a power cut, which must resume unaided. A give-up of a running machine has the same effect, on the operator's word.
+
+**Test.** `tests/cluster/test_superseded_process.py`, `tests/cluster/test_pause_in_store_outage.py` and
+`tests/simulation/address_change_test.cpp`, whose last test is expected to fail.

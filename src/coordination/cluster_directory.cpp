@@ -106,6 +106,12 @@ Task<> ClusterDirectory::wait_for_tick() {
   return sleep_until(runtime_, now + kTickInterval - (now.time_since_epoch() + tick_phase_) % kTickInterval);
 }
 
+bool ClusterDirectory::has_map_lease(TimePoint confirmation_time) const {
+  TimePoint start_time = std::max(successful_poll_time_, confirmation_time);
+  if (resume_time_ < start_time + kMapLeaseTime) start_time = std::max(start_time, poll_time_);
+  return runtime_.get_time() < start_time + kMapLeaseTime;
+}
+
 void ClusterDirectory::adopt_map(ClusterMap map) {
   if (map.cluster_id != cluster_id_ || (map_ && !is_successor(map, *map_))) return;
   if (map.retention && (!map_ || map_->retention != map.retention)) {
@@ -173,13 +179,12 @@ Task<> ClusterDirectory::poll_store() {
   tasks_.spawn_task(save_maps());
   while (true) {
     const TimePoint send_time = runtime_.get_time();
-    const bool had_lease = has_map_lease();
+    if (send_time >= poll_time_ + kMapLeaseTime) resume_time_ = send_time;
     const Status status = co_await refresh_map();
-    if (status || had_lease) {
-      const bool has_lapsed = !has_map_lease();
-      poll_time_ = send_time;
-      if (has_lapsed) changed_.notify_all();
-    }
+    const bool had_lease = has_map_lease();
+    poll_time_ = send_time;
+    if (status) successful_poll_time_ = send_time;
+    if (!had_lease && has_map_lease()) changed_.notify_all();
     const bool has_quorum = status || status.get_error().code != ErrorCode::kNoQuorum;
     if (has_quorum != has_quorum_) {
       spdlog::warn("the coordination store {}", has_quorum ? "has a quorum again" : "has no quorum");

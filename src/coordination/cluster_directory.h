@@ -58,8 +58,9 @@ class ClusterDirectory {
   // the registration, and no replica relies on a peer or confirms an entry unless it has polled within this time.
   static constexpr Duration kMapLeaseTime = 5s;
   // Failed polls count while they follow each other, so that queries outlast an outage of the store. After a pause of
-  // this process, only a successful one does. get_change_signal is notified when this becomes true.
-  bool has_map_lease() const { return runtime_.get_time() < poll_time_ + kMapLeaseTime; }
+  // this process, only a successful one does, or a confirmation of the addresses by peers at `confirmation_time`.
+  // get_change_signal is notified when a successful poll makes this true.
+  bool has_map_lease(TimePoint confirmation_time = {}) const;
   void set_replica_start_time(TimePoint time) { replica_start_time_ = time; }
   bool may_start_replicas() const { return runtime_.get_time() >= replica_start_time_; }
 
@@ -122,8 +123,10 @@ class ClusterDirectory {
   // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;
   StoreLease lease_;
-  // When the last poll that counts for has_map_lease was sent.
+  // The send times of the last poll that has ended, the last successful one, and the first after the last pause.
   TimePoint poll_time_ = runtime_.get_time();
+  TimePoint successful_poll_time_ = poll_time_;
+  TimePoint resume_time_ = poll_time_;
   TimePoint replica_start_time_;
   bool has_quorum_ = true;
   bool is_store_behind_ = false;

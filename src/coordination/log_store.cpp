@@ -125,6 +125,20 @@ auto execute_and_parse(KeyValueStore& store, Transaction transaction, Parse pars
 
 }  // namespace
 
+AddressChecksums compute_address_checksums(const ClusterMap& map, const ReplicaSet& nodes) {
+  AddressChecksums checksums;
+  for (const NodeId node : nodes) {
+    if (node.value < map.nodes.size()) checksums[node] = compute_checksum(map.nodes[node.value].peer_address);
+  }
+  return checksums;
+}
+
+bool has_other_address(const AddressChecksums& checksums, const ClusterMap& map, const ReplicaSet& nodes) {
+  return std::ranges::any_of(compute_address_checksums(map, nodes), [&](const auto& pair) {
+    return checksums.contains(pair.first) && checksums.at(pair.first) != pair.second;
+  });
+}
+
 bool StoreHead::is_epoch_confirmed(Epoch highest_known_epoch) const {
   return epoch <= highest_known_epoch || (point.position.value / kPositionsPerEpoch) + 1 == epoch.value;
 }
@@ -218,7 +232,8 @@ Task<Result<StoreEvidence>> LogStore::read_evidence() const {
   return execute_and_parse(store_, {.reads = {{make_key("evidence")}}}, parse_evidence);
 }
 
-Task<Status> LogStore::record_evidence(StoreIncarnation incarnation) const {
+Task<Status> LogStore::record_evidence(StoreIncarnation incarnation, AddressChecksums addresses,
+                                       NodeId own_node) const {
   const std::string key = make_key("evidence");
   Transaction transaction{.reads = {{key}}};
   while (true) {
@@ -226,9 +241,13 @@ Task<Status> LogStore::record_evidence(StoreIncarnation incarnation) const {
     if (result && result->is_applied) co_return Ok{};
     auto evidence = capture_failure([&] { return parse_evidence(*result); });
     if (!evidence) co_return evidence.get_error();
-    if (evidence->incarnation == incarnation) co_return Ok{};
+    for (const auto& [node, checksum] : evidence->addresses) {
+      if (node != own_node && addresses.contains(node)) addresses[node] = checksum;
+    }
+    if (evidence->incarnation == incarnation && evidence->addresses == addresses) co_return Ok{};
     if (!transaction.puts.empty()) co_return make_error(ErrorCode::kConflict, "store key {} changed", key);
     evidence->incarnation = incarnation;
+    evidence->addresses = addresses;
     const auto& values = result->reads.at(0);
     transaction.comparisons = {{key, values.empty() ? std::nullopt : std::optional(values[0].value)}};
     transaction.puts = {{key, encode_value(*evidence)}};

@@ -8,6 +8,7 @@
 // etcd has no checksums, and one member answers each read, so a value counts only once something else confirms it.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -51,6 +52,14 @@ struct LogSlice {
   ChainRelation relate_point(ChainPoint point) const;
 };
 
+// The checksums of nodes' peer addresses. They tell a process from one that was started elsewhere under its name.
+using AddressChecksums = std::map<NodeId, uint64_t>;
+
+// Omits the nodes that `map` lacks.
+AddressChecksums compute_address_checksums(const ClusterMap& map, const ReplicaSet& nodes);
+// True if `checksums` and `map` have different addresses for one of `nodes`.
+bool has_other_address(const AddressChecksums& checksums, const ClusterMap& map, const ReplicaSet& nodes);
+
 // What lets a starting replica trust the store without an answer from every peer. It counts only by its equality with
 // random 64-bit values, so damage cannot create evidence.
 struct StoreEvidence {
@@ -59,6 +68,8 @@ struct StoreEvidence {
   StoreIncarnation incarnation;
   // The runs of the replicas that the last restore-log fenced.
   std::vector<uint64_t> restored_run_ids;
+  // `incarnation` is no evidence for a process at another address, since a peer may still rely on the one at this.
+  AddressChecksums addresses;
 };
 
 class LogStore {
@@ -85,7 +96,9 @@ class LogStore {
   Task<Result<std::optional<Checkpoint>>> read_genesis(std::shared_ptr<const ClusterMap> map) const;
   // Yields the default value if there is none, or if it is unreadable.
   Task<Result<StoreEvidence>> read_evidence() const;
-  Task<Status> record_evidence(StoreIncarnation incarnation) const;
+  // Of the nodes in `addresses`, all but `own_node` keep an address that is already recorded.
+  Task<Status> record_evidence(StoreIncarnation incarnation, AddressChecksums addresses = {},
+                               NodeId own_node = {}) const;
 
   // Appends `entry` if the head is still its predecessor in `epoch`, and trims the entries up to `trim_position`.
   // Yields std::nullopt if it did, or else what follows the predecessor, which may be `entry` itself. After an error

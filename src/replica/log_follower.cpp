@@ -35,9 +35,17 @@ LogFollower::LogFollower(NodeContext& context, ShardLog& log)
 void LogFollower::start_following() { tasks_.spawn_task(follow_log()); }
 
 Task<Result<LogExchange>> LogFollower::sync_with_peer(NodeId peer) {
-  if (!context_.directory.has_map_lease()) {
+  if (!has_map_lease()) {
     if (const Status status = co_await wait_for_map_lease(); !status) co_return status.get_error();
   }
+  auto reply = co_await exchange_logs(peer);
+  if (reply && log_.is_current()) {
+    if (const Status status = log_.check_own_address(*reply); !status) co_return status.get_error();
+  }
+  co_return reply;
+}
+
+Task<Result<LogExchange>> LogFollower::exchange_logs(NodeId peer) {
   while (true) {
     const Position position = log_.get_position();
     const SyncLogRequest request{log_.get_shard(), log_.make_request_exchange(peer)};
@@ -125,14 +133,30 @@ Task<Status> LogFollower::sync_with_verified_store() {
 
 Task<Status> LogFollower::wait_for_map_lease() {
   ClusterDirectory& directory = context_.directory;
-  if (co_await directory.get_change_signal().wait_until(context_.get_time() + kPeerTimeout,
-                                                        [&] { return directory.has_map_lease(); })) {
-    co_return Ok{};
-  }
+  co_await directory.get_change_signal().wait_until(context_.get_time() + kPeerTimeout,
+                                                    [&] { return has_map_lease() || !directory.has_quorum(); });
+  if (!has_map_lease() && !directory.has_quorum()) co_await confirm_addresses();
+  if (has_map_lease()) co_return Ok{};
   co_return make_error(ErrorCode::kNoQuorum,
-                       "node {} has not read the cluster map since a pause, so another process may have replaced it "
-                       "or a peer",
-                       context_.node);
+                       "node {} has reached neither the store nor every replica of shard {} since a pause, so another "
+                       "process may have replaced it or a peer",
+                       context_.node, log_.get_shard());
+}
+
+// A process at a new address forms a quorum only with a replica that knows that address.
+Task<> LogFollower::confirm_addresses() {
+  const TimePoint start_time = context_.get_time();
+  const ReplicaSet nodes = list_logged_nodes(log_.get_state());
+  TaskGroup<Result<LogExchange>> calls(context_.runtime);
+  for (const NodeId node : nodes) {
+    if (node != context_.node) calls.spawn_task(exchange_logs(node));
+  }
+  while (const auto reply = co_await calls.wait_for_result()) {
+    if (!*reply || has_other_address((*reply)->addresses, *context_.directory.get_map(), nodes)) co_return;
+  }
+  if (!nodes.empty() && nodes == list_logged_nodes(log_.get_state())) {
+    address_confirmation_time_ = std::max(address_confirmation_time_, start_time);
+  }
 }
 
 Status LogFollower::check_store() const {

@@ -38,7 +38,8 @@ class LogFollower {
   // only if the store cannot have been rolled back since two current replicas compared their logs with it.
   Task<Status> sync_with_verified_store();
 
-  // Fails unless ClusterDirectory::has_map_lease holds soon.
+  bool has_map_lease() const { return context_.directory.has_map_lease(address_confirmation_time_); }
+  // Fails unless has_map_lease holds soon.
   Task<Status> wait_for_map_lease();
   // Fails if an append is bound to fail: no quorum, or a store that disagrees with this log.
   Status check_store() const;
@@ -60,6 +61,9 @@ class LogFollower {
     std::optional<StoreIncarnation> incarnation;
   };
 
+  // sync_with_peer without the map lease.
+  Task<Result<LogExchange>> exchange_logs(NodeId peer);
+  Task<> confirm_addresses();
   Task<Status> read_store(bool is_committed);
   bool is_epoch_confirmed(const StoreHead& head) const;
   Task<> read_peer_epochs();
@@ -74,6 +78,8 @@ class LogFollower {
   LogStore store_;
   Semaphore append_lock_;
   Epoch highest_peer_epoch_;
+  // When the last successful confirm_addresses began.
+  TimePoint address_confirmation_time_;
   // The last mismatch, or else the generation of the log that last matched the store.
   Result<std::optional<uint64_t>> store_comparison_{std::nullopt};
   // The WriterSession that the next block continues, if the log is still in that generation.

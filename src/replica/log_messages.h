@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordination/cluster_directory.h"
-#include "coordination/store_lease.h"
+#include "coordination/log_store.h"
 #include "rpc/network.h"
 #include "shard_state/restore_plan.h"
 
@@ -40,6 +40,8 @@ struct LogExchange {
   ReplicaSet predecessors;
   // Only in the reply to a SyncLogRequest. See read_retirement.
   EpochPosition retirement;
+  // Only in a reply: those of the logged nodes, by the sender's cluster map.
+  AddressChecksums addresses;
 };
 
 // Also serves as the freshness probe.

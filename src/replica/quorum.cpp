@@ -200,7 +200,7 @@ Task<Status> Quorum::confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, 
     const auto reply = co_await call_node(context.network, peer, request, {.timeout = kCallTimeout});
     if (reply) {
       core_.log.apply_peer_log_state(peer, *reply);
-      co_return Ok{};
+      co_return core_.log.check_own_address(*reply);
     }
     co_await sleep_for(context.runtime, kRetryDelay);
     if (round->is_finished || context.get_time() >= deadline) co_return reply.get_error();
@@ -216,7 +216,7 @@ Task<Status> Quorum::confirm_locally(ChainPoint point, BlockRange blocks, TimePo
   if (is_durable && !log.is_stored(point.position)) {
     if (const Status status = co_await core_.follower.confirm_stored(point.position); !status) co_return status;
   }
-  if (!core_.context.directory.has_map_lease()) {
+  if (!core_.follower.has_map_lease()) {
     if (const Status status = co_await core_.follower.wait_for_map_lease(); !status) co_return status;
   }
   if (const Status status = log.check_participation(); !status) co_return status;

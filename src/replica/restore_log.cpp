@@ -306,6 +306,7 @@ class ShardRestore {
     StoreEvidence evidence{.incarnation =
                                environment_.directory.get_store_lease().get_incarnation().value_or(StoreIncarnation())};
     for (const auto& [node, report] : reports_) evidence.restored_run_ids.push_back(report.run_id);
+    evidence.addresses = compute_address_checksums(*environment_.directory.get_map(), list_placed_nodes());
     return evidence;
   }
 

@@ -76,6 +76,12 @@ Status ShardLog::check_participation() const {
   return Ok{};
 }
 
+Status ShardLog::check_own_address(const LogExchange& reply) const {
+  if (!has_other_address(reply.addresses, *context_.directory.get_map(), {context_.node})) return Ok{};
+  return make_error(ErrorCode::kUnreachable, "a replica of shard {} has another address for node {} in its cluster map",
+                    shard_, context_.node);
+}
+
 ReplicaSet ShardLog::list_peers() const {
   ReplicaSet peers = get_state().replicas;
   std::erase(peers, context_.node);
@@ -186,7 +192,9 @@ LogExchange ShardLog::make_request_exchange(NodeId peer) const {
 }
 
 LogExchange ShardLog::make_reply_exchange(const LogExchange& request) const {
-  return make_exchange(request.head.position, request.epoch == get_epoch() ? kMaxReplyEntryCount : 0);
+  LogExchange reply = make_exchange(request.head.position, request.epoch == get_epoch() ? kMaxReplyEntryCount : 0);
+  reply.addresses = compute_address_checksums(*context_.directory.get_map(), list_logged_nodes(get_state()));
+  return reply;
 }
 
 LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_count) const {

@@ -71,6 +71,8 @@ class ShardLog {
   bool is_stored(Position position) const { return position <= get_stored_position(); }
   // Fails unless the replica may take part in staging, appending and confirming.
   Status check_participation() const;
+  // Fails if the sender of `reply` takes another process for this node, and so may form a quorum with that one.
+  Status check_own_address(const LogExchange& reply) const;
   // The other nodes of the logged replica set.
   ReplicaSet list_peers() const;
   // The retiring nodes, while this log is incomplete and a move to this node is in progress. The node may have held the

@@ -59,6 +59,8 @@ Task<> StartVerifier::verify_log() {
   if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) {
     if (!context_.directory.has_quorum() || !co_await rebuild_log()) co_return;
   }
+  // Only answers after the registration of this process show that the peers know its address.
+  const bool is_registered = context_.directory.may_start_replicas();
   // Peers come first: if the store was rolled back, theirs is the acknowledged history.
   const ReplicaSet peers = list_possible_confirmers();
   PeerSurvey survey = co_await survey_peers(peers);
@@ -74,7 +76,8 @@ Task<> StartVerifier::verify_log() {
   const bool needs_store = survey.incomplete_count + (log_.is_incomplete() ? 1 : 0) > 1 &&
                            (!has_store_matched || !is_initial_log(log_.get_chain(), *context_.directory.get_map()));
   const bool has_peer_evidence = survey.silent_nodes.empty() && !survey.has_retired_node && !survey.conflict &&
-                                 survey.log_count > 0 && !needs_store && peers == list_possible_confirmers();
+                                 !survey.has_other_address && survey.log_count > 0 && !needs_store &&
+                                 peers == list_possible_confirmers();
   const bool has_evidence =
       has_peer_evidence || (has_store_matched && !is_peer_ahead && co_await find_store_evidence());
 
@@ -84,13 +87,18 @@ Task<> StartVerifier::verify_log() {
   if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) co_return;
   lacks_evidence_ = !has_evidence && has_store_matched && (survey.has_retired_node || needs_store);
   if (has_evidence) {
-    if (context_.directory.may_start_replicas()) co_await finish_start();
+    if (is_registered && context_.directory.may_start_replicas()) co_await finish_start();
   } else if (!survey.silent_nodes.empty()) {
     awaited_nodes_ = std::move(survey.silent_nodes);
-    problem_ = fmt::format("shard {} cannot rule out that this disk and the store were rolled back: {}",
-                           log_.get_shard(), describe_missing_nodes(*context_.directory.get_map(), awaited_nodes_));
+    problem_ = fmt::format(
+        "shard {} cannot rule out that this disk and the store were rolled back, or that this node also runs at "
+        "another address: {}",
+        log_.get_shard(), describe_missing_nodes(*context_.directory.get_map(), awaited_nodes_));
   } else if (survey.conflict) {
     problem_ = survey.conflict->message;
+  } else if (survey.has_other_address && !lacks_evidence_) {
+    problem_ = fmt::format("shard {} waits until its replicas have the same addresses in their cluster maps",
+                           log_.get_shard());
   } else if (lacks_evidence_) {
     problem_ = fmt::format(
         "shard {} cannot rule out that the store was rolled back, because {}; if this persists with every node "
@@ -120,10 +128,11 @@ Task<StartVerifier::PeerSurvey> StartVerifier::survey_peers(ReplicaSet peers) {
   PeerSurvey survey;
   TaskGroup<Ok> calls(context_.runtime);
   std::set<NodeId> asked_nodes{context_.node};
-  survey.nodes_to_ask = std::move(peers);
-  std::ranges::copy(log_.list_predecessors(), std::back_inserter(survey.nodes_to_ask));
+  survey.predecessors = log_.list_predecessors();
   do {
-    for (const NodeId peer : std::exchange(survey.nodes_to_ask, {})) {
+    // One of any two current voters has recorded every change that superseded them.
+    if (peers.empty() && calls.empty() && survey.current_voter_count < 2) peers = survey.predecessors;
+    for (const NodeId peer : std::exchange(peers, {})) {
       if (asked_nodes.insert(peer).second) calls.spawn_task(survey_peer(peer, survey));
     }
   } while (co_await calls.wait_for_result());
@@ -141,7 +150,10 @@ Task<Ok> StartVerifier::survey_peer(NodeId peer, PeerSurvey& survey) {
     survey.log_count += reply->epoch == Epoch(0) ? 0 : 1;
     is_incomplete = reply->epoch == Epoch(0) || reply->is_incomplete;
     survey.retirement = std::max(survey.retirement, reply->retirement);
-    std::ranges::copy(reply->predecessors, std::back_inserter(survey.nodes_to_ask));
+    std::ranges::copy(reply->predecessors, std::back_inserter(survey.predecessors));
+    survey.has_other_address |=
+        has_other_address(reply->addresses, *context_.directory.get_map(), list_logged_nodes(log_.get_state()));
+    survey.current_voter_count += reply->is_current && contains_node(get_voters(log_.get_state()), peer) ? 1 : 0;
   } else if (code == ErrorCode::kNotReplica) {
     survey.has_retired_node = true;
   } else if (code == ErrorCode::kReplicaLost) {
@@ -159,8 +171,9 @@ Task<bool> StartVerifier::find_store_evidence() {
   const auto evidence = co_await store_.read_evidence();
   if (!evidence || !co_await follower_.sync_with_committed_store()) co_return false;
   // An epoch that began during this run holds nothing that an earlier run confirmed in it.
-  co_return std::ranges::count(evidence->restored_run_ids, run_id_) > 0 ||
-      co_await context_.directory.get_store_lease().prove_incarnation(evidence->incarnation);
+  if (std::ranges::count(evidence->restored_run_ids, run_id_) > 0) co_return true;
+  if (has_other_address(evidence->addresses, *context_.directory.get_map(), {context_.node})) co_return false;
+  co_return co_await context_.directory.get_store_lease().prove_incarnation(evidence->incarnation);
 }
 
 Task<> StartVerifier::maintain_store_evidence() {
@@ -192,8 +205,10 @@ Task<bool> StartVerifier::record_store_evidence(StoreIncarnation incarnation) {
     if (!log_.check_participation() || !follower_.check_store() || !context_.network.is_responsive(peer)) continue;
     const auto reply = co_await follower_.sync_with_peer(peer);
     if (!reply || !reply->is_current || reply->store_incarnation != incarnation) continue;
+    const AddressChecksums addresses =
+        compute_address_checksums(*context_.directory.get_map(), log_.get_state().replicas);
     co_return co_await follower_.sync_with_store() && log_.is_current() && peers == list_possible_confirmers() &&
-        co_await store_.record_evidence(incarnation);
+        co_await store_.record_evidence(incarnation, addresses, context_.node);
   }
   co_return false;
 }

@@ -29,7 +29,8 @@ class StartVerifier {
  private:
   // What the other replicas' logs hold.
   struct PeerSurvey {
-    ReplicaSet nodes_to_ask;
+    // See ShardLog::list_predecessors.
+    ReplicaSet predecessors;
     ReplicaSet silent_nodes;
     // A node holds no replica. It may have deleted the only record of the changes that superseded this log's voters.
     bool has_retired_node = false;
@@ -37,7 +38,10 @@ class StartVerifier {
     EpochPosition retirement;
     // A peer has entries that this log cannot follow: kReplicaBehind or kLogDiverged.
     std::optional<Error> conflict;
+    // A peer's map and this node's differ in a replica's address, so one of them may rely on a superseded process.
+    bool has_other_address = false;
     size_t log_count = 0;
+    size_t current_voter_count = 0;
     // Voters whose disk was found empty or damaged.
     size_t incomplete_count = 0;
   };

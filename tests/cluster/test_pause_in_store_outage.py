@@ -3,14 +3,12 @@
 import signal
 import time
 
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster, make_lines, wait_until
 
 BASE_PORT = 12100
 NODES = ["node-0", "node-1", "node-2"]
 
 
-@known_bug("a replica that was paused for over 5 s answers no fresh read until it has reached the store")
 def test_queries_resume_after_a_pause_of_every_replica(tmp_path):
     with LocalCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1]) as cluster:
         def get_query_status():
@@ -26,6 +24,4 @@ def test_queries_resume_after_a_pause_of_every_replica(tmp_path):
         time.sleep(7)
         cluster.send_signal(signal.SIGCONT, *NODES)
         time.sleep(5)
-        status = get_query_status()
-        with expect_known_bug():
-            assert status == 200
+        assert get_query_status() == 200

@@ -1,5 +1,6 @@
 """A node is started again at another address while its old process still exists."""
 
+import math
 import signal
 import subprocess
 import threading
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
+from harness import poll_until
 from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, OperatedCluster
 from tcp_proxy import run_tcp_proxy
@@ -39,9 +40,19 @@ def is_request_accepted(cluster, *arguments, **options):
         return False
 
 
+def is_line_accepted(cluster, index):
+    return is_request_accepted(cluster, "POST", "/api/v1/insert", make_lines("app", 1, index),
+                               {"Idempotency-Key": f"key-{index}"}, name="node-2")
+
+
 def insert_line(cluster, index):
-    wait_until(lambda: is_request_accepted(cluster, "POST", "/api/v1/insert", make_lines("app", 1, index),
-                                           {"Idempotency-Key": f"key-{index}"}, name="node-2"), "an insert succeeds")
+    wait_until(lambda: is_line_accepted(cluster, index), "an insert succeeds")
+
+
+def wait_until_node_1_is_awaited(cluster):
+    wait_until(lambda: is_request_accepted(cluster, "GET", "/api/v1/status", name="node-2"), "node-2 answers")
+    wait_until(lambda: "another address: no answer from node-1" in
+               str(cluster.send_request("GET", "/api/v1/status", name="node-2").parse_json()), "status names node-1")
 
 
 def query_node_1(cluster):
@@ -56,6 +67,10 @@ def test_thawed_processes_do_not_answer_without_later_lines(tmp_path, frozen_nam
         query_node_1(cluster).require_success()
         cluster.send_signal(signal.SIGSTOP, "node-0", "node-1")
         with run_node(cluster, "node-0", "--data-dir", tmp_path / "new", *make_address_flags(BASE_PORT + 20)):
+            wait_until_node_1_is_awaited(cluster)
+            url = cluster.get_process("node-2")["url"]
+            machine = cluster.send_request("GET", "/api/v1/status", name="node-2").parse_json()["nodes"][1]["machine"]
+            cluster.run_text_command("admin", "restore-log", "--give-up", machine, "--url", url)
             insert_line(cluster, 1)
         cluster.kill_processes("node-2")
         cluster.send_signal(signal.SIGSTOP, *frozen_names)
@@ -68,7 +83,6 @@ def test_thawed_processes_do_not_answer_without_later_lines(tmp_path, frozen_nam
         assert response.status == 503 or len(response.parse_json()["lines"]) == 2
 
 
-@known_bug("two replicas that are cut off from the store and the third one cannot learn that one was superseded")
 def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
     is_partitioned = threading.Event()
 
@@ -95,7 +109,10 @@ def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
         stack.enter_context(run_node(cluster, "node-2", *make_address_flags(BASE_PORT + 22)[4:]))
         stack.enter_context(run_node(cluster, "node-0", "--data-dir", tmp_path / "new",
                                      *make_address_flags(BASE_PORT + 20)))
-        insert_line(cluster, 1)
+        # A process at a new address that waits for no peer starts its replicas after 5 s.
+        is_accepted = poll_until(lambda: is_line_accepted(cluster, 1), 10, 0.5) < math.inf
         response = query_node_1(cluster)
-        with expect_known_bug():
-            assert response.status == 503 or len(response.parse_json()["lines"]) == 2
+        assert not is_accepted or response.status == 503 or len(response.parse_json()["lines"]) == 2
+        wait_until_node_1_is_awaited(cluster)
+        is_partitioned.clear()
+        insert_line(cluster, 1)

@@ -92,6 +92,21 @@ TEST_F(ShardStart, StatusAdvisesARestoreIfNoLogIsLeft) {
   EXPECT_THAT(get_status(kNodeA).problem, testing::HasSubstr("restore-log"));
 }
 
+// A cluster with nodes of format version 1 has no evidence in the store either.
+TEST_F(ShardStart, ReplacementOfADeadNodeStartsWithoutTheStoresEvidence) {
+  options.node_count = 4;
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cluster->kill_node(kNodeC);
+  cluster->intercept_transactions([](NodeId /*node*/, const Transaction& transaction) {
+    const bool reads_evidence = !transaction.reads.empty() && transaction.reads[0].begin.starts_with("evidence/");
+    return TransactionDelays{.request = reads_evidence ? 10s : 0s};
+  });
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  expect_convergence(kNodeC);
+}
+
 TEST_F(ShardStart, ReplicasRebuildFromARestoredLogOfARetiredNode) {
   options.node_count = 4;
   start_cluster();

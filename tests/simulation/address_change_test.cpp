@@ -1,0 +1,103 @@
+// Nodes that start at a new address, and paused replicas that must rule that out without the store.
+#include "simulation/scenario.h"
+#include "support/known_bug.h"
+
+namespace wintrail {
+namespace {
+
+class AddressChange : public Scenario {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    insert_pieces(kNodeA, 1);
+    expect_convergence();
+  }
+
+  // A process of `node` that runs on stands for the old one.
+  void register_new_address(NodeId node) {
+    ASSERT_TRUE(cluster->run_call(
+        cluster->update_map(kNodeC, [node](ClusterMap& map) { map.nodes[node.value].peer_address += "new"; })));
+  }
+
+  void pause_nodes(const ReplicaSet& nodes) {
+    for (const NodeId node : nodes) cluster->pause_node(node);
+    cluster->run_for(10s);
+    for (const NodeId node : nodes) cluster->resume_node(node);
+    cluster->run_for(3s);
+  }
+};
+
+TEST_F(AddressChange, ReplicaWaitsForEveryPeerAlsoAfterARestart) {
+  cluster->kill_node(kNodeA);
+  isolate_node(kNodeB);
+  register_new_address(kNodeA);
+  for (int count = 0; count < 2; ++count) {
+    restart_node(kNodeA);
+    cluster->run_for(20s);
+    EXPECT_EQ(get_status(kNodeA).awaited_nodes, ReplicaSet{kNodeB});
+  }
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeB}})));
+  wait_until([&] { return get_status(kNodeA).accepts_inserts; });
+  heal_faults();
+  expect_convergence();
+}
+
+TEST_F(AddressChange, ReplicaWaitsUntilEveryPeerKnowsItsAddress) {
+  cluster->kill_node(kNodeA);
+  cluster->get_store().cut_off_node(kNodeB);
+  drop_requests(MessageType::kClusterMap, kNodeB);
+  register_new_address(kNodeA);
+  cluster->start_node(kNodeA);
+  cluster->run_for(20s);
+  EXPECT_FALSE(get_status(kNodeA).is_voting);
+  heal_faults();
+  expect_convergence();
+}
+
+TEST_F(AddressChange, LaterRestartNeedsOnlyOnePeer) {
+  cluster->kill_node(kNodeA);
+  register_new_address(kNodeA);
+  cluster->start_node(kNodeA);
+  cluster->run_for(5s);
+  cluster->kill_node(kNodeB);
+  restart_node(kNodeA);
+  wait_until([&] { return get_status(kNodeA).accepts_inserts; });
+}
+
+TEST_F(AddressChange, PeerThatKnowsTheNewAddressDoesNotVouchForTheOldProcess) {
+  cluster->get_store().cut_off_node(kNodeA);
+  drop_requests(MessageType::kClusterMap, kNodeA);
+  register_new_address(kNodeA);
+  cluster->run_for(3s);
+  EXPECT_FALSE(read_pieces(kNodeA));
+}
+
+TEST_F(AddressChange, PausedReplicasAnswerWithoutTheStoreOnceAllHaveMet) {
+  cluster->get_store().set_quorum(false);
+  pause_nodes({kNodeA, kNodeB, kNodeC});
+  for (const NodeId node : cluster->get_nodes()) EXPECT_TRUE(read_pieces(node));
+  cluster->kill_node(kNodeC);
+  cluster->run_for(30s);
+  EXPECT_TRUE(read_pieces(kNodeA));
+}
+
+TEST_F(AddressChange, TwoPausedReplicasDoNotAnswerWithoutTheStoreAndTheThird) {
+  cluster->get_store().set_quorum(false);
+  cluster->kill_node(kNodeC);
+  pause_nodes({kNodeA, kNodeB});
+  cluster->run_for(10s);
+  EXPECT_FALSE(read_pieces(kNodeA));
+}
+
+// The old processes of A and B may still form a quorum.
+TEST_F(AddressChange, TwoReplicasAtNewAddressesDoNotAnswerForEachOthersOldProcess) {
+  for (const NodeId node : {kNodeA, kNodeB}) cluster->cut_power(node);
+  for (const NodeId node : {kNodeA, kNodeB}) register_new_address(node);
+  heal_faults();
+  cluster->run_for(20s);
+  const bool is_acknowledged = static_cast<bool>(try_insert(kNodeC, cluster->make_piece()));
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
+}
+
+}  // namespace
+}  // namespace wintrail
