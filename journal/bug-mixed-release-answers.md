@@ -8,19 +8,21 @@ parsers, templates and non-ASCII names.
 
 **Cause.** Each replica evaluated the query text by the rules of its own release.
 
-**Fix.** At format version 1, a scan asks for the old rules, and so does every scan of an old gateway. An upgraded replica
-reproduces them for selectors, text comparisons and line filters. It refuses them for any other query, with an error that makes
-a gateway try the next replica. For those queries an upgraded gateway first asks the nodes for their release, and uses only
-the replicas of one.
+**Fix.** A scan names a rule set, and an upgraded replica reproduces the results of that release. It infers the set for an older
+gateway. At format version 1, an upgraded gateway asks for the rules of 0.1.0. At version 2 it asks for its own, and starts again with
+those of `1eb9553` if a replica of that release answers. An answer that has begun skips such a replica.
 
-Refusing every line filter would have been simpler, but in a half-upgraded cluster of 60 shards nearly every query has one
-shard without a replica of either release. Reproducing all old rules would have meant keeping the old pipeline.
+Most differences are one condition each. The `json` and `logfmt` parsers of 0.1.0 are kept whole, since they accept other malformed
+lines. A comparison of 3,000 random queries on 400 irregular lines, on each release and then with three of four nodes upgraded,
+found three more differences, which are fixed.
 
-**Cost.** Until the raise, the other queries take one more round trip, and get 503 if no release has all their shards.
+**Failed attempt.** The first fix reproduced only text filters of 0.1.0, and sent any other query to the replicas of one release. Those
+queries got 503 whenever neither release had a replica of every shard, and the fault scenario `upgrade` failed (OP30).
 
-**Still open.** A Loki stream spells a non-ASCII field name as the release of its replica does. Releases of format version 2
-are not told apart, so an answer has an older one's bugs on the shards that it serves: beside `1eb9553`, a bare `json` stage
-adds labels to only some events without a message. Refusing that mix would fail nearly every parser query of a large cluster
-during its upgrade.
+**Cost.** Until the raise, parsers read lines instead of columns, as in 0.1.0. Beside `1eb9553`, most queries at an upgraded gateway
+run their first round twice.
 
-**Test.** `tests/unit/query/mixed_release_test.cpp`.
+**What remains.** A replica of `1eb9553` keeps the faults that depend on its parts and indexes: it can miss an id after an escape or a
+very long service label, and orders tied samples arbitrarily. Refusing its replies would fail queries during the upgrade.
+
+**Test.** `tests/unit/query/mixed_release_test.cpp`, and the fault scenario `upgrade`.

@@ -84,8 +84,7 @@ struct LogScan {
   logql::Dialect dialect = logql::Dialect::kNative;
   // `after` is from an earlier round of this request, not from the client's cursor.
   bool is_continuation = false;
-  // Other shards may be read by nodes of format version 1. See version_1_rules.h.
-  bool uses_version_1_rules = false;
+  logql::RuleSet rules = logql::RuleSet::kCurrent;
   TieHistory tie_history;  // Of `after`.
   // A line that exceeds a limit gets __error__ instead of failing the scan, because a tail could never pass it.
   bool keeps_oversized_lines = false;
@@ -150,7 +149,7 @@ struct CountScan {
   bool accepts_bucket_logs = false;
   // Exempts the errors of parsers from fails_on_error.
   bool counts_parser_errors = false;
-  bool uses_version_1_rules = false;  // As in LogScan.
+  logql::RuleSet rules = logql::RuleSet::kCurrent;
 };
 
 struct BucketCount {
@@ -204,6 +203,8 @@ struct ShardQueryReply {
   BlockNumber first_block;
   std::vector<TimestampBound> timestamp_bounds;  // Ascending.
   Position tenant_mask_position;
+  // The replica has read the `rules` of the scans. Earlier releases apply their own.
+  bool has_requested_rules = false;
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.
@@ -221,6 +222,8 @@ struct ShardQueryRequest {
   uint64_t rank = 0;
   // No scan sees a row of another tenant.
   std::string tenant;
+  // The sender has set the `rules` of the scans. Earlier releases expect their own.
+  bool has_rules = false;
 };
 
 struct RequestProgress {

@@ -27,6 +27,8 @@ struct ReadOptions {
   uint64_t client_host_hash = 0;
   // If set, only these nodes' replicas are asked.
   std::optional<std::set<NodeId>> allowed_nodes;
+  // A reply without has_requested_rules counts as an error of its replica.
+  bool needs_requested_rules = false;
 };
 
 // What an answer reflects, and what it cost.

@@ -8,8 +8,14 @@ namespace wintrail {
 LogReader::LogReader(ScatterGather shards, const LogScan& scan, uint64_t page_bytes, RequestAdapter adapt_request)
     : shards_(std::move(shards)),
       adapt_request_(std::move(adapt_request)),
-      merger_(std::make_shared<LineMerger>(scan.limit, scan.is_forward, page_bytes, shards_.get_memory())),
+      limit_(scan.limit),
+      is_forward_(scan.is_forward),
+      page_bytes_(page_bytes),
       tie_history_(scan.tie_history) {}
+
+std::shared_ptr<LineMerger> LogReader::make_merger() const {
+  return std::make_shared<LineMerger>(limit_, is_forward_, page_bytes_, shards_.get_memory());
+}
 
 Task<Result<std::vector<ResultLine>>> LogReader::read_page() {
   shards_.restart_time_limit();
@@ -21,11 +27,16 @@ Task<Result<std::vector<ResultLine>>> LogReader::read_page() {
     if (requests.empty()) {
       std::vector<ResultLine> page = merger_->take_page();
       extend_tie_history(tie_history_, page);
+      shards_.freeze_rules();
       co_return page;
     }
 
     Result<ShardReplies> replies = co_await shards_.gather_replies(std::move(requests));
     if (!replies) co_return replies.get_error();
+    if (shards_.restart_with_older_rules()) {
+      merger_ = make_merger();
+      continue;
+    }
     const size_t byte_count = count_result_bytes(*replies);
     const Status status =
         co_await run_sized_work(shards_.get_runtime(), byte_count,

@@ -27,9 +27,14 @@ class LogReader {
   const ScatterGather& get_shards() const { return shards_; }
 
  private:
+  std::shared_ptr<LineMerger> make_merger() const;
+
   ScatterGather shards_;
   RequestAdapter adapt_request_;
-  std::shared_ptr<LineMerger> merger_;  // A worker may outlive a cancelled query.
+  uint32_t limit_;
+  bool is_forward_;
+  uint64_t page_bytes_;
+  std::shared_ptr<LineMerger> merger_ = make_merger();  // A worker may outlive a cancelled query.
   TieHistory tie_history_;
 };
 

@@ -15,17 +15,8 @@ Task<Ok> probe_release(Network& network, NodeId node, std::set<NodeId>& upgraded
   co_return Ok{};
 }
 
-// Returns the number of `shards` that have a replica on `nodes`, and the number of those replicas.
-std::pair<size_t, size_t> count_replicas(const ClusterMap& map, const std::set<ShardId>& shards,
-                                         const std::set<NodeId>& nodes) {
-  std::pair<size_t, size_t> counts;
-  for (const ShardId shard : shards) {
-    const size_t replica_count =
-        std::ranges::count_if(map.shards[shard.value].replicas, [&](NodeId node) { return nodes.contains(node); });
-    counts.first += replica_count > 0 ? 1 : 0;
-    counts.second += replica_count;
-  }
-  return counts;
+bool has_replica(const ShardPlacement& shard, const std::set<NodeId>& nodes) {
+  return std::ranges::any_of(shard.replicas, [&](NodeId node) { return nodes.contains(node); });
 }
 
 }  // namespace
@@ -45,14 +36,15 @@ Task<std::optional<std::set<NodeId>>> select_upgraded_nodes(QueryContext& contex
   const TimePoint start_time = context.runtime.get_time();
   while (co_await probes.wait_for_result(start_time + kMinProbeTimeout)) {
   }
-  while (true) {
-    const auto upgraded_counts = count_replicas(*map, shards, upgraded_nodes);
-    const auto old_counts = count_replicas(*map, shards, old_nodes);
-    if (std::max(upgraded_counts, old_counts).first == shards.size() ||
-        !co_await probes.wait_for_result(start_time + kMaxProbeTimeout)) {
-      co_return upgraded_counts >= old_counts ? std::optional(upgraded_nodes) : std::nullopt;
-    }
+  const auto is_upgraded = [&](ShardId shard) { return has_replica(map->shards[shard.value], upgraded_nodes); };
+  const auto is_old = [&](ShardId shard) {
+    return !is_upgraded(shard) && has_replica(map->shards[shard.value], old_nodes);
+  };
+  const auto is_reachable = [&](ShardId shard) { return is_upgraded(shard) || is_old(shard); };
+  while (!std::ranges::all_of(shards, is_reachable)) {
+    if (!co_await probes.wait_for_result(start_time + kMaxProbeTimeout)) break;
   }
+  co_return std::ranges::none_of(shards, is_old) ? std::optional(upgraded_nodes) : std::nullopt;
 }
 
 }  // namespace wintrail

@@ -8,8 +8,7 @@
 
 namespace wintrail {
 
-// Yields the upgraded nodes, or std::nullopt if the others have reachable replicas of more of `shards`, or more of
-// them.
+// Yields the upgraded nodes, or std::nullopt if one of `shards` is reachable only on the others.
 Task<std::optional<std::set<NodeId>>> select_upgraded_nodes(QueryContext& context,
                                                             std::shared_ptr<const ClusterMap> map,
                                                             std::set<ShardId> shards);

@@ -5,7 +5,9 @@
 #include "part/service_key.h"
 #include "query/gateway/release_selection.h"
 #include "query/gateway/sized_work.h"
+#include "query/logql/literals.h"
 #include "query/logql/parser.h"
+#include "query/pipeline/rule_sets.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/pipeline/version_1_rules.h"
 
@@ -31,6 +33,7 @@ struct RequestAnalysis {
   // std::nullopt if any service can match.
   std::optional<std::vector<std::string>> services{std::in_place};
   bool supports_version_1 = true;
+  bool has_only_text_filters = true;
 };
 
 RequestAnalysis analyze_queries(const std::vector<std::string>& queries) {
@@ -42,6 +45,7 @@ RequestAnalysis analyze_queries(const std::vector<std::string>& queries) {
     if (!plan.services) services.reset();
     if (services) services->insert(services->end(), plan.services->begin(), plan.services->end());
     analysis.supports_version_1 &= supports_version_1_rules(query);
+    analysis.has_only_text_filters &= has_only_text_filters(query);
   }
   return analysis;
 }
@@ -50,6 +54,11 @@ int64_t find_min_timestamp(const ShardQueryRequest& request) {
   int64_t min_ns = request.log_scan ? request.log_scan->time_range.min_ns : INT64_MAX;
   for (const CountScan& scan : request.count_scans) min_ns = std::min(min_ns, scan.time_range.min_ns);
   return min_ns;
+}
+
+// If its query has only text filters, such a scan has one result in all releases of format version 2.
+bool is_plain_count(const CountScan& scan) {
+  return scan.dialect == logql::Dialect::kNative && scan.labels.mode != LabelSelection::Mode::kLabelNames;
 }
 
 size_t count_reply_bytes(const ShardQueryReply& reply) {
@@ -79,6 +88,7 @@ void ScatterGather::restart_time_limit() { deadline_ = context_.runtime.get_time
 Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tail) {
   request_ = std::move(request);
   request_.tenant = options_.tenant;
+  set_rules(logql::RuleSet::kCurrent);
   is_tail_ = is_tail;
   // A tail would later read a shard that its cursor does not name from the first block.
   min_timestamp_ns_ = is_tail ? INT64_MIN : find_min_timestamp(request_);
@@ -92,6 +102,8 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
   if (!analysis) co_return analysis.get_error();
   if (const Status status = co_await select_first_shards(analysis->services); !status) co_return status;
   if (get_map_()->format_version < 2) co_await select_release(analysis->supports_version_1);
+  depends_on_rules_ = !analysis->has_only_text_filters || request_.log_scan ||
+                      !std::ranges::all_of(request_.count_scans, is_plain_count);
   co_return Ok{};
 }
 
@@ -110,12 +122,32 @@ Task<Status> ScatterGather::select_first_shards(const std::optional<std::vector<
 }
 
 Task<> ScatterGather::select_release(bool supports_version_1) {
-  for (const CountScan& scan : request_.count_scans) supports_version_1 &= supports_version_1_rules(scan.labels);
+  // A replica of version 1 finds a label only by its folded name, which this gateway would not recognise.
+  for (const CountScan& scan : request_.count_scans) {
+    for (const std::string& name : scan.labels.names) supports_version_1 &= logql::fold_label_name(name) == name;
+  }
   if (!supports_version_1) {
     if (options_.is_local) co_return;
     options_.allowed_nodes = co_await select_upgraded_nodes(context_, get_map_(), selected_shards_);
   }
-  if (!options_.allowed_nodes) request_version_1_rules(request_);
+  if (!options_.allowed_nodes) set_rules(logql::RuleSet::kVersion1);
+}
+
+void ScatterGather::set_rules(logql::RuleSet rules) {
+  rules_ = rules;
+  request_rules(request_, rules);
+}
+
+bool ScatterGather::restart_with_older_rules() {
+  if (!std::exchange(needs_restart_, false)) return false;
+  set_rules(logql::RuleSet::kFirstVersion2);
+  new_shards_.assign(selected_shards_.begin(), selected_shards_.end());
+  memory_ = std::make_shared<QueryMemory>(context_.options, context_.memory_total);
+  coverage_ = {};
+  removed_lines_ = {};
+  snapshot_ends_.clear();
+  restart_time_limit();
+  return true;
 }
 
 Task<Status> ScatterGather::add_shard(ShardId shard) {
@@ -234,6 +266,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
       select_all_shards();
       continue;
     }
+    needs_restart_ |= !reply->has_requested_rules && needs_upgraded_replicas();
     const Status charge = capture_failure([&] { memory_->add_bytes(count_reply_bytes(*reply)); });
     if (!charge) co_return charge.get_error();
     const bool is_first_reply = coverage_.positions.emplace(shard, reply->position).second;
@@ -261,6 +294,7 @@ Task<Result<ShardReplies>> ScatterGather::scatter_request(ShardQueryRequest requ
     Result<ShardReplies> round = co_await gather_replies(take_first_requests());
     if (!round) co_return round;
     std::ranges::move(*round, std::back_inserter(replies));
+    if (restart_with_older_rules()) replies.clear();
   }
   // Samples with equal timestamps are merged in the order of the replies.
   std::ranges::sort(replies, {}, &ShardReplies::value_type::first);

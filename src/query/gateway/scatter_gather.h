@@ -31,6 +31,12 @@ class ScatterGather {
   // Routes `request`, and sends it once to each shard.
   Task<Result<ShardReplies>> scatter_request(ShardQueryRequest request);
 
+  // If a replica of an earlier release has answered by its own rules, forgets all replies, lets take_first_requests ask
+  // for those rules, and returns true.
+  bool restart_with_older_rules();
+  // From now on, only a replica that applies the present rules may answer.
+  void freeze_rules() { options_.needs_requested_rules = needs_upgraded_replicas(); }
+
   // The time limit does not count the time that a client takes to read a page.
   void restart_time_limit();
 
@@ -46,6 +52,8 @@ class ScatterGather {
   Task<Status> select_first_shards(const std::optional<std::vector<std::string>>& services);
   // Makes every shard answer by the rules of one release.
   Task<> select_release(bool supports_version_1);
+  void set_rules(logql::RuleSet rules);
+  bool needs_upgraded_replicas() const { return depends_on_rules_ && rules_ == logql::RuleSet::kCurrent; }
   void select_shard(ShardId shard);
   void add_services(const std::vector<std::string>& services);
   void select_service_shards();
@@ -64,6 +72,9 @@ class ScatterGather {
   uint64_t rank_ = 0;
   std::shared_ptr<QueryMemory> memory_;
   ShardQueryRequest request_;
+  logql::RuleSet rules_ = logql::RuleSet::kCurrent;
+  bool depends_on_rules_ = true;  // RuleSet::kFirstVersion2 may give another answer.
+  bool needs_restart_ = false;
   // std::nullopt stands for all services.
   std::optional<std::set<uint64_t>> service_hashes_;
   int64_t min_timestamp_ns_ = INT64_MIN;

@@ -145,6 +145,9 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
         ++attempt;
         continue;
       }
+      if (*attempt->result && options.needs_requested_rules && !(*attempt->result)->has_requested_rules) {
+        attempt->result = make_error(ErrorCode::kDataUnavailable, "the query needs an upgraded replica");
+      }
       if (*attempt->result || is_final_error(attempt->result->get_error())) co_return std::move(attempt->result);
       const Error& error = attempt->result->get_error();
       errors.push_back(make_error(error.code, "{}: {}", get_map_()->nodes[attempt->node.value].name, error.message));

@@ -4,8 +4,8 @@
 
 #include "query/logql/parser.h"
 #include "query/pipeline/label_names.h"
+#include "query/pipeline/rule_sets.h"
 #include "query/pipeline/stages.h"
-#include "query/pipeline/version_1_rules.h"
 
 namespace wintrail {
 namespace {
@@ -40,7 +40,7 @@ bool is_vector_aggregation(const MetricExpression& expression) {
 
 // True if the names of an enclosing `by` reach the shards, and these return each under its own spelling.
 bool are_names_resolved_by_shards(const MetricExpression& expression) {
-  if (expression.is_range_aggregation()) return !expression.grouping && !supports_version_1_rules(expression.log_query);
+  if (expression.is_range_aggregation()) return !expression.grouping && !has_only_text_filters(expression.log_query);
   if (is_vector_aggregation(expression) ||
       (expression.grouping && !expression.is_binary() && expression.grouping->is_without))
     return false;

@@ -30,6 +30,7 @@ struct ParserHints {
   bool is_complete = false;
   // A template calls `now`.
   bool reads_clock = false;
+  logql::RuleSet rules = logql::RuleSet::kCurrent;
 
   bool needs_no_label() const { return is_complete && names.empty(); }
   // False if the query cannot read the label of non-empty `key`. With `is_prefix`, of any key that starts with `key`.

@@ -49,6 +49,8 @@ inline bool is_built_in_visible(std::string_view name, bool has_stream_labels, l
 
 // Returns the label name of a stored field or stream label. The result refers to `path` or to `buffer`.
 std::string_view get_field_label_name(std::string_view path, std::string& buffer);
+// The same under `rules`. In version 1, it is folded, and is never that of a built-in label.
+std::string_view get_field_label_name(std::string_view path, std::string& buffer, logql::RuleSet rules);
 
 // True if a query that names `queried_name` reads the label `label_name`: the same name, or its folded spelling.
 bool is_label_named(std::string_view label_name, std::string_view queried_name);

@@ -18,6 +18,7 @@ namespace wintrail {
 namespace {
 
 using logql::Dialect;
+using logql::RuleSet;
 using Origin = Label::Origin;
 
 // Stages may add this much text to a line, plus a multiple of its message.
@@ -41,7 +42,8 @@ bool has_derived_text(const Row& row) {
          });
 }
 
-void LogLine::load_row(const Row& row, Dialect dialect, bool derives_text) {
+void LogLine::load_row(const Row& row, Dialect dialect, RuleSet rules) {
+  rules_ = rules;
   dialect_ = dialect;
   timestamp_ns_ = row.timestamp_ns;
   service_ = stored_service_ = get_key_service(row.service);
@@ -50,7 +52,8 @@ void LogLine::load_row(const Row& row, Dialect dialect, bool derives_text) {
   fields_ = row.fields;
   sample_label_ = {};
   has_stream_labels_ = has_non_ascii_names_ = has_error_ = is_level_removed_ = are_line_labels_hidden_ = false;
-  is_message_derived_ = derives_text && has_derived_text(row);
+  is_message_derived_ = rules != RuleSet::kVersion1 && has_derived_text(row);
+  keeps_empty_service_ = keeps_empty_level_ = false;
   derived_text_.clear();
   labels_.clear();
   empty_built_in_fields_.clear();
@@ -63,7 +66,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, bool derives_text) {
 }
 
 void LogLine::load_label(const Field& field) {
-  Label label{get_field_label_name(field.path, name_buffer_), field.value,
+  Label label{get_field_label_name(field.path, name_buffer_, rules_), field.value,
               is_stream_label(field.path) ? Origin::kStream : Origin::kField, &field};
   if (label.name.data() == name_buffer_.data()) {
     label.name = copy_text(label.name);
@@ -131,7 +134,7 @@ std::optional<std::string_view> LogLine::find_label_value(std::string_view name)
   if (source == LabelSource::kService) {
     value = service_;
   } else if (source == LabelSource::kLevel) {
-    if (!is_level_removed_) value = get_level_label_value(name, level_);
+    if (!is_level_removed_ && !(keeps_empty_level_ && level_.empty())) value = get_level_label_value(name, level_);
   } else if (!are_line_labels_hidden_) {
     value = source == LabelSource::kMessage ? message_ : store_text(format_rfc3339(timestamp_ns_));
   }
@@ -140,7 +143,7 @@ std::optional<std::string_view> LogLine::find_label_value(std::string_view name)
 
 std::optional<std::string_view> LogLine::find_quantity_text(std::string_view name) {
   const std::optional<std::string_view> value = find_label_value(name);
-  const Label* label = value == "null" ? find_label(name) : nullptr;
+  const Label* label = value == "null" && rules_ == RuleSet::kCurrent ? find_label(name) : nullptr;
   return label != nullptr && label->field != nullptr && label->field->type == FieldType::kJson ? std::nullopt : value;
 }
 
@@ -156,9 +159,15 @@ std::string_view* LogLine::find_implicit_stream_label(std::string_view name) {
   return source == LabelSource::kService ? &service_ : source == LabelSource::kLevel ? &level_ : nullptr;
 }
 
+void LogLine::remove_service() {
+  service_ = {};
+  keeps_empty_service_ = false;
+}
+
 void LogLine::remove_level() {
+  keeps_empty_level_ = false;
   level_ = {};
-  is_level_removed_ = true;
+  is_level_removed_ = rules_ != RuleSet::kVersion1;
 }
 
 void LogLine::set_message(std::string_view message) {
@@ -173,6 +182,7 @@ void LogLine::set_label(std::string_view name, std::string_view value) {
   if (std::string_view* implicit_label = find_implicit_stream_label(name)) {
     *implicit_label = value;
     is_level_removed_ &= implicit_label != &level_;
+    (implicit_label == &level_ ? keeps_empty_level_ : keeps_empty_service_) = rules_ == RuleSet::kVersion1;
     return;
   }
   has_non_ascii_names_ |= !is_ascii(name);
@@ -182,6 +192,10 @@ void LogLine::set_label(std::string_view name, std::string_view value) {
 bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label) {
   if (labels_.size() >= kMaxParsedLabelCount) {
     if (!has_error_) set_error("TooManyLabels", "");
+    return false;
+  }
+  if (rules_ == RuleSet::kVersion1) {
+    add_version_1_label(name, value);
     return false;
   }
   Label* existing = find_label(name);
@@ -209,8 +223,18 @@ bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bo
   return !is_renamed;
 }
 
+// The last value of a name counts, and a built-in label also takes the name of its alias.
+void LogLine::add_version_1_label(std::string_view name, std::string_view value) {
+  if (!is_ascii(name)) name = store_text(logql::fold_label_name(name));
+  const std::string_view* const built_in = find_implicit_stream_label(name);
+  const Label* const existing = find_label(name);
+  const bool is_taken = built_in != nullptr ? (built_in == &level_ ? has_level() : has_service())
+                                            : existing != nullptr && existing->origin != Origin::kStage;
+  set_label(is_taken ? store_text(name_buffer_.assign(name).append(kConflictSuffix)) : name, value);
+}
+
 bool LogLine::mark_parsed_field(std::string_view name) {
-  Label* const label = is_message_derived_ ? find_label(name) : nullptr;
+  Label* const label = is_message_derived_ && rules_ == RuleSet::kCurrent ? find_label(name) : nullptr;
   if (label == nullptr || label->origin != Origin::kField) return false;
   label->is_parsed = true;
   return true;

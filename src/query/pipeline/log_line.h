@@ -36,9 +36,11 @@ struct Label {
 class LogLine {
  public:
   // The line refers to the text and fields of `row`. Its service may be a service key.
-  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative, bool derives_text = true);
+  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative,
+                logql::RuleSet rules = logql::RuleSet::kCurrent);
 
   logql::Dialect get_dialect() const { return dialect_; }
+  logql::RuleSet get_rules() const { return rules_; }
   int64_t get_timestamp_ns() const { return timestamp_ns_; }
   // Returns the line's text, which is derived from the fields if is_message_derived().
   std::string_view get_message() const { return is_message_derived_ ? get_derived_text() : message_; }
@@ -56,6 +58,9 @@ class LogLine {
   // The built-in service_name and detected_level (without "unknown"). Empty if a stage has removed them.
   std::string_view get_service() const { return service_; }
   std::string_view get_level() const { return level_; }
+  // Only in RuleSet::kVersion1 can a line have one of them with an empty value.
+  bool has_service() const { return !service_.empty() || keeps_empty_service_; }
+  bool has_level() const { return !level_.empty() || keeps_empty_level_; }
   // No stage changes these two.
   std::string_view get_stored_service() const { return stored_service_; }
   std::string_view get_stored_level() const { return stored_level_; }
@@ -95,7 +100,7 @@ class LogLine {
       return ((is_alias_of_built_in(name) && is_listed(name, value)) ||
               is_listed(alias, get_level_label_value(alias, value))) == removes_listed;
     };
-    if (is_built_in_removed(kServiceLabel, kServiceAliasLabel, service_)) service_ = {};
+    if (is_built_in_removed(kServiceLabel, kServiceAliasLabel, service_)) remove_service();
     if (is_built_in_removed(kLevelLabel, kDetectedLevelLabel, level_)) remove_level();
     const auto is_removed = [&](const Label& label) { return is_listed(label.name, label.value) == removes_listed; };
     std::erase_if(labels_, is_removed);
@@ -120,6 +125,7 @@ class LogLine {
   std::string_view accept_value(std::string_view value);
   void load_label(const Field& field);
   void rename_conflicting_fields();
+  void add_version_1_label(std::string_view name, std::string_view value);
   Label* find_label(std::string_view name);
   // True if `name`, which is service or level, is another name of service_name or detected_level on this line.
   bool is_alias_of_built_in(std::string_view name) const {
@@ -127,11 +133,13 @@ class LogLine {
   }
   // A row without stream labels has its service and level in their role. Returns that one, if `name` is its name.
   std::string_view* find_implicit_stream_label(std::string_view name);
+  void remove_service();
   void remove_level();
   std::string_view get_derived_text() const;
   std::string_view replace_invalid_utf8(std::string_view text);
 
   logql::Dialect dialect_ = logql::Dialect::kNative;
+  logql::RuleSet rules_ = logql::RuleSet::kCurrent;
   int64_t timestamp_ns_ = 0;
   std::string_view service_;
   std::string_view level_;
@@ -149,6 +157,8 @@ class LogLine {
   bool has_error_ = false;  // A stage has set __error__, but a later one may have removed it.
   bool is_message_derived_ = false;
   bool is_level_removed_ = false;
+  bool keeps_empty_service_ = false;
+  bool keeps_empty_level_ = false;
   bool are_line_labels_hidden_ = false;  // The built-in `message` and `timestamp`.
 
   mutable std::string derived_text_;  // Empty until it is first read.

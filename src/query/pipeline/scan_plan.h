@@ -34,6 +34,7 @@ struct LabelReference {
   ColumnParsers parsers;  // Those before that point that may set the label, in order.
   LabelSource source = get_label_source(name);
   NameCode name_code = compute_name_code(name);
+  bool is_built_in_only = false;  // No field replaces a built-in label.
 };
 
 // A label filter, or an unwrap stage, which discards the rows without its label.
@@ -80,7 +81,7 @@ struct ScanPlan {
   bool reads_clock = false;
   bool keeps_oversized_lines = false;  // See LogQuery.
   uint64_t regex_bytes = 0;            // RegexCompiler::get_charged_bytes.
-  bool derives_text = true;            // See logql::LogQuery.
+  logql::RuleSet rules = logql::RuleSet::kCurrent;
 
   // In order of cost. The index of a part usually decides the first two.
   std::vector<ColumnFilter> service_filters;

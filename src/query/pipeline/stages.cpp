@@ -8,6 +8,7 @@
 #include "common/result.h"
 #include "query/logql/literals.h"
 #include "query/pipeline/capture_matcher.h"
+#include "query/pipeline/version_1_rules.h"
 #include "query/template/line_template.h"
 #include "query/work_guard.h"
 
@@ -31,13 +32,14 @@ void check_capture_names(const std::vector<std::string>& names, std::string_view
 std::optional<std::string_view> expand_template(const LineTemplate& line_template, LogLine& line) {
   const Result<std::string> text = line_template.expand_line(line);
   if (text) return line.store_text(*text);
+  if (line.get_rules() == logql::RuleSet::kVersion1) throw Failure(text.get_error());
   line.set_error(kTemplateError, text.get_error().message);
   return std::nullopt;
 }
 
 void rename_label(LogLine& line, std::string_view source, std::string_view name) {
   const std::optional<std::string_view> value = line.find_label_value(source);
-  if (!value) return;
+  if (!value || (value->empty() && line.get_rules() == logql::RuleSet::kVersion1)) return;
   line.remove_labels([&](std::string_view label_name, std::string_view) { return is_label_named(label_name, source); });
   line.set_label(name, *value);
 }
@@ -45,6 +47,7 @@ void rename_label(LogLine& line, std::string_view source, std::string_view name)
 struct StageCompiler {
   RegexCompiler& compiler;
   const ParserHints& hints;
+  bool is_version_1 = hints.rules == logql::RuleSet::kVersion1;
 
   LineStage operator()(const logql::LabelFilter& filter) const {
     return [predicate = LabelPredicate(filter, compiler)](LogLine& line) { return predicate.matches_line(line); };
@@ -54,8 +57,12 @@ struct StageCompiler {
     return [predicate = MessagePredicate(filter, compiler)](LogLine& line) { return predicate.matches_line(line); };
   }
 
-  LineStage operator()(const logql::JsonStage& stage) const { return make_json_stage(stage, hints); }
-  LineStage operator()(const logql::LogfmtStage& stage) const { return make_logfmt_stage(stage, hints); }
+  LineStage operator()(const logql::JsonStage& stage) const {
+    return is_version_1 ? make_version_1_json_stage(stage) : make_json_stage(stage, hints);
+  }
+  LineStage operator()(const logql::LogfmtStage& stage) const {
+    return is_version_1 ? make_version_1_logfmt_stage(stage) : make_logfmt_stage(stage, hints);
+  }
   LineStage operator()(const logql::UnpackStage&) const { return make_unpack_stage(hints); }
 
   LineStage operator()(const logql::RegexpStage& stage) const {
@@ -94,7 +101,7 @@ struct StageCompiler {
     pattern.keep_captures(is_needed.size());
     return [pattern = std::move(pattern), is_needed = std::move(is_needed)](LogLine& line) {
       line.begin_parsing();
-      if (line.get_message().empty()) return true;
+      if (line.get_message().empty() && line.get_rules() != logql::RuleSet::kVersion1) return true;
       pattern.match_text(line.get_message(), [&](const LinePattern::Capture& capture, std::string_view value) {
         if (is_needed[&capture - pattern.get_captures().data()] != 0) line.add_parsed_label(capture.name, value);
       });
@@ -120,7 +127,7 @@ struct StageCompiler {
   }
 
   LineStage operator()(const logql::LineFormatStage& stage) const {
-    return [line_template = LineTemplate(stage.template_text)](LogLine& line) {
+    return [line_template = LineTemplate(stage.template_text, hints.rules)](LogLine& line) {
       if (const std::optional<std::string_view> text = expand_template(line_template, line)) line.set_message(*text);
       return true;
     };
@@ -129,7 +136,7 @@ struct StageCompiler {
   LineStage operator()(const logql::LabelFormatStage& stage) const {
     std::vector<LineTemplate> templates;
     for (const auto& assignment : stage.assignments) {
-      if (assignment.is_template) templates.emplace_back(assignment.source);
+      if (assignment.is_template) templates.emplace_back(assignment.source, hints.rules);
     }
     return [assignments = stage.assignments, templates = std::move(templates)](LogLine& line) {
       absl::InlinedVector<std::optional<std::string_view>, 4> values;
@@ -140,7 +147,8 @@ struct StageCompiler {
           continue;
         }
         // As in Loki, all the templates of a stage see the labels that its first template sees.
-        while (values.size() < templates.size()) values.push_back(expand_template(templates[values.size()], line));
+        const size_t end_index = line.get_rules() == logql::RuleSet::kVersion1 ? template_index + 1 : templates.size();
+        while (values.size() < end_index) values.push_back(expand_template(templates[values.size()], line));
         if (const auto value = values[template_index++]) line.set_label(assignment.name, *value);
       }
       return true;
@@ -151,11 +159,13 @@ struct StageCompiler {
     return [](LogLine& line) {
       static const re2::LazyRE2 kControlSequence = {
           R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07]*\x07|\x1b[()][0-9A-Z])"};
+      static const re2::LazyRE2 kVersion1Sequence = {R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~])"};
+      const RE2& sequence = line.get_rules() == logql::RuleSet::kVersion1 ? *kVersion1Sequence : *kControlSequence;
       if (line.get_message().find_first_of("\x1b\x9b") == std::string_view::npos) return true;
       // This copy, and the result as it grows.
       WorkGuard::reserve_bytes(3 * line.get_message().size());
       std::string message(line.get_message());
-      if (RE2::GlobalReplace(&message, *kControlSequence, "") > 0) line.set_message(line.store_text(message));
+      if (RE2::GlobalReplace(&message, sequence, "") > 0) line.set_message(line.store_text(message));
       return true;
     };
   }
@@ -203,6 +213,7 @@ struct HintCollector {
 
 ParserHints make_parser_hints(const logql::LogQuery& query) {
   ParserHints hints{query.output_labels.value_or(std::vector<std::string>()), query.output_labels.has_value()};
+  hints.rules = query.rules;
   for (const logql::Stage& stage : query.stages) std::visit(HintCollector{hints}, stage);
   std::ranges::sort(hints.names);
   hints.names.erase(std::ranges::unique(hints.names).begin(), hints.names.end());

@@ -1,43 +1,48 @@
 #include "query/pipeline/version_1_rules.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
+#include <charconv>
+
+#include "common/units.h"
+#include "query/logql/literals.h"
+#include "query/template/version_1_functions.h"
 
 namespace wintrail {
 namespace {
 
-// Version 1 replaces the other characters of a name.
-bool is_ascii_name(const std::string& name) { return std::ranges::all_of(name, absl::ascii_isascii); }
+using FilterKind = logql::LabelFilter::Kind;
 
-bool supports_filter(const logql::LabelFilter& filter) {
-  if (!filter.operands.empty()) return std::ranges::all_of(filter.operands, supports_filter);
-  return filter.kind == logql::LabelFilter::Kind::kText && is_ascii_name(filter.name);
-}
+struct SupportCheck {
+  bool operator()(const logql::LabelFilter& filter) const {
+    return filter.kind != FilterKind::kAddress && std::ranges::all_of(filter.operands, *this);
+  }
+  bool operator()(const logql::LineFilter& filter) const {
+    return !filter.searches_fields && filter.address_ranges.empty();
+  }
+  bool operator()(const logql::LineFormatStage& stage) const { return is_version_1_template(stage.template_text); }
+  bool operator()(const logql::LabelFormatStage& stage) const {
+    return std::ranges::all_of(stage.assignments, [](const auto& assignment) {
+      return !assignment.is_template || is_version_1_template(assignment.source);
+    });
+  }
+  bool operator()(const logql::UnpackStage&) const { return false; }
+  bool operator()(const logql::UnwrapStage&) const { return false; }
+  bool operator()(const auto&) const { return true; }
+};
 
 }  // namespace
 
 bool supports_version_1_rules(const logql::LogQuery& query) {
-  return std::ranges::all_of(query.stages, [](const logql::Stage& stage) {
-    if (const auto* filter = std::get_if<logql::LabelFilter>(&stage)) return supports_filter(*filter);
-    const auto* filter = std::get_if<logql::LineFilter>(&stage);
-    return filter != nullptr && !filter->searches_fields && filter->address_ranges.empty();
-  });
+  return std::ranges::all_of(query.stages, [](const logql::Stage& stage) { return std::visit(SupportCheck(), stage); });
 }
 
-bool supports_version_1_rules(const LabelSelection& labels) {
-  return (labels.mode == LabelSelection::Mode::kNamed || labels.mode == LabelSelection::Mode::kStream) &&
-         std::ranges::all_of(labels.names, is_ascii_name);
-}
-
-void request_version_1_rules(ShardQueryRequest& request) {
-  if (request.log_scan) request.log_scan->uses_version_1_rules = true;
-  for (CountScan& scan : request.count_scans) scan.uses_version_1_rules = true;
-}
-
-bool is_from_version_1_gateway(const ShardQueryRequest& request) {
-  return request.log_scan ? request.log_scan->max_bytes == 0
-                          : std::ranges::none_of(request.count_scans, &CountScan::accepts_bucket_logs);
+std::optional<double> parse_version_1_value(FilterKind kind, std::string_view value) {
+  if (kind == FilterKind::kBytes) return try_parse_byte_count(value);
+  if (kind == FilterKind::kDuration) return value.starts_with('+') ? std::nullopt : logql::parse_duration_ns(value);
+  if (value.starts_with('+')) value.remove_prefix(1);
+  double number = 0;
+  const auto [end, error] = std::from_chars(value.begin(), value.end(), number);
+  return error == std::errc() && end == value.end() ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace wintrail

@@ -1,18 +1,19 @@
-// A node of format version 1 evaluates queries by older rules, and one answer must not mix the two. An upgraded node
-// therefore reproduces them for the queries that these functions accept, and refuses to apply them to any other.
+// What logql::RuleSet::kVersion1 does differently, where that takes more than a condition. It applies only while a
+// cluster has format version 1.
 #pragma once
 
-#include "query/messages.h"
+#include "query/pipeline/extractors.h"
 
 namespace wintrail {
 
-// True if the only difference for `query` is logql::LogQuery::derives_text.
+// False if `query` has a stage, a filter or a template that release 0.1.0 refuses.
 bool supports_version_1_rules(const logql::LogQuery& query);
-bool supports_version_1_rules(const LabelSelection& labels);
 
-// Sets uses_version_1_rules in the scans of `request`.
-void request_version_1_rules(ShardQueryRequest& request);
-// Such a gateway sets no field that tells its version, and accepts the replies of any release.
-bool is_from_version_1_gateway(const ShardQueryRequest& request);
+// As logql::parse_label_value.
+std::optional<double> parse_version_1_value(logql::LabelFilter::Kind kind, std::string_view value);
+
+// These differ from their successors in which malformed lines they accept, and in how they read keys and escapes.
+LineStage make_version_1_json_stage(const logql::JsonStage& stage);
+LineStage make_version_1_logfmt_stage(const logql::LogfmtStage& stage);
 
 }  // namespace wintrail

@@ -418,7 +418,7 @@ void GranuleScanner::apply_text_filter(const MessagePredicate& predicate) {
 
 LogLine& GranuleScanner::load_line(uint32_t row) {
   const Row stored = granule_.read_row(row);
-  line_.load_row(stored, plan_.dialect, plan_.derives_text);
+  line_.load_row(stored, plan_.dialect, plan_.rules);
   slice_.add_cost(plan_.stages.size() * (kStageCostNs + stored.message.size()));
   return line_;
 }

@@ -16,14 +16,18 @@ void LabelLister::add_name(std::string_view name) {
   if (table_.get_series_count() < max_name_count_) table_.add_count(name, {0, 1});
 }
 
+bool LabelLister::is_listed(std::string_view built_in_name, bool has_stream_labels) const {
+  const ScanPlan& plan = scanner_.get_plan();
+  return plan.rules != logql::RuleSet::kCurrent || is_built_in_visible(built_in_name, has_stream_labels, plan.dialect);
+}
+
 void LabelLister::add_service_name(bool has_stream_labels) {
-  const bool is_visible = is_built_in_visible(kServiceLabel, has_stream_labels, scanner_.get_plan().dialect);
-  add_name(is_visible ? kServiceLabel : kServiceAliasLabel);
+  add_name(is_listed(kServiceLabel, has_stream_labels) ? kServiceLabel : kServiceAliasLabel);
 }
 
 void LabelLister::add_line_names(const LogLine& line) {
-  if (!line.get_service().empty()) add_service_name(line.has_stream_labels());
-  if (!line.get_level().empty() && is_built_in_visible(kLevelLabel, line.has_stream_labels(), line.get_dialect())) {
+  if (line.has_service()) add_service_name(line.has_stream_labels());
+  if (line.has_level() && is_listed(kLevelLabel, line.has_stream_labels())) {
     add_name(kLevelLabel);
   }
   for (const Label& label : line.get_labels()) add_name(label.name);
@@ -33,6 +37,7 @@ void LabelLister::add_row_names(const RowList& rows) {
   OpenGranule& granule = scanner_.get_granule();
   GranuleReader& reader = granule.get_reader();
   const std::span<const FieldKey> keys = reader.read_field_keys();
+  const logql::RuleSet rules = scanner_.get_plan().rules;
   std::string buffer;
   absl::flat_hash_set<NameCode> stream_names;
   for (const FieldKey& key : keys) {
@@ -51,12 +56,13 @@ void LabelLister::add_row_names(const RowList& rows) {
     for (const uint32_t key : reader.read_record_keys(records[row])) {
       const std::string_view path = keys[key].path;
       if (key_states[key] == KeyState::kNew) {
-        const std::string_view name = get_field_label_name(path, buffer);
+        const std::string_view name = get_field_label_name(path, buffer, rules);
         // A field is renamed on the rows that have a stream label of its name, and with a built-in name it is a label
         // only if it is not empty.
         const bool depends_on_record =
             !is_stream_label(path) &&
-            ((get_label_source(name) != LabelSource::kField && !table_.contains_series(name)) ||
+            ((rules == logql::RuleSet::kCurrent && get_label_source(name) != LabelSource::kField &&
+              !table_.contains_series(name)) ||
              (!stream_names.empty() && stream_names.contains(compute_name_code(path))));
         key_states[key] = depends_on_record ? KeyState::kDependsOnRecord : KeyState::kListed;
         if (!depends_on_record) add_name(name);
@@ -71,7 +77,7 @@ void LabelLister::add_row_names(const RowList& rows) {
     if (std::ranges::find(stream_flags, has_stream_labels) != stream_flags.end()) add_service_name(has_stream_labels);
   }
   const auto has_level = [&](uint32_t row) {
-    return is_built_in_visible(kLevelLabel, *stream_flags[records[row]], scanner_.get_plan().dialect) &&
+    return is_listed(kLevelLabel, *stream_flags[records[row]]) &&
            !granule.get_index().levels[reader.read_level_indexes()[row]].empty();
   };
   if (!table_.contains_series(kLevelLabel) && std::ranges::any_of(rows, has_level)) add_name(kLevelLabel);

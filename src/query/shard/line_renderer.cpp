@@ -60,20 +60,21 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   };
   absl::InlinedVector<Field, 32> fields;
   std::forward_list<std::string> texts;
+  const bool returns_alias_fields = line.get_rules() != logql::RuleSet::kFirstVersion2;
   for (const Label& label : line.get_labels()) {
     const bool is_stored = label.origin != Origin::kStage;
     Field field = is_stored ? *label.field : Field{label.name, label.value};
     if (label.origin == Origin::kStream) field.path.remove_prefix(kStreamLabelPrefix.size());
     // A field that a stream label displaced has the name that queries use, instead of a duplicate key.
     if (label.origin == Origin::kField && label.name.ends_with(kConflictSuffix) &&
-        label.name != get_field_label_name(field.path, texts.emplace_front())) {
+        label.name != get_field_label_name(field.path, texts.emplace_front(), line.get_rules())) {
       field.path = label.name;
     }
     auto* const built_in =
         std::ranges::find(built_ins, field.path == kDetectedLevelLabel ? "" : resolve_label_alias(label.name),
                           [](const auto& member) { return member.first; });
-    const bool is_alias_field =
-        label.origin == Origin::kField && built_in != built_ins.end() && built_in->first != field.path;
+    const bool is_alias_field = label.origin == Origin::kField && built_in != built_ins.end() &&
+                                built_in->first != field.path && returns_alias_fields;
     if (is_stored && !is_alias_field && built_in != built_ins.end() && built_in->second == field.value) continue;
     if (!is_stored && (label.name == kServiceLabel || label.name == kLevelLabel)) {
       built_in->second = label.value;
@@ -94,7 +95,8 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   }
   // An empty field under an alias of a built-in name is no label.
   for (const Label& label : line.get_empty_built_in_fields()) {
-    if (label.origin == Origin::kStream || resolve_label_alias(label.name) == label.name) continue;
+    if (!returns_alias_fields || label.origin == Origin::kStream || resolve_label_alias(label.name) == label.name)
+      continue;
     const Field& field = *label.field;
     const bool is_displaced = std::ranges::count(fields, field.path, &Field::path) > 0;
     fields.push_back(is_displaced ? Field{texts.emplace_front(std::string(field.path).append(kConflictSuffix))}
@@ -104,7 +106,9 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   append_rfc3339(output, line.get_timestamp_ns());
   output.push_back('"');
   for (const auto& [name, value] : built_ins) {
-    if (!value.empty() || name == kMessageLabel) append_member(output, name, value);
+    const bool keeps_empty_value =
+        line.get_rules() == logql::RuleSet::kVersion1 && (name == kLevelLabel ? line.has_level() : line.has_service());
+    if (!value.empty() || name == kMessageLabel || keeps_empty_value) append_member(output, name, value);
   }
   append_field_members(output, fields, [this](std::string& json, std::string_view text) { append_string(json, text); });
   if (format_ == LineFormat::kNativeWithProvenance) {
@@ -116,11 +120,9 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
 // Appends an object of the labels with the given origin, or of all labels, sorted by name.
 void LineRenderer::append_loki_labels(std::string& output, const LogLine& line, std::optional<Origin> origin) const {
   absl::InlinedVector<Label, 16> labels;
-  if (!line.get_service().empty()) labels.push_back({kServiceAliasLabel, line.get_service(), Origin::kStream});
-  if (!line.get_level().empty()) {
-    labels.push_back({kDetectedLevelLabel, line.get_level(), Origin::kField});
-    if (!line.has_stream_labels()) labels.push_back({kLevelLabel, line.get_level(), Origin::kStream});
-  }
+  if (line.has_service()) labels.push_back({kServiceAliasLabel, line.get_service(), Origin::kStream});
+  if (!line.get_level().empty()) labels.push_back({kDetectedLevelLabel, line.get_level(), Origin::kField});
+  if (line.has_level() && !line.has_stream_labels()) labels.push_back({kLevelLabel, line.get_level(), Origin::kStream});
   labels.insert(labels.end(), line.get_labels().begin(), line.get_labels().end());
   absl::InlinedVector<std::pair<std::string_view, const Label*>, 16> order;
   for (const Label& label : labels) order.emplace_back(label.name, &label);

@@ -92,7 +92,7 @@ class LogJob : public ScanJob {
                             .format = scan_.format,
                             .max_bytes = scan_.max_bytes > 0 ? 1U : 0U,
                             .dialect = scan_.dialect,
-                            .uses_version_1_rules = scan_.uses_version_1_rules,
+                            .rules = scan_.rules,
                             .keeps_oversized_lines = scan_.keeps_oversized_lines};
     return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())),
                              encode_value(std::pair(snapshot.shard, rendering)));

@@ -1,7 +1,7 @@
 #include "query/shard/shard_server.h"
 
 #include "common/units.h"
-#include "query/pipeline/version_1_rules.h"
+#include "query/pipeline/rule_sets.h"
 #include "query/removed_lines.h"
 #include "query/shard/repetition_key.h"
 
@@ -112,7 +112,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     if (is_first_copy) running_requests_.erase(id);
   };
   ++context_.statistics.shard_query_count;
-  if (is_from_version_1_gateway(request)) request_version_1_rules(request);
+  if (!request.has_rules) request_rules(request, infer_sender_rules(request));
 
   for (bool may_restart = true;; may_restart = false) {
     // The freshness check takes a round trip, and nearly always confirms the present snapshot. So its scan starts now.
@@ -149,7 +149,8 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                         .aliased_services = {aliased_services.begin(), aliased_services.end()},
                         .unconfirmed_hash = snapshot->unconfirmed_hash,
                         .fence_version = snapshot->fence_version,
-                        .fence_horizons = snapshot->fence_horizons};
+                        .fence_horizons = snapshot->fence_horizons,
+                        .has_requested_rules = true};
   reply.alias_horizon_ns = execution->context.are_aliases_truncated
                                ? INT64_MAX
                                : find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns());

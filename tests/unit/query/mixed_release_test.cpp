@@ -8,8 +8,9 @@ namespace {
 Task<Result<ShardProgressReply>> report_version_1_progress() { co_return ShardProgressReply{}; }
 
 // Matches no line, so that an answer tells which release gave it.
-Task<Result<ShardQueryReply>> report_no_lines() {
-  co_return ShardQueryReply{.results = {SharedBytes(encode_value(LogScanResult{}))}};
+Task<Result<ShardQueryReply>> report_no_lines(bool is_log_scan) {
+  co_return ShardQueryReply{
+      .results = {SharedBytes(is_log_scan ? encode_value(LogScanResult{}) : encode_value(CountScanResult{}))}};
 }
 
 class MixedReleaseTest : public testing::Test {
@@ -31,7 +32,8 @@ class MixedReleaseTest : public testing::Test {
   void downgrade_node(uint32_t index) {
     Network& network = *cluster.get_node(index).network;
     serve_requests<ShardProgressRequest>(network, [](NodeId, auto) { return report_version_1_progress(); });
-    serve_requests<ShardQueryRequest>(network, [](NodeId, auto) { return report_no_lines(); });
+    serve_requests<ShardQueryRequest>(
+        network, [](NodeId, const auto& request) { return report_no_lines(request.log_scan.has_value()); });
   }
 
   size_t count_lines(const std::string& query) {
@@ -42,9 +44,27 @@ class MixedReleaseTest : public testing::Test {
     return cluster.run_query(cluster.get_gateway().query_metric({query, 1, 1}, {}))->series.size();
   }
 
-  Result<ShardQueryReply> send_version_1_request(const std::string& query) {
-    const ShardQueryRequest request{.timeout = 10s, .log_scan = LogScan{.query = query, .limit = 100}};
-    return cluster.run_query(call_node(*cluster.get_node(0).network, NodeId(2), request));
+  // Returns the lines without their timestamps, as a gateway that sets no rules gets them from upgraded replicas.
+  Result<std::string> read_as_old_gateway(const LogScan& scan) {
+    std::string text;
+    for (ShardId shard; shard.value < TestCluster::kShardCount; shard = shard + 1) {
+      const ShardQueryRequest request{.shard = shard, .timeout = 10s, .log_scan = scan};
+      const auto reply = cluster.run_query(call_node(*cluster.get_node(0).network, NodeId(2), request));
+      if (!reply) return reply.get_error();
+      for (const ResultLine& line : decode_value<LogScanResult>(reply->results.at(0)).lines) {
+        text += line.text.get_view().substr(line.text.get_view().find(',') + 1);
+      }
+    }
+    return text;
+  }
+
+  // `shard` has only a replica of an earlier release, and the other shards have only upgraded ones.
+  void downgrade_shard(ShardId shard) {
+    ClusterMap map = *cluster.get_node(2).map;
+    for (ShardPlacement& placement : map.shards) placement.replicas = {NodeId(1), NodeId(2)};
+    map.shards[shard.value].replicas = {NodeId(0)};
+    cluster.get_node(2).map = std::make_shared<const ClusterMap>(std::move(map));
+    downgrade_node(0);
   }
 
   TestCluster cluster;
@@ -60,34 +80,82 @@ TEST_F(MixedReleaseTest, EventWithoutAMessageHasAnEmptyLineUntilTheRaise) {
   }
 }
 
-TEST_F(MixedReleaseTest, OldGatewayGetsItsOwnRulesOrAnErrorThatIsNotFinal) {
-  const auto count_reply_lines = [this](const std::string& query) {
-    return decode_value<LogScanResult>(send_version_1_request(query)->results.at(0)).lines.size();
+// The expected lines are those of release 0.1.0.
+TEST_F(MixedReleaseTest, Version1GatewayGetsTheResultsOfItsOwnStages) {
+  struct Case {
+    std::string message;
+    std::string stages;
+    std::string expected_labels;
   };
-  EXPECT_GT(count_reply_lines("{}"), 0);
-  EXPECT_EQ(count_reply_lines(R"({} |= "timeout")"), 0);
-  for (const char* query : {"{} | logfmt | json", "{} | size > 1", R"({状態="失敗"})"}) {
-    const Result<ShardQueryReply> reply = send_version_1_request(query);
-    EXPECT_TRUE(!reply && !is_final_error(reply.get_error())) << query;
+  const std::vector<Case> cases = {
+      {R"({"a":1,"a":2," b":3,"é":4})", "| json", R"(,"a":"2","_b":"3","_":"4")"},
+      {R"({"service_name":"x"})", "| json", R"(,"service_name_extracted":"x")"},
+      {R"({"a":"\q"})", "| json", R"(,"__error__":"JSONParserErr")"},
+      {"a=1 a=2d", "| logfmt | a > 1h", R"(,"a":"2d")"},
+      {"a=1_000", "| logfmt | a > 5 or a=`1_000` | label_format a=`1`, b=`{{.a}}`", R"(,"a":"1","b":"1")"},
+      {"é", "| label_format a=`{{upper __line__}}{{default 1.50 .b}}`", R"(,"a":"é1.50")"}};
+  for (size_t index = 0; const auto& [message, stages, expected_labels] : cases) {
+    const std::string service = fmt::format("parsed-{}", index++);
+    cluster.insert_rows({{1, service, "", message}});
+    EXPECT_EQ(*read_as_old_gateway(
+                  {.query = fmt::format("{{service=`{}`}} {} | line_format ``", service, stages), .limit = 1}),
+              fmt::format(R"("service":"{}","message":""{}}})", service, expected_labels));
   }
+  EXPECT_EQ(*read_as_old_gateway({.query = "{} | logfmt | a = 1000", .limit = 1}), "");
 }
 
-TEST_F(MixedReleaseTest, OtherQueriesUseTheReleaseWithMoreReplicas) {
-  const std::string query = R"({} |= "timeout" | logfmt)";
+TEST_F(MixedReleaseTest, FieldDoesNotReplaceABuiltInLabelInVersion1) {
+  cluster.insert_rows({{1, "stored", "", "text", {{"service_name", "alias"}}}});
+  set_format_version(1);
+  EXPECT_EQ(count_lines("{} | logfmt | service_name=`stored` | service_name_extracted=`alias`"), 1);
+}
+
+TEST_F(MixedReleaseTest, ParserNeedsNoReleaseWithAReplicaOfEveryShard) {
+  set_format_version(1);
+  downgrade_shard(ShardId(0));
+  EXPECT_EQ(count_lines("{} | json | __error__=`JSONParserErr`"),
+            kLineCount - std::ranges::count(cluster.get_rows(), ShardId(0), &TestRow::shard));
+}
+
+TEST_F(MixedReleaseTest, StageThatVersion1LacksUsesOnlyUpgradedReplicas) {
+  const std::string query = R"({} |= "timeout" | unpack)";
   set_format_version(1);
   downgrade_node(0);
   EXPECT_EQ(count_lines(query), kLineCount);
   cluster.freeze_node(1);
   EXPECT_EQ(count_lines(query), kLineCount);
+  downgrade_shard(ShardId(0));
+  EXPECT_FALSE(cluster.run_query(cluster.get_gateway().query_logs({.query = query, .limit = 100}, {})));
 }
 
-TEST_F(MixedReleaseTest, UpgradedReplicaDoesNotStandInForOldOnes) {
-  set_format_version(1);
+TEST_F(MixedReleaseTest, FirstVersion2GatewayGetsItsOwnRules) {
+  cluster.insert_rows({{1, "api", "", "text", {{"note", "a\nb"}}}});
+  const LogScan scan{.query = "{} | note=~`a.b`", .limit = 1, .max_bytes = 1000, .dialect = logql::Dialect::kLoki};
+  EXPECT_NE(*read_as_old_gateway(scan), "");
+  EXPECT_TRUE(cluster.run_query(cluster.get_gateway().query_logs(scan, {}))->lines.empty());
+}
+
+TEST_F(MixedReleaseTest, OneReplicaOfTheFirstVersion2SelectsItsRulesForAllShards) {
+  cluster.insert_rows({{1, "api", "", R"({"note":"a\nalice"})"}});
+  const std::string query = R"({} |~ any_field(`\balice`))";
+  ASSERT_EQ(count_lines(query), 1);
+  ASSERT_EQ(count_series("count_over_time(" + query + "[1s])"), 1);
+  downgrade_shard(ShardId((cluster.get_rows().back().shard.value + 1) % TestCluster::kShardCount));
+  EXPECT_EQ(count_lines(query), 0);
+  EXPECT_EQ(count_series("count_over_time(" + query + "[1s])"), 0);
+  EXPECT_EQ(count_lines("{} |= `alice`"), 1);
+  EXPECT_EQ(count_series("count_over_time({} | json |= `alice` [1s]) == 1"), 1);
+}
+
+TEST_F(MixedReleaseTest, AnswerThatHasBegunSkipsAReplicaWithOtherRules) {
+  cluster.get_node(2).context.options.page_bytes = 512;
+  const std::unique_ptr<LogQuery> query = cluster.get_gateway().start_log_query({.query = "{}", .limit = 100}, {});
+  size_t line_count = cluster.run_query(query->read_page())->size();
+  ASSERT_LT(line_count, kLineCount / 2);
   downgrade_node(0);
   downgrade_node(1);
-  cluster.get_node(2).flow_control.health.record_refusal(ShardId(0), NodeId(0), ReplicaUse::kQuery);
-  cluster.get_node(2).flow_control.health.record_refusal(ShardId(0), NodeId(1), ReplicaUse::kQuery);
-  EXPECT_EQ(count_lines("{} | logfmt"), 0);
+  while (!query->is_finished()) line_count += cluster.run_query(query->read_page())->size();
+  EXPECT_EQ(line_count, kLineCount);
 }
 
 }  // namespace
