@@ -6,19 +6,18 @@
 
 **Cause.** A later round of a log query reads the blocks of the first round, but from the replica's newest snapshot.
 
-**Fix.** Each reply names its first block, bounds the timestamps of its oldest parts, and gives the position of the tenant's last
-deletion. If lines that the answer needs have expired, or any were deleted, a query that has sent nothing starts again, up to
-three times. Otherwise expiry fails it. Keeping the first snapshot was rejected: it would hold deleted files for idle clients,
-and would not survive a failover.
+**Fix.** Before the first page of a streamed answer is sent, every replica of its shards leases its snapshot to that answer, so it
+also survives a failover. If a replica has already removed lines, the query starts again, with a lease from its first round on. A
+query of over 1,000 lines starts that way. The gateway renews the lease for up to 10 minutes, and ends it with the answer.
 
-**Cost.** About 15 bytes in a reply for each doubling of the part count. A streamed answer that reaches expiring lines is reset.
+Each reply also names its first block, bounds the timestamps of its oldest parts, and gives the position of the tenant's last
+deletion. So an answer without a lease fails instead of lacking lines.
 
-**Still open.** A streamed answer omits the lines that are deleted while it is read, so that a deletion ends no export.
-`test_streamed_answer_reflects_its_positions_through_a_deletion` in `tests/cluster/test_tail_completeness.py` is expected to fail.
+**Failed attempt.** The first fix had only those checks. A deletion's lines were left out so that no export ended, and another
+independent tester (a model) showed that the expiry of other services' lines reset an answer.
 
-Another independent tester (a model) showed that the reset also happens if only other services' lines expire, because the bounds cover
-whole parts. Bounds for the query's services would need the index of parts that most queries never open. The fix stays, since the
-answer now fails instead of being wrong; `ExpiryOfAnotherServicesLinesIsHarmless` is expected to fail.
+**Cost.** A streamed answer starts one round trip later, or 200 ms beside a frozen node. It keeps replaced and expired files on three
+disks, and delays a deletion's completion, for up to 10 minutes, or about one after its gateway's death.
 
-**Tests.** The last four in
-`tests/unit/query/changing_shards_test.cpp`.
+**Tests.** `tests/unit/query/changing_shards_test.cpp`, and `test_streamed_answer_reflects_its_positions_through_a_deletion` in
+`tests/cluster/test_tail_completeness.py`.

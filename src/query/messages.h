@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -224,6 +225,26 @@ struct ShardQueryRequest {
   std::string tenant;
   // The sender has set the `rules` of the scans. Earlier releases expect their own.
   bool has_rules = false;
+  // Unless it is 0, the replica keeps its snapshot, and uses it for later requests with this id.
+  uint64_t lease_id = 0;
+};
+
+// What determines the lines that a tenant sees in a shard's blocks up to a position.
+struct SnapshotState {
+  Position position;
+  BlockNumber first_block;
+  Position tenant_mask_position;
+};
+
+// Makes a node keep its snapshots for a ShardQueryRequest::lease_id, or keep them for longer.
+struct SnapshotLeaseRequest {
+  static constexpr MessageType kType = MessageType::kSnapshotLease;
+  static constexpr Duration kDuration = 30s;
+  using Reply = bool;  // True if a snapshot lacks lines of its expected state.
+
+  uint64_t lease_id = 0;
+  std::string tenant;
+  std::map<ShardId, SnapshotState> expected_states;  // Empty to end the lease.
 };
 
 struct RequestProgress {

@@ -1,5 +1,5 @@
-// A later round of a log query reads the blocks of the first, whose position the answer reports, but from a newer
-// snapshot. This detects the lines that expiry or a deletion has removed in between.
+// A later round of a log query reads the blocks of the first, whose position the answer reports. Without a lease, it
+// reads them from a newer snapshot. This detects the lines that expiry or a deletion has removed in between.
 #pragma once
 
 #include <map>
@@ -8,6 +8,7 @@
 
 namespace wintrail {
 
+Position find_tenant_mask_position(const Snapshot& snapshot, std::string_view tenant);
 // Sets the fields of `reply` that RemovedLines reads.
 void describe_removable_lines(const Snapshot& snapshot, std::string_view tenant, ShardQueryReply& reply);
 
@@ -19,12 +20,13 @@ class RemovedLines {
   // The latest timestamp of a line that may have expired before it was read.
   std::optional<int64_t> find_expired_timestamp() const { return expired_timestamp_ns_; }
   bool has_deletion() const { return has_deletion_; }
+  // Of the first reply of `shard`, unless that has none or runs an older release.
+  std::optional<SnapshotState> find_first_state(ShardId shard) const;
 
  private:
   struct Shard {
-    BlockNumber first_block;
+    SnapshotState state;
     std::vector<TimestampBound> timestamp_bounds;
-    Position mask_position;
   };
 
   std::map<ShardId, Shard> shards_;

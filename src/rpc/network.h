@@ -43,6 +43,7 @@ enum class MessageType : uint8_t {
   kShardQuery = 32,
   kShardTail = 33,
   kShardProgress = 34,
+  kSnapshotLease = 35,
   // deletion/
   kDeleteLines = 44,
   kListDeletions = 45,

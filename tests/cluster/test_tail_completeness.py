@@ -35,6 +35,11 @@ def read_page(cluster, path, parameters):
     return [line["index"] for line in page["lines"]]
 
 
+def are_deletions_complete(cluster):
+    deletions = cluster.send_request("GET", "/api/v1/admin/deletions").require_success().parse_json()["deletions"]
+    return all(deletion["state"] == "complete" for deletion in deletions)
+
+
 def test_rewrite_between_two_reads_skips_no_line(cluster):
     query = '{service="tied"}'
     readers = [(TAIL_PATH, {"query": query}), ("/api/v1/query", {"query": query, "direction": "forward"}),
@@ -90,7 +95,6 @@ def test_cursor_outlives_the_deletion_of_the_tied_lines_around_it(cluster):
         assert [line["index"] for line in response.parse_json().get("lines", [])] == list(range(1500, 2000))
 
 
-@known_bug("a streamed answer omits lines that are deleted after its positions")
 def test_streamed_answer_reflects_its_positions_through_a_deletion(cluster):
     for first_index in range(0, 6000, 500):  # More than the socket buffers take.
         insert_events(cluster, "streamed", ({"index": index, "message": "x" * 10_000}
@@ -99,10 +103,10 @@ def test_streamed_answer_reflects_its_positions_through_a_deletion(cluster):
         connection.request("GET", "/api/v1/query?limit=6000&query=%7Bservice%3D%22streamed%22%7D")
         response = connection.getresponse()
         cluster.run_command("admin", "delete", '{service="streamed", index="0"}', "--yes")
-        line_count = len(json.load(response)["lines"])
-    assert line_count >= 5999
-    with expect_known_bug():
-        assert line_count == 6000
+        assert read_page(cluster, "/api/v1/query", {"query": '{service="streamed", index="0"}'}) == []
+        assert not are_deletions_complete(cluster)
+        assert len(json.load(response)["lines"]) == 6000
+    wait_until(lambda: are_deletions_complete(cluster), "the deletion is complete")
 
 
 def test_history_is_complete_or_refused(cluster):

@@ -32,9 +32,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                  ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
                  AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, GatewayHealthRequest,
-                 ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest,
-                 ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest, ListDeletionsRequest, FindKeysRequest,
-                 ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest,
-                 ReadDeletionBoundRequest>(SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+                 ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest,
+                 NodeStatusRequest, ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest,
+                 ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest, ChangeRoutingRequest,
+                 ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest>(
+      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

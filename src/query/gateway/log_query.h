@@ -28,7 +28,7 @@ class LogQuery {
   Task<Result<std::vector<ResultLine>>> read_first_page();
   Task<Result<std::vector<ResultLine>>> read_next_page();
   // True if the answer up to the end of `page`, the reader's latest, may lack lines that its positions cover.
-  bool lacks_expired_lines(const std::vector<ResultLine>& page) const;
+  bool lacks_removed_lines(const std::vector<ResultLine>& page) const;
   Task<Result<std::vector<ResultLine>>> read_spaced_lines();
 
   QueryContext& context_;

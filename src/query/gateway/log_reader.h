@@ -25,6 +25,7 @@ class LogReader {
   // Of the last line that was read.
   const TieHistory& get_tie_history() const { return tie_history_; }
   const ScatterGather& get_shards() const { return shards_; }
+  Task<bool> keep_snapshots() { return shards_.keep_snapshots(); }
 
  private:
   std::shared_ptr<LineMerger> make_merger() const;

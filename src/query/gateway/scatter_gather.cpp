@@ -85,6 +85,19 @@ ScatterGather::ScatterGather(QueryContext& context, ShardClient& client, Cluster
 
 void ScatterGather::restart_time_limit() { deadline_ = context_.runtime.get_time() + context_.options.timeout; }
 
+void ScatterGather::start_lease() {
+  if (!lease_) lease_ = std::make_unique<SnapshotLease>(context_, client_);
+}
+
+Task<bool> ScatterGather::keep_snapshots() {
+  start_lease();
+  std::map<ShardId, SnapshotState> states;
+  for (const ShardId shard : selected_shards_) {
+    if (const std::optional<SnapshotState> state = removed_lines_.find_first_state(shard)) states[shard] = *state;
+  }
+  return lease_->keep_snapshots(options_.tenant, states);
+}
+
 Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tail) {
   request_ = std::move(request);
   request_.tenant = options_.tenant;
@@ -250,6 +263,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
       min_unread_times[shard] = scan->is_forward && scan->after ? scan->after->timestamp_ns : scan->time_range.min_ns;
     }
     request.rank = rank_;
+    if (lease_) request.lease_id = lease_->add_shard(shard);
     calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size(),
                                                              coverage_.positions.contains(shard))));
   }

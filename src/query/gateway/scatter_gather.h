@@ -7,6 +7,7 @@
 #include <set>
 
 #include "query/gateway/shard_client.h"
+#include "query/gateway/snapshot_lease.h"
 #include "query/removed_lines.h"
 
 namespace wintrail {
@@ -36,6 +37,11 @@ class ScatterGather {
   bool restart_with_older_rules();
   // From now on, only a replica that applies the present rules may answer.
   void freeze_rules() { options_.needs_requested_rules = needs_upgraded_replicas(); }
+
+  // From now on, a replica that answers a request keeps its snapshot for the later ones.
+  void start_lease();
+  // Makes all replicas keep their snapshots. Yields true if one already lacks lines of a first reply.
+  Task<bool> keep_snapshots();
 
   // The time limit does not count the time that a client takes to read a page.
   void restart_time_limit();
@@ -87,6 +93,7 @@ class ScatterGather {
   Coverage coverage_;
   RemovedLines removed_lines_;
   std::map<ShardId, TailCursor::Shard> snapshot_ends_;
+  std::unique_ptr<SnapshotLease> lease_;
 };
 
 }  // namespace wintrail

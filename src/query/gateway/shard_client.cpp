@@ -202,6 +202,12 @@ Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& requ
   changed.notify_all();
 }
 
+Task<> ShardClient::send_lease_end(NodeId node, uint64_t lease_id) {
+  // The caller is a destructor, which may run while the node stops.
+  co_await sleep_for(context_.runtime, 0s);
+  (void)co_await call_node(context_.network, node, SnapshotLeaseRequest{lease_id});
+}
+
 Task<> ShardClient::wait_for_shard(ShardId shard, Position position, Duration timeout) {
   const NodeId node = context_.flow_control.health.rank_replicas(shard, ReplicaUse::kQuery).front();
   // An error only ends the wait early; the scan that follows does the failover.

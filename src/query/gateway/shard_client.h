@@ -33,6 +33,9 @@ class ShardClient {
   // Returns once a replica of `shard` has passed `position` or failed, or after `timeout`.
   Task<> wait_for_shard(ShardId shard, Position position, Duration timeout);
 
+  // Does not wait for the reply. A lease also expires by itself.
+  void end_lease(NodeId node, uint64_t lease_id) { tasks_.spawn_task(send_lease_end(node, lease_id)); }
+
  private:
   struct Attempt;
 
@@ -43,10 +46,12 @@ class ShardClient {
   Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, const ReadOptions& options,
                                                              bool is_urgent, std::vector<Error>& errors);
   Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
+  Task<> send_lease_end(NodeId node, uint64_t lease_id);
 
   QueryContext& context_;
   ClusterMapSource get_map_;
   ProgressMonitor monitor_;
+  TaskScope tasks_;
 };
 
 }  // namespace wintrail

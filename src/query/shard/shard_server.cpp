@@ -97,6 +97,8 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
   serve_requests<ShardProgressRequest>(network,
                                        [this](NodeId, auto request) { return serve_progress(std::move(request)); });
   serve_requests<ShardTailRequest>(network, [this](NodeId, auto request) { return serve_tail(request); });
+  serve_requests<SnapshotLeaseRequest>(network,
+                                       [this](NodeId, auto request) { return serve_lease(std::move(request)); });
 }
 
 Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request) {
@@ -120,10 +122,15 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     freshness_check.spawn_task(source_.acquire_snapshot(request.shard, request.requirement));
     const auto present = co_await source_.acquire_snapshot(request.shard, {.allows_stale = true, .timeout = 0s});
     std::optional<TaskGroup<Result<ShardQueryReply>>> scan(context_.runtime);
-    if (present && (*present)->position >= request.requirement.min_position)
+    if (present && request.lease_id == 0 && (*present)->position >= request.requirement.min_position)
       scan->spawn_task(scan_snapshot(*present, request, progress, deadline, may_restart));
-    const auto snapshot = *co_await freshness_check.wait_for_result();
+    auto snapshot = *co_await freshness_check.wait_for_result();
     if (!snapshot) co_return snapshot.get_error();
+    if (request.lease_id != 0) {
+      // The gateway renews the lease only after the first page.
+      *snapshot = leases_.select_snapshot(request.lease_id, *snapshot, request.requirement.min_position,
+                                          request.timeout + SnapshotLeaseRequest::kDuration);
+    }
     progress.is_scanning = true;
     if (scan->empty() || *snapshot != *present)
       scan.emplace(context_.runtime).spawn_task(scan_snapshot(*snapshot, request, progress, deadline, may_restart));
@@ -255,6 +262,27 @@ Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressReques
   ShardProgressReply reply{first.is_scanning, first.finished_slice_count, {first}};
   std::ranges::transform(request.other_request_ids, std::back_inserter(reply.requests), find_progress);
   co_return reply;
+}
+
+Task<Result<bool>> ShardServer::serve_lease(SnapshotLeaseRequest request) {
+  if (request.expected_states.empty()) leases_.end_lease(request.lease_id);
+  TaskGroup<bool> shards(context_.runtime);
+  for (const auto& [shard, state] : request.expected_states) shards.spawn_task(lease_snapshot(request, shard));
+  bool lacks_lines = false;
+  while (!shards.empty()) lacks_lines |= *co_await shards.wait_for_result();
+  co_return lacks_lines;
+}
+
+Task<bool> ShardServer::lease_snapshot(const SnapshotLeaseRequest& request, ShardId shard) {
+  const SnapshotState& expected = request.expected_states.at(shard);
+  // A scan checks the replica's log before it uses the snapshot.
+  const auto newest = co_await source_.acquire_snapshot(
+      shard, {.min_position = expected.position, .allows_stale = true, .purpose = ReadPurpose::kNotification});
+  if (!newest) co_return false;
+  const auto leased =
+      leases_.select_snapshot(request.lease_id, *newest, expected.position, SnapshotLeaseRequest::kDuration);
+  co_return leased->blocks.first > expected.first_block ||
+      find_tenant_mask_position(*leased, request.tenant) > expected.tenant_mask_position;
 }
 
 Task<Result<Position>> ShardServer::serve_tail(ShardTailRequest request) {

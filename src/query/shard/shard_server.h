@@ -9,6 +9,7 @@
 #include "coordination/service_locator.h"
 #include "flow_control/flow_control.h"
 #include "query/gateway/query_credits.h"
+#include "query/shard/leased_snapshots.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/scan_job.h"
 #include "runtime/async.h"
@@ -72,6 +73,9 @@ class ShardServer {
   Task<Result<ShardQueryReply>> serve_query(ShardQueryRequest request);
   Task<Result<ShardProgressReply>> serve_progress(ShardProgressRequest request);
   Task<Result<Position>> serve_tail(ShardTailRequest request);
+  Task<Result<bool>> serve_lease(SnapshotLeaseRequest request);
+  // Yields true if the snapshot lacks lines of its expected state.
+  Task<bool> lease_snapshot(const SnapshotLeaseRequest& request, ShardId shard);
   // Yields kRestartCode if the request needs a newer snapshot.
   Task<Result<ShardQueryReply>> scan_snapshot(std::shared_ptr<const Snapshot> snapshot,
                                               const ShardQueryRequest& request, RunningRequest& progress,
@@ -86,6 +90,7 @@ class ShardServer {
   ShardAccess source_;
   std::shared_ptr<ScanCaches> caches_;
   QueryQueue queue_;
+  LeasedSnapshots leases_{context_.runtime};
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const RunningRequest*> running_requests_;
   absl::flat_hash_map<BatchKey, std::shared_ptr<Leader>> leaders_;  // By make_repetition_key.

@@ -55,6 +55,17 @@ class ChangingShardsTest : public testing::Test {
     }
   }
 
+  void record_deletion() {
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+      Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
+      snapshot.tenant_mask_positions[get_tenant_slot("")] = snapshot.position = snapshot.position + 1;
+    }
+  }
+
+  bool is_snapshot_kept(uint32_t node_index) {
+    return !cluster.get_node(node_index).last_snapshots[kAliasShard].expired();
+  }
+
   Result<LogResult> query_logs(const LogScan& log_scan, ReadOptions options = {}) {
     return cluster.run_query(cluster.get_gateway().query_logs(log_scan, std::move(options)));
   }
@@ -150,13 +161,51 @@ TEST_F(ChangingShardsTest, SelectorOfManyServicesFindsAliases) {
   EXPECT_EQ(query_logs(scan)->lines.size(), 101);
 }
 
-TEST_F(ChangingShardsTest, AnswerThatHasBegunFailsIfItsLinesExpire) {
+TEST_F(ChangingShardsTest, AnswerThatHasBegunOutlivesExpiryAndAFailover) {
   for (const bool is_forward : {false, true}) {
     scan.is_forward = is_forward;
     insert_lines(is_forward ? 2000 : 1000);
-    const auto timestamps = stream_timestamps(scan, [this] { expire_first_part(); });
+    const auto timestamps = stream_timestamps(scan, [&] {
+      expire_first_part();
+      cluster.clock.run_for(5min);
+      cluster.freeze_node(is_forward ? 1 : 0);
+    });
+    ASSERT_TRUE(timestamps);
+    EXPECT_EQ(timestamps->size(), 100);
+  }
+}
+
+TEST_F(ChangingShardsTest, AnswerFailsIfLinesAreRemovedAfterItsLease) {
+  insert_lines(1000);
+  for (const bool is_deletion : {true, false}) {
+    const auto timestamps = stream_timestamps(scan, [&] {
+      cluster.clock.run_for(11min);
+      EXPECT_FALSE(is_snapshot_kept(0));
+      is_deletion ? record_deletion() : expire_first_part();
+    });
     ASSERT_FALSE(timestamps);
     EXPECT_EQ(timestamps.get_error().code, ErrorCode::kDataUnavailable);
+  }
+}
+
+TEST_F(ChangingShardsTest, LeaseEndsWithItsQueryOrItsGateway) {
+  insert_lines(1000);
+  ASSERT_TRUE(stream_timestamps(scan, [this] { EXPECT_TRUE(is_snapshot_kept(0)); }));
+  cluster.clock.run_for(100ms);
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) EXPECT_FALSE(is_snapshot_kept(index));
+  const std::unique_ptr<LogQuery> query = cluster.get_gateway().start_log_query(scan, {});
+  ASSERT_TRUE(cluster.run_query(query->read_page()));
+  cluster.freeze_node(2);
+  cluster.clock.run_for(70s);
+  EXPECT_FALSE(is_snapshot_kept(0));
+}
+
+TEST_F(ChangingShardsTest, NoMomentOfADeletionFailsAnAnswer) {
+  insert_lines(1000);
+  for (Duration delay = 0s; delay < 10ms; delay += 100us) {
+    cluster.clock.schedule_timer(cluster.clock.get_time() + delay, [this] { record_deletion(); });
+    EXPECT_TRUE(query_logs(scan)) << delay.count();
+    cluster.clock.run_for(1s);
   }
 }
 
@@ -167,15 +216,20 @@ TEST_F(ChangingShardsTest, ExpiryOfAnotherServicesLinesIsHarmless) {
   insert_lines(2000);
   ASSERT_EQ(stream_timestamps(scan, [] {})->size(), 100);
   const auto timestamps = stream_timestamps(scan, [this] { expire_first_part(); });
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(timestamps), "timestamps");
+  ASSERT_TRUE(timestamps);
+  EXPECT_EQ(timestamps->size(), 100);
 }
 
 TEST_F(ChangingShardsTest, ExpiryOfLinesBeyondTheLimitOrRangeIsHarmless) {
   for (const int64_t timestamp_ns : {1000, 2000, 3000}) insert_lines(timestamp_ns);
+  const auto expire_after_lease = [this] {
+    cluster.clock.run_for(11min);
+    expire_first_part();
+  };
   scan.limit = 150;
-  EXPECT_EQ(stream_timestamps(scan, [this] { expire_first_part(); })->size(), 150);
+  EXPECT_EQ(stream_timestamps(scan, expire_after_lease)->size(), 150);
   scan.time_range.min_ns = 3000;
-  EXPECT_EQ(stream_timestamps(scan, [this] { expire_first_part(); })->size(), 100);
+  EXPECT_EQ(stream_timestamps(scan, expire_after_lease)->size(), 100);
 }
 
 TEST_F(ChangingShardsTest, FirstPageStartsAgainIfItsLinesExpireBetweenRounds) {
