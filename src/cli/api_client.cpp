@@ -16,7 +16,8 @@ namespace wintrail {
 namespace {
 
 constexpr std::string_view kDefaultUrl = "http://127.0.0.1:3100";
-// Above the 20 s for which an overloaded node pauses an upload, and below the 30 s after which it refuses a slow one.
+// Above the 20 s for which an overloaded node of an earlier release pauses an upload, and below the 30 s after which a
+// node refuses a slow one.
 constexpr Duration kMinSlowSendTime = 25s;
 constexpr Duration kMaxFastSendTime = 2s;
 
@@ -89,6 +90,7 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
   if (!tenant_.empty()) request.headers.emplace_back("x-scope-orgid", tenant_);
   TimePoint start_time = loop_.get_time();
   bool is_outcome_unknown = false;
+  bool has_stalled = false;
   // A node's refusal names the cause, so another URL's connection error in the same round must not replace it.
   std::optional<Error> refusal;
   for (size_t attempt = 0;; ++attempt) {
@@ -103,6 +105,7 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
     const std::string& url = urls_[url_index];
     const auto round = static_cast<int64_t>(attempt / urls_.size());
     request.progress = std::make_shared<HttpProgress>();
+    const TimePoint attempt_start_time = loop_.get_time();
     Result<HttpResponse> response = co_await send_attempt(url, request, policy.attempt_timeout, (round + 1) * 1s);
     permit.reset();
     has_reached_node_ |= static_cast<bool>(response);
@@ -120,8 +123,11 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
 
     Error error = response ? parse_error_response(*response) : response.get_error();
     is_link_slow_ |= send_time >= kMinSlowSendTime;
-    if (attempt == 0 && (send_time >= kMinSlowSendTime || (!response && error.is_outcome_unknown))) {
-      start_time = loop_.get_time();
+    // A proxy turns a stalled or broken connection into a late 502 or 504.
+    const bool is_broken = response ? response->status == 502 || response->status == 504 : error.is_outcome_unknown;
+    if ((is_broken || send_time >= kMinSlowSendTime) && !has_stalled) {
+      has_stalled = loop_.get_time() - attempt_start_time >= policy.retry_timeout / 2;
+      if (attempt == 0 || has_stalled) start_time = loop_.get_time();
     }
     error.is_outcome_unknown = is_outcome_unknown |= error.is_outcome_unknown;
     if (get_http_status(error.code) != 503) throw Failure(error);

@@ -24,7 +24,7 @@ struct RetryPolicy {
   // For connecting, and then for each period in which no byte moves.
   Duration attempt_timeout = 60s;
   // No attempt starts later than this after the first, except that every URL is tried once. It counts from the end of
-  // the first if its connection broke or stalled.
+  // the first if its connection broke or stalled, also behind a proxy, or of the first that stalled for half as long.
   Duration retry_timeout = 3s;
   // Limits retry_timeout until a node has answered, because a wrong URL is then more likely than an outage.
   Duration first_contact_timeout = 2s;

@@ -1,7 +1,12 @@
 #include "cli/batch_reader.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <thread>
+
+#include "common/checksum.h"
+#include "common/utf8.h"
 
 namespace wintrail {
 namespace {
@@ -10,22 +15,36 @@ constexpr Duration kStopCheckInterval = 100ms;
 // A pipe that delivers this much in one timeout is a producer that replays its input, and soon fills the batch.
 constexpr size_t kFastPipeBytes = size_t{256} << 10;
 
-// `lines` ends with a newline. Returns the offset of an indented JSON object that it ends inside of, or else its size.
-size_t find_unfinished_object(std::string_view lines) {
-  for (std::string_view rest = lines; !rest.empty();) {
-    rest.remove_suffix(1);
-    const std::string_view line = rest.substr(rest.rfind('\n') + 1);
-    rest.remove_suffix(line.size());
-    if (line == "{" || line == "{\r") return rest.size();
-    if (!line.starts_with(' ') && !line.starts_with('\t')) break;
-  }
-  return lines.size();
-}
-
 // `lines` starts with the line "{". Tells an object from a block of text, as far as it has arrived.
 bool may_be_json_object(std::string_view lines) {
-  const size_t offset = lines.find_first_not_of(" \t\r\n", 1);
+  const size_t offset = lines.find_first_not_of(" \t\r\n", lines.find('\n'));
   return offset == std::string_view::npos || lines[offset] == '"';
+}
+
+bool is_indented(std::string_view line) { return line.starts_with(' ') || line.starts_with('\t'); }
+
+// True if `line` can stand between the braces of a JSON object, whose members need not be indented.
+bool may_be_inside_object(std::string_view line) {
+  static const RE2 kLiteralOrBlank(R"((?:-?\d[-+.\deE]*|true|false|null|\[\]?|\{\})?,?\s*)");
+  return is_indented(line) || line.starts_with('"') || line.starts_with(']') ||
+         RE2::FullMatch({line.data(), line.size()}, kLiteralOrBlank);
+}
+
+// `lines` ends with a newline. Returns the offset of a multi-line JSON object that it ends inside of, or else its size.
+size_t find_unfinished_object(std::string_view lines) {
+  bool are_all_indented = true;
+  for (std::string_view rest = lines; !rest.empty();) {
+    rest.remove_suffix(1);
+    std::string_view line = rest.substr(rest.rfind('\n') + 1);
+    rest.remove_suffix(line.size());
+    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+    if (line == "{" || line == "{\r") {
+      return are_all_indented || may_be_json_object(lines.substr(rest.size())) ? rest.size() : lines.size();
+    }
+    if (!may_be_inside_object(line)) break;
+    are_all_indented &= is_indented(line);
+  }
+  return lines.size();
 }
 
 // Returns the size of the complete lines and objects in `text`.
@@ -35,13 +54,15 @@ size_t find_complete_size(std::string_view text) {
   return may_be_json_object(lines.substr(offset)) ? offset : lines.size();
 }
 
-// Returns the newline that ends the first line after `newline` that is not indented, or npos.
+// Returns the newline that ends the first line after `newline` that is not inside an object, or npos.
 size_t find_object_end(std::string_view text, size_t newline) {
-  for (bool is_indented = true; is_indented && newline != std::string_view::npos;) {
-    is_indented = text.substr(newline + 1).starts_with(' ') || text.substr(newline + 1).starts_with('\t');
-    newline = text.find('\n', newline + 1);
+  while (true) {
+    const size_t line_start = newline + 1;
+    newline = text.find('\n', line_start);
+    if (newline == std::string_view::npos || !may_be_inside_object(text.substr(line_start, newline - line_start))) {
+      return newline;
+    }
   }
-  return newline;
 }
 
 }  // namespace
@@ -62,6 +83,21 @@ size_t BatchReader::find_batch_size() {
   }
   if (remaining_bytes > batch_bytes_) return std::min(find_full_batch_size(), remaining_bytes);
   return buffer_.size() >= remaining_bytes ? remaining_bytes : 0;
+}
+
+// Returns std::nullopt if no earlier batch can start here, and 0 while one is incomplete.
+std::optional<size_t> BatchReader::find_earlier_batch_size() {
+  earlier_batches_.erase(earlier_batches_.begin(), earlier_batches_.lower_bound({.start_offset = taken_byte_count_}));
+  for (; !earlier_batches_.empty(); earlier_batches_.erase(earlier_batches_.begin())) {
+    const LoggedBatch& earlier = *earlier_batches_.begin();
+    if (earlier.start_offset != taken_byte_count_ || buffer_.find('\n') == std::string::npos) break;
+    if (compute_first_line_checksum(buffer_) != earlier.first_line_checksum) continue;
+    if (buffer_.size() < earlier.byte_count && !is_at_end_) return 0;
+    if (compute_checksum(std::string_view(buffer_).substr(0, earlier.byte_count)) == earlier.checksum) {
+      return earlier.byte_count;
+    }
+  }
+  return std::nullopt;
 }
 
 // Returns 0 if more input could change the cut.
@@ -102,6 +138,7 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   taken_byte_count_ += byte_count;
   batch.end_offset = taken_byte_count_;
   batch.is_last = is_at_end_ && buffer_.empty();
+  batch.has_split_array = array_splitter_.has_split_array();
   scanned_byte_count_ = 0;
   is_object_held_ &= is_cut_by_time;
   next_line_number_ += std::ranges::count(batch.body, '\n');
@@ -109,27 +146,38 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   // A line or an object that lacked only its newline has been sent whole.
   const bool was_complete = (batch.body.starts_with('\n') || batch.body.starts_with("\r\n")) &&
                             !fragment_.ends_with('\n') && find_complete_size(fragment_ + '\n') > fragment_.size();
-  if (!was_complete) batch.body.insert(0, fragment_);
-  fragment_ = end_offsets_.contains(taken_byte_count_) ? batch.body.substr(find_complete_size(batch.body)) : "";
+  // So have the first lines of a block of text in braces.
+  const bool was_text = fragment_.ends_with('\n') && !may_be_json_object(fragment_ + batch.body);
+  if (!was_complete && !was_text) batch.body.insert(0, fragment_);
+  const size_t complete_size = find_complete_size(batch.body);
+  batch.is_complete = complete_size == batch.body.size();
+  fragment_ = end_offsets_.contains(taken_byte_count_) ? batch.body.substr(complete_size) : "";
   return batch;
 }
 
 std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
   TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   for (size_t old_size = buffer_.size();;) {
-    if (const size_t byte_count = find_batch_size(); byte_count > 0) return take_batch(byte_count, false);
+    const bool has_end_offset = end_offsets_.upper_bound(taken_byte_count_) != end_offsets_.end();
+    const std::optional<size_t> earlier_size = has_end_offset ? std::nullopt : find_earlier_batch_size();
+    const size_t byte_count = find_batch_size();
+    if (earlier_size > 0U) return take_batch(*earlier_size, /*is_cut_by_time=*/*earlier_size != byte_count);
+    if (byte_count > 0) return take_batch(byte_count, false);
     if (error_) throw Failure(*error_);
     if (is_at_end_) return std::nullopt;
 
-    const bool cuts_by_time =
-        !input_.is_regular_file() && end_offsets_.upper_bound(taken_byte_count_) == end_offsets_.end();
+    const bool cuts_by_time = !input_.is_regular_file() && !has_end_offset && !earlier_size;
     if (are_cuts_repeatable_ && buffer_.size() >= old_size + kFastPipeBytes) {
       old_size = buffer_.size();
       deadline = std::chrono::steady_clock::now() + timeout;
     }
     const Duration remaining_time = cuts_by_time ? deadline - std::chrono::steady_clock::now() : kStopCheckInterval;
     if (remaining_time < 1ms) {
-      array_splitter_.flush_closed_array(buffer_);
+      const size_t unflushed_size = buffer_.size();
+      array_splitter_.flush_held_input(buffer_);
+      old_size = buffer_.size();
+      // The released lines may fill a batch, which a resumed run cuts by size.
+      if (buffer_.size() > unflushed_size) continue;
       return take_batch(find_timed_batch_size(), true);
     }
     try {
@@ -148,6 +196,7 @@ void BatchReader::read_input(Duration timeout) {
   bool is_stopped = stop_offset_ && input_.get_read_byte_count() >= *stop_offset_ && !input_.has_buffered_bytes();
   std::string bytes;
   is_at_end_ = is_stopped || !input_.append_bytes(bytes, timeout);
+  if (is_stopped) array_splitter_.flush_held_input(buffer_);
   const size_t old_size = buffer_.size();
   buffer_ += bytes;
   try {
@@ -155,7 +204,8 @@ void BatchReader::read_input(Duration timeout) {
   } catch (const Failure& failure) {
     throw_failure(ErrorCode::kBadRequest, "{}: {}", input_.get_name(), failure.get_error().message);
   }
-  if (!is_at_end_ || input_.is_regular_file() || find_complete_size(buffer_) == buffer_.size()) return;
+  if (!is_at_end_ || input_.is_regular_file()) return;
+  if (find_complete_size(buffer_) == buffer_.size() && !input_.has_undetected_bytes()) return;
   if (!is_stopped) {
     // Ctrl-C also ends the pipe's producer, and that end can be read before the signal is handled.
     std::this_thread::sleep_for(kStopCheckInterval);

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "cli/batch_log.h"
 #include "cli/input_stream.h"
 #include "common/result.h"
 #include "ingest/json_array_splitter.h"
@@ -15,10 +16,14 @@ namespace wintrail {
 struct LineBatch {
   std::string body;
   uint64_t first_line_number = 1;
-  // The batch was cut because a pipe was slow. Other cuts depend only on the input's bytes.
+  // The batch was cut because a pipe was slow, in this run or an earlier one. Other cuts depend only on the input's
+  // bytes.
   bool is_cut_by_time = false;
   // The input ended after this batch. A longer input would be cut elsewhere.
   bool is_last = false;
+  // It ends within neither a line nor an object.
+  bool is_complete = false;
+  bool has_split_array = false;
   // In the decompressed input, after arrays have been split.
   uint64_t start_offset = 0;
   uint64_t end_offset = 0;
@@ -27,6 +32,8 @@ struct LineBatch {
 class BatchReader {
  public:
   static constexpr size_t kMaxLineBytes = size_t{64} << 20;
+  // No batch ends at this offset.
+  static constexpr uint64_t kArrayMarker = 0;
 
   // A batch is at most `batch_bytes` long, unless it is a single line.
   BatchReader(const std::string& path, size_t batch_bytes) : input_(path), batch_bytes_(batch_bytes) {}
@@ -35,12 +42,14 @@ class BatchReader {
   // far, which may be none. Throws Failure(kBadRequest), after it has returned the lines before the fault.
   std::optional<LineBatch> read_batch(Duration timeout);
   // Repeats the batches of earlier runs, which were cut at `end_offsets` besides by size. Only a slow pipe is cut by
-  // time, after the last of them, and nothing is cut by a fault.
+  // time, after the last of them, and nothing is cut by a fault. They include kArrayMarker if that run split an array.
   void make_cuts_repeatable(std::set<uint64_t> end_offsets) {
     are_cuts_repeatable_ = true;
     end_offsets_ = std::move(end_offsets);
-    if (!end_offsets_.empty()) array_splitter_.set_flush_size(*end_offsets_.begin());
+    if (!end_offsets_.empty()) array_splitter_.set_is_array(end_offsets_.contains(kArrayMarker));
   }
+  // After the last of `end_offsets`, repeats those of `batches` that this input contains too.
+  void set_earlier_batches(LoggedBatches batches) { earlier_batches_ = std::move(batches); }
   // Makes read_batch, also one that is waiting on another thread, return the lines that have reached the pipe, then
   // end. It fails instead of returning an incomplete line.
   void stop_reading() { is_stop_requested_ = true; }
@@ -49,6 +58,7 @@ class BatchReader {
  private:
   void read_input(Duration timeout);
   size_t find_batch_size();
+  std::optional<size_t> find_earlier_batch_size();
   size_t find_full_batch_size();
   size_t find_timed_batch_size();
   LineBatch take_batch(size_t byte_count, bool is_cut_by_time);
@@ -63,6 +73,7 @@ class BatchReader {
   uint64_t taken_byte_count_ = 0;
   bool are_cuts_repeatable_ = false;
   std::set<uint64_t> end_offsets_;
+  LoggedBatches earlier_batches_;
   // The start of the line or object inside which an earlier run's input ended. The next batch repeats it.
   std::string fragment_;
   bool is_at_end_ = false;

@@ -26,6 +26,8 @@ class InputStream {
   uint64_t count_unread_bytes() const;
   // True if append_bytes has output without reading.
   bool has_buffered_bytes() const { return is_format_known_ && (!input_.empty() || has_pending_output_); }
+  // True if it holds bytes that are too few to tell the format.
+  bool has_undetected_bytes() const { return !is_format_known_ && !input_.empty(); }
 
   const std::string& get_name() const { return name_; }
   bool is_regular_file() const { return is_regular_file_; }

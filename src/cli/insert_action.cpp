@@ -98,7 +98,13 @@ class Uploader {
         [&] { return std::make_shared<BatchReader>(options_.paths[input_index], options_.batch_bytes); });
     if (!opened) co_return record_error(opened.get_error());
     const std::shared_ptr<BatchReader> reader = reader_ = *opened;
-    if (!options_.idempotency_key.empty()) reader->make_cuts_repeatable(key_.end_offsets[input_index]);
+    batch_log_.reset();
+    if (!options_.idempotency_key.empty()) {
+      reader->make_cuts_repeatable(key_.end_offsets[input_index]);
+      BatchLog batch_log(fmt::format("{}/{}/{}", key_.base, input_index, options_.batch_bytes));
+      reader->set_earlier_batches(batch_log.read_batches());
+      if (!reader->get_input().is_regular_file()) batch_log_ = std::move(batch_log);
+    }
     const uint64_t earlier_input_bytes = read_input_bytes_;
     const auto read_batch = [reader, timeout = options_.flush_interval] { return reader->read_batch(timeout); };
     while (!error_) {
@@ -126,9 +132,15 @@ class Uploader {
   }
 
   void record_cut(size_t input_index, const LineBatch& batch) {
-    if (batch.is_cut_by_time && timed_cut_count_++ == 0 && !options_.idempotency_key.empty()) {
-      print_diagnostic("warning: a slow pipe was flushed, so only the key that a failure prints can resume this run");
+    // A longer input must not be cut where this one has ended within a line.
+    if (batch_log_ && batch.is_complete && !batch_log_->append_batch(batch.start_offset, batch.body)) {
+      print_diagnostic(
+          fmt::format("warning: cannot write to {}, so only the key that a failure prints can resume this run",
+                      batch_log_->get_directory().string()));
+      batch_log_.reset();
     }
+    if (batch.is_cut_by_time) ++timed_cut_count_;
+    if (batch.has_split_array) key_.end_offsets[input_index].insert(BatchReader::kArrayMarker);
     if (timed_cut_count_ > kMaxResumableTimedCuts) return;
     last_offsets_[input_index] = batch.end_offset;
     if (batch.is_cut_by_time) key_.end_offsets[input_index].insert(batch.end_offset);
@@ -257,6 +269,7 @@ class Uploader {
   ResumeKey key_;
   TimePoint start_time_;
   std::shared_ptr<BatchReader> reader_;  // Of the current input.
+  std::optional<BatchLog> batch_log_;    // Likewise, if it is a pipe and the user has given a key.
   uint64_t total_input_bytes_ = 0;
   uint64_t read_input_bytes_ = 0;
   uint64_t stored_byte_count_ = 0;

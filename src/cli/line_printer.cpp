@@ -3,8 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <unistd.h>
 
-#include <boost/json/parse.hpp>
-#include <boost/json/serialize.hpp>
 #include <cmath>
 
 #include "cli/query_response.h"
@@ -13,8 +11,6 @@
 
 namespace wintrail {
 namespace {
-
-namespace json = boost::json;
 
 Style get_level_style(std::string_view level) {
   if (level == "error" || level == "fatal") return Style::kRed;
@@ -46,29 +42,21 @@ std::string format_fields_json(const ParsedResultLine& line) {
 }
 
 // Boost.JSON would write 42.5 as 4.25E1.
-std::string format_number(const json::value& value) {
-  return value.is_double() ? fmt::format("{}", value.get_double()) : json::serialize(value);
-}
-
-std::string format_series_json(const json::value& series) {
+std::string format_series_json(const ResultSeries& series) {
   std::string points;
-  for (const json::value& point : series.at("values").as_array()) {
-    points +=
-        fmt::format("{}[{},{}]", points.empty() ? "" : ",", format_number(point.at(0)), format_number(point.at(1)));
-  }
-  return fmt::format(R"({{"labels":{},"values":[{}]}})", json::serialize(series.at("labels")), points);
+  for (const auto& [time, value] : series.points)
+    points += fmt::format("{}[{},{}]", points.empty() ? "" : ",", time, value);
+  return fmt::format(R"({{"labels":{},"values":[{}]}})", series.labels_json, points);
 }
 
-void append_series_rows(std::vector<TableRow>& rows, const json::value& series) {
+void append_series_rows(std::vector<TableRow>& rows, const ResultSeries& series) {
   std::string labels;
-  for (const auto& label : series.at("labels").as_object()) {
-    labels += fmt::format("{}{}={}", labels.empty() ? "" : ", ", std::string_view(label.key()),
-                          json::serialize(label.value()));
-  }
-  for (const json::value& point : series.at("values").as_array()) {
-    const int64_t time_ns = std::llround(point.at(0).to_number<double>() * 1e3) * 1'000'000;
+  for (const auto& [name, value] : series.labels)
+    labels += fmt::format("{}{}={}", labels.empty() ? "" : ", ", name, value);
+  for (const auto& [time, value] : series.points) {
+    const int64_t time_ns = std::llround(std::stod(time) * 1e3) * 1'000'000;
     rows.push_back({{truncate_to_milliseconds(format_rfc3339(time_ns)), Style::kDim},
-                    {format_number(point.at(1))},
+                    {value},
                     {fmt::format("{{{}}}", labels), Style::kCyan}});
   }
 }
@@ -140,14 +128,11 @@ std::string LinePrinter::format_separator() const {
 }
 
 std::string LinePrinter::format_series(std::string_view body) const {
-  const json::value response = json::parse(body);
-  if (const json::value* missing = response.as_object().if_contains("missing_shards");
-      missing != nullptr && !missing->as_array().empty()) {
-    print_diagnostic("warning: the result lacks shards " + json::serialize(*missing));
-  }
+  const SeriesResult result = parse_series_result(body);
+  if (!result.missing_shards.empty()) print_diagnostic("warning: the result lacks shards " + result.missing_shards);
   std::string text;
   std::vector<TableRow> rows = {{{"TIME"}, {"VALUE"}, {"LABELS"}}};
-  for (const json::value& series : response.at("series").as_array()) {
+  for (const ResultSeries& series : result.series) {
     if (format_ == OutputFormat::kJson) {
       text += escape_control_characters(format_series_json(series)) + '\n';
     } else {

@@ -35,6 +35,26 @@ std::string* find_core_field(ParsedResultLine& line, std::string_view key) {
   return key == "message" ? &line.message : nullptr;
 }
 
+std::string read_missing_shards(ondemand::value value) {
+  const std::string text = read_json_text(value);
+  return text == "[]" ? "" : text;
+}
+
+std::pair<std::string, std::string> read_point(ondemand::value point) {
+  std::vector<std::string> texts;
+  for (const ondemand::value number : point.get_array()) {
+    std::string& text = texts.emplace_back(read_json_text(number));
+    if (text.ends_with(".0")) text.resize(text.size() - 2);
+  }
+  return {texts.at(0), texts.at(1)};
+}
+
+ResultSeries read_series(ondemand::value value) {
+  ResultSeries series{.labels_json = read_json_text(value["labels"])};
+  for (const ondemand::value point : value["values"].get_array()) series.points.push_back(read_point(point));
+  return series;
+}
+
 }  // namespace
 
 LinePage parse_line_page(std::string_view body) {
@@ -47,12 +67,31 @@ LinePage parse_line_page(std::string_view body) {
     } else if (key == "next_cursor" && value.type() == ondemand::json_type::string) {
       page.next_cursor = std::string_view(value);
     } else if (key == "missing_shards") {
-      page.missing_shards = read_json_text(value);
-      if (page.missing_shards == "[]") page.missing_shards.clear();
+      page.missing_shards = read_missing_shards(value);
     }
   });
   if (!has_lines) throw_failure(ErrorCode::kInternal, "unexpected response to a query: it has no \"lines\"");
   return page;
+}
+
+SeriesResult parse_series_result(std::string_view body) {
+  SeriesResult result;
+  bool has_series = false;
+  visit_members(body, [&](std::string_view key, ondemand::value value) {
+    if (key == "series") {
+      has_series = true;
+      for (const ondemand::value series : value.get_array()) result.series.push_back(read_series(series));
+    } else if (key == "missing_shards") {
+      result.missing_shards = read_missing_shards(value);
+    }
+  });
+  if (!has_series) throw_failure(ErrorCode::kInternal, "unexpected response to a query: it has no \"series\"");
+  for (ResultSeries& series : result.series) {
+    visit_members(series.labels_json, [&](std::string_view key, ondemand::value value) {
+      series.labels.emplace_back(key, read_json_text(value));
+    });
+  }
+  return result;
 }
 
 ParsedResultLine parse_result_line(std::string_view json_text) {

@@ -25,8 +25,20 @@ struct ParsedResultLine {
   NameValuePairs fields;
 };
 
-// Both throw Failure(kInternal) for text in another format.
+struct ResultSeries {
+  std::string labels_json;
+  NameValuePairs labels;  // The values are JSON text.
+  NameValuePairs points;  // The time in seconds and the value, both as JSON text.
+};
+
+struct SeriesResult {
+  std::vector<ResultSeries> series;
+  std::string missing_shards;  // As in LinePage.
+};
+
+// These throw Failure(kInternal) for text in another format.
 LinePage parse_line_page(std::string_view body);
+SeriesResult parse_series_result(std::string_view body);
 ParsedResultLine parse_result_line(std::string_view json_text);
 
 }  // namespace wintrail

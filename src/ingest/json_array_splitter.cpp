@@ -58,8 +58,7 @@ void JsonArraySplitter::continue_array(char character, std::string& output) {
     }
   } else if (can_continue) {
     const bool continues_on_later_line = spans_lines_ && !has_bare_text_ && held_lines_.ends_with('\n');
-    const bool was_flushed = state_ == State::kBeforeArray && held_lines_.size() == flush_size_;
-    if (is_confirmed_ || continues_on_later_line || was_flushed || held_text_.size() > kMaxHeldBytes) {
+    if (is_confirmed_ || continues_on_later_line || held_text_.size() > kMaxHeldBytes) {
       confirm_array(output);
     }
   } else if (is_confirmed_) {
@@ -71,10 +70,9 @@ void JsonArraySplitter::continue_array(char character, std::string& output) {
 }
 
 void JsonArraySplitter::continue_after_fault(std::string& output) {
-  const bool is_full = held_text_.size() > kMaxHeldBytes;
-  if (is_full && RE2::PartialMatch(held_text_.substr(kMaxHeldBytes / 2), R"(\}\s*,\s*\{\s*")")) throw_syntax_error();
-  // An earlier reader that has flushed a part of this input took it for text.
-  if (is_full || flush_size_ > 0) pass_held_text(output);
+  if (held_text_.size() <= kMaxHeldBytes) return;
+  if (RE2::PartialMatch(held_text_.substr(kMaxHeldBytes / 2), R"(\}\s*,\s*\{\s*")")) throw_syntax_error();
+  pass_held_text(output);
 }
 
 void JsonArraySplitter::finish_input(std::string& output) {
@@ -96,9 +94,19 @@ void JsonArraySplitter::throw_syntax_error() const {
                 fault_line_number_);
 }
 
+void JsonArraySplitter::flush_held_input(std::string& buffer) {
+  if (state_ == State::kBeforeArray) return flush_closed_array(buffer);
+  if (state_ == State::kPassing || is_confirmed_ || !has_object_) return;
+  // Text pauses between its lines.
+  const bool is_between_lines = held_text_.ends_with('\n');
+  if (state_ == State::kAfterFault || (is_malformed_ && !starts_on_own_line_)) {
+    if (is_between_lines && !ends_like_array(held_text_)) pass_held_text(buffer);
+  } else if (!is_between_lines && !has_bare_text_ && held_lines_.find('\n') != std::string::npos) {
+    confirm_array(buffer);
+  }
+}
+
 void JsonArraySplitter::flush_closed_array(std::string& buffer) {
-  if (state_ == State::kAfterFault && held_text_.ends_with('\n') && !ends_like_array(held_text_))
-    pass_held_text(buffer);
   if (state_ != State::kBeforeArray || is_opened_ || held_lines_.empty()) return;
   // What follows the array is written alike whenever it is flushed.
   std::string indentation = held_text_.substr(held_text_.find_last_of("]\n") + 1);

@@ -13,11 +13,13 @@ class JsonArraySplitter {
   // may still be text. Throws Failure(kBadRequest) for a truncated array, and for a syntax error that hides the end of
   // an element, unless the input is text. The complete lines of `buffer` are then elements before the fault.
   void rewrite_suffix(std::string& buffer, size_t offset, bool is_at_end);
-  // Appends a complete array that is held back only because text could follow it, or text that is held back only
-  // because it could still end like an array.
-  void flush_closed_array(std::string& buffer);
-  // Flushes a closed array of `byte_count` rewritten bytes at once, as an earlier reader of this input has done.
-  void set_flush_size(uint64_t byte_count) { flush_size_ = byte_count; }
+  // For a pause of the input: decides between an array and text as far as the held input allows, and appends it.
+  void flush_held_input(std::string& buffer);
+  // Repeats the decision of an earlier reader of this input, which may have depended on its pauses.
+  void set_is_array(bool is_array) {
+    is_confirmed_ = is_array;
+    if (!is_array) state_ = State::kPassing;
+  }
   bool has_split_array() const { return is_confirmed_; }
 
  private:
@@ -27,6 +29,7 @@ class JsonArraySplitter {
   bool is_array_confirmed() const { return is_confirmed_ && has_object_; }
   void continue_array(char character, std::string& output);
   void continue_after_fault(std::string& output);
+  void flush_closed_array(std::string& buffer);
   void finish_input(std::string& output);
   [[noreturn]] void throw_syntax_error() const;
   void match_array_start(char character, std::string& output);
@@ -64,7 +67,6 @@ class JsonArraySplitter {
   bool is_after_value_ = false;
   bool starts_on_own_line_ = false;
   bool spans_lines_ = false;
-  uint64_t flush_size_ = 0;
   uint64_t line_number_ = 1;
   // Of the last character that was read outside a malformed element.
   uint64_t fault_line_number_ = 1;

@@ -45,6 +45,7 @@ class DrivenCluster(Cluster):
     def __init__(self, directory, *arguments):
         super().__init__(Path(WINTRAIL), Path(directory), *arguments)
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("WINTRAIL_")}
+        self.environment["XDG_STATE_HOME"] = str(Path(directory).absolute() / "client-state")
         self.command_timeout = TIMEOUT_SECONDS
 
     def run_command(self, *arguments, stdin=b"", expected_exit_code=0, **environment):

@@ -298,17 +298,36 @@ def test_slow_pipe_with_a_key_is_flushed_and_resumed(cluster, tmp_path):
     assert list_values(cluster, "flushed", "index") == list(range(9))
 
 
-@known_bug("a second run under the user's own key does not know where a pause has cut the first")
+def insert_chunks_under_key(cluster, service, chunks, line_counts):
+    """Pipes each chunk into one run, and then waits until the service has the corresponding count of lines."""
+    with cluster.start_command("insert", "--idempotency-key", service, stdin=subprocess.PIPE, bufsize=0) as process:
+        for chunk, line_count in zip(chunks, line_counts):
+            process.stdin.write(chunk)
+            wait_until(lambda: len(cluster.export_lines(service)) >= line_count, f"{line_count} lines are stored")
+            time.sleep(0.5)  # Longer than the flush interval.
+        process.communicate(timeout=TIMEOUT_SECONDS)
+    assert process.returncode == 0
+
+
 def test_two_runs_with_one_key_store_a_paused_pipe_once(cluster):
-    chunks = [make_lines("paused", 3, first_index) for first_index in (0, 3)]
-    with cluster.start_command("insert", "--idempotency-key", "paused", stdin=subprocess.PIPE, bufsize=0) as process:
-        process.stdin.write(chunks[0])
-        wait_until(lambda: cluster.export_lines("paused"), "the first lines are stored")
-        process.communicate(chunks[1], TIMEOUT_SECONDS)
-    assert process.returncode == 0 and list_values(cluster, "paused", "index") == list(range(6))
-    cluster.run_command("insert", "--idempotency-key", "paused", "--flush-interval", "1h", stdin=b"".join(chunks))
+    lines = make_lines("paused", 6).splitlines(keepends=True)
+    insert_chunks_under_key(cluster, "paused", [b"".join(lines[:3]), b"".join(lines[3:])], [3, 6])
+    cluster.run_command("insert", "--idempotency-key", "paused", "--flush-interval", "1h", stdin=b"".join(lines))
+    insert_chunks_under_key(cluster, "paused", [lines[0], b"".join(lines[1:5]), lines[5]], [6, 6, 6])
+    assert list_values(cluster, "paused", "index") == list(range(6))
+    # Another input under that key is not held back for the earlier batches.
+    insert_chunks_under_key(cluster, "paused", [make_lines("paused", 1, 6)], [7])
+    assert list_values(cluster, "paused", "index") == list(range(7))
+
+
+@known_bug("a second run under the user's own key on another machine does not know where a pause has cut the first")
+def test_runs_on_two_machines_with_one_key_store_a_paused_pipe_once(cluster, tmp_path):
+    chunks = [make_lines("moved", 3, first_index) for first_index in (0, 3)]
+    insert_chunks_under_key(cluster, "moved", chunks, [3, 6])
+    cluster.run_command("insert", "--idempotency-key", "moved", "--flush-interval", "1h", stdin=b"".join(chunks),
+                        XDG_STATE_HOME=str(tmp_path))
     with expect_known_bug():
-        assert list_values(cluster, "paused", "index") == list(range(6))
+        assert list_values(cluster, "moved", "index") == list(range(6))
 
 
 def test_lines_without_a_timestamp_keep_their_order(cluster):

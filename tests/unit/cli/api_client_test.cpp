@@ -65,5 +65,10 @@ TEST_F(ApiClientTest, StalledAttemptDoesNotUseUpTheRetryTimeout) {
   EXPECT_EQ(send_request({}, 1s), "whole");
 }
 
+TEST_F(ApiClientTest, TimeoutOfAProxyDoesNotUseUpTheRetryTimeout) {
+  responses = {{.status = 504, .body_producer = std::make_shared<SlowProducer>(loop, 30, 50ms)}, {.body = "whole"}};
+  EXPECT_EQ(send_request({}, 1s), "whole");
+}
+
 }  // namespace
 }  // namespace wintrail

@@ -180,7 +180,7 @@ TEST(BatchReaderTest, ResumedRunSplitsAnArrayThatAPauseHasFlushed) {
 
     const FileDescriptor file = make_file({input}, Encoding::kPlain);
     BatchReader resumed_reader(get_descriptor_path(file), 1000);
-    resumed_reader.make_cuts_repeatable({first.end_offset});
+    resumed_reader.make_cuts_repeatable({BatchReader::kArrayMarker, first.end_offset});
     EXPECT_EQ(resumed_reader.read_batch(1s)->body, first.body);
     EXPECT_EQ(read_all_batches(resumed_reader), "  text\n");
   }
@@ -208,6 +208,72 @@ TEST(BatchReaderTest, DoesNotCutAnIndentedObject) {
   for (size_t batch_bytes = object.size(); batch_bytes < 2 * object.size(); ++batch_bytes) {
     EXPECT_THAT(read_batches(text, batch_bytes), testing::ElementsAre(object, object, object));
   }
+}
+
+class PipeReaderTest : public testing::Test {
+ protected:
+  // Each call starts a new pipe.
+  BatchReader& open_pipe(std::string_view bytes, size_t batch_bytes = 1000) {
+    std::array<int, 2> descriptors{};
+    EXPECT_EQ(pipe(descriptors.data()), 0);
+    const FileDescriptor read_end(descriptors[0]);
+    write_end = FileDescriptor(descriptors[1]);
+    write_bytes(write_end, bytes);
+    written_byte_count = bytes.size();
+    return reader.emplace(get_descriptor_path(read_end), batch_bytes);
+  }
+
+  // Returns the batches up to the first timeout after the bytes of open_pipe.
+  std::vector<std::string> read_until_pause() {
+    std::vector<std::string> bodies;
+    for (LineBatch batch; !batch.is_cut_by_time || reader->get_input().get_read_byte_count() < written_byte_count;) {
+      batch = *reader->read_batch(20ms);
+      if (!batch.body.empty()) bodies.push_back(batch.body);
+    }
+    return bodies;
+  }
+
+  FileDescriptor write_end;
+  size_t written_byte_count = 0;
+  std::optional<BatchReader> reader;
+};
+
+TEST_F(PipeReaderTest, ObjectWithBlankOrUnindentedLinesIsNotCut) {
+  for (const std::string head : {"{\r\n  \"a\": [\r\n\r\n", "{\n\"a\": [\n1,\ntrue\n", "\xef\xbb\xbf{\n  \"a\": [\n"}) {
+    open_pipe(head);
+    EXPECT_THAT(read_until_pause(), testing::IsEmpty());
+    const std::string object = head + "]\n}\n";
+    for (size_t batch_bytes = head.size(); batch_bytes < 2 * object.size(); ++batch_bytes) {
+      EXPECT_THAT(read_batches(object + object, batch_bytes), testing::ElementsAre(object, object));
+    }
+  }
+}
+
+TEST_F(PipeReaderTest, FlushedArrayIsCutBySizeLikeAFile) {
+  const std::string array = "[{\"a\":1},{\"a\":2},{\"a\":3}]\n";
+  open_pipe(array, 16);
+  EXPECT_EQ(read_until_pause(), read_batches(array, 16));
+}
+
+TEST_F(PipeReaderTest, PauseOrStopFlushesTheElementsOfAnOpenArray) {
+  const std::string array = R"([{"a":1},{"a":2},)";
+  const std::string lines = "{\"a\":1}\n{\"a\":2}\n";
+  open_pipe(array);
+  EXPECT_THAT(read_until_pause(), testing::ElementsAre(lines));
+  open_pipe(array).stop_reading();
+  EXPECT_EQ(reader->read_batch(1h)->body, lines);
+  EXPECT_THROW(reader->read_batch(1h), Failure);
+}
+
+TEST_F(PipeReaderTest, ShortenedArrayDoesNotHoldBackLaterLines) {
+  const std::string text = "[{\"id\":1},{\"id\":2\n{\"a\":1}\n";
+  open_pipe(text);
+  EXPECT_THAT(read_until_pause(), testing::ElementsAre(text));
+}
+
+TEST_F(PipeReaderTest, StopWithinAShortFirstLineFails) {
+  open_pipe("half").stop_reading();
+  EXPECT_THROW(reader->read_batch(1h), Failure);
 }
 
 }  // namespace

@@ -55,6 +55,12 @@ TEST(QueryOutputTest, SeriesUsePlainNumbers) {
             "{\"labels\":{\"level\":\"error\"},\"values\":[[1799000000,42.5]]}\n");
 }
 
+TEST(QueryOutputTest, SeriesKeepEveryDigit) {
+  const std::string series = R"({"labels":{"a":"\"b\""},"values":[[1799000000.123,25.529404008730594],[1,"NaN"]]})";
+  EXPECT_EQ(LinePrinter(OutputFormat::kJson, ColorMode::kNever).format_series(R"({"series":[)" + series + "]}"),
+            series + '\n');
+}
+
 // The parts of a word filter, as LogQL strings spell them.
 constexpr std::string_view kNonLetter =
     R"([^\\p{Lu}\\p{Ll}\\p{Lt}\\p{Latin}\\p{Nd}_\\x{2b0}-\\x{36f}\\x{483}-\\x{489}\\x{1ab0}-\\x{1aff}\\x{1dc0}-\\x{1dff}])";

@@ -1,0 +1,28 @@
+# Two runs of `insert` under one key stored a paused pipe twice
+
+It was the known cost of [flushing such a pipe](bug-keyed-pipe-not-flushed.md). **It remains** for runs that share no state directory.
+
+## Cause
+
+A batch's key covers its body, and the second run did not know where pauses had cut the first.
+
+## Fix
+
+Before it sends a batch of a pipe under the user's key, the client appends its offset, size and checksums to a `BatchLog`. A later
+run repeats each batch whose bytes it has too, and waits for one only if its first line matches. Other input is cut as before.
+
+Rejected without being built:
+
+- Asking the shards for the keys of all prefixes of a batch. That fails when the second run pauses earlier than the first, since it
+  cannot compute the key of lines that it has not read.
+- Keys without the body. Another input under the same key would be acknowledged and dropped.
+
+## Cost
+
+About 60 bytes in `~/.local/state/wintrail` for each batch, for two hours. The log is not synced, so a power cut can lose its end.
+Another input with the same key and first line waits until it has as many bytes as the recorded batch, or ends.
+
+## Test
+
+`test_two_runs_with_one_key_store_a_paused_pipe_once` in `tests/cluster/test_insert_inputs.py`.
+`test_runs_on_two_machines_with_one_key_store_a_paused_pipe_once` is expected to fail.

@@ -1,0 +1,46 @@
+// Records where `insert` has cut a pipe under a key, in the user's state directory. A batch's key covers its body, so
+// a later run is deduplicated only if it cuts alike, wherever its own pipe pauses. For one thread at a time.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <set>
+#include <string>
+
+namespace wintrail {
+
+struct LoggedBatch {
+  auto operator<=>(const LoggedBatch&) const = default;
+
+  uint64_t start_offset = 0;
+  uint64_t byte_count = 0;
+  // Tells another input under the same key at once, so that it does not wait for `byte_count` bytes.
+  uint64_t first_line_checksum = 0;
+  uint64_t checksum = 0;
+};
+
+using LoggedBatches = std::set<LoggedBatch>;
+
+uint64_t compute_first_line_checksum(std::string_view lines);
+
+class BatchLog {
+ public:
+  // `name` identifies the key, the input and the batch size.
+  explicit BatchLog(std::string_view name);
+
+  LoggedBatches read_batches() const;
+  // Returns false if the directory cannot be written.
+  bool append_batch(uint64_t start_offset, std::string_view body);
+  const std::filesystem::path& get_directory() const { return directory_; }
+
+ private:
+  void remove_expired_files() const;
+
+  std::filesystem::path directory_;
+  // Each hour has its own file, so that an endless pipe needs bounded space.
+  std::string file_prefix_;
+  int64_t last_hour_ = 0;
+};
+
+}  // namespace wintrail
