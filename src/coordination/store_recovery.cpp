@@ -1,18 +1,22 @@
 #include "coordination/store_recovery.h"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
 #include "coordination/etcd_protocol.h"
+#include "coordination/member_disk.h"
 #include "runtime/async.h"
 
 namespace wintrail {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kComparisonTimeout = 5s;
 constexpr Duration kPollInterval = 50ms;
 // Supervisors that are still starting get this long before a majority forms the store without them.
 constexpr Duration kStragglerTimeout = 3s;
@@ -30,22 +34,55 @@ struct WaitingMember {
   std::string peer_url;
 };
 
-Task<Result<std::string>> probe_quorum(HttpClient& http_client, std::string endpoint) {
+struct ApplyingMember {
+  std::string endpoint;
+  uint64_t revision = 0;
+};
+
+Task<Result<ApplyingMember>> probe_quorum(HttpClient& http_client, std::string endpoint) {
   const auto response = co_await etcd::call_member(http_client, endpoint, etcd::make_commit_probe(), kCallTimeout);
-  if (!response) co_return response.get_error();
-  co_return endpoint;
+  co_return capture_failure(
+      [&] { return ApplyingMember{endpoint, etcd::get_integer(etcd::get_object(*response, "header"), "revision")}; });
 }
 
-// Returns as soon as `expected_count` members have each applied a write.
-Task<size_t> count_applying_members(Runtime& runtime, HttpClient& http_client, std::vector<std::string> endpoints,
-                                    size_t expected_count) {
-  TaskGroup<Result<std::string>> probes(runtime);
+// Lists the members that have each applied a write.
+Task<std::vector<ApplyingMember>> list_applying_members(Runtime& runtime, HttpClient& http_client,
+                                                        std::vector<std::string> endpoints) {
+  TaskGroup<Result<ApplyingMember>> probes(runtime);
   for (const std::string& endpoint : endpoints) probes.spawn_task(probe_quorum(http_client, endpoint));
-  size_t applying_count = 0;
-  while (const auto endpoint = co_await probes.wait_for_result()) {
-    if (*endpoint && ++applying_count == expected_count) break;
+  std::vector<ApplyingMember> members;
+  while (const auto member = co_await probes.wait_for_result()) {
+    if (*member) members.push_back(**member);
   }
-  co_return applying_count;
+  co_return members;
+}
+
+// Raft takes two logs for equal if they end in the same term, which a rollback can repeat. Both members then apply
+// writes, but a conditional one succeeds on only one of them, whose supervisor may discard it later.
+Task<Status> compare_members(HttpClient& http_client, std::vector<ApplyingMember> members) {
+  const uint64_t revision = std::ranges::min(members, {}, &ApplyingMember::revision).revision;
+  // Only the peer port offers a hash of all keys, so this compares their count, and the supervisors' markers.
+  const std::array<std::string, 2> requests{
+      fmt::format(R"({{"key":"AA==","range_end":"AA==","count_only":true,"revision":{}}})", revision),
+      fmt::format(R"({{"key":"{}","range_end":"{}","revision":{}}})", absl::Base64Escape(std::string(kMarkerKeyPrefix)),
+                  absl::Base64Escape(std::string(kMarkerKeyPrefix) + '\xff'), revision)};
+  for (const std::string& request : requests) {
+    std::optional<boost::json::object> expected_response;
+    for (const ApplyingMember& member : members) {
+      auto response =
+          co_await etcd::call_member(http_client, member.endpoint, {etcd::kRangePath, request}, kComparisonTimeout);
+      if (!response) co_return response.get_error();
+      response->erase("header");
+      if (expected_response && *response != *expected_response) {
+        co_return make_error(ErrorCode::kNoQuorum,
+                             "the store members {} and {} hold different data; start every coordinator, so that the "
+                             "diverged one is replaced, and repeat this command",
+                             members.front().endpoint, member.endpoint);
+      }
+      expected_response = std::move(*response);
+    }
+  }
+  co_return Ok{};
 }
 
 std::string_view get_member_path(bool has_data) { return has_data ? kStalledMemberPath : kEmptyMemberPath; }
@@ -109,12 +146,12 @@ Task<std::optional<std::string>> find_quorum_member(Runtime& runtime, HttpClient
                                                     std::vector<std::string> endpoints, Duration retry_time) {
   const TimePoint deadline = runtime.get_time() + retry_time;
   while (true) {
-    TaskGroup<Result<std::string>> probes(runtime);
+    TaskGroup<Result<ApplyingMember>> probes(runtime);
     for (const std::string& endpoint : endpoints) probes.spawn_task(probe_quorum(http_client, endpoint));
     size_t unreachable_count = 0;
-    while (const auto endpoint = co_await probes.wait_for_result()) {
-      if (*endpoint) co_return **endpoint;
-      unreachable_count += endpoint->get_error().code == ErrorCode::kUnreachable;
+    while (const auto member = co_await probes.wait_for_result()) {
+      if (*member) co_return (*member)->endpoint;
+      unreachable_count += member->get_error().code == ErrorCode::kUnreachable;
     }
     if (runtime.get_time() >= deadline || 2 * unreachable_count > endpoints.size()) co_return std::nullopt;
     co_await sleep_for(runtime, kPollInterval);
@@ -135,16 +172,15 @@ Task<Status> ensure_store_exists(Runtime& runtime, HttpClient& http_client, std:
   while (true) {
     // One member's commit proves no quorum. A diverged follower acknowledges every index up to its own commit index
     // without storing the entries, so a leader with a shorter log commits alone until it reaches that index.
-    const size_t applying_count = co_await count_applying_members(runtime, http_client, endpoints, majority_count);
-    if (applying_count == majority_count) co_return Ok{};
-    if (applying_count > 0) {
+    const std::vector<ApplyingMember> members = co_await list_applying_members(runtime, http_client, endpoints);
+    if (!members.empty()) {
+      Status status = make_error(ErrorCode::kNoQuorum,
+                                 "only {} of {} store members apply writes; check that the coordinators run and that "
+                                 "their client addresses are reachable, and repeat this command",
+                                 members.size(), endpoints.size());
+      if (members.size() >= majority_count) status = co_await compare_members(http_client, members);
       // Either another member joins or the store stalls. No second store may be formed beside one that commits.
-      if (runtime.get_time() >= start_time + kMajorityTimeout) {
-        co_return make_error(ErrorCode::kNoQuorum,
-                             "only {} of {} store members apply writes; check that the coordinators run and that "
-                             "their client addresses are reachable, and repeat this command",
-                             applying_count, endpoints.size());
-      }
+      if (status || runtime.get_time() >= start_time + kMajorityTimeout) co_return status;
       deadline = std::max(deadline, runtime.get_time() + (2 * kSurveyTimeout));
       co_await sleep_for(runtime, kPollInterval);
       continue;

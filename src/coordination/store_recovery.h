@@ -29,9 +29,9 @@ enum class FormationRule : uint8_t {
   kRestore,
 };
 
-// Succeeds once a majority of the members at `endpoints` have each applied a write. If none does, and the supervisors
-// that wait satisfy `rule`, it tells them to form an empty store. In any other case it yields kNoQuorum after some
-// seconds, with the members' state in the message. Safe to repeat.
+// Succeeds once a majority of the members at `endpoints` have each applied a write, and hold the same data. If none
+// applies one, and the supervisors that wait satisfy `rule`, it tells them to form an empty store. In any other case it
+// yields kNoQuorum after some seconds, with the members' state in the message. Safe to repeat.
 Task<Status> ensure_store_exists(Runtime& runtime, HttpClient& http_client, std::vector<std::string> endpoints,
                                  FormationRule rule = FormationRule::kRestore);
 

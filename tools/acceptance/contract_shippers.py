@@ -27,7 +27,9 @@ def _start_rsyslog(cluster: Deployment) -> socket.socket:
     credentials = (f'usehttps="on" tls.cacert="{cluster.config_directory}/ca.pem" uid="rsyslog" '
                    f'pwd="{cluster.read_token("insert")}"')
     config, socket_path = cluster.directory / "rsyslog.conf", cluster.directory / "syslog"
-    config.write_text(f'module(load="imuxsock" SysSock.Name="{socket_path}" SysSock.FlowControl="on")\n'
+    # Debian's rsyslog.conf provides these two lines.
+    config.write_text(f'global(workDirectory="{cluster.directory}")\n'
+                      f'module(load="imuxsock" SysSock.Name="{socket_path}" SysSock.FlowControl="on")\n'
                       + read_code_block("shippers/rsyslog.md", "omelasticsearch").replace(
                           'server="127.0.0.1"', f'server="{cluster.machines[0].address}" {credentials}'))
     subprocess.Popen(["rsyslogd", "-n", "-f", config, "-i", "NONE"], stderr=subprocess.DEVNULL)
