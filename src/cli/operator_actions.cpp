@@ -81,7 +81,8 @@ ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionC
 ExitCode run_conditional_admin(const ConnectionOptions& connection, const std::string& operation,
                                NameValuePairs parameters, const std::string& confirmation) {
   const Status status = capture_failure([&] {
-    const HttpRequest request{.method = "GET", .path = "/api/v1/admin/precondition"};
+    HttpRequest request{.method = "GET", .path = "/api/v1/admin/precondition"};
+    if (operation != "restore-log") request.parameters.emplace_back("node_command", "true");
     add_precondition(json::parse(send_one_request(connection, request, {.retry_timeout = 15s})), parameters);
   });
   // Earlier releases lack the endpoint.

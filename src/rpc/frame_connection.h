@@ -17,6 +17,7 @@ struct PeerContext {
   EventLoop& loop;
   const TcpNetworkOptions options;
   NetworkStatistics statistics;
+  std::map<NodeId, TimePoint> contact_times;
 
   Duration get_tick_period() const { return options.unresponsive_timeout / 4; }
   Error make_too_large_error(size_t message_bytes) const;

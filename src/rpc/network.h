@@ -58,6 +58,7 @@ enum class MessageType : uint8_t {
   kGatewayHealth = 60,
   // server/
   kNodeStatus = 64,
+  kListContacts = 65,
 };
 
 inline constexpr Duration kMaxReplyDelay = 1s;

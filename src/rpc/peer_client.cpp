@@ -234,6 +234,7 @@ Task<> PeerClient::run_connection(std::shared_ptr<Connection> connection) {
 }
 
 void PeerClient::mark_responsive() {
+  context_.contact_times[node_] = context_.loop.get_time();
   if (!failure_reason_) return;
   spdlog::info("node {} is responsive again", node_);
   failure_reason_.reset();

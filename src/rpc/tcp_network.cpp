@@ -24,6 +24,7 @@ class PeerNetwork final : public TcpNetwork {
         client_tls_(make_mutual_tls_context(context_.options.tls, /*is_server=*/false)),
         server_tls_(make_mutual_tls_context(context_.options.tls, /*is_server=*/true)),
         server_(context_, server_tls_, [this](NodeId sender, FrameKind kind) {
+          context_.contact_times[sender] = context_.loop.get_time();
           const auto client = clients_.find(sender);
           if (client != clients_.end()) client->second.note_incoming_frame(kind);
         }) {
@@ -53,6 +54,7 @@ class PeerNetwork final : public TcpNetwork {
     return {client_tls_, server_tls_};
   }
   NetworkStatistics get_statistics() const override { return context_.statistics; }
+  const std::map<NodeId, TimePoint>& get_contact_times() const override { return context_.contact_times; }
   void stop_serving() override { server_.stop_serving(); }
 
  private:

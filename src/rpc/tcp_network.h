@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -47,6 +48,8 @@ class TcpNetwork : public Network {
   // Empty without TLS.
   virtual std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const = 0;
   virtual NetworkStatistics get_statistics() const = 0;
+  // When each other node last sent a request or answered one.
+  virtual const std::map<NodeId, TimePoint>& get_contact_times() const = 0;
   // Stops listening, closes incoming connections and cancels the running handlers, so that the objects which the
   // handlers use can be destroyed before the network. Must not be called from a handler.
   virtual void stop_serving() = 0;

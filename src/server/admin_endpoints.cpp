@@ -51,22 +51,24 @@ std::optional<NodeId> apply_edit(const MapEdit& edit, const HttpRequest& request
   return subject;
 }
 
-// It also answers without a store, for restore-log.
-Task<HttpResponse> get_precondition(NodeEnvironment environment, HttpRequest /*request*/) {
-  std::optional<NodeCommandIds> command_ids;
-  if (!co_await environment.directory.refresh_map() || environment.directory.is_store_behind()) {
-    co_await collect_cluster_maps(environment);
-  } else {
-    command_ids = *co_await read_command_ids(environment.store);
-  }
+// restore-log needs the processes and no store. A command on a node needs only the store.
+Task<HttpResponse> get_precondition(NodeEnvironment environment, HttpRequest request) {
+  const bool is_node_command = get_boolean_parameter(request, "node_command");
+  const Result<NodeCommandIds> command_ids = co_await read_command_ids(environment);
+  if (is_node_command && !command_ids) throw Failure(command_ids.get_error());
+  if (!command_ids || environment.directory.is_store_behind()) co_await collect_cluster_maps(environment);
+  ProcessTimes process_times;
+  if (!is_node_command) process_times = co_await collect_process_times(environment);
   co_return make_json_response(
-      {{"precondition", encode_precondition(*environment.directory.get_map(), std::move(command_ids))}});
+      {{"precondition",
+        encode_precondition(*environment.directory.get_map(), command_ids ? std::optional(*command_ids) : std::nullopt,
+                            std::move(process_times))}});
 }
 
 Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpRequest request) {
   // A node with a new disk has its map from the store, so only its peers can tell that the store was rolled back.
   co_await collect_cluster_maps(environment);
-  const NodeCommandIds command_ids = *co_await read_command_ids(environment.store);
+  const NodeCommandIds command_ids = *co_await read_command_ids(environment);
   std::optional<NodeId> subject;
   const auto change = [&](ClusterMap& map) { subject = apply_edit(edit, request, command_ids, map); };
   (co_await environment.directory.update_map(change)).throw_if_error();
@@ -128,15 +130,24 @@ RestoreConsent parse_consent(const ClusterMap& map, const HttpRequest& request) 
   return consent;
 }
 
+// Yields kConflict if `consent` may be for an outage that has ended.
+Task<Status> check_consent(NodeEnvironment environment, AdminPrecondition precondition, RestoreConsent consent) {
+  if (precondition.process_times.empty()) throw_failure(ErrorCode::kBadRequest, "precondition is of another command");
+  co_await collect_cluster_maps(environment);
+  if (environment.directory.get_map()->restore_count > precondition.restore_count) {
+    co_return make_error(ErrorCode::kConflict, "a restore has completed");
+  }
+  co_return co_await check_outage_unchanged(environment, std::move(precondition.process_times), std::move(consent));
+}
+
 Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_client,
                                  std::vector<std::string> store_endpoints, HttpRequest request) {
   RestoreConsent consent = parse_consent(*environment.directory.get_map(), request);
   const std::optional<AdminPrecondition> precondition = find_precondition(*environment.directory.get_map(), request);
-  if (precondition) co_await collect_cluster_maps(environment);
-  // The consent was for an outage that has ended. Without it, a repetition of the request that ended it still succeeds.
-  const bool is_consent_outdated =
-      precondition && environment.directory.get_map()->restore_count > precondition->restore_count;
-  if (is_consent_outdated) consent = {};
+  Status consent_status = Ok{};
+  if (precondition) consent_status = co_await check_consent(environment, *precondition, consent);
+  // Without the consent, a repetition of the request that ended the outage still succeeds.
+  if (!consent_status) consent = {};
   (co_await ensure_store_exists(environment.runtime, store_client, store_endpoints)).throw_if_error();
   const std::vector<ShardRestoreReport> reports = *co_await restore_log(environment, consent);
   json::array shards;
@@ -152,11 +163,10 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
   for (const auto& [error, failed_shards] : shards_by_error) {
     failures += fmt::format("; shard {}: {}", fmt::join(failed_shards, ", "), error);
   }
-  if (!failures.empty() && is_consent_outdated) {
+  if (!failures.empty() && !consent_status) {
     throw_failure(ErrorCode::kConflict,
-                  "give_up and allow_data_loss do not apply, because a restore has completed since this command "
-                  "began{}",
-                  failures);
+                  "give_up and allow_data_loss do not apply, because {} since this command began{}",
+                  consent_status.get_error().message, failures);
   }
   if (!failures.empty()) throw_failure(ErrorCode::kNotEnoughReplicas, "restore-log is incomplete{}", failures);
   co_return make_json_response(

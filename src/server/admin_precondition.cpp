@@ -11,17 +11,28 @@ constexpr Duration kStoreTimeout = 5s;
 std::string format_command_key(NodeId node) { return fmt::format("commands/{}", node); }
 
 std::string get_command_id(const NodeCommandIds& command_ids, NodeId node) {
-  const auto entry = command_ids.find(format_command_key(node));
-  return entry == command_ids.end() ? "" : entry->second;
+  const auto entry = command_ids.values_by_key.find(format_command_key(node));
+  return entry == command_ids.values_by_key.end() ? "" : entry->second;
+}
+
+// Coordinators that start together begin several incarnations in a row, but a rollback takes kStoreLeaseTime.
+bool may_have_lost_commands(const NodeCommandIds& earlier, const NodeCommandIds& later) {
+  return earlier.incarnation != later.incarnation &&
+         std::chrono::abs(Duration(later.unix_time_ns - earlier.unix_time_ns)) >= kStoreLeaseTime;
 }
 
 }  // namespace
 
-Task<Result<NodeCommandIds>> read_command_ids(KeyValueStore& store) {
-  const auto result = co_await store.execute_transaction({.reads = {{"commands/", "commands0"}}}, kStoreTimeout);
+Task<Result<NodeCommandIds>> read_command_ids(NodeEnvironment environment) {
+  // It reads the incarnation.
+  if (const Status status = co_await environment.directory.refresh_map(); !status) co_return status.get_error();
+  NodeCommandIds command_ids{
+      .incarnation = environment.directory.get_store_lease().get_incarnation().value_or(StoreIncarnation()),
+      .unix_time_ns = environment.runtime.get_unix_time_ns()};
+  const auto result =
+      co_await environment.store.execute_transaction({.reads = {{"commands/", "commands0"}}}, kStoreTimeout);
   if (!result) co_return result.get_error();
-  NodeCommandIds command_ids;
-  for (const auto& [key, value] : result->reads.at(0)) command_ids.emplace(key, value);
+  for (const auto& [key, value] : result->reads.at(0)) command_ids.values_by_key.emplace(key, value);
   co_return command_ids;
 }
 
@@ -32,10 +43,13 @@ Task<Status> record_command(KeyValueStore& store, NodeId node, uint32_t command_
   co_return Ok{};
 }
 
-std::string encode_precondition(const ClusterMap& map, std::optional<NodeCommandIds> command_ids) {
+std::string encode_precondition(const ClusterMap& map, std::optional<NodeCommandIds> command_ids,
+                                ProcessTimes process_times) {
   AdminPrecondition precondition{map.cluster_id, map.retention_version, map.restore_count};
   for (const NodeRecord& record : map.nodes) precondition.node_states.push_back(record.state);
   precondition.command_ids = std::move(command_ids);
+  precondition.epoch = map.epoch;
+  precondition.process_times = std::move(process_times);
   return seal_cursor(CursorKind::kAdminPrecondition, encode_value(precondition));
 }
 
@@ -54,10 +68,15 @@ std::optional<AdminPrecondition> find_precondition(const ClusterMap& map, const 
 
 Status check_node_unchanged(const AdminPrecondition& precondition, const ClusterMap& map,
                             const NodeCommandIds& command_ids, NodeId node) {
+  if (!precondition.command_ids || precondition.epoch != map.epoch ||
+      may_have_lost_commands(*precondition.command_ids, command_ids)) {
+    return make_error(ErrorCode::kConflict,
+                      "the coordination store has been down or restored since this command began; check `wintrail "
+                      "status`, and repeat the command if it is still intended");
+  }
   const NodeRecord& record = map.nodes.at(node.value);
   if (node.value < precondition.node_states.size() && precondition.node_states[node.value] == record.state &&
-      (!precondition.command_ids ||
-       get_command_id(*precondition.command_ids, node) == get_command_id(command_ids, node))) {
+      get_command_id(*precondition.command_ids, node) == get_command_id(command_ids, node)) {
     return Ok{};
   }
   return make_error(

@@ -10,14 +10,20 @@
 #include "coordination/cluster_map.h"
 #include "coordination/key_value_store.h"
 #include "http/http.h"
+#include "server/contact_survey.h"
 
 namespace wintrail {
 
-// A random value for each node's latest administrative command, by its key in the store. It reveals a state that has
-// changed and changed back. The cluster map cannot hold it, because nodes of earlier releases drop unknown fields.
-using NodeCommandIds = std::map<std::string, std::string>;
+// A random value for each node's latest administrative command. It reveals a state that has changed and changed back.
+// The cluster map cannot hold it, because nodes of earlier releases drop unknown fields.
+struct NodeCommandIds {
+  std::map<std::string, std::string> values_by_key;
+  // Of the read. A rollback of the store brings old values back, but not the incarnation.
+  StoreIncarnation incarnation;
+  int64_t unix_time_ns = 0;
+};
 
-Task<Result<NodeCommandIds>> read_command_ids(KeyValueStore& store);
+Task<Result<NodeCommandIds>> read_command_ids(NodeEnvironment environment);
 Task<Status> record_command(KeyValueStore& store, NodeId node, uint32_t command_id);
 
 struct AdminPrecondition {
@@ -26,13 +32,16 @@ struct AdminPrecondition {
   uint32_t restore_count = 0;
   std::vector<NodeState> node_states;         // Indexed by NodeId.
   std::optional<NodeCommandIds> command_ids;  // Absent if they were not read.
+  Epoch epoch;
+  ProcessTimes process_times;  // Empty if they were not collected.
 };
 
 // As opaque text.
-std::string encode_precondition(const ClusterMap& map, std::optional<NodeCommandIds> command_ids = {});
+std::string encode_precondition(const ClusterMap& map, std::optional<NodeCommandIds> command_ids = {},
+                                ProcessTimes process_times = {});
 // Reads the parameter `precondition`. Throws Failure(kBadRequest) unless it is of the cluster of `map`.
 std::optional<AdminPrecondition> find_precondition(const ClusterMap& map, const HttpRequest& request);
-// Yields kConflict if `node` has joined, or has been the subject of another command, since `precondition`.
+// Yields kConflict if `node` has joined, or may have been the subject of another command, since `precondition`.
 Status check_node_unchanged(const AdminPrecondition& precondition, const ClusterMap& map,
                             const NodeCommandIds& command_ids, NodeId node);
 

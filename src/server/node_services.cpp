@@ -6,6 +6,7 @@
 #include "server/admin_endpoints.h"
 #include "server/backup_endpoints.h"
 #include "server/component_metrics.h"
+#include "server/contact_survey.h"
 #include "server/deletion_endpoints.h"
 #include "server/identity_file.h"
 #include "server/ingest_endpoints.h"
@@ -65,7 +66,9 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       disk_monitor_(loop, file_system, options.data_directory, options.replica.reserved_disk_bytes),
       store_inspector_(loop, store_client, options.store),
       status_collector_(environment_, replicas_, store_inspector_, [this] { return get_node_status(); }),
-      start_time_(loop.get_time()) {}
+      start_time_(loop.get_time()) {
+  serve_contact_reports(loop, *network_);
+}
 
 NodeServices::~NodeServices() { network_->stop_serving(); }
 

@@ -11,6 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlencode
 
 import pytest
+from coordinator_disks import restore_log
 from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
@@ -92,23 +93,36 @@ def test_late_removal_spares_a_node_that_was_undrained_or_has_joined_again(tmp_p
         assert get_node_states(cluster) == dict.fromkeys([*NODES, "node-3"], "active")
 
 
+def lose_store(cluster):
+    cluster.kill_processes(*COORDINATORS)
+    cluster.erase_disks(*COORDINATORS)
+    cluster.start_processes(*COORDINATORS)
+
+
+def test_late_drain_does_not_apply_after_the_store_has_lost_a_later_command(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.run_cluster_command("up", "--detach", "--nodes", 4)
+        deliver_drain = withhold_request(cluster, "drain", "node-3")
+        cluster.run_command("admin", "undrain", "node-3")
+        lose_store(cluster)
+        restore_log(cluster)
+        cluster.wait_until_healthy()
+        assert deliver_drain().status == 409
+        assert get_node_states(cluster)["node-3"] == "active"
+
+
 @pytest.mark.parametrize("flags", [["--allow-data-loss"], ["--give-up", "machine-2"]])
 def test_late_consent_does_not_apply_to_a_later_outage(tmp_path, flags):
-    def lose_store():
-        cluster.kill_processes(*COORDINATORS)
-        cluster.erase_disks(*COORDINATORS)
-        cluster.start_processes(*COORDINATORS)
-
     with make_cluster(tmp_path) as cluster:
         cluster.insert_lines(1)
-        lose_store()
+        lose_store(cluster)
         deliver_request = withhold_request(cluster, "restore-log", *flags)
         cluster.run_command("admin", "restore-log")
         cluster.wait_until_healthy()
         assert deliver_request().status == 200
 
         cluster.kill_processes("node-2")
-        lose_store()
+        lose_store(cluster)
         responses = []
         wait_until(lambda: responses.append(deliver_request()) or responses[-1].status != 503, "the store has formed")
         assert responses[-1].status == 409
@@ -118,7 +132,6 @@ def test_late_consent_does_not_apply_to_a_later_outage(tmp_path, flags):
         cluster.check_lines()
 
 
-@known_bug("a give-up outlives an outage that ended without a restore")
 def test_late_consent_does_not_outlive_the_return_of_its_machine(tmp_path):
     def cut_power():
         cluster.kill_processes(*COORDINATORS, *NODES)
@@ -132,8 +145,26 @@ def test_late_consent_does_not_outlive_the_return_of_its_machine(tmp_path):
         cluster.start_processes("node-2")
         cluster.wait_until_healthy()
         cut_power()
-        with expect_known_bug():
-            assert deliver_request().status == 409
+        assert deliver_request().status == 409
+        cluster.run_command("admin", "restore-log", "--give-up", "machine-2")
+        cluster.insert_lines(1)
+        cluster.check_lines()
+
+
+def test_late_consent_is_refused_by_nodes_that_have_seen_the_machine_return(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.insert_lines(1)
+        cluster.kill_processes("node-2")
+        deliveries = [withhold_request(cluster, "restore-log", *flags)
+                      for flags in (["--allow-data-loss"], ["--give-up", "machine-2"])]
+        cluster.start_processes("node-2")
+        cluster.wait_until_healthy()
+        cluster.kill_processes("node-2")
+        lose_store(cluster)
+        for deliver_request in deliveries:
+            responses = []
+            wait_until(lambda: responses.append(deliver_request()) or responses[-1].status != 503, "the store answers")
+            assert responses[-1].status == 409 and b"node-2 has reached" in responses[-1].body
 
 
 def test_paused_node_refuses_a_deletion_whose_proxy_keeps_the_connection_open(tmp_path):

@@ -6,6 +6,7 @@
 #include "replica/insert_messages.h"
 #include "replica/part_messages.h"
 #include "replica/routing_messages.h"
+#include "server/contact_survey.h"
 #include "server/node_status.h"
 
 namespace wintrail {
@@ -33,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
                  AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, GatewayHealthRequest,
                  ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest,
-                 NodeStatusRequest, ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest,
+                 NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest,
                  ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest, ChangeRoutingRequest,
                  ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
