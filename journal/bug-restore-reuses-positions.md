@@ -15,3 +15,8 @@ beyond an earlier one. `restore-log` keeps that offset within the epoch. A clust
 `replica_behind`.
 
 **Test.** `RestoredLogRefusesThePositionsOfLaterEpochsAndOfAnEarlierRestore` in `tests/unit/backup/backup_test.cpp`.
+
+**Second fix.** A shard that was added after the backup started at position 0 in both clusters. The restored map now has `first_position`,
+and an added shard's log begins with a `StartEpoch` there, in the matching epoch, so that a later `restore-log` still skips positions. That takes two more
+store operations, so a transaction adds 19 shards instead of 25. A cluster that `1eb9553` restored has no such field.
+Test: `tests/cluster/test_restored_positions.py`.

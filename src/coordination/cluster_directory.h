@@ -88,8 +88,8 @@ class ClusterDirectory {
   // idempotent, and may throw Failure to give up. The same transaction creates the logs of the shards that it adds,
   // with `incarnation` as their StoreEvidence.
   Task<Status> update_map(std::function<void(ClusterMap&)> change, StoreIncarnation incarnation = {});
-  // What one `change` may add. A transaction has at most 128 operations.
-  static constexpr size_t kMaxAddedShardCount = 25;
+  // What one `change` may add. A transaction has at most 120 operations, and a shard takes up to 6.
+  static constexpr size_t kMaxAddedShardCount = 19;
   // Merges this node's map, the store's and `peer_maps`. Unless the store holds the result, writes it under a new
   // epoch.
   Task<Status> restore_map(std::vector<ClusterMap> peer_maps = {});

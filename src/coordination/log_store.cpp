@@ -156,27 +156,34 @@ void LogStore::add_creation(Transaction& transaction, const ClusterMap& map, Sto
 }
 
 void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
-  add_empty_log(transaction, map, incarnation);
-  transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(kEndPosition)});
+  add_log_reset(transaction, map, Epoch(1), /*skips_positions=*/false);
+  transaction.puts.push_back({make_key("evidence"), encode_value(StoreEvidence{.incarnation = incarnation})});
 }
 
 Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head,
                                  const std::optional<StoreEvidence>& evidence) const {
   Transaction transaction{.comparisons = {{make_key("head"), std::move(expected_head)}}};
-  StoreHead head = add_genesis(transaction, map, epoch);
+  add_log_reset(transaction, map, epoch, /*skips_positions=*/evidence && map.format_version >= 2);
   if (evidence) transaction.puts.push_back({make_key("evidence"), encode_value(*evidence)});
-  if (evidence && map.format_version >= 2) {
+  return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& /*result*/) { return Ok{}; });
+}
+
+void LogStore::add_log_reset(Transaction& transaction, const ClusterMap& map, Epoch epoch, bool skips_positions) const {
+  epoch = std::max(epoch, Epoch((map.first_position.value / kPositionsPerEpoch) + 1));
+  StoreHead head = add_genesis(transaction, map, epoch);
+  if (skips_positions || map.first_position > Position(0)) {
+    const Position position(((epoch.value - 1) * kPositionsPerEpoch) + (map.first_position.value % kPositionsPerEpoch));
+    // The cluster's id marks a log that has never had another entry; see is_initial_log.
     const EncodedEntry entry = encode_entry({.previous = head.point,
-                                             .id = epoch.value,
+                                             .id = skips_positions ? epoch.value : map.cluster_id.value,
                                              .type = EntryType::kStartEpoch,
-                                             .epoch_start = {{Position((epoch.value - 1) * kPositionsPerEpoch)}}});
+                                             .epoch_start = {{position}}});
     head.point = entry.point;
     transaction.puts.push_back({make_entry_key(entry.point.position), entry.bytes});
     transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(entry.point.position)});
   }
   transaction.puts.push_back({make_key("head"), format_head(head)});
   transaction.deletions.push_back({make_entry_key(head.point.position + 1), make_entry_key(kEndPosition)});
-  return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& /*result*/) { return Ok{}; });
 }
 
 void LogStore::add_empty_log(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {

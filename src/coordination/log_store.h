@@ -112,6 +112,8 @@ class LogStore {
 
  private:
   void add_empty_log(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const;
+  // The new log begins with a StartEpoch if `skips_positions`, or if `map` has a first_position.
+  void add_log_reset(Transaction& transaction, const ClusterMap& map, Epoch epoch, bool skips_positions) const;
   // Returns the head of the empty log.
   StoreHead add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const;
   std::string make_key(std::string_view kind) const;

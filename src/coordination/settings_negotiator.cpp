@@ -9,6 +9,19 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kRoundInterval = 200ms;
+// Above 0, so that the shards log the setting. `admin set-retention` uses the Unix time, and so prevails.
+constexpr uint64_t kLengthenedRetentionVersion = 1;
+
+bool is_retention_shorter(const ClusterMap& map, Duration retention) {
+  return !map.retention ||
+         (map.planned_retention && map.retention_version <= kLengthenedRetentionVersion && *map.retention < retention);
+}
+
+void lengthen_retention(ClusterMap& map, Duration retention) {
+  if (!is_retention_shorter(map, retention)) return;
+  if (map.retention) map.retention_version = kLengthenedRetentionVersion;
+  map.retention = retention;
+}
 
 }  // namespace
 
@@ -42,12 +55,25 @@ Task<> SettingsNegotiator::mark_data_directory() {
 }
 
 bool SettingsNegotiator::are_settings_final() const {
-  return directory_.get_map()->format_version >= kClusterFormatVersion && directory_.get_map()->retention;
+  const ClusterMap& map = *directory_.get_map();
+  return map.format_version >= kClusterFormatVersion && map.retention && !map.planned_retention;
+}
+
+Task<> SettingsNegotiator::offer_retention() {
+  const auto is_applicable = [this](const ClusterMap& map) {
+    return map.planned_retention && *map.planned_retention <= configured_retention_ &&
+           is_retention_shorter(map, configured_retention_);
+  };
+  if (!is_applicable(*directory_.get_map())) co_return;
+  (void)co_await directory_.update_map([&](ClusterMap& map) {
+    if (is_applicable(map)) lengthen_retention(map, configured_retention_);
+  });
 }
 
 Task<> SettingsNegotiator::run_rounds() {
   while (true) {
     while (!are_settings_final()) {
+      co_await offer_retention();
       const std::vector<NodeId> nodes = list_present_nodes(*directory_.get_map());
       const bool is_first_node = !nodes.empty() && nodes.front() == local_node_;
       if (!is_first_node || !co_await negotiate_settings()) co_await sleep_for(runtime_, kRoundInterval);
@@ -76,7 +102,8 @@ Task<Status> SettingsNegotiator::negotiate_settings() {
   const Status status = co_await directory_.update_map([&](ClusterMap& map) {
     if (list_present_nodes(map) != nodes) throw_failure(ErrorCode::kConflict, "a node joined or left during the round");
     map.format_version = kClusterFormatVersion;
-    if (!map.retention) map.retention = settings->retention;
+    lengthen_retention(map, settings->retention);
+    map.planned_retention.reset();
   });
   if (!status) co_return status;
   spdlog::info("every node has reported its settings; the cluster uses format version {}", kClusterFormatVersion);

@@ -15,3 +15,17 @@ def test_two_replicas_serve_after_the_bootstrap_without_the_third(tmp_path):
         wait_until(lambda: deployment.run_text_command("query", "{}", check=False).returncode == 0, "a query succeeds")
         deployment.insert_lines(2)
         deployment.check_lines()
+
+
+def test_lines_expire_while_one_node_has_never_run(tmp_path):
+    def are_lines_expired():
+        result = deployment.run_text_command("query", '{service="operated"}', "--all", check=False)
+        return result.returncode == 0 and result.stdout == ""
+
+    with make_deployment(tmp_path, BASE_PORT) as deployment:
+        deployment.initialize("--set", "node.retention=1s")
+        deployment.start_processes(*COORDINATORS, *NODES[:2])
+        deployment.run_cluster_command("bootstrap")
+        wait_until(lambda: deployment.run_text_command("query", "{}", check=False).returncode == 0, "a query succeeds")
+        deployment.insert_lines(1)
+        wait_until(are_lines_expired, "the lines expire")

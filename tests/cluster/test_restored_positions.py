@@ -1,9 +1,5 @@
-"""Positions of a cluster that another one, restored from its backup, mistakes for its own."""
+"""A cluster that was restored from a backup refuses the old cluster's later positions."""
 
-import math
-
-from harness import poll_until
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import OperatedCluster
 
@@ -30,7 +26,16 @@ def advance_added_shard(cluster, prefix, min_position):
     return positions[-1]
 
 
-@known_bug("a shard that is added after the backup starts at position 0 in both clusters")
+def query_at(cluster, position):
+    return cluster.send_request("GET", "/api/v1/query", query="{}", min_positions=f"1:{position}")
+
+
+def is_position_invalid(cluster, position):
+    response = query_at(cluster, position)
+    assert response.status != 200, f"min_positions=1:{position} was accepted"
+    return b"log_diverged" in response.body
+
+
 def test_restored_cluster_refuses_an_old_position_of_an_added_shard(tmp_path):
     location = tmp_path / "backup"
     with OperatedCluster(tmp_path / "source", SOURCE_BASE_PORT, ("--shards", 1), NODE_FLAGS) as source:
@@ -39,14 +44,14 @@ def test_restored_cluster_refuses_an_old_position_of_an_added_shard(tmp_path):
         add_shard(source)
         old_position = advance_added_shard(source, "old", 1)
     options = ("--restore-from", location)
-    with OperatedCluster(tmp_path / "restored", RESTORED_BASE_PORT, options, NODE_FLAGS) as cluster:
-        add_shard(cluster)
-        advance_added_shard(cluster, "new", old_position + 1)
-        wait_until(lambda: cluster.send_request("GET", "/api/v1/query", query="{}").status == 200, "a query succeeds")
-        assert cluster.export_lines("old-0") == []
-        parameters = {"query": '{service=~"old-.*"}', "min_positions": f"1:{old_position}"}
-        # A single attempt could be refused for another reason.
-        acceptance_seconds = poll_until(
-            lambda: cluster.send_request("GET", "/api/v1/query", **parameters).status == 200, 20, 0.1)
-        with expect_known_bug():
-            assert acceptance_seconds == math.inf, f"min_positions=1:{old_position} was accepted"
+    old_positions = [old_position]
+    # The second restore also refuses the position of the first.
+    for name in ("first", "second"):
+        with OperatedCluster(tmp_path / name, RESTORED_BASE_PORT, options, NODE_FLAGS) as cluster:
+            add_shard(cluster)
+            new_position = advance_added_shard(cluster, name, old_positions[-1] + 1)
+            wait_until(lambda: query_at(cluster, new_position).status == 200, "its own position is accepted")
+            assert cluster.export_lines("old-0") == []
+            for position in old_positions:
+                wait_until(lambda: is_position_invalid(cluster, position), f"position {position} is refused")
+            old_positions.append(new_position)
