@@ -25,5 +25,7 @@ etcd runs but commits no write. Flags that move etcd's files are now refused. Wi
 probe commits a write.
 
 **Fourth fix.** With under 160 MB free, no probe could run, and the disk counted as full. A further tester (a model) erased one that way with
-80 MB free and a port in use. It now counts as full only below the 64 MB of one log segment (`test_disk_without_room_for_a_probe_is_kept`).
-A damaged member with between 64 and 160 MB free now keeps its disk until the operator empties it.
+80 MB free and a port in use. It now counts as full only below the 64 MB of one log segment (`test_invalid_etcd_setting_keeps_a_nearly_full_disk`).
+
+**Fifth fix.** A damaged member with between 64 and 160 MB free then kept its disk for ever. The 160 MB were a wrong guess: etcd preallocates a second
+segment, but runs if that fails. The probe now runs from 65 MB, and less counts as full (`test_damaged_member_rejoins_on_a_nearly_full_disk`).

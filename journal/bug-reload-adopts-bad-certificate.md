@@ -9,6 +9,15 @@
 **Fix.** The command checks the authority. A reload refuses a certificate with a defect that the present one lacks: its signature, its
 validity, its key usage or the advertised name.
 
-**Cost.** None. etcd reads its own files in each handshake, so only the command's check protects it.
+**Cost.** None.
 
 **Test.** `tests/cluster/test_certificates.py`.
+
+**Second fix.** The node has no certificate of the authority behind `--client-tls-cert-file`, so it adopted any chain. Its clients evidently trust
+the issuer at the end of the present chain. A new chain must now lead to that issuer, by name and key identifier, or to one of the system's authorities. That also
+catches a forgotten intermediate. Changing a private authority, or a self-signed certificate's key, now takes a restart
+(`tests/cluster/test_client_certificate.py`).
+
+**Third fix.** etcd read the operator's files in each handshake. It now reads a private copy in the data directory, which the coordinator replaces once
+a reload has passed. The certificate and key share one file, so that one rename replaces both. A renewal now needs the documented SIGHUP
+(`test_etcd_keeps_its_certificate_if_the_new_one_is_unverifiable`).

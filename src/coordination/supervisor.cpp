@@ -12,6 +12,7 @@
 #include "coordination/etcd_membership.h"
 #include "coordination/etcd_store.h"
 #include "coordination/leader_monitor.h"
+#include "coordination/member_certificates.h"
 #include "coordination/member_watcher.h"
 #include "coordination/store_lease.h"
 #include "coordination/store_recovery.h"
@@ -33,20 +34,12 @@ constexpr int kSuspectExitCount = 2;
 // A member that was added and has not started by then has been given up, and blocks the only learner slot.
 constexpr Duration kUnstartedMemberTimeout = 1min;
 constexpr Duration kSettingsProbeTimeout = 10s;
-constexpr uintmax_t kLogSegmentBytes = 64'000'000;
-// etcd preallocates two segments.
-constexpr uintmax_t kProbeSpaceBytes = 160'000'000;
+// One log segment of 64 MB, and a small database. etcd also preallocates the next segment, but runs if that fails.
+constexpr uintmax_t kProbeSpaceBytes = 65'000'000;
 // More than a marker.
 constexpr size_t kProbeValueBytes = 1024;
 // Lets a leader hand over its leadership.
 constexpr Duration kStopTimeout = 2s;
-
-std::shared_ptr<TlsContext> make_member_tls_context(const SupervisorOptions& options) {
-  TlsOptions tls = options.tls;
-  // The local member is dialled by its listen address, which its certificate need not name.
-  tls.verifies_host_name = false;
-  return options.uses_tls() ? make_client_tls_context(tls) : nullptr;
-}
 
 // Its coroutines throw Failure.
 class Supervisor {
@@ -54,11 +47,12 @@ class Supervisor {
   Supervisor(EventLoop& loop, SupervisorOptions options)
       : loop_(loop),
         options_(std::move(options)),
-        tls_(make_member_tls_context(options_)),
-        http_client_(make_http_client(loop, {.tls = tls_})),
+        certificates_(options_),
+        http_client_(make_http_client(loop, {.tls = certificates_.get_client_context()})),
         disk_(*http_client_, options_),
         reporter_(options_.name),
         child_changed_(loop) {
+    options_.tls = certificates_.get_etcd_files();
     check_addresses();
   }
 
@@ -79,10 +73,9 @@ class Supervisor {
     }
   }
 
-  // etcd reads its certificate and key in each handshake, and needs no signal.
   void reload_tls_files() {
-    if (!tls_) return;
-    const Status status = capture_failure([this] { tls_->reload_files(); });
+    if (!options_.uses_tls()) return;
+    const Status status = capture_failure([this] { certificates_.reload_files(); });
     if (status) return spdlog::info("reloaded the TLS files");
     spdlog::error("keeping the previous TLS files: {}", status.get_error().message);
   }
@@ -119,6 +112,7 @@ class Supervisor {
 
   Task<InitialCluster> prepare_start() {
     check_addresses();
+    certificates_.write_etcd_files();
     is_start_unchecked_ = false;
     if (!disk_.has_write_ahead_log()) co_return co_await wait_with_empty_disk();
     // An old disk can roll the store back, which no holder of a StoreLease may see.
@@ -234,7 +228,7 @@ class Supervisor {
     const TimePoint start_time = loop_.get_time();
     EtcdStore store(loop_, *http_client_, {options_.endpoints});
     StoreLease lease(loop_, store);
-    const auto monitor_client = make_http_client(loop_, {.tls = tls_});
+    const auto monitor_client = make_http_client(loop_, {.tls = certificates_.get_client_context()});
     etcd::LeaderMonitor leader_monitor(loop_, *monitor_client, options_.make_local_url(options_.listen_address),
                                        options_.make_local_url(options_.peer_listen_address),
                                        [&store] { return store.get_statistics(); });
@@ -282,8 +276,7 @@ class Supervisor {
     co_return std::filesystem::exists(get_etcd_directory(probe_options) + "/member", error);
   }
 
-  // Either directory may lack the space for etcd's log. If both do, only a disk without room for one segment
-  // explains the exits.
+  // Either directory may lack the space for etcd's log. If both do, the full disk explains the exits.
   Task<bool> can_run_without_disk() {
     std::error_code error;
     bool has_space = false;
@@ -293,7 +286,7 @@ class Supervisor {
       has_space = true;
       if (co_await run_probe_store(parent)) co_return true;
     }
-    co_return !has_space && std::filesystem::space(options_.data_directory, error).available < kLogSegmentBytes;
+    co_return !has_space && std::filesystem::space(options_.data_directory, error).available < kProbeSpaceBytes;
   }
 
   // etcd checks some settings only later, so this runs a store of one member until it commits a write. It has ports of
@@ -349,7 +342,7 @@ class Supervisor {
 
   EventLoop& loop_;
   SupervisorOptions options_;
-  std::shared_ptr<TlsContext> tls_;
+  MemberCertificates certificates_;
   std::unique_ptr<HttpClient> http_client_;
   MemberDisk disk_;
   StateReporter reporter_;

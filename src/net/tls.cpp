@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <ctime>
 #include <system_error>
 
@@ -107,18 +108,56 @@ CertificateVerifier make_verifier(SSL_CTX* context, X509_STORE* trust_store) {
   return verifier;
 }
 
-// The reasons for which the other side may reject the certificate of `context`. Without a CA file its authority is
-// unknown.
+// Without a CA file, the system's authorities count.
+bool is_chain_verified(SSL_CTX* context, const TlsOptions& options) {
+  const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> trust_store(X509_STORE_new(), X509_STORE_free);
+  if (options.ca_file.empty()) {
+    X509_STORE_set_default_paths(trust_store.get());
+  } else {
+    check_file_result(X509_STORE_load_file(trust_store.get(), options.ca_file.c_str()), "CA", options.ca_file);
+  }
+  const bool is_verified = X509_verify_cert(make_verifier(context, trust_store.get()).get()) == 1;
+  ERR_clear_error();
+  return is_verified;
+}
+
+// Identifies an authority by its name and its key identifier.
+std::string identify_issuer(X509* certificate) {
+  const unsigned char* name = nullptr;
+  size_t name_size = 0;
+  X509_NAME_get0_der(X509_get_issuer_name(certificate), &name, &name_size);
+  std::string identity(name, name + name_size);
+  if (const ASN1_OCTET_STRING* key_id = X509_get0_authority_key_id(certificate))
+    identity.append(key_id->data, key_id->data + key_id->length);
+  return identity;
+}
+
+// From the certificate of `context` upwards, as far as unexpired certificates of its chain have signed each other.
+std::vector<std::string> list_issuers(SSL_CTX* context) {
+  std::vector<std::string> issuers;
+  if (SSL_CTX_get0_certificate(context) == nullptr) return issuers;
+  const CertificateVerifier verifier = make_verifier(context, nullptr);
+  X509_verify_cert(verifier.get());  // A failure also leaves the chain that was found.
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier.get());
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    X509* certificate = sk_X509_value(chain, index);
+    if (index > 0 && (X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0 ||
+                      X509_verify(sk_X509_value(chain, index - 1), X509_get0_pubkey(certificate)) != 1)) {
+      break;
+    }
+    issuers.push_back(identify_issuer(certificate));
+  }
+  ERR_clear_error();
+  return issuers;
+}
+
+// The reasons for which the other side may reject the certificate of `context`.
 std::set<std::string> list_certificate_defects(SSL_CTX* context, const TlsOptions& options, TlsRole role) {
   std::set<std::string> defects;
   X509* certificate = SSL_CTX_get0_certificate(context);
   if (certificate == nullptr) return defects;
-  if (!options.ca_file.empty()) {
-    const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> trust_store(X509_STORE_new(), X509_STORE_free);
-    check_file_result(X509_STORE_load_file(trust_store.get(), options.ca_file.c_str()), "CA", options.ca_file);
-    if (X509_verify_cert(make_verifier(context, trust_store.get()).get()) != 1)
-      defects.emplace("it is not signed by a valid authority of the CA file");
-  }
+  if (!options.ca_file.empty() && !is_chain_verified(context, options))
+    defects.emplace("it is not signed by a valid authority of the CA file");
   if (X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0) defects.emplace("it has expired");
   if (X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0) defects.emplace("it is not valid yet");
   const int purpose = role == TlsRole::kServer ? X509_PURPOSE_SSL_SERVER : X509_PURPOSE_SSL_CLIENT;
@@ -165,6 +204,16 @@ void TlsContext::reload_files() {
     if (!handle_ || defects_.contains(defect)) continue;
     throw_failure(ErrorCode::kBadRequest, "cannot use TLS certificate '{}': {}", options_.certificate_file, defect);
   }
+  // The other side may trust a private authority that this process has no certificate of.
+  const std::vector<std::string> issuers = list_issuers(context.get());
+  if (!last_issuer_.empty() && std::ranges::count(issuers, last_issuer_) == 0 &&
+      !is_chain_verified(context.get(), options_)) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "cannot use TLS certificate '{}': its chain leads neither to the present certificate's authority nor "
+                  "to a trusted one; add the intermediate certificates, or restart the process to change the authority",
+                  options_.certificate_file);
+  }
+  if (!issuers.empty()) last_issuer_ = issuers.back();
   defects_ = std::move(defects);
   expiry_seconds_ = find_chain_expiry_seconds(context.get());
   handle_ = std::move(context);

@@ -48,6 +48,8 @@ class TlsContext {
   std::shared_ptr<ssl_ctx_st> handle_;
   std::optional<int64_t> expiry_seconds_;
   std::set<std::string> defects_;
+  // The issuer at the end of the own certificate's chain, which the other side evidently knows.
+  std::string last_issuer_;
 };
 
 inline std::shared_ptr<TlsContext> make_server_tls_context(const TlsOptions& options) {

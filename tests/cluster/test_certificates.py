@@ -159,6 +159,21 @@ def test_certificate_that_clients_would_reject_is_not_adopted(cluster, tmp_path,
     assert list_served_certificates(cluster, ["node-0"]) == expected
 
 
+def test_etcd_keeps_its_certificate_if_the_new_one_is_unverifiable(cluster, tmp_path):
+    config = cluster.directory / "config"
+    expected = list_served_certificates(cluster, ["coordinator-0"])
+    issue_certificate(config / "coordinator-0/certificate.pem", config / "coordinator-0/key.pem",
+                      issue_certificate(tmp_path / "ca.pem", tmp_path / "key.pem"),
+                      [*LEAF_EXTENSIONS, "subjectAltName=IP:127.0.0.1"])
+    try:
+        reload_process(cluster, "coordinator-0")
+        wait_until(lambda: "keeping the previous TLS files" in cluster.read_log("coordinator-0"), "it is logged")
+        assert list_served_certificates(cluster, ["coordinator-0"]) == expected
+    finally:
+        cluster.run_text_command("cluster", "refresh-credentials", "--config-dir", config)
+    assert (cluster.directory / "coordinator-0/tls").stat().st_mode & 0o077 == 0
+
+
 def test_refresh_refuses_the_key_of_another_authority(cluster, tmp_path):
     config = shutil.copytree(cluster.directory / "config", tmp_path / "config")
     expected = (config / "node-0/certificate.pem").read_text()

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 from coordinator_disks import DISK_FAULTS, VICTIM, get_voter_ids, run_checked_cluster, wait_for_new_member
@@ -38,23 +39,42 @@ def test_invalid_etcd_setting_keeps_the_disk_and_the_membership(tmp_path, flag):
         wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
 
 
+@contextmanager
+def limit_free_space(cluster, tmp_path, free_bytes):
+    """Moves the stopped victim's data, and its temporary directory, to a file system with `free_bytes` free."""
+    directory = cluster.directory / VICTIM
+    shutil.copytree(directory, tmp_path / "saved")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", directory], check=True)
+    try:
+        shutil.copytree(tmp_path / "saved", directory, dirs_exist_ok=True)
+        size = shutil.disk_usage(directory).used + free_bytes
+        subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
+        cluster.environment["TMPDIR"] = str(directory)
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
-def test_disk_without_room_for_a_probe_is_kept(tmp_path):
+def test_invalid_etcd_setting_keeps_a_nearly_full_disk(tmp_path):
     with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
         cluster.run_cluster_command("stop", VICTIM)
-        directory = cluster.directory / VICTIM
-        shutil.copytree(directory, tmp_path / "saved")
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", directory], check=True)
-        try:
-            shutil.copytree(tmp_path / "saved", directory, dirs_exist_ok=True)
-            size = shutil.disk_usage(directory).used + 100_000_000
-            subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
-            cluster.environment["TMPDIR"] = str(directory)
+        with limit_free_space(cluster, tmp_path, 100_000_000):
             log = run_until_judged(cluster, tmp_path, f"--listen-metrics-urls=http://127.0.0.1:{BASE_PORT}")
-        finally:
-            subprocess.run(["umount", "--lazy", directory], check=True)
         assert "discarding the disk" not in log
         cluster.run_cluster_command("start", VICTIM)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_damaged_member_rejoins_on_a_nearly_full_disk(tmp_path):
+    with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
+        old_ids = get_voter_ids(cluster)
+        cluster.kill_processes(VICTIM)
+        DISK_FAULTS["damaged database"](cluster)
+        with limit_free_space(cluster, tmp_path, 70_000_000):
+            cluster.run_cluster_command("start", VICTIM)
+            wait_for_new_member(cluster, VICTIM, old_ids)
+            cluster.kill_processes(VICTIM)
 
 
 def test_flag_that_moves_the_files_of_etcd_is_refused(tmp_path):
