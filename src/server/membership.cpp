@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kConnectTimeout = 2s;
+constexpr Duration kStoreTimeout = 2s;
+// Successful reads, kRetryInterval apart, that must find a challenge unanswered.
+constexpr int kChallengeReadCount = 5;
 // Exists once another process has taken this node's name, and holds its peer address.
 constexpr const char* kSupersededFileName = "superseded_by";
 
@@ -40,6 +43,25 @@ Task<bool> accepts_connections(EventLoop& loop, std::string address) {
   } catch (const Failure&) {
     co_return false;
   }
+}
+
+std::string format_challenge_key(NodeId node) { return fmt::format("name_challenges/{}", node); }
+
+// Writes a key that a running process of `node` deletes. It waits for the store, as a registration would.
+Task<bool> is_challenge_answered(Runtime& runtime, KeyValueStore& store, NodeId node) {
+  const std::string key = format_challenge_key(node);
+  while (!co_await store.execute_transaction({.puts = {{key, "1"}}}, kStoreTimeout)) {
+    spdlog::warn("waiting for the store, to learn whether another process still runs under this node's name");
+    co_await sleep_for(runtime, kRetryInterval);
+  }
+  for (int read_count = 0; read_count < kChallengeReadCount;) {
+    co_await sleep_for(runtime, kRetryInterval);
+    const auto result = co_await store.execute_transaction({.reads = {{key}}}, kStoreTimeout);
+    if (!result) continue;
+    if (result->reads.at(0).empty()) co_return true;
+    ++read_count;
+  }
+  co_return false;
 }
 
 Task<> try_map_update(Runtime& runtime, ClusterDirectory& directory, std::function<void(ClusterMap&)> change) {
@@ -119,8 +141,8 @@ Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, 
   co_return make_error(ErrorCode::kConflict, "another process has registered as {} at {}", record.name, address);
 }
 
-Task<Status> check_not_superseded(EventLoop& loop, ClusterDirectory& directory, NodeId node, FileSystem& file_system,
-                                  std::string data_directory) {
+Task<Status> check_not_superseded(EventLoop& loop, ClusterDirectory& directory, KeyValueStore& store, NodeId node,
+                                  FileSystem& file_system, std::string data_directory) {
   const std::string path = fmt::format("{}/{}", data_directory, kSupersededFileName);
   if (!capture_failure([&] { read_whole_file(file_system, path); })) co_return Ok{};
   (void)co_await directory.refresh_map();
@@ -130,13 +152,25 @@ Task<Status> check_not_superseded(EventLoop& loop, ClusterDirectory& directory, 
   const bool is_address_reused = std::ranges::any_of(list_present_nodes(*map), [&](NodeId other) {
     return other != node && map->nodes[other.value].peer_address == address;
   });
-  if (!is_address_reused && co_await accepts_connections(loop, address)) {
+  if (!is_address_reused &&
+      (co_await accepts_connections(loop, address) || co_await is_challenge_answered(loop, store, node))) {
     co_return make_error(ErrorCode::kConflict,
                          "another process has registered under this node's name, and is running at {}; stop it first, "
                          "or delete {} to take the name back",
                          address, path);
   }
   co_return capture_failure([&] { file_system.remove_path(path); });
+}
+
+Task<> answer_name_challenges(ClusterDirectory& directory, KeyValueStore& store, NodeId node) {
+  const std::string key = format_challenge_key(node);
+  while (true) {
+    co_await directory.wait_for_tick();
+    const auto result = co_await store.execute_transaction(
+        {.reads = {{key}}, .max_delay = ClusterDirectory::kPollDelay}, kStoreTimeout);
+    if (result && !result->reads.at(0).empty())
+      (void)co_await store.execute_transaction({.deletions = {{key}}}, kStoreTimeout);
+  }
 }
 
 }  // namespace wintrail

@@ -27,9 +27,11 @@ Task<Status> wait_for_displacement(ClusterDirectory& directory, NodeId node, Nod
 Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, NodeId node, NodeRecord record,
                                  FileSystem& file_system, std::string data_directory);
 
-// Yields kConflict while the process that took this one's name still listens. Under a supervisor, the two would
-// otherwise evict each other for ever.
-Task<Status> check_not_superseded(EventLoop& loop, ClusterDirectory& directory, NodeId node, FileSystem& file_system,
-                                  std::string data_directory);
+// Yields kConflict while the process that took this one's name still listens, or answers through `store`. Under a
+// supervisor, the two would otherwise evict each other for ever.
+Task<Status> check_not_superseded(EventLoop& loop, ClusterDirectory& directory, KeyValueStore& store, NodeId node,
+                                  FileSystem& file_system, std::string data_directory);
+// Answers check_not_superseded for `node`. Never returns.
+Task<> answer_name_challenges(ClusterDirectory& directory, KeyValueStore& store, NodeId node);
 
 }  // namespace wintrail

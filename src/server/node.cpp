@@ -145,7 +145,8 @@ Task<Status> Node::serve_cluster() {
     }
   }
   if (!node) co_return node.get_error();
-  Status status = co_await check_not_superseded(loop_, directory_, *node, *file_system_, options_.data_directory);
+  Status status =
+      co_await check_not_superseded(loop_, directory_, store_, *node, *file_system_, options_.data_directory);
   if (!status) co_return status;
   status = capture_failure([&] {
     options_.ingest.has_query_flood = [this] { return has_query_flood_; };
@@ -158,6 +159,7 @@ Task<Status> Node::serve_cluster() {
   spdlog::info("serving as node {} of cluster {:016x}", *node, options_.cluster_id);
   TaskScope tracking;
   tracking.spawn_task(track_machine_node_count());
+  tracking.spawn_task(answer_name_challenges(directory_, store_, *node));
   tracking.spawn_task(report_exit(wait_for_displacement(directory_, *node, options_.record)));
   status =
       co_await maintain_membership(loop_, directory_, *node, options_.record, *file_system_, options_.data_directory);

@@ -14,13 +14,13 @@ def make_cluster(tmp_path):
 
 
 @contextmanager
-def run_node(cluster, name, directory_name, port, *flags):
+def run_node(cluster, name, directory_name, port, *flags, advertised_port=None):
     """Yields the process and its log file."""
     log_path = cluster.directory / f"{directory_name}.log"
     arguments = ["node", "--config", cluster.get_process("node-2")["config_file"], "--name", name,
                  "--data-dir", cluster.directory / directory_name, "--listen", f"127.0.0.1:{port}",
                  "--advertise-url", f"http://127.0.0.1:{port}", "--peer-listen", f"127.0.0.1:{port + 1}",
-                 "--peer-advertise", f"127.0.0.1:{port + 1}", *flags]
+                 "--peer-advertise", f"127.0.0.1:{advertised_port or port + 1}", *flags]
     with log_path.open("w") as log, cluster.start_command(*arguments, stdout=log, stderr=subprocess.STDOUT) as process:
         try:
             yield process, log_path
@@ -103,6 +103,19 @@ def test_superseded_process_stays_out_while_its_successor_runs(tmp_path):
             with run_node(cluster, *first_arguments):
                 wait_until(lambda: get_node(cluster, "node-2")["url"] == first_url, "the first process is back")
                 cluster.wait_until_healthy()
+
+
+def test_superseded_process_stays_out_although_it_cannot_reach_its_successor(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.kill_processes("node-2")
+        first_arguments = ["node-2", "node-2", BASE_PORT + 30]
+        with run_node(cluster, *first_arguments) as (first, _):
+            wait_until(lambda: str(BASE_PORT + 30) in get_node(cluster, "node-2")["url"], "the first has registered")
+            with run_node(cluster, "node-2", "second", BASE_PORT + 32, advertised_port=BASE_PORT + 35) as (second, _):
+                assert first.wait(TIMEOUT_SECONDS) != 0
+                with run_node(cluster, *first_arguments) as (restarted, log_path):
+                    wait_until(lambda: restarted.poll() is not None or second.poll() is not None, "one of them exits")
+                    assert second.poll() is None and "stop it first" in log_path.read_text()
 
 
 def test_moved_node_registers_its_machine_and_site_unless_a_peer_is_there(tmp_path):
