@@ -13,3 +13,13 @@ cluster format.
 **Cost.** After about 24,000 changes of a service's group, groups stay wide. After about 36,000, a newly busy service stays in its group.
 
 **Test.** `NarrowingPolicy.CyclesOfWideningAndNarrowingEndBeforeTheMapExceedsTheStoresLimit`.
+
+**Still open: the changes end.** Three ways of pruning were worked through on paper. None is safe within format version 2.
+
+| Way | Why not |
+|---|---|
+| Drop a prefix, and record its length | A node of `1eb9553` has the same format version, so nothing keeps it out. It would count the remaining changes, and derive other versions, fences and key masks: retries would be stored twice. |
+| Empty the old changes in place | An empty change means new groups for all services. Each also keeps 7 of its 22 bytes, so the limit would only move. |
+| Either, once the retention has passed | Shard 0's log holds the whole list and copies it back by index. A returning disk or a lengthened retention can also keep lines in a former group, so every shard would have to log that it has none. |
+
+It needs a format version with a log entry for the pruning. `SpreadPolicy.WidensABusyServiceAfterALongHistory` is expected to fail.

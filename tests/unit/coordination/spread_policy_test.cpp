@@ -7,6 +7,7 @@
 #include "common/encoding.h"
 #include "coordination/narrowing_policy.h"
 #include "coordination/service_locator.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -162,6 +163,13 @@ TEST(NarrowingPolicy, CyclesOfWideningAndNarrowingEndBeforeTheMapExceedsTheStore
   extend_history(40'000);
   EXPECT_EQ(apply_plans(map, busy_service), 0);
   EXPECT_LT(encode_value(map).size(), 1'500'000);
+}
+
+TEST(SpreadPolicy, WidensABusyServiceAfterALongHistory) {
+  ClusterMap map = make_map(60);
+  map.routing_changes.resize(40'000, {.spreads = {{UINT64_MAX, ShardId(0), 2}}});
+  const auto change_count = apply_plans(map, {{UINT64_MAX, 80e6, 80e6}});
+  EXPECT_KNOWN_BUG(EXPECT_EQ(change_count, 1), "change_count");
 }
 
 TEST(NarrowingPolicy, LeavesBalancedGroupsAlone) {
