@@ -86,6 +86,8 @@ Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecificatio
   state.replicas = map.shards.at(shard.value).replicas;
   state.previous_replicas.clear();
   state.map_version = 0;
+  // Otherwise a node of the old cluster that reaches the new store could take this log for its own, and append to it.
+  state.head.hash.value ^= map.cluster_id.value;
   // The old cluster went on after the backup. Its later positions must be refused, not given to other lines.
   const Position position =
       std::max({specification.first_position, Position(image.epoch.value * kPositionsPerEpoch), image.position + 1});

@@ -20,8 +20,7 @@ constexpr Duration kRoutingPollInterval = 50ms;
 constexpr Duration kMapReadTimeout = 1min;
 constexpr int kMaxUpdateAttempts = 200;
 constexpr size_t kShardsPerCreation = 30;
-// The map can be tens of kilobytes, so nodes poll a small key that changes with it.
-constexpr const char* kVersionKey = "map_version";
+constexpr const char* kVersionKey = ClusterDirectory::kVersionKey;
 constexpr const char* kMapKey = "map";
 constexpr const char* kMapFileName = "cluster_map";
 
@@ -185,14 +184,16 @@ Task<> ClusterDirectory::poll_store() {
     poll_time_ = send_time;
     if (status) successful_poll_time_ = send_time;
     if (!had_lease && has_map_lease()) changed_.notify_all();
-    const bool has_quorum = status || status.get_error().code != ErrorCode::kNoQuorum;
+    const bool has_quorum = status || (status.get_error().code != ErrorCode::kNoQuorum && !is_store_foreign_);
     if (has_quorum != has_quorum_) {
       spdlog::warn("the coordination store {}", has_quorum ? "has a quorum again" : "has no quorum");
       has_quorum_ = has_quorum;
       changed_.notify_all();
     }
-    if (!status && has_quorum) spdlog::error("cannot read the cluster map: {}", status.get_error().message);
-    co_await (map_ && has_quorum && has_map_lease() ? wait_for_tick() : sleep_for(runtime_, 200ms));
+    if (!status && status.get_error().code != ErrorCode::kNoQuorum)
+      spdlog::error("cannot read the cluster map: {}", status.get_error().message);
+    co_await (is_store_foreign_ || (map_ && has_quorum && has_map_lease()) ? wait_for_tick()
+                                                                           : sleep_for(runtime_, 200ms));
   }
 }
 
@@ -202,8 +203,11 @@ Task<Status> ClusterDirectory::refresh_map() {
       {.reads = {{kVersionKey}, {kHeartbeatKey}}, .max_delay = kPollDelay}, kQuorumTimeout);
   if (!polled) co_return polled.get_error();
   lease_.record_read(send_time, polled->reads.at(1));
-  if (const auto& values = polled->reads.at(0); !values.empty() && values[0].value == version_value_) {
-    is_store_behind_ = false;
+  const std::vector<KeyValue>& values = polled->reads.at(0);
+  confirmation_expiry_time_ =
+      !values.empty() && is_own_version(values[0].value) ? send_time + kQuorumTimeout : TimePoint();
+  if (!values.empty() && values[0].value == version_value_) {
+    is_store_behind_ = is_store_foreign_ = false;
     has_read_store_ = true;
     co_return Ok{};
   }
@@ -296,6 +300,7 @@ Task<Result<ClusterDirectory::StoredMap>> ClusterDirectory::read_stored_map() {
   const auto result = co_await store_.execute_transaction({.reads = {{kVersionKey}, {kMapKey}}}, kUpdateTimeout);
   if (!result) co_return result.get_error();
   co_return capture_failure([&] {
+    is_store_foreign_ = false;
     StoredMap stored;
     if (!result->reads.at(0).empty()) stored.version_value = result->reads[0][0].value;
     if (result->reads.at(1).empty()) return stored;
@@ -309,6 +314,7 @@ Task<Result<ClusterDirectory::StoredMap>> ClusterDirectory::read_stored_map() {
       if (map_ && stored.version_value == version_value_) stored.map = *map_;
     }
     if (stored.map && stored.map->cluster_id != cluster_id_) {
+      is_store_foreign_ = true;
       throw_failure(ErrorCode::kConflict, "the store holds cluster {}, but this node belongs to cluster {}",
                     stored.map->cluster_id, cluster_id_);
     }

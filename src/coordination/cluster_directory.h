@@ -53,6 +53,13 @@ class ClusterDirectory {
   bool has_read_store() const { return has_read_store_; }
   // True if the store answers but its map is missing, damaged or no successor of this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
+  // True while the store holds another cluster's map. That counts as no quorum.
+  bool is_store_foreign() const { return is_store_foreign_; }
+  // True if the latest of the regular polls has found this cluster in the store.
+  bool is_store_confirmed() const { return runtime_.get_time() < confirmation_expiry_time_; }
+  // The map can be tens of kilobytes, so nodes poll a small key that changes with it.
+  static constexpr const char* kVersionKey = "map_version";
+  bool is_own_version(std::string_view value) const { return value.starts_with(fmt::format("{} ", cluster_id_)); }
 
   // A process that registers a new address may supersede one that still runs. Its replicas start only this long after
   // the registration, and no replica relies on a peer or confirms an entry unless it has polled within this time.
@@ -128,8 +135,10 @@ class ClusterDirectory {
   TimePoint successful_poll_time_ = poll_time_;
   TimePoint resume_time_ = poll_time_;
   TimePoint replica_start_time_;
+  TimePoint confirmation_expiry_time_;
   bool has_quorum_ = true;
   bool is_store_behind_ = false;
+  bool is_store_foreign_ = false;
   bool has_read_store_ = false;
   bool has_map_read_error_ = false;
   bool is_format_raise_expected_ = false;

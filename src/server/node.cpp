@@ -146,11 +146,11 @@ Task<Status> Node::serve_cluster() {
   }
   if (!node) co_return node.get_error();
   Status status =
-      co_await check_not_superseded(loop_, directory_, store_, *node, *file_system_, options_.data_directory);
+      co_await check_not_superseded(loop_, directory_, cluster_store_, *node, *file_system_, options_.data_directory);
   if (!status) co_return status;
   status = capture_failure([&] {
     options_.ingest.has_query_flood = [this] { return has_query_flood_; };
-    services_.emplace(options_, *node, loop_, *file_system_, store_, *store_client_, directory_);
+    services_.emplace(options_, *node, loop_, *file_system_, cluster_store_, *store_client_, directory_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),
                                    [this] { return directory_.confirm_format_version(); });
@@ -159,7 +159,7 @@ Task<Status> Node::serve_cluster() {
   spdlog::info("serving as node {} of cluster {:016x}", *node, options_.cluster_id);
   TaskScope tracking;
   tracking.spawn_task(track_machine_node_count());
-  tracking.spawn_task(answer_name_challenges(directory_, store_, *node));
+  tracking.spawn_task(answer_name_challenges(directory_, cluster_store_, *node));
   tracking.spawn_task(report_exit(wait_for_displacement(directory_, *node, options_.record)));
   status =
       co_await maintain_membership(loop_, directory_, *node, options_.record, *file_system_, options_.data_directory);

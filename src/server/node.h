@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/file_descriptor.h"
+#include "coordination/cluster_store.h"
 #include "server/node_certificates.h"
 #include "server/node_services.h"
 #include "server/request_dispatcher.h"
@@ -45,6 +46,7 @@ class Node {
   std::unique_ptr<HttpClient> store_client_;
   EtcdStore store_;
   ClusterDirectory directory_;
+  ClusterStore cluster_store_{store_, directory_};
   // As of the last upload. The gateway also asks while server_ is being destroyed.
   bool has_query_flood_ = false;
   std::optional<NodeServices> services_;

@@ -220,6 +220,25 @@ TEST_F(BackupTest, RestoredLogRefusesThePositionsOfLaterEpochsAndOfAnEarlierRest
   }
 }
 
+TEST_F(BackupTest, RestoredLogDoesNotContinueTheOldClustersHashChain) {
+  const Manifest manifest = run_backup().manifest;
+  RestoreSpecification specification = select_backup({.location = location_});
+  assign_restored_shards(specification, ClusterId(6), map_.nodes);
+  const Checkpoint checkpoint = make_restored_log(manifest, specification, ShardId(0));
+  EXPECT_EQ(LogChain(checkpoint).relate_point(state_.head), ChainRelation::kForked);
+}
+
+TEST_F(BackupTest, DamagedManifestStopsThePruningOnlyWhileItIsAmongTheKeptOnes) {
+  run_backup();
+  const std::string damaged_name = run_backup().entry.object_name;
+  std::filesystem::resize_file(location_ + "/" + damaged_name, 20);
+  const BackupResult third = run_backup();
+  EXPECT_THAT([&] { plan_pruning(repository_, third, 2); }, testing::ThrowsMessage<Failure>(HasSubstr(damaged_name)));
+  apply_pruning(repository_, plan_pruning(repository_, run_backup(), 2));
+  EXPECT_EQ(repository_.list_backups().size(), 2);
+  EXPECT_NO_THROW(repository_.verify_contents(third.manifest, {}));
+}
+
 TEST_F(BackupTest, PruningDoesNotCountAManifestThatAConcurrentRunWithdraws) {
   for (const size_t kept_count : {1, 2}) {
     run_backup();
