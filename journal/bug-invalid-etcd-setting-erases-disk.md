@@ -29,3 +29,4 @@ probe commits a write.
 
 **Fifth fix.** A damaged member with between 64 and 160 MB free then kept its disk for ever. The 160 MB were a wrong guess: etcd preallocates a second
 segment, but runs if that fails. The probe now runs from 65 MB, and less counts as full (`test_damaged_member_rejoins_on_a_nearly_full_disk`).
+That sufficed on tmpfs. On ext4 the failed preallocation kept all free blocks, so the coordinator also truncates that file of the probe.

@@ -313,6 +313,8 @@ class Supervisor {
         probe_options, {{fmt::format("{}={}", options_.name, probe_options.get_peer_url())}, "probe"});
     command.log_file = "/dev/null";
     ChildProcess process(command);
+    TaskScope tasks;
+    tasks.spawn_task(release_spare_segment(get_etcd_directory(probe_options)));
     const TimePoint deadline = loop_.get_time() + kSettingsProbeTimeout;
     while (!process.poll_exit_status() && loop_.get_time() < deadline) {
       const Transaction write{.puts = {{options_.name, std::string(kProbeValueBytes, 'x')}}};
@@ -322,6 +324,12 @@ class Supervisor {
       co_await sleep_for(loop_, 50ms);
     }
     co_return false;
+  }
+
+  // On ext4, a preallocation that fails keeps all the space that was free.
+  Task<> release_spare_segment(std::string etcd_directory) {
+    for (std::error_code error;; co_await sleep_for(loop_, 1ms))
+      std::filesystem::resize_file(etcd_directory + "/member/wal/0.tmp", 0, error);
   }
 
   Task<> record_exit(int status) {
