@@ -47,6 +47,14 @@ std::vector<ShardId> list_outdated_shards(const std::vector<ShardImage>& images,
   return shards;
 }
 
+// No line reaches a new group before a former one has logged the fence, so a map that has every fence has every shard.
+void check_map_covers_images(const ClusterMap& map, const std::vector<ShardImage>& images) {
+  for (const ShardImage& image : images) {
+    const RoutingVersion version = decode_value<ShardState>(image.state).routing.get_fence_version();
+    check_routing_version(map, version).throw_if_error();
+  }
+}
+
 std::vector<BlockNumber> list_last_blocks(const std::vector<ShardImage>& images) {
   std::vector<BlockNumber> blocks(images.size());
   std::ranges::transform(images, blocks.begin(),
@@ -90,6 +98,7 @@ class BackupRun {
       manifest.cluster_map = read_cluster_map();
       // restore-log may have abandoned the history of an image.
       if (map_.epoch != previous_map.epoch) manifest.shards.clear();
+      check_map_covers_images(map_, manifest.shards);
       shards = list_outdated_shards(manifest.shards, map_);
       if (manifest.shards.size() != map_.shards.size() || map_.routing_changes != previous_map.routing_changes) {
         backoff.record_progress();

@@ -14,6 +14,14 @@ BatchKey make_key_mask(RoutingVersion version, uint64_t service_hash) {
 
 }  // namespace
 
+Status check_routing_version(const ClusterMap& map, RoutingVersion fence_version) {
+  if (fence_version <= map.get_routing_version()) return Ok{};
+  return make_error(
+      ErrorCode::kLogDiverged,
+      "a shard has routing version {}, but the store's cluster map has {}; run wintrail admin restore-log",
+      fence_version, map.get_routing_version());
+}
+
 ShardGroup ShardRouter::Layout::make_group(uint32_t index) const {
   const uint32_t first = index * get_group_size();
   return {ShardId(first), index + 1 == get_group_count() ? shard_count - first : get_group_size(),

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/checksum.h"
+#include "common/result.h"
 #include "coordination/cluster_map.h"
 
 namespace wintrail {
@@ -115,6 +116,10 @@ class ShardRouter {
   uint32_t restore_count_ = 0;
   bool has_spreads_ = false;
 };
+
+// For a `map` that was read from the store after a shard reported `fence_version`. Yields kLogDiverged if it lacks that
+// version, and so may lack shards.
+Status check_routing_version(const ClusterMap& map, RoutingVersion fence_version);
 
 // Builds a router only when the routing has changed.
 class RouterCache {

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "coordination/routing.h"
 #include "deletion/filter_selector.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/pipeline/scan_query.h"
@@ -140,6 +141,14 @@ Task<Result<DeletionScope>> DeletionService::read_scope(std::shared_ptr<const Cl
   auto bounds = co_await call_all_shards(
       environment_, make_shard_requests(ReadDeletionBoundRequest{}, map->shards.size()), kListOptions);
   if (!bounds) co_return bounds.get_error();
+  const RoutingVersion version = std::ranges::max(*bounds, {}, &DeletionBound::fence_version).fence_version;
+  if (version > map->get_routing_version()) {
+    Status status = co_await environment_.directory.refresh_map();
+    if (status) status = check_routing_version(*environment_.directory.get_map(), version);
+    if (!status) co_return status.get_error();
+    if (environment_.directory.get_map()->epoch != map->epoch)
+      co_return make_error(ErrorCode::kReplicaBehind, "the cluster map was restored meanwhile, so nothing was deleted");
+  }
   co_return DeletionScope{map->cluster_id, std::move(*bounds)};
 }
 
@@ -157,7 +166,8 @@ Task<Result<std::vector<DeletionReport>>> DeletionService::list_deletions(std::s
 Task<Result<DeletionBound>> DeletionService::read_bound(ShardId shard) {
   const auto snapshot = co_await replicas_.acquire_snapshot(shard, {.purpose = ReadPurpose::kTail, .is_probe = true});
   if (!snapshot) co_return snapshot.get_error();
-  co_return DeletionBound{(*snapshot)->position, (*snapshot)->blocks.last, (*snapshot)->unconfirmed_hash};
+  co_return DeletionBound{(*snapshot)->position, (*snapshot)->blocks.last, (*snapshot)->unconfirmed_hash,
+                          (*snapshot)->fence_version};
 }
 
 // As for a tail's cursor, a restore or a rollback may have given the bound's block numbers to later lines.

@@ -12,6 +12,7 @@ struct DeletionBound {
   BlockNumber last_block;
   // See Snapshot::unconfirmed_hash.
   std::optional<ChainHash> unconfirmed_hash;
+  RoutingVersion fence_version;
 };
 
 // The blocks that a deletion covers.

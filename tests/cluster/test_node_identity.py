@@ -3,7 +3,8 @@
 import subprocess
 from contextlib import contextmanager
 
-from local_cluster import TIMEOUT_SECONDS, wait_until
+from coordinator_disks import restore_disk
+from local_cluster import TIMEOUT_SECONDS, send_request, wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 
 BASE_PORT = 14300
@@ -128,3 +129,29 @@ def test_moved_node_registers_its_machine_and_site_unless_a_peer_is_there(tmp_pa
             assert process.wait(TIMEOUT_SECONDS) != 0
             assert "node-0 has another replica of shard 0" in log_path.read_text()
         assert len({get_node(cluster, name)["machine"] for name in NODES}) == 3
+
+
+def test_node_with_a_forked_map_neither_backs_up_nor_counts_only_its_shards(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.kill_processes(*COORDINATORS)
+        for name in COORDINATORS:
+            subprocess.run(["cp", "-a", cluster.directory / name, cluster.directory / f"{name}.copy"], check=True)
+        cluster.run_cluster_command("up", "--detach", "--nodes", 4)
+        cluster.run_command("admin", "add-shards", "--total", 2)
+        cluster.insert_lines(1)
+        cluster.kill_processes(*COORDINATORS)
+        for name in COORDINATORS:
+            restore_disk(cluster, name)
+        cluster.start_processes(*COORDINATORS)
+        with run_node(cluster, "node-4", "node-4", BASE_PORT + 30, "--machine", "machine-4") as (_, log_path):
+            wait_until(lambda: "serving as node 3" in log_path.read_text(), "node-4 has forked the map")
+            url = f"http://127.0.0.1:{BASE_PORT + 30}"
+
+            def is_dry_run_refused():
+                response = send_request("POST", url, "/api/v1/admin/delete?query=%7B%7D&dry_run")
+                assert response.status != 200
+                return b"routing version 1" in response.body
+
+            wait_until(is_dry_run_refused, "the dry run names the routing version")
+            result = cluster.run_command("admin", "backup", tmp_path / "backup", "--url", url, expected_exit_code=None)
+            assert result.returncode != 0 and b"routing version 1" in result.stderr

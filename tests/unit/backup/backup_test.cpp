@@ -239,6 +239,12 @@ TEST_F(BackupTest, DamagedManifestStopsThePruningOnlyWhileItIsAmongTheKeptOnes) 
   EXPECT_NO_THROW(repository_.verify_contents(third.manifest, {}));
 }
 
+TEST_F(BackupTest, RefusesAMapThatLacksTheRoutingVersionOfAShard) {
+  state_.routing.fences = {{RoutingVersion(1), BlockNumber(5)}};
+  EXPECT_THAT([&] { run_backup(); }, testing::ThrowsMessage<Failure>(HasSubstr("restore-log")));
+  EXPECT_TRUE(repository_.list_backups().empty());
+}
+
 TEST_F(BackupTest, PruningDoesNotCountAManifestThatAConcurrentRunWithdraws) {
   for (const size_t kept_count : {1, 2}) {
     run_backup();
