@@ -14,3 +14,5 @@ would not do, because the node never adopts another fork.
 
 **Other leads.** `--keep` with a damaged manifest among the kept ones names it and removes nothing, until newer backups have displaced it
 (`DamagedManifestStopsThePruningOnlyWhileItIsAmongTheKeptOnes`).
+By reading, a line that is inserted during a backup can be in it without its alias row, which another shard holds. The restored cluster then has the state
+of a batch that was stored in part and never acknowledged, and a retry under its key completes it. Masks have no size limit in a backup; none above 32 MiB was run.
