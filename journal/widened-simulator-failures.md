@@ -8,3 +8,10 @@ the faults had ended. Each was a bug of the product. A seed replays only on its 
 | 17594 | [A torn append counted as damage](bug-torn-append-taken-for-damage.md) |
 | 29900 | [A restore from a replaced node](bug-restore-from-replaced-node.md) |
 | 41444, 51444, 95600 | [Faults during a shard's first start](bug-interrupted-first-start.md) |
+
+Each change of the protocol gives the seeds other histories. The run after those fixes, on the code of `f7386dc`, found two more:
+
+| Seed | Bug |
+|--:|---|
+| 29284 | [A damaged merge result](bug-damaged-merge-result.md) |
+| 79476 | [The fence of a failed restore](bug-fence-keeps-replaced-replica.md) |

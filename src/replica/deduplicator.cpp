@@ -93,7 +93,8 @@ void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std:
   }
   index_->keys.add_keys(block, keys);
   index_->keys.compact_tables();
-  index_->insert_times.emplace_back(block, insert_time_ns);
+  // One fast clock can set `insert_time_ns`, and expire_keys stops at the first block that has not expired.
+  index_->insert_times.emplace_back(block, std::min(insert_time_ns, core_.log.get_time_bounds().max_time_ns));
   index_->last_block = block;
   expire_keys();
 }

@@ -15,7 +15,7 @@ Task<Result<FetchPartReply>> PartSender::serve_fetch(NodeId sender, FetchPartReq
   const LoggedPart& part = request.part;
   if (request.is_suspect) {
     pins_.erase(part.id);
-    core_.verifier.report_suspect_part(part.id);
+    core_.verifier.report_suspect_file(part);
     co_return FetchPartReply{};
   }
   if (request.offset >= part.summary.byte_count || request.purpose > TransferPurpose::kClone) {
@@ -42,7 +42,7 @@ Task<Result<FetchPartReply>> PartSender::serve_fetch(NodeId sender, FetchPartReq
                                    return file_system.open_bulk_file(file->path)->read_range(offset, byte_count);
                                  });
   if (!bytes) {
-    core_.verifier.report_suspect_part(part.id);
+    core_.verifier.report_suspect_file(part);
     co_return bytes.get_error();
   }
   context.statistics.sent_bytes[static_cast<size_t>(request.purpose)] += byte_count;

@@ -113,6 +113,10 @@ void PartSet::discard_unlogged_part(PartId id) {
   if (const auto unlogged = unlogged_.extract(id)) unlogged.mapped().found.file->is_kept = false;
 }
 
+void PartSet::discard_merge_result(PartId id) {
+  if (unlogged_.contains(id) && unlogged_.at(id).blocks) discard_unlogged_part(id);
+}
+
 void PartSet::quarantine_part(const VisiblePart& part, bool may_be_intact) {
   const auto held = logged_.find(part.part.blocks);
   if (held == logged_.end() || held->second.file != part.file) return;

@@ -60,6 +60,8 @@ class PartSet : public LogObserver {
   bool extend_stage(PartId id, Position last_position);
   // For a part that this replica staged and will certainly never propose.
   void discard_unlogged_part(PartId id);
+  // Does nothing unless `id` is a staged merge result.
+  void discard_merge_result(PartId id);
   // Treats the part as missing. Its file stays until a good copy arrives. `may_be_intact`: it failed with a read error.
   void quarantine_part(const VisiblePart& part, bool may_be_intact);
   // True if a file with blocks in `range` was recently quarantined for a read error, which may be transient.

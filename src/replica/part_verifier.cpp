@@ -13,6 +13,12 @@ void PartVerifier::report_suspect_part(PartId id) {
   if (suspects_.insert(id).second) tasks_.spawn_task(verify_suspect_part(id));
 }
 
+void PartVerifier::report_suspect_file(const LoggedPart& part) {
+  if (parts_.find_logged_part(part.id)) return report_suspect_part(part.id);
+  auto file = parts_.find_file(part.id);
+  if (file && suspects_.insert(part.id).second) tasks_.spawn_task(verify_unlogged_part({part, std::move(file)}));
+}
+
 Task<> PartVerifier::verify_held_part(PartId id, ReadPacer pacer) {
   const auto part = parts_.find_logged_part(id);
   if (!part) co_return;
@@ -56,6 +62,12 @@ Task<Status> PartVerifier::verify_file(VisiblePart part, ReadPacer pacer) {
 Task<> PartVerifier::verify_suspect_part(PartId id) {
   co_await verify_held_part(id);
   suspects_.erase(id);
+}
+
+Task<> PartVerifier::verify_unlogged_part(VisiblePart part) {
+  const Status status = co_await verify_file(part);
+  if (!status && status.get_error().code == ErrorCode::kCorrupt) parts_.discard_merge_result(part.part.id);
+  suspects_.erase(part.part.id);
 }
 
 }  // namespace wintrail

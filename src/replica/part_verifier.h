@@ -17,12 +17,15 @@ class PartVerifier {
 
   // Verifies a held logged part in the background.
   void report_suspect_part(PartId id);
+  // The same for a part that a peer could not fetch. A damaged merge result that is not logged yet is discarded.
+  void report_suspect_file(const LoggedPart& part);
   // Verifies a held logged part, and quarantines it on a failure.
   Task<> verify_held_part(PartId id, ReadPacer pacer = {});
   Task<Status> verify_file(VisiblePart part, ReadPacer pacer = {});
 
  private:
   Task<> verify_suspect_part(PartId id);
+  Task<> verify_unlogged_part(VisiblePart part);
 
   NodeContext& context_;
   PartSet& parts_;

@@ -179,7 +179,7 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
           std::max(round->clock_offset_ns, reply->log.unix_time_ns - send_time.time_since_epoch().count());
       co_return Ok{};
     }
-    core_.parts.extend_stage(proposal.part.id, last_position);
+    if (!core_.parts.extend_stage(proposal.part.id, last_position)) break;
     // A merge result that a deletion or an expiry has overtaken will never be fetched.
   } while (!round->is_finished && push_count == 0 && is_valid_merge(core_.log.get_state(), proposal.part));
   co_return make_error(ErrorCode::kTimeout, "it has not obtained the part");

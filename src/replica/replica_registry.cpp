@@ -110,9 +110,11 @@ Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId sha
   const Position own_position = log.get_position();
   std::vector<Position> durable_positions;
   size_t fork_count = 0;
+  size_t unfenced_count = 0;
   for (const NodeId node : replicas) {
     const auto status = co_await call_node(context_->network, node, ReplicaStatusRequest{shard});
     if (!status || status->state != ReplicaState::kActive || !have_same_nodes(status->replicas, replicas)) continue;
+    unfenced_count += !status->needs_restore && status->epoch < log.get_fenced_epoch() ? 1 : 0;
     // This succeeds only if the peer's head lies on this chain.
     const auto reply = co_await core.follower.sync_with_peer(node);
     fork_count += !reply && reply.get_error().code == ErrorCode::kLogDiverged ? 1 : 0;
@@ -123,6 +125,8 @@ Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId sha
   }
   if (context_->is_placed_here(shard) || history != std::pair(log.get_epoch(), log.get_generation()))
     co_return std::nullopt;
+  // The restore-log that set the fence has failed, and no later one asks this node.
+  if (log.is_fenced() && unfenced_count >= required_count) log.clear_fence();
   // restore-log does not ask this node, so it takes the replicas' checkpoint, and BranchRecovery appends its blocks.
   if (fork_count >= required_count) log.mark_lost();
   if (durable_positions.size() < required_count || !is_replaceable(shard)) co_return std::nullopt;

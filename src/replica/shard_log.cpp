@@ -168,6 +168,11 @@ void ShardLog::fence_epoch(Epoch epoch) {
   request_rewrite();
 }
 
+void ShardLog::clear_fence() {
+  fenced_epoch_ = get_epoch();
+  request_rewrite();
+}
+
 void ShardLog::apply_committed_entry(EncodedEntry entry) {
   if (entry.entry.previous != get_state().head || is_fenced() || get_epoch() == Epoch(0)) return;
   // Proposers validate, so an invalid entry comes from a newer release or from a damaged store.

@@ -99,6 +99,8 @@ class ShardLog {
   // The branch of the first abandoned part equals the kept history up to `last_block`.
   void advance_branch_point(BlockNumber last_block);
   void fence_epoch(Epoch epoch);
+  // Only for a replica that has been replaced, and so confirms nothing.
+  void clear_fence();
   // Applies `entry` if it directly follows the head and the log is not fenced.
   void apply_committed_entry(EncodedEntry entry);
 

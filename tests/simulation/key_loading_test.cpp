@@ -71,5 +71,24 @@ TEST_F(KeyLoading, FailureKeepsTheLoadedKeys) {
   EXPECT_EQ(*duplicate_count, kBlockCount);
 }
 
+using KeyExpiry = Scenario;
+
+TEST_F(KeyExpiry, InsertUnderAFastClockDoesNotKeepLaterKeysInTheIndex) {
+  options.replica.deduplication_blocks = 4;
+  options.replica.deduplication_time = 10s;
+  start_cluster();
+  cluster->set_wall_clock_offset(kNodeA, std::chrono::days(40));
+  const TestPiece first_piece = cluster->make_piece();
+  insert_piece(kNodeA, first_piece);
+  cluster->set_wall_clock_offset(kNodeA, 0s);
+  const TestPiece second_piece = cluster->make_piece();
+  insert_piece(kNodeA, second_piece);
+  insert_pieces(kNodeA, 6);
+  EXPECT_TRUE(try_insert(kNodeA, first_piece)->front().is_duplicate);
+  cluster->run_for(20s);
+  insert_pieces(kNodeA, 1);
+  EXPECT_FALSE(try_insert(kNodeA, second_piece)->front().is_duplicate);
+}
+
 }  // namespace
 }  // namespace wintrail

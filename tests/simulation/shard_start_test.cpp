@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
+#include "replica/log_messages.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 
@@ -126,6 +127,22 @@ TEST_F(ShardStart, ReplicasRebuildFromARestoredLogOfARetiredNode) {
   const Status status = cluster->run_call(cluster->restore_logs(kNodeB, {{kNodeA}}));
   ASSERT_TRUE(status) << status.get_error().message;
   wait_until([&] { return get_status(kNodeD).state == ReplicaState::kActive; });
+  heal_faults();
+  expect_convergence();
+}
+
+// A give-up fences every node that it asks. It may then fail, and no later restore-log asks a replaced node.
+TEST_F(ShardStart, ReplacedNodeRetiresDespiteTheFenceOfAFailedRestore) {
+  options.node_count = 4;
+  start_cluster();
+  isolate_node(kNodeB);
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+  ASSERT_TRUE(cluster->run_call(cluster->run_on_node<LogReport>(kNodeA, [](NodeProcess& process) {
+    return call_node(*process.network, kNodeC, FenceLogRequest{ShardId(0), Epoch(2)});
+  })));
+  insert_pieces(kNodeA, 30);
   heal_faults();
   expect_convergence();
 }

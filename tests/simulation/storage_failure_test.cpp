@@ -195,5 +195,23 @@ TEST_F(StorageFailure, InsertsResumeWhenALostBlockLeavesTheRetryPeriod) {
   insert_pieces(kNodeA, 1);
 }
 
+TEST_F(StorageFailure, MergeWhoseResultIsDamagedBeforeItIsStagedIsRepeatedAtOnce) {
+  options.replica.merge_policy.fan_in = 2;
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 2);
+  expect_convergence();
+  const std::vector<std::string> source_paths = list_part_paths(kNodeA);
+  drop_requests(MessageType::kFetchPart, kNodeA);
+  set_merges_paused(false);
+  wait_until([&] { return list_part_paths(kNodeA).size() > source_paths.size(); });
+  cluster->get_checker().record_disk_damage(kNodeA);
+  for (const std::string& path : list_part_paths(kNodeA)) {
+    if (std::ranges::count(source_paths, path) == 0) cluster->get_disk(kNodeA).flip_bit(path, 100);
+  }
+  heal_faults();
+  wait_until([&] { return count_entries(EntryType::kMergeParts) > 0; }, 25s);
+}
+
 }  // namespace
 }  // namespace wintrail
