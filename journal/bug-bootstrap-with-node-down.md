@@ -8,8 +8,9 @@ refused.
 **Fix.** `--give-up` suffices if the store and every log that answered are at position 0. `cluster bootstrap` also
 records the store's incarnation as evidence, so that two replicas start with no command.
 
-**Cost and limits.** The bootstrap waits for the first heartbeat. An external etcd has none yet, so there the shards wait
-for the third node or the command.
+**Cost and limits.** The bootstrap waits for the first heartbeat. In an external etcd it writes the heartbeat itself, for up to 8 s
+until a node takes the lease over (`tests/cluster/test_external_store.py`). If no node runs by then, the shards wait for the third node or the
+command: two empty disks and a store at position 0 may also be a lost disk, a node that never ran and a rollback.
 
 **Test.** `SupersededReplicas.NodeThatNeverStartedAfterTheBootstrapCanBeGivenUp` failed before the fix and passes after
 it. So does `tests/cluster/test_first_start.py`.

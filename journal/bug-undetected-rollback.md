@@ -7,12 +7,17 @@ restored with its memory, and nodes of 0.1.0 can each start a second history.
 proves freshness now returns the heartbeat too, and an earlier one ends the lease at once. If a second history does arise,
 [the other branch is recovered](bug-fork-taken-for-prefix.md) instead of deleted.
 
+**Second fix.** A replica that had seen no later heartbeat than the snapshot's still answered stale, in three of three runs on a real etcd. The
+store's contents cannot show such a restore, and neither can the raft term, which may repeat. But a restore restarts every member, which ends its
+connections. Where the nodes write the heartbeat, a lease now counts only if no member that answered was reconnected since the lease's start.
+
+**Cost.** A restart of an external etcd that interrupts all nodes starts a new incarnation, however short it is. Two current replicas verify that within
+seconds, but a lone one answers no fresh read until a peer returns.
+
 **What no fix can reach.** In each remaining case the running processes see exactly what they would see in a healthy run:
 
-- A replica that was cut off has seen nothing later than the snapshot. If etcd returns with that snapshot within the lease
-  time, that equals an election in which nothing was written. The raft term does not help, since a restored etcd can have
-  the same one. Refusing after every pause of the store would end the availability of one machine's loss.
+- An HTTP proxy keeps the nodes' connections open while the etcd behind it is restored.
 - A process that is restored with its memory has, by definition, no trace of what it confirmed later.
 - A node of 0.1.0 runs its own start rule.
 
-**Test.** `DamagedStore.LoneReplicaNoticesARestoreThatWasShorterThanTheLease`.
+**Test.** `DamagedStore.LoneReplicaNoticesARestoreThatWasShorterThanTheLease` and `tests/cluster/test_external_store.py`.

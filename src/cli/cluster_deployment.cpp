@@ -21,6 +21,7 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kHeartbeatTimeout = 3s;
+constexpr Duration kLeaseTransferTimeout = 8s;
 
 // Yields 0 if the coordinators write no heartbeat in time. The first start of a shard then needs all three replicas.
 Task<StoreIncarnation> wait_for_incarnation(Runtime& runtime, KeyValueStore& store) {
@@ -33,6 +34,22 @@ Task<StoreIncarnation> wait_for_incarnation(Runtime& runtime, KeyValueStore& sto
     co_await sleep_for(runtime, 20ms);
   }
   co_return StoreIncarnation();
+}
+
+// In an external etcd the nodes write the heartbeat, but only once they have a map. `tasks` does until then.
+Task<StoreIncarnation> start_heartbeat(Runtime& runtime, StoreLease& lease, TaskScope& tasks) {
+  tasks.spawn_task(lease.maintain_heartbeat(HeartbeatWriter::kNode, /*starts_incarnation=*/false));
+  const auto get_incarnation = [&] { return lease.get_incarnation().value_or(StoreIncarnation()); };
+  co_await lease.get_change_signal().wait_until(runtime.get_time() + kHeartbeatTimeout,
+                                                [&] { return get_incarnation() != StoreIncarnation(); });
+  co_return get_incarnation();
+}
+
+// Ends at the timeout if no node of shard 0 runs. The incarnation then ends with this process.
+Task<> wait_for_lease_transfer(Runtime& runtime, StoreLease& lease) {
+  const TimePoint deadline = runtime.get_time() + kLeaseTransferTimeout;
+  while (!lease.was_challenged() && runtime.get_time() < deadline) co_await sleep_for(runtime, 100ms);
+  if (lease.was_challenged()) co_await sleep_for(runtime, 1s);
 }
 
 // Returns the name in the one spelling that the cluster map and certificates use.
@@ -266,9 +283,11 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration) {
   loop.run_task(ensure_store_exists(loop, *http_client, endpoints, FormationRule::kBootstrap)).throw_if_error();
   EtcdStore store(loop, *http_client,
                   {endpoints, configuration.read_process(settings.node_names.front()).store_prefix});
-  // In an external etcd the nodes write the heartbeat, so there is none yet.
-  const StoreIncarnation incarnation =
-      settings.coordinator_names.empty() ? StoreIncarnation() : loop.run_task(wait_for_incarnation(loop, store));
+  const bool is_store_external = settings.coordinator_names.empty();
+  StoreLease lease(loop, store);
+  TaskScope heartbeat_tasks;
+  const StoreIncarnation incarnation = loop.run_task(is_store_external ? start_heartbeat(loop, lease, heartbeat_tasks)
+                                                                       : wait_for_incarnation(loop, store));
   if (const auto restore = read_recorded_restore(configuration.get_directory())) {
     initialize_restored_store(loop, store, configuration, *restore, incarnation);
   } else {
@@ -276,6 +295,7 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration) {
   }
   settings.is_bootstrapped = true;
   configuration.save_settings();
+  if (is_store_external) loop.run_task(wait_for_lease_transfer(loop, lease));
 }
 
 }  // namespace wintrail

@@ -151,6 +151,7 @@ Task<> MemberSet::run_probe(size_t member_index) {
 
 void MemberSet::record_response(size_t member_index, const boost::json::object& response) {
   members_[member_index].last_error.clear();
+  connection_time_ = std::max(connection_time_, http_client_.get_connection_time(members_[member_index].endpoint));
   const Result<uint64_t> term = capture_failure([&] {
     const boost::json::object& header = get_object(response, "header");
     revision_ = get_integer(header, "revision");

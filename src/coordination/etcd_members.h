@@ -36,6 +36,8 @@ class MemberSet {
 
   // What each member last failed with.
   std::string describe_failures() const;
+  // See KeyValueStore::get_connection_time.
+  TimePoint get_connection_time() const { return connection_time_; }
   uint64_t get_raft_term() const { return raft_term_; }
   uint64_t get_revision() const { return revision_; }
   uint64_t get_request_count() const { return request_count_; }
@@ -71,6 +73,7 @@ class MemberSet {
   std::optional<size_t> leader_index_;
   uint64_t raft_term_ = 0;
   uint64_t revision_ = 0;
+  TimePoint connection_time_;
   uint64_t election_count_ = 0;
   // Set from a failed or overdue attempt until a member shows that it has a leader.
   bool is_stalled_ = false;

@@ -125,6 +125,8 @@ class EtcdStore::Implementation {
                     /*is_outcome_unknown=*/is_write};
   }
 
+  TimePoint get_connection_time() const { return members_.get_connection_time(); }
+
   EtcdStatistics get_statistics() const {
     return {transaction_count_,
             failed_transaction_count_,
@@ -153,6 +155,8 @@ EtcdStore::~EtcdStore() = default;
 Task<Result<TransactionResult>> EtcdStore::execute_transaction(Transaction transaction, Duration timeout) {
   return implementation_->execute_transaction(std::move(transaction), timeout);
 }
+
+TimePoint EtcdStore::get_connection_time() const { return implementation_->get_connection_time(); }
 
 EtcdStatistics EtcdStore::get_statistics() const { return implementation_->get_statistics(); }
 

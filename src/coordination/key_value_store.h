@@ -56,6 +56,9 @@ class KeyValueStore {
   // Rides out elections and dead members until `timeout`, then yields kNoQuorum. A full store yields kDiskFull. After
   // any error, or cancellation, the transaction may still apply at any later time.
   virtual Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) = 0;
+
+  // The members that have answered so far have not restarted since this time, as far as their connections show.
+  virtual TimePoint get_connection_time() const { return {}; }
 };
 
 }  // namespace wintrail

@@ -53,6 +53,7 @@ void StoreLease::record_read(TimePoint send_time, const std::vector<KeyValue>& v
   is_challenged_ = heartbeat_ && heartbeat.incarnation == heartbeat_->incarnation &&
                    heartbeat.sequence == heartbeat_->sequence &&
                    (is_challenged_ || heartbeat.challenge != heartbeat_->challenge);
+  was_challenged_ |= is_challenged_;
   heartbeat_ = heartbeat;
   stored_value_ = values.empty() ? std::nullopt : std::optional(values[0].value);
   read_time_ = send_time;
@@ -60,7 +61,7 @@ void StoreLease::record_read(TimePoint send_time, const std::vector<KeyValue>& v
 
 Task<bool> StoreLease::prove_incarnation(StoreIncarnation incarnation) {
   const TimePoint call_time = runtime_.get_time();
-  const auto is_proven = [&] { return get_incarnation() == incarnation && call_time < expiry_time_; };
+  const auto is_proven = [&] { return get_incarnation() == incarnation && is_held_at(call_time); };
   if (is_proven()) co_return true;
   const auto lock = co_await acquisition_lock_.acquire_permit();
   // The callers that waited behind a failed attempt do not each repeat it.
@@ -97,6 +98,11 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
       co_await prove_incarnation(heartbeat_->incarnation);
     }
   }
+}
+
+bool StoreLease::is_held_at(TimePoint time) const {
+  return time < expiry_time_ &&
+         (is_written_by_coordinator() || store_.get_connection_time() <= expiry_time_ - kStoreLeaseTime);
 }
 
 Task<bool> StoreLease::read_heartbeat() {

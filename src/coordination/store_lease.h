@@ -3,7 +3,8 @@
 // The store holds a heartbeat: a random incarnation id, and a sequence number that only a holder of the lease advances.
 // The store can lose a committed write only through a member that starts without a quorum to check its disk, and such a
 // member first waits for kStoreLeaseTime. So every lease expires before a rollback becomes visible, and because leases
-// exist only in memory, that incarnation can never be held again.
+// exist only in memory, that incarnation can never be held again. Nothing makes the members of an external etcd wait,
+// so there a lease also ends with the connection to the store.
 #pragma once
 
 #include <optional>
@@ -46,6 +47,8 @@ class StoreLease {
   // Advances the heartbeat, and starts an incarnation when nobody holds the lease. With `starts_incarnation`, it does
   // not first wait for another holder. Returns only for kNode, once a coordinator writes the heartbeat.
   Task<> maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation);
+  // True once another process has asked for the lease. maintain_heartbeat answers within a second.
+  bool was_challenged() const { return was_challenged_; }
 
  private:
   struct Heartbeat {
@@ -57,7 +60,8 @@ class StoreLease {
     HeartbeatWriter writer = HeartbeatWriter::kNode;
   };
 
-  bool is_held() const { return runtime_.get_time() < expiry_time_; }
+  bool is_held_at(TimePoint time) const;
+  bool is_held() const { return is_held_at(runtime_.get_time()); }
   Task<bool> read_heartbeat();
   // Replaces the value that was last read. Yields false if it has changed, or on an error.
   Task<bool> swap_heartbeat(Heartbeat heartbeat);
@@ -76,6 +80,7 @@ class StoreLease {
   TimePoint expiry_time_;
   // The heartbeat was last changed by a challenge, whose writer waits for the next sequence number.
   bool is_challenged_ = false;
+  bool was_challenged_ = false;
   Semaphore acquisition_lock_;
   Signal changed_;
 };

@@ -166,7 +166,7 @@ class PersistentPool {
   Task<Result<HttpResponse>> send_request(HttpRequest request, TimePoint deadline) {
     const TimePoint extra_connection_time = loop_.get_time() + draw_extra_connection_delay();
     for (const uint64_t failure_count = connect_failure_count_;;) {
-      while (!idle_connections_.empty() && !is_usable(idle_connections_.back())) idle_connections_.pop_back();
+      remove_closed_connections();
       if (!idle_connections_.empty()) break;
       if (failure_count != connect_failure_count_) co_return connect_error_;
       if (loop_.get_time() >= deadline) {
@@ -190,7 +190,16 @@ class PersistentPool {
                     /*is_outcome_unknown=*/true};
   }
 
+  TimePoint get_connection_time() const { return connection_time_; }
+
  private:
+  void remove_closed_connections() {
+    while (!idle_connections_.empty() && !is_usable(idle_connections_.back())) {
+      idle_connections_.pop_back();
+      connection_time_ = loop_.get_time();
+    }
+  }
+
   Duration draw_extra_connection_delay() {
     if (!tls_) return 0s;
     return Duration(loop_.draw_random() % (2 * kExtraHandshakePeriod.count() * get_client_count_() + 1));
@@ -202,6 +211,7 @@ class PersistentPool {
     HttpExchange exchange =
         co_await exchange_messages(connection, url_, base_url_, std::move(request), HttpClientOptions(), deadline);
     --busy_connection_count_;
+    if (!exchange.response) connection_time_ = loop_.get_time();
     response.set_value(std::move(exchange.response));
     if (!exchange.is_connection_reusable) {
       // The server may have restarted without closing the others, and each would fail one more request.
@@ -221,6 +231,8 @@ class PersistentPool {
       auto stream =
           std::make_unique<Stream>(co_await connect_socket(loop_, url_.address, loop_.get_time() + kConnectTimeout));
       if (tls_) co_await stream->connect_tls(*tls_, url_.address.host, loop_.get_time() + kHandshakeTimeout);
+      remove_closed_connections();
+      if (idle_connections_.empty() && busy_connection_count_ == 0) connection_time_ = loop_.get_time();
       idle_connections_.emplace_back(std::move(stream));
     } catch (const Failure& failure) {
       connect_error_ = failure.get_error();
@@ -249,6 +261,7 @@ class PersistentPool {
   const std::shared_ptr<const TlsContext> tls_;
   std::vector<HttpConnection> idle_connections_;
   size_t busy_connection_count_ = 0;
+  TimePoint connection_time_;
   bool is_connecting_ = false;
   bool is_opening_spares_ = false;
   uint64_t connect_failure_count_ = 0;
@@ -269,6 +282,11 @@ class PersistentHttpClient final : public HttpClient {
     } catch (const Failure& failure) {
       co_return failure.get_error();
     }
+  }
+
+  TimePoint get_connection_time(const std::string& base_url) const override {
+    const auto pool = pools_.find(base_url);
+    return pool == pools_.end() ? TimePoint() : pool->second.get_connection_time();
   }
 
  private:
