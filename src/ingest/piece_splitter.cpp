@@ -107,8 +107,10 @@ std::vector<FormerGroup> filter_former_groups(std::span<const DecodedPiece> piec
     reader.open_batch(piece.rows.get_view());
     for (const std::string_view service : reader.get_services()) {
       if (held_groups.size() == groups.size()) return held_groups;
-      if (is_alias_key(service)) continue;
-      for (const FormerGroup& former : router.list_former_groups_of_service(compute_checksum(service))) {
+      // The lookup also fences the group, which alone tells a gateway with an old map that the alias has moved.
+      const uint64_t service_hash =
+          is_alias_key(service) ? compute_checksum(split_alias_key(service).first) : compute_checksum(service);
+      for (const FormerGroup& former : router.list_former_groups_of_service(service_hash)) {
         if (std::ranges::count(groups, former) > std::ranges::count(held_groups, former)) held_groups.push_back(former);
       }
     }

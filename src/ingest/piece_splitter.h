@@ -11,7 +11,7 @@ namespace wintrail {
 std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, const ShardRouter& router,
                                        std::span<const FormerGroup> stored_groups);
 
-// Returns those of `groups` that have held a service of `pieces`. Throws Failure.
+// Returns those of `groups` that have held a service or an alias of `pieces`. Throws Failure.
 std::vector<FormerGroup> filter_former_groups(std::span<const DecodedPiece> pieces, const ShardRouter& router,
                                               std::span<const FormerGroup> groups);
 

@@ -266,6 +266,19 @@ TEST(Routing, SplittingKeepsOnlyThePiecesThatStayAloneInAGroup) {
   }
 }
 
+TEST(Routing, AnAliasRowNeedsTheFormerGroupOfItsAlias) {
+  const uint64_t alias_hash = compute_checksum("alias");
+  const ShardRouter router(ClusterMap{
+      .shards_per_group = 1,
+      .shards = std::vector<ShardPlacement>(4),
+      .routing_changes = {{.shard_count = 4, .shards_per_group = 1, .spreads = {{alias_hash, ShardId(0), 4}}}}});
+  const auto former_groups = router.list_former_groups_of_service(alias_hash);
+  ASSERT_EQ(former_groups.size(), 1);
+  InsertRequest request{.body = R"({"service":"stored","service_name":"alias"})"};
+  const DecodedBatch batch = decode_batch(request, router, kArrivalTimeNs, kMaxTestBodyBytes);
+  EXPECT_EQ(filter_former_groups(batch.pieces, router, former_groups).size(), 1);
+}
+
 TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceName) {
   const ShardRouter router = make_router(4096);
   const std::string line =
