@@ -1,5 +1,7 @@
 #include "query/pipeline/predicates.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <re2/re2.h>
 
 #include <cstring>
@@ -7,6 +9,7 @@
 #include "common/result.h"
 #include "part/id_token.h"
 #include "query/logql/literals.h"
+#include "query/pipeline/embedded_escapes.h"
 #include "query/pipeline/regex_limits.h"
 #include "query/pipeline/version_1_rules.h"
 #include "query/work_guard.h"
@@ -52,47 +55,13 @@ void clear_if_any_empty(IdTokenSets& alternatives) {
   if (std::ranges::any_of(alternatives, &std::vector<std::string>::empty)) alternatives.clear();
 }
 
-// An array field is stored as JSON text, in which these characters are escaped by these letters.
-constexpr std::string_view kEscapedCharacters = "\n\r\t\b\f\"\\";
-constexpr std::string_view kEscapeLetters = "nrtbf\"\\";
+// The ASCII punctuation for which the JSON encoders of Go, Java and .NET write \u escapes.
+constexpr std::string_view kEscapedPunctuation = "\"&'+<=>`";
 
-// Leaves \u escapes, because each of them would need its own lookup in add_escaped_id_tokens.
-std::string decode_letter_escapes(std::string_view json_text) {
-  std::string text;
-  for (size_t offset = 0; offset < json_text.size(); ++offset) {
-    const bool is_escape = json_text[offset] == '\\' && offset + 1 < json_text.size() && json_text[offset + 1] != 'u';
-    const size_t index = is_escape ? kEscapeLetters.find(json_text[++offset]) : std::string_view::npos;
-    text += index == std::string_view::npos ? json_text[offset] : kEscapedCharacters[index];
-  }
-  return text;
-}
-
-// True for a message or a string that holds a JSON object or array with an escape, as a structured OTLP body does.
-bool is_escaped_json_text(std::string_view text) {
-  const bool has_brackets =
-      (text.starts_with('{') && text.ends_with('}')) || (text.starts_with('[') && text.ends_with(']'));
-  if (!has_brackets) return false;
-  const size_t backslash = text.find('\\');
-  return backslash != std::string_view::npos && text.find('"') < backslash;
-}
-
-// Returns `text` with the escapes of its JSON text and its quoted logfmt values decoded, or std::nullopt if it has
-// none. Other backslashes, as in a Windows path, are not escapes.
-std::optional<std::string> decode_embedded_escapes(std::string_view text) {
-  if (text.find('\\') == std::string_view::npos) return std::nullopt;
-  if (is_escaped_json_text(text)) return decode_letter_escapes(text);
-  static const re2::LazyRE2 kEscapedText = {
-      R"re((?s)\{\s*"[^"]*"\s*:.*\}|\[\s*(?:\{\s*)?".*["}]\s*\]|\w="(?:[^"\\]|\\["\\/bfnrtu])*")re", RE2::Latin1};
-  std::string decoded;
-  size_t offset = 0;
-  for (re2::StringPiece match; kEscapedText->Match(text, offset, text.size(), RE2::UNANCHORED, &match, 1);) {
-    WorkGuard::count_work(text.size() - offset);
-    const auto start = static_cast<size_t>(match.data() - text.data());
-    decoded += text.substr(offset, start - offset);
-    decoded += decode_letter_escapes(text.substr(start, match.size()));
-    offset = start + match.size();
-  }
-  return offset == 0 ? std::nullopt : std::optional(decoded.append(text.substr(offset)));
+bool may_have_unicode_escape(const RequiredLiteral& literal) {
+  return std::ranges::any_of(literal.text, [](char character) {
+    return !absl::ascii_isprint(character) || kEscapedPunctuation.find(character) != std::string_view::npos;
+  });
 }
 
 bool has_escaped_character(const RequiredLiteral& literal) {
@@ -128,12 +97,20 @@ void add_line_id_tokens(const RegexBranch& branch, IdTokenSets& sets) {
 
 // Adds the token sets of `branch` for a search in JSON text, where an escape's letter is indexed with the next word.
 void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
-  std::erase_if(branch.literals, has_escaped_character);
+  std::erase_if(branch.literals, [](const RequiredLiteral& literal) {
+    return has_escaped_character(literal) || !std::ranges::all_of(literal.text, absl::ascii_isprint);
+  });
   const std::vector<std::string> tokens = find_branch_id_tokens(branch);
+  // An escape within such a literal may join any of its tokens.
+  std::erase_if(branch.literals, may_have_unicode_escape);
   for (RequiredLiteral& literal : branch.literals) literal.starts_at_boundary = false;
   sets.push_back(find_branch_id_tokens(branch));
   if (!sets.back().empty() || tokens.empty()) return;
-  sets.back() = tokens;
+  sets.back() = {tokens[0]};
+  for (const int character : kEscapedPunctuation) {
+    sets.push_back({fmt::format("u{:04x}{}", character, tokens[0])});
+    if (character % 16 > 9) sets.push_back({fmt::format("u{:04X}{}", character, tokens[0])});
+  }
   for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + tokens[0]});
 }
 
@@ -307,6 +284,8 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
       branches = analyze_regex(alternative);
       if (list_exact_texts(branches).empty()) regexes_.push_back(std::move(regex));
     }
+    names_unicode_escape_ |=
+        absl::StrReplaceAll(alternative, {{kControlSequencePattern.data(), ""}}).find("\\u") != std::string::npos;
     std::ranges::move(list_exact_texts(branches), std::back_inserter(plain_texts_));
     if (branches.empty()) branches.push_back({.is_plain_text = false});
     is_substring_search_ &= std::ranges::all_of(branches, &RegexBranch::is_plain_text);
@@ -334,6 +313,8 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
   const auto has_slash = [](const RequiredLiteral& literal) { return literal.text.find('/') != std::string::npos; };
   if (searches_fields_ && !is_substring_search_ && std::ranges::any_of(substrings_, has_slash))
     substrings_.push_back({"\\/"});
+  if (searches_fields_ && !is_substring_search_ && std::ranges::any_of(substrings_, may_have_unicode_escape))
+    substrings_.push_back({"\\u"});
   if (!address_ranges_.empty()) {
     is_substring_search_ = false;
     substrings_.clear();
@@ -363,10 +344,11 @@ bool MessagePredicate::matches_line(const LogLine& line) const {
   const auto matches_value = [&](std::string_view text, bool is_array) {
     // A substring search is decided on the stored text by the column scan, so it must not differ here.
     if (is_substring_search_ || line.get_rules() != logql::RuleSet::kCurrent) return is_found_in(text);
-    if (is_array && text.find('\\') != std::string_view::npos) return is_found_in(decode_letter_escapes(text));
-    if (is_found_in(text)) return true;
+    if (is_array && text.find('\\') != std::string_view::npos) return is_found_in(decode_json_escapes(text));
     const std::optional<std::string> decoded = decode_embedded_escapes(text);
-    return decoded && is_found_in(*decoded);
+    if (!decoded) return is_found_in(text);
+    return is_found_in(*decoded) ||
+           (names_unicode_escape_ ? is_found_in(text) : is_found_in(decode_non_ascii_escapes(text)));
   };
   const auto matches_field = [&](const Field& field) {
     return matches_value(field.value, field.type == FieldType::kJson);

@@ -129,6 +129,7 @@ class MessagePredicate {
   bool searches_fields_;
   bool searches_service_and_level_;
   bool is_substring_search_ = true;
+  bool names_unicode_escape_ = false;  // So it must also see such escapes as they are stored.
   std::vector<RequiredLiteral> substrings_;
   std::vector<std::string> plain_texts_;
   std::vector<std::shared_ptr<const re2::RE2>> regexes_;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "unit/query/test_shard.h"
 
 namespace wintrail {
@@ -40,6 +41,15 @@ TEST(IdIndexShortcutTest, AnExpressionFindsAnEscapedSlashInAnArray) {
   TestShard shard;
   shard.insert_rows({{1, "a", "", "m", {{"paths", R"(["\/api\/v1"])", FieldType::kJson}}}});
   expect_line_count(shard, R"({} |~ any_field(`/api/v\d`))", 1);
+}
+
+TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfANonAsciiCharacterIsFound) {
+  TestShard shard;
+  shard.insert_rows({{1, "api", "", R"({"a":"\u201c7c1e55aa90d3b2f4"})"}});
+  const LogScan scan{.query = R"({} |~ any_field(`\b7c1e55aa90d3b2f4\b`))", .is_forward = true, .limit = 9};
+  ASSERT_EQ(shard.compute_expected(scan).size(), 1);
+  const size_t line_count = shard.read_all_pages(scan).size();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(line_count, 1), "line_count");
 }
 
 TEST(ServiceShortcutTest, ALabelThatIsTooLongForAnAliasRowCounts) {

@@ -1,0 +1,19 @@
+# `--word` ignored `\u` escapes and nested JSON text
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** A deletion of `Ren` removed `{"a":"Ren\u00e9e"}`. It left `Jos\u00e9` for `José`, a word after `\u003c`, and one after
+`\\n` in a JSON string that holds JSON text.
+
+**Cause.** `any_field` decoded only one level of one-letter escapes, and also accepted a match in the stored text, where a backslash ends a word.
+
+**Fix.** It decodes every escape, and then each string's content again if that is JSON text. In the stored text, it decodes the escapes of
+non-ASCII characters, unless the expression names such an escape. An id is also looked up after the escapes of the punctuation that
+common encoders escape.
+
+**Cost.** An id search in any field makes 11 more index lookups in each part. One whose text has a non-ASCII character scans.
+
+**Still open.** The index joins an id to the escape of any other character directly before it, and 65,000 lookups are too many. Another
+tokenizer would change the bytes of merges, and would not help stored parts. `AnIdAfterTheEscapeOfANonAsciiCharacterIsFound` is expected to fail.
+
+**Test.** The cases from `unicode` to `nested` in `tests/cluster/test_word_search.py`.
