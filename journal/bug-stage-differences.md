@@ -10,7 +10,9 @@ Seen by an independent tester (a model) of the queries.
 | Under `/loki`, `json` kept U+FFFD | Loki replaces it with a space | So do `json`, `logfmt` and `unpack` |
 
 The first attempt added each field again as `NAME_extracted`. Another tester (a model) showed that this copy outlived `unwrap`,
-`without` and `drop`, which gave one series for each value.
+`without` and `drop`, which gave one series for each value. A third showed that the search for each member's field was quadratic, and
+that the growth limit ignored the fields, so one large event failed the query. A wide line now gets an index of its labels, and the limit
+counts the fields (`JsonParsesALargeEventWithoutAMessage`).
 
 ## Cost
 

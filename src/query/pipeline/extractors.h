@@ -53,6 +53,7 @@ class ParsedLabelWriter {
   LogLine& line_;
   const ParserHints& hints_;
   size_t named_label_count_ = 0;
+  LabelIndexes label_indexes_;
 };
 
 // Throws Failure(kBadRequest) for an invalid path expression.

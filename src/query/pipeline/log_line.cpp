@@ -27,6 +27,7 @@ constexpr size_t kGrowthFactor = 4;
 constexpr size_t kMaxDetailsFactor = 16;
 // Each new label is compared with the existing ones, so the count bounds the time that a line takes.
 constexpr size_t kMaxParsedLabelCount = 10'000;
+constexpr size_t kMinIndexedLabelCount = 256;
 
 bool is_ascii(std::string_view text) {
   uint8_t bits = 0;
@@ -62,7 +63,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, RuleSet rules) {
   for (const Field& field : row.fields) load_label(field);
   if (has_stream_labels_) rename_conflicting_fields();
   WorkGuard::add_input_bytes(text_bytes_);
-  remaining_bytes_ = kBaseGrowthBytes + kGrowthFactor * row.message.size();
+  remaining_bytes_ = kBaseGrowthBytes + kGrowthFactor * (is_message_derived_ ? text_bytes_ : row.message.size());
 }
 
 void LogLine::load_label(const Field& field) {
@@ -233,8 +234,14 @@ void LogLine::add_version_1_label(std::string_view name, std::string_view value)
   set_label(is_taken ? store_text(name_buffer_.assign(name).append(kConflictSuffix)) : name, value);
 }
 
-bool LogLine::mark_parsed_field(std::string_view name) {
-  Label* const label = is_message_derived_ && rules_ == RuleSet::kCurrent ? find_label(name) : nullptr;
+bool LogLine::mark_parsed_field(std::string_view name, LabelIndexes& indexes) {
+  if (!is_message_derived_ || rules_ != RuleSet::kCurrent) return false;
+  if (indexes.empty() && labels_.size() >= kMinIndexedLabelCount) {
+    for (size_t index = 0; index < labels_.size(); ++index) indexes[labels_[index].name] = index;
+  }
+  const auto entry = indexes.find(name);
+  if (entry == indexes.end() && labels_.size() >= kMaxParsedLabelCount) return false;
+  Label* const label = entry == indexes.end() ? find_label(name) : &labels_[entry->second];
   if (label == nullptr || label->origin != Origin::kField) return false;
   label->is_parsed = true;
   return true;

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "query/pipeline/label_names.h"
@@ -32,6 +33,8 @@ struct Label {
     return value.empty() && origin != Origin::kStage ? std::nullopt : std::optional(value);
   }
 };
+
+using LabelIndexes = std::unordered_map<std::string_view, size_t>;
 
 class LogLine {
  public:
@@ -83,7 +86,8 @@ class LogLine {
   // and a field with the suffixed name only in the Loki dialect. Returns true if it has set a label called `name`.
   bool add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label = false);
   // If the text is derived and `name` is one of its fields, marks that as parsed and returns true.
-  bool mark_parsed_field(std::string_view name);
+  // `indexes` speeds up the calls of one stage on a wide line. It starts empty.
+  bool mark_parsed_field(std::string_view name, LabelIndexes& indexes);
   // In the Loki dialect, adds an empty label unless the line has a value for `name`.
   void add_empty_label(std::string_view name);
   // Only the Loki dialect keeps the details.

@@ -208,6 +208,14 @@ TEST(WorkGuardTest, ACancelledQueryStopsWithinALine) {
   EXPECT_EQ(capture_failure([&] { plan.run_all_stages(line); }).get_error().code, ErrorCode::kCancelled);
 }
 
+TEST(StageLimitTest, JsonParsesALargeEventWithoutAMessage) {
+  TestRow wide{1, "a"};
+  for (int index = 0; index < 100'000; ++index) wide.fields.push_back({fmt::format("key{}", index), "1"});
+  EXPECT_EQ(run_stages("| json | __error__=``", wide), "1 lines");
+  EXPECT_EQ(run_stages("| json | __error__=``", {1, "a", "", "", {{"dump", std::string(5 << 20, 'x') + '\n'}}}),
+            "1 lines");
+}
+
 TEST(StageLimitTest, DecodedDistributionsAreCharged) {
   TestShard shard({.max_query_memory_bytes = 4 << 20});
   std::vector<TestRow> rows(400'000);
