@@ -16,13 +16,13 @@ Found by an independent tester (a model) of the web UI in Chromium, except the s
 ## Fix
 
 After a stage that changes labels, a filter goes last and replaces nothing before that stage. A field that a later one shadows is
-filtered by its whole value in any field. Lines keep their JSON text, and fields are split from it. The hint normalises the level.
+filtered by its path, with `any_field("^value$", "a.b")`. Lines keep their JSON text, and fields are split from it. The hint normalises the level.
 A known function with a selector, a range or a grouping is LogQL, and so are matchers before a lone `}`. The dialog looks up the
 stored line first, and says when it cannot locate it.
 
 ## Cost
 
-The filter of a shadowed field also applies to lines that have the value in another field, because LogQL cannot name that field.
+`any_field` has one more form, which a replica of `1eb9553` refuses. The first fix lacked it, and matched the value in any field.
 
 ## Test
 

@@ -5,7 +5,6 @@ import re
 import time
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import ROOT, LocalCluster, wait_until
 from search_helpers import MESSAGES, call_function, insert_lines
 from selenium.webdriver import Keys
@@ -144,7 +143,6 @@ def test_a_field_that_shares_its_label_with_a_later_one_filters(cluster, open_se
     browser.wait_for_texts(MESSAGES, [expected_message])
 
 
-@known_bug("no label names a shadowed field, so its filter matches the value in any field")
 def test_the_filter_of_a_shadowed_field_ignores_other_fields(cluster, open_search, browser):
     insert_lines(cluster, [{"service": "shadowed", "message": "unrelated", "c": "x"},
                            {"service": "shadowed", "message": "other", "a": {"b": "y"}},
@@ -153,8 +151,7 @@ def test_the_filter_of_a_shadowed_field_ignores_other_fields(cluster, open_searc
     browser.click_element(".line summary")
     browser.click_element('[aria-label="Only lines with this value: a_b"]')
     wait_until(lambda: browser.get_texts(MESSAGES) in (["both"], ["both", "unrelated"]), "the filter is applied")
-    with expect_known_bug():
-        assert browser.get_texts(MESSAGES) == ["both"]
+    assert browser.get_texts(MESSAGES) == ["both"]
 
 
 def test_the_hint_normalises_a_level_as_the_node_does(cluster, open_search, browser):

@@ -80,7 +80,7 @@ export function getServiceLabel(line) {
  * @param {LogLine} line
  * @param {Field} field
  * @param {import("./search.js").Search} search
- * @returns {Promise<{label: string, text: string, isShadowed?: boolean}>}
+ * @returns {Promise<{label: string, text: string, name?: string, isShadowed?: boolean}>}
  */
 export async function resolveField(line, field, { form, signal }) {
   if (field.name === "service") return { label: getServiceLabel(line), text: field.text };

@@ -157,15 +157,15 @@ export function addFilter(query, label, operator, value) {
 }
 
 /**
- * A label selects only the last of the fields that share it, so an earlier one is found by its value in any field.
+ * A label selects only the last of the fields that share it, so an earlier one is found by its path.
  * @param {string} query A log query.
- * @param {{label: string, text: string, isShadowed?: boolean}} field
+ * @param {{label: string, text: string, name?: string, isShadowed?: boolean}} field
  * @param {"=" | "!="} operator
  */
-export function addFieldFilter(query, { label, text, isShadowed }, operator) {
+export function addFieldFilter(query, { label, text, name, isShadowed }, operator) {
   if (!isShadowed) return addFilter(query, label, operator, text);
   const pattern = JSON.stringify(`^${escapeRegularExpression(text)}$`);
-  return `${normalizeLogQuery(query)} ${operator === "=" ? "|~" : "!~"} any_field(${pattern})`;
+  return `${normalizeLogQuery(query)} ${operator === "=" ? "|~" : "!~"} any_field(${pattern}, ${JSON.stringify(name)})`;
 }
 
 /**

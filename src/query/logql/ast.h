@@ -61,6 +61,8 @@ struct LineFilter {
   bool searches_fields = false;
   // For any_field("text", service, level): so are the stored service and level.
   bool searches_service_and_level = false;
+  // For any_field("text", "a.b"): only the fields with this dotted path are searched.
+  std::optional<std::string> field_path;
 };
 
 // `name="source"` in a json or logfmt stage.

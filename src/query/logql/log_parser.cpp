@@ -112,11 +112,14 @@ void LogParser::parse_line_filter_operand(LineFilter& filter) {
   count_term();
   const size_t offset = lexer_.peek_token().offset;
   std::optional<std::string> field_text;
+  std::optional<std::string> field_path;
   bool searches_service_and_level = false;
   if (lexer_.accept_token("any_field")) {
     lexer_.expect_token("(");
     field_text = parse_string();
-    searches_service_and_level = lexer_.accept_token(",");
+    const bool has_scope = lexer_.accept_token(",");
+    if (has_scope && lexer_.peek_token().kind == Token::Kind::kString) field_path = parse_string();
+    searches_service_and_level = has_scope && !field_path;
     if (searches_service_and_level) {
       for (const std::string_view token : {"service", ",", "level"}) lexer_.expect_token(token);
     }
@@ -125,12 +128,16 @@ void LogParser::parse_line_filter_operand(LineFilter& filter) {
   if (filter.alternatives.empty() && filter.address_ranges.empty()) {
     filter.searches_fields = field_text.has_value();
     filter.searches_service_and_level = searches_service_and_level;
+    filter.field_path = field_path;
   }
   if (filter.searches_fields != field_text.has_value()) {
     lexer_.throw_syntax_error(offset, "any_field() must enclose every operand of 'or', or none");
   }
   if (filter.searches_service_and_level != searches_service_and_level) {
     lexer_.throw_syntax_error(offset, "every operand of 'or' must name service and level, or none");
+  }
+  if (filter.field_path != field_path) {
+    lexer_.throw_syntax_error(offset, "every operand of 'or' must name the same field, or none");
   }
   if (field_text) {
     filter.alternatives.push_back(*std::move(field_text));

@@ -68,6 +68,11 @@ bool has_escaped_character(const RequiredLiteral& literal) {
   return literal.text.find_first_of(kEscapedCharacters) != std::string::npos;
 }
 
+bool has_dotted_path(const Field& field, std::string_view dotted_path) {
+  return std::ranges::equal(field.path.substr(is_stream_label(field.path) ? kStreamLabelPrefix.size() : 0), dotted_path,
+                            {}, [](char character) { return character == kPathSeparator ? '.' : character; });
+}
+
 // Returns the length of what would end a JSON escape if a backslash preceded `word`.
 size_t measure_escape(std::string_view word) {
   if (word.starts_with("u000") || word.starts_with("u001")) return std::string_view("u0000").size();
@@ -272,6 +277,7 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     : is_negated_(filter.is_negated),
       searches_fields_(filter.searches_fields),
       searches_service_and_level_(filter.searches_service_and_level),
+      field_path_(filter.field_path),
       address_ranges_(filter.address_ranges.begin(), filter.address_ranges.end()) {
   for (const std::string& alternative : filter.alternatives) {
     std::vector<RegexBranch> branches;
@@ -309,6 +315,7 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     is_substring_search_ = false;
     substrings_.push_back({"\\"});
   }
+  is_substring_search_ &= !field_path_;
   // An array may spell a slash as an escape, which matches_line decodes unless this is a substring search.
   const auto has_slash = [](const RequiredLiteral& literal) { return literal.text.find('/') != std::string::npos; };
   if (searches_fields_ && !is_substring_search_ && std::ranges::any_of(substrings_, has_slash))
@@ -338,6 +345,11 @@ bool MessagePredicate::is_found_in(std::string_view text) const {
 
 bool MessagePredicate::matches_line(const LogLine& line) const {
   if (!searches_fields_) return matches_message(line.get_message());
+  if (field_path_) {
+    return is_negated_ != std::ranges::any_of(line.get_fields(), [this](const Field& field) {
+             return has_dotted_path(field, *field_path_) && is_found_in(field.value);
+           });
+  }
   if (is_found_in_built_in(line.get_stored_service()) || is_found_in_built_in(line.get_stored_level())) {
     return !is_negated_;
   }

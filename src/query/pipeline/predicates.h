@@ -128,6 +128,7 @@ class MessagePredicate {
   bool is_negated_;
   bool searches_fields_;
   bool searches_service_and_level_;
+  std::optional<std::string> field_path_;
   bool is_substring_search_ = true;
   bool names_unicode_escape_ = false;  // So it must also see such escapes as they are stored.
   std::vector<RequiredLiteral> substrings_;
