@@ -14,8 +14,9 @@ A selector with such a value asks every shard. The first query that needs a gran
 services, and the result stays with the cached index page. Writing alias rows for long labels would have left stored parts wrong.
 
 The first attempt took every differing field for an alias. Another tester (a model) showed that a merge then hid lines of format
-version 1, which have no alias rows, from both selectors. A short field now counts only if the part has its alias row. As before, such a
-line is still missed if its granule also has a true alias, or if the query must run all its stages on it.
+version 1, which have no alias rows, from both selectors. A short field now counts only if the part has its alias row in the same
+block or an earlier one. Otherwise it is the label `service_name_extracted`, as in 0.1.0, for columns and for stages alike. That costs an index
+lookup for each alias that a scan meets in a part.
 
 ## Cost
 

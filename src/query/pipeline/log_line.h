@@ -97,6 +97,15 @@ class LogLine {
   // From a parser on, `message` and `timestamp` mean parsed labels, except on a native query's row without a stream.
   void begin_parsing();
 
+  // Adds kConflictSuffix to each `service_name` field for whose value `is_displaced` holds.
+  template <class Predicate>
+  void displace_alias_fields(Predicate is_displaced) {
+    for (Label& label : labels_) {
+      if (label.origin == Label::Origin::kField && label.name == kServiceAliasLabel && is_displaced(label.value))
+        label.name = copy_text(name_buffer_.assign(label.name).append(kConflictSuffix));
+    }
+  }
+
   // Removes each label, built-in ones included, for which is_listed(name, value) is `removes_listed`.
   template <class Predicate>
   void remove_labels(Predicate is_listed, bool removes_listed = true) {

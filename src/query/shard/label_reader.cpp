@@ -18,6 +18,32 @@ constexpr size_t kMaxKeyCount = 16;
 constexpr uint64_t kColumnCostNs = 2000;
 constexpr uint64_t kValueCostNs = 20;
 
+// Takes the column of a `service_name` field, and makes it absent where it is not that label. See alias_fields.h.
+LabelColumn remove_displaced_fields(OpenGranule& granule, const LabelColumn& column) {
+  const std::span stored_codes = granule.expand_entries(column.codes, EntryKind::kRow);
+  const std::span codes = granule.allocate_array<uint32_t>(granule.get_index().row_count);
+  const RowRange rows = granule.get_rows();
+  bool is_changed = false;
+  for (const ServiceRun& run : granule.get_index().runs) {
+    std::optional<uint32_t> previous_code;
+    BlockNumber first_block;
+    for (uint32_t row = std::max(run.first_row, rows.first); row < std::min(run.first_row + run.row_count, rows.end);
+         ++row) {
+      const uint32_t code = stored_codes[row];
+      if (std::exchange(previous_code, code) != code) {
+        const std::string_view value = column.values[code];
+        first_block = value == kUndecidedValue ? BlockNumber() : granule.find_first_alias_block(run.service, value);
+      }
+      const bool is_displaced =
+          first_block > granule.get_part().logged.blocks.first && first_block > granule.read_block(row);
+      codes[row] = is_displaced ? kAbsentCode : code;
+      is_changed |= is_displaced;
+    }
+  }
+  granule.get_slice().add_cost(kValueCostNs * rows.size());
+  return is_changed ? LabelColumn{{EntryKind::kRow, codes}, column.values} : column;
+}
+
 }  // namespace
 
 LabelColumn get_absent_column() { return kAbsentColumn; }
@@ -113,6 +139,9 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
     if (rank.parser == nullptr && label_.source != LabelSource::kField) {
       column.codes = granule_.map_entries(
           column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
+    }
+    if (rank.parser == nullptr && label_.name == kServiceAliasLabel && !is_stream_label(key.path)) {
+      column = remove_displaced_fields(granule_, column);
     }
     // A parsed label replaces a stream label that is only a placeholder.
     if (rank.has_stream_labels && ranks_.back().parser != nullptr) {

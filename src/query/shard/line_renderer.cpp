@@ -66,8 +66,8 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     Field field = is_stored ? *label.field : Field{label.name, label.value};
     if (label.origin == Origin::kStream) field.path.remove_prefix(kStreamLabelPrefix.size());
     // A field that a stream label displaced has the name that queries use, instead of a duplicate key.
-    if (label.origin == Origin::kField && label.name.ends_with(kConflictSuffix) &&
-        label.name != get_field_label_name(field.path, texts.emplace_front(), line.get_rules())) {
+    if (label.origin == Origin::kField && line.has_stream_labels() && label.name.ends_with(kConflictSuffix) &&
+        label.name != get_field_label_name(field.path, texts.emplace_front())) {
       field.path = label.name;
     }
     auto* const built_in =

@@ -9,6 +9,7 @@
 #include "part/codec/byte_lookup.h"
 #include "part/codec/simd.h"
 #include "query/pipeline/scan_plan.h"
+#include "query/shard/alias_fields.h"
 #include "query/shard/scan_job.h"
 #include "query/work_guard.h"
 
@@ -103,6 +104,10 @@ class OpenGranule {
 
   std::span<const int64_t> read_timestamps();
   BlockNumber read_block(uint32_t row);
+  // See AliasFields.
+  BlockNumber find_first_alias_block(std::string_view service_key, std::string_view value) {
+    return alias_fields_.find_first_block(part_->logged, *part_->reader, service_key, value);
+  }
   // An unwrap stage reads its column twice: as a filter, and for the samples.
   std::optional<NumberColumn> read_number_column(const ColumnKey& key);
   // These two are valid until the next call of either.
@@ -208,6 +213,7 @@ class OpenGranule {
   std::span<const uint32_t> block_indexes_;
   std::optional<std::pair<ColumnSource, uint32_t>> number_key_;
   std::optional<NumberColumn> number_column_;
+  AliasFields alias_fields_;
   std::pmr::monotonic_buffer_resource arena_{kFirstArenaBytes};
 
   // Since the first row was read. The costs are values of Slice::remaining_ns.

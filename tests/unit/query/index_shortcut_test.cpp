@@ -83,6 +83,26 @@ TEST(ServiceShortcutTest, AFieldOfFormatVersion1IsNoAliasAfterAMerge) {
   expect_line_count(shard, "{service_name=`worker`}", 0);
 }
 
+TEST(ServiceShortcutTest, AFieldOfFormatVersion1IsNoAliasBesideANewerOne) {
+  TestShard shard({.count_cache_bytes = 0});
+  shard.insert_rows({{1, "checkout", "", "old", {{"service_name", "payments"}}}}, 1);
+  shard.insert_rows({{2, "checkout", "", "new", {{"service_name", "payments"}}}});
+  const auto expect_line = [&](const std::string& query, std::string_view message) {
+    const std::vector<std::string> lines = shard.read_all_pages({.query = query, .is_forward = true, .limit = 9});
+    ASSERT_EQ(lines.size(), 1) << query;
+    EXPECT_TRUE(lines[0].ends_with(fmt::format(R"("message":"{}","service_name":"payments"}})", message))) << lines[0];
+  };
+  for (const bool is_merged : {false, true}) {
+    if (is_merged) shard.merge_all_parts();
+    for (const std::string stages : {"{} |", "{} | logfmt |", "{} | regexp `(?P<a>x)` |"}) {
+      expect_line(stages + "service_name=`checkout`", "old");
+      expect_line(stages + "service_name=`payments`", "new");
+      expect_line(stages + "service_name_extracted=`payments`", "old");
+    }
+    EXPECT_EQ(shard.run_scan(CountScan{"{}", {0, 999}, 1000ns, 1000ns, {.names = {"service_name"}}}).size(), 2);
+  }
+}
+
 TEST(ServiceShortcutTest, LabelsThatEqualTheServiceAreCountedFromTheIndex) {
   TestShard shard({.count_cache_bytes = 0});
   shard.insert_rows({{1, "billing", "", "m", {{std::string(kStreamLabelPrefix) + "service_name", "billing"}}}});
