@@ -10,9 +10,11 @@
 quick scan, and is dropped once the tail has caught up. A second tester found that the remainder of a range whose first lines
 had been delivered was not reduced. The cursor now keeps that range and its key, and reads the remainder in smaller ranges.
 
-**Cost.** Each reduction wastes one timeout, and its poll may be empty although lines are waiting. A single block that
-exceeds a limit still blocks the tail.
+If one block still exceeds a limit, a scan takes 64 rows of the selected services, or 8 or 1, and returns the discarded ones without a text.
+So the cursor advances without a match. Splitting by time would not have divided rows with one timestamp.
 
-**Test.** `test_tail_passes_a_backlog_that_exceeds_the_query_timeout` in `tests/cluster/test_tail_completeness.py`.
-`test_tail_passes_a_block_that_exceeds_the_query_timeout` is expected to fail: a cursor can name only a matching line within a
-block, and a search finds those in the order of time, so it has no position to keep after a timeout.
+**Cost.** Each reduction wastes one timeout, and its poll may be empty although lines are waiting. A scan of rows needs upgraded replicas. If
+it starts among tied lines of which some are delivered, any deletion on the shard since then refuses the cursor.
+
+**Tests.** `test_tail_passes_a_backlog_that_exceeds_the_query_timeout` and `test_tail_passes_a_block_that_exceeds_the_query_timeout` in
+`tests/cluster/test_tail_completeness.py`.

@@ -89,6 +89,9 @@ struct LogScan {
   TieHistory tie_history;  // Of `after`.
   // A line that exceeds a limit gets __error__ instead of failing the scan, because a tail could never pass it.
   bool keeps_oversized_lines = false;
+  // The limit and the keys count every row of the selected services, and one that the query discards is returned
+  // without a text. So the limit bounds the work.
+  bool returns_discarded_rows = false;
 };
 
 struct LogScanResult {

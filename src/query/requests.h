@@ -133,6 +133,11 @@ struct TailCursor {
   };
   // Each lies within the previous one.
   std::vector<Backlog> backlogs;
+  // Unless it is 0, one block has exceeded a query limit, and a scan takes only this many rows. `after` is then a key
+  // of LogScan::returns_discarded_rows.
+  uint32_t max_row_count = 0;
+  // Such scans have passed this many of the delivered lines that tie with the last backlog's key.
+  uint64_t passed_tie_count = 0;
 };
 
 struct TailRequest {

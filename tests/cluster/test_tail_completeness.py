@@ -206,19 +206,23 @@ def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path, burst_co
         assert sorted(indexes) == expected
 
 
-@known_bug("a tail cannot pass one block whose scan exceeds the query timeout")
-def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path):
+@pytest.mark.parametrize("first_limit", [0, 3])
+def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path, first_limit):
     query = "{}" + ' | line_format `{{ regexReplaceAll "([a-z])" __line__ "$1" }}`' * 30 + ' |= "needle"'
     with LocalCluster(tmp_path / "cluster", BACKLOG_BASE_PORT, ["--shards", "1"],
-                      ["--query-timeout", "1s"]) as cluster:
-        cursor = cluster.send_request("GET", TAIL_PATH, query="{}").require_success().parse_json()["next_cursor"]
-        insert_events(cluster, "api", [{"message": f"{'abcd ' * 400}{line}"} for line in range(5000)] +
-                      [{"message": "needle"}])
-        while True:
-            response = cluster.send_request("GET", TAIL_PATH, query=query, cursor=cursor)
-            if response.status == 400 or (response.status == 200 and response.parse_json()["lines"]):
-                break
-            cursor = response.parse_json().get("next_cursor", cursor)
-        assert response.status == 200 or b"time limit" in response.body
-        with expect_known_bug():
-            assert response.status == 200
+                      ["--query-timeout", "1s", "--threads", "2"]) as cluster:
+        parameters = {"query": query, "wait": "1s"}
+        indexes = read_page(cluster, TAIL_PATH, parameters)
+        expected = [*range(6), 300, 799]
+        timestamp = int(time.time())
+        insert_events(cluster, "api", ({"timestamp": timestamp, "index": index,
+                                        "message": "needle" if index in expected else f"{'abcd ' * 400}{index}"}
+                                       for index in range(800)))
+        if first_limit:
+            first_parameters = parameters | {"limit": first_limit}
+            indexes += wait_until(lambda: read_page(cluster, TAIL_PATH, first_parameters), "the tail has lines")
+            parameters["cursor"] = first_parameters["cursor"]
+        assert b"time limit" in cluster.send_request("GET", "/api/v1/query", query=query).body
+        while 799 not in indexes:
+            indexes += read_page(cluster, TAIL_PATH, parameters)
+        assert indexes == expected

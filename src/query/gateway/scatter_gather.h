@@ -36,7 +36,7 @@ class ScatterGather {
   // for those rules, and returns true.
   bool restart_with_older_rules();
   // From now on, only a replica that applies the present rules may answer.
-  void freeze_rules() { options_.needs_requested_rules = needs_upgraded_replicas(); }
+  void freeze_rules() { options_.needs_requested_rules |= needs_upgraded_replicas(); }
 
   // From now on, a replica that answers a request keeps its snapshot for the later ones.
   void start_lease();

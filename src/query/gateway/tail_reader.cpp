@@ -12,6 +12,8 @@ constexpr Duration kMaxTailInterval = 2s;
 // Each scan that exceeds a query limit divides TailCursor::max_block_count by the second, starting from the first.
 constexpr uint64_t kInitialMaxBlockCount = 64;
 constexpr uint64_t kBlockCountDivisor = 8;
+// Likewise for TailCursor::max_row_count.
+constexpr uint32_t kInitialMaxRowCount = 64;
 
 // A shard that the cursor does not name had no matching line when the cursor was made.
 TailCursor::Shard find_shard_cursor(const TailCursor& cursor, ShardId shard) {
@@ -31,16 +33,55 @@ BlockNumber get_last_block(const TailCursor& cursor, const TailCursor::Shard& sh
   return end == last_blocks.end() ? shard.first_block - 1 : std::min(last_block, end->second);
 }
 
-// Makes the next scan read fewer blocks, unless it reads only one of each shard.
-bool reduce_block_count(TailCursor& cursor) {
+// Makes the next scan read fewer blocks, down to one of each shard, and moves `after` to a backlog.
+void reduce_block_count(TailCursor& cursor) {
   const uint64_t count = cursor.max_block_count;
-  if (count == 1) return false;
   cursor.max_block_count = count == 0 ? kInitialMaxBlockCount : std::max<uint64_t>(count / kBlockCountDivisor, 1);
-  if (!cursor.after) return true;
+  if (!cursor.after) return;
   TailCursor::Backlog& backlog =
       cursor.backlogs.emplace_back(*std::exchange(cursor.after, std::nullopt), std::exchange(cursor.tie_history, {}));
   for (const TailCursor::Shard& shard : cursor.shards) backlog.last_blocks[shard.shard] = shard.last_block;
+}
+
+// Makes the next scan read fewer blocks, or else fewer rows. Returns false if it reads only one row.
+bool reduce_scan(TailCursor& cursor) {
+  if (cursor.max_row_count > 0) {
+    return std::exchange(cursor.max_row_count, std::max<uint32_t>(cursor.max_row_count / kBlockCountDivisor, 1)) > 1;
+  }
+  if (cursor.max_block_count == 1) cursor.max_row_count = kInitialMaxRowCount;
+  reduce_block_count(cursor);
   return true;
+}
+
+// Makes `scan` take max_row_count rows. A backlog's ordinal counts only matches, so its tied rows are read again.
+void limit_rows(const TailCursor& cursor, LogScan& scan) {
+  scan.returns_discarded_rows = true;
+  scan.limit = std::min(scan.limit, cursor.max_row_count);
+  if (cursor.after || !scan.after) return;
+  scan.after = LineKey{scan.after->timestamp_ns, scan.after->shard, scan.after->block, scan.after->service};
+  scan.tie_history = {};
+}
+
+// Removes the rows of such a scan that the query has discarded, and those that `cursor` has delivered.
+Status keep_new_matches(std::vector<ResultLine>& rows, TailCursor& cursor) {
+  std::erase_if(rows, [](const ResultLine& row) { return row.text.empty(); });
+  if (cursor.backlogs.empty()) return Ok{};
+  const LineKey& last = cursor.backlogs.back().after;
+  auto row = rows.begin();
+  for (; row != rows.end() && cursor.passed_tie_count < last.ordinal; ++row, ++cursor.passed_tie_count) {
+    const LineKey& key = row->key;
+    if (std::tie(key.timestamp_ns, key.shard, key.block, key.service) !=
+        std::tie(last.timestamp_ns, last.shard, last.block, last.service))
+      break;
+    if (last.mask_position && key.mask_position != last.mask_position) {
+      return make_error(ErrorCode::kBadRequest,
+                        "a deletion may have moved the cursor among the lines with timestamp {}; repeat the request "
+                        "without the cursor",
+                        last.timestamp_ns);
+    }
+  }
+  rows.erase(rows.begin(), row);
+  return Ok{};
 }
 
 void remove_finished_backlogs(TailCursor& cursor) {
@@ -120,15 +161,17 @@ Task<Result<TailResult>> TailReader::read_history(const TailRequest& request, Ti
 Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, TailCursor cursor) {
   const TailCursor::Backlog* const backlog =
       cursor.after || cursor.backlogs.empty() ? nullptr : &cursor.backlogs.back();
-  const LogScan scan{.query = request.query,
-                     .is_forward = true,
-                     .limit = request.limit,
-                     .after = backlog != nullptr ? backlog->after : cursor.after,
-                     .format = request.format,
-                     .dialect = request.dialect,
-                     .tie_history = backlog != nullptr ? backlog->tie_history : cursor.tie_history,
-                     .keeps_oversized_lines = true};
-  ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
+  LogScan scan{.query = request.query,
+               .is_forward = true,
+               .limit = request.limit,
+               .after = backlog != nullptr ? backlog->after : cursor.after,
+               .format = request.format,
+               .dialect = request.dialect,
+               .tie_history = backlog != nullptr ? backlog->tie_history : cursor.tie_history,
+               .keeps_oversized_lines = true};
+  if (cursor.max_row_count > 0) limit_rows(cursor, scan);
+  ScatterGather shards(context_, client_, get_map_,
+                       {.tenant = request.tenant, .needs_requested_rules = scan.returns_discarded_rows});
   Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true);
   for (const TailCursor::Shard& shard : cursor.shards) {
     if (status) status = co_await shards.add_shard(shard.shard);
@@ -144,7 +187,7 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
     shard_request.log_scan->blocks.last = get_last_block(cursor, shard);
   });
   Result<std::vector<ResultLine>> lines = co_await reader.read_page();
-  if (!lines && lines.get_error().code == ErrorCode::kLimitExceeded && reduce_block_count(cursor)) {
+  if (!lines && lines.get_error().code == ErrorCode::kLimitExceeded && reduce_scan(cursor)) {
     co_return TailResult{.cursor = std::move(cursor)};
   }
   if (!lines) co_return lines.get_error();
@@ -162,6 +205,14 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
   if (reader.has_more()) {
     result.cursor.after = result.lines.back().key;
     result.cursor.tie_history = reader.get_tie_history();
+  }
+  if (scan.returns_discarded_rows) {
+    if (status = keep_new_matches(result.lines, cursor); !status) co_return status.get_error();
+    if (reader.has_more()) {
+      result.cursor.max_block_count = 1;
+      result.cursor.max_row_count = scan.limit * (is_fast ? 2 : 1);
+      result.cursor.passed_tie_count = cursor.passed_tie_count;
+    }
   }
   result.cursor.backlogs = std::move(cursor.backlogs);
   remove_finished_backlogs(result.cursor);

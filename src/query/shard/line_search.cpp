@@ -415,7 +415,9 @@ FoundLines LineSearch::take_lines(GranuleScanner& scanner) {
       found.may_have_more = true;
       break;
     }
-    key.mask_position = hit.may_tie_with_next ? std::optional(context_.snapshot->get_mask_position()) : std::nullopt;
+    key.mask_position = hit.may_tie_with_next || scan_.returns_discarded_rows
+                            ? std::optional(context_.snapshot->get_mask_position())
+                            : std::nullopt;
     key.row_hash = hit.known_line != nullptr ? hit.known_line->key.row_hash : 0;
     found.lines.push_back({key, std::move(hit.granule), hit.row, hit.known_line});
   }

@@ -28,15 +28,27 @@ constexpr size_t kPlaceholderMessageBytes = 1024;
 
 size_t get_byte_count(const ResultLine& line) { return line.text.size() + line.stream.size(); }
 
+// Returns the query that finds the lines of `scan`.
+logql::LogQuery make_search_query(const LogScan& scan) {
+  logql::LogQuery query = parse_scan_query(scan);
+  if (!scan.returns_discarded_rows) return query;
+  std::erase_if(query.stages, [](const logql::Stage& stage) {
+    const auto* filter = std::get_if<logql::LabelFilter>(&stage);
+    return filter == nullptr || !filter->is_in_selector || get_label_source(filter->name) != LabelSource::kService;
+  });
+  return query;
+}
+
 class LogJob : public ScanJob {
  public:
   LogJob(Slice& slice, LogScan scan)
       : context_(slice.context),
         scan_(std::move(scan)),
         max_bytes_(scan_.max_bytes == 0 ? kMaxReplyBytes : std::min(scan_.max_bytes, kMaxReplyBytes)),
-        plans_(slice, parse_scan_query(scan_)),
+        plans_(slice, make_search_query(scan_)),
         search_(context_, scan_, known_) {
     if (known_) context_.counted_granules.emplace();
+    if (scan_.returns_discarded_rows) row_plans_.emplace(slice, parse_scan_query(scan_));
   }
 
   bool run_steps(Slice& slice) override {
@@ -64,7 +76,8 @@ class LogJob : public ScanJob {
     }
     if (result_.lines.size() < line_limit_) {
       // The margin saves a last phase for a few lines.
-      queue_lines(((max_bytes_ - rendered_bytes_) * result_.lines.size() / rendered_bytes_ * 9 / 8) + 1);
+      queue_lines(
+          ((max_bytes_ - rendered_bytes_) * result_.lines.size() / std::max<uint64_t>(rendered_bytes_, 1) * 9 / 8) + 1);
       return std::nullopt;
     }
     if (line_limit_ < found_.size()) {
@@ -180,6 +193,7 @@ class LogJob : public ScanJob {
     scanner.open_granule(*granule.part, granule.match, scan_.time_range);
     std::string buffer;
     const LineRenderer renderer(scan_.format, /*defers_escapes=*/scan_.max_bytes > 0);
+    const PlanPool::Lease row_plan = row_plans_ ? row_plans_->lease_plan() : nullptr;
     std::vector<size_t> offsets = {0};
     std::vector<uint64_t> row_hashes;
     for (auto index = task.rbegin(); index != task.rend() && *index < line_limit_ && buffer.size() <= max_bytes_ &&
@@ -193,7 +207,12 @@ class LogJob : public ScanJob {
         offsets.push_back(buffer.size());
       };
       const size_t line_offset = buffer.size();
-      render_line(scanner.read_accepted_line(found.row));
+      LogLine& line = scanner.read_accepted_line(found.row);
+      if (!row_plan || row_plan->run_all_stages(line)) {
+        render_line(line);
+      } else {
+        offsets.insert(offsets.end(), 2, line_offset);
+      }
       if (scan_.keeps_oversized_lines && buffer.size() - line_offset > get_max_line_bytes()) {
         buffer.resize(line_offset);
         buffer.shrink_to_fit();
@@ -243,6 +262,7 @@ class LogJob : public ScanJob {
   LogScan scan_;
   uint64_t max_bytes_;
   PlanPool plans_;
+  std::optional<PlanPool> row_plans_;  // Of the whole query, if plans_ only select its services.
   FragmentFilter fragment_filter_{plans_.lease_plan()->message_filters};
   std::optional<BatchKey> cache_key_ = make_cache_key();  // Set if the cache applies.
   std::optional<KnownLines> known_ = find_known_lines();
