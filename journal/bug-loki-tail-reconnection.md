@@ -13,4 +13,9 @@ keep the documented `limit` and inclusive `start`, since a first request looks t
 **Cost.** Lines that share that timestamp are repeated. A line that arrives during the gap with an earlier timestamp is still
 missed, and `limit` still applies if logcli had received no line.
 
+**No exact fix is possible.** Take lines with the timestamps 5, 1 and 5, in three frames. The connection can break after the first or after the
+third, and logcli sends the same request in both cases. One needs two lines and the other none. A node cannot tell them apart, because
+frames are not acknowledged and its predecessor may be dead. Sending every later block would trade the missed line for repeats without
+bound, since the last line of a frame can be from any earlier block. Both failures have a test that is expected to fail.
+
 **Test.** `test_logcli_reconnection_gets_every_later_line` in `tests/cluster/test_tail_completeness.py`.

@@ -29,6 +29,12 @@ Stages add a counter update for each label and each filter. A template function 
 `--query-memory`. A tail delivers a line on which a stage or a filter exceeds a limit, with `LimitExceededErr`, and so runs its filters again as it renders. At first a later filter could still discard
 such a line silently, which another tester (a model) found.
 
+## Still open
+
+RE2's NFA, which finds capture groups, has no hook and cannot resume, so one match holds its worker for up to about 10 s after the client
+has had its answer. The only bound is a refusal beforehand, by the worst case, and a lower one would refuse ordinary expressions on lines
+of 200 kB. `ACancelledQueryStopsWithinAMatch` is expected to fail.
+
 ## Test
 
 `TemplateLimitTest`, `StageLimitTest` and `WorkGuardTest`.

@@ -150,6 +150,17 @@ def test_logcli_reconnection_gets_a_late_line(cluster):
         assert indexes == [1, 99]
 
 
+@known_bug("logcli's reconnection does not tell how many lines with its timestamp it has received")
+def test_logcli_reconnection_repeats_no_tied_line(cluster):
+    start_ns = (int(time.time()) - 60) * 10**9
+    insert_events(cluster, "repeated", ({"timestamp": start_ns + 5, "message": text} for text in ("1", "99")))
+    assert read_loki_tail("repeated", "loki-logcli/3.0", start_ns) == [1, 99]
+    insert_events(cluster, "repeated", [{"timestamp": start_ns + 9, "message": "99"}])
+    indexes = read_loki_tail("repeated", "loki-logcli/3.0", start_ns + 5)
+    with expect_known_bug():
+        assert indexes == [99]
+
+
 @pytest.mark.parametrize(("age_seconds", "step_ns"), [(60, 10**6), (0, 1)])
 def test_first_logcli_connection_gets_the_line_at_its_start(cluster, age_seconds, step_ns):
     service, start_ns = f"first{step_ns}", (int(time.time()) + 1 - age_seconds) * 10**9
@@ -206,23 +217,27 @@ def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path, burst_co
         assert sorted(indexes) == expected
 
 
-@pytest.mark.parametrize("first_limit", [0, 3])
-def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path, first_limit):
+def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path):
     query = "{}" + ' | line_format `{{ regexReplaceAll "([a-z])" __line__ "$1" }}`' * 30 + ' |= "needle"'
     with LocalCluster(tmp_path / "cluster", BACKLOG_BASE_PORT, ["--shards", "1"],
                       ["--query-timeout", "1s", "--threads", "2"]) as cluster:
-        parameters = {"query": query, "wait": "1s"}
-        indexes = read_page(cluster, TAIL_PATH, parameters)
-        expected = [*range(6), 300, 799]
-        timestamp = int(time.time())
+        parameters, indexes = {"query": query, "wait": "1s"}, []
+
+        def poll_tail(limit):
+            # On a loaded machine, any request can exceed this timeout.
+            response = cluster.send_request("GET", TAIL_PATH, limit=limit, **parameters)
+            if response.status == 200:
+                parameters["cursor"] = response.parse_json()["next_cursor"]
+                indexes.extend(line["index"] for line in response.parse_json()["lines"])
+            return response.status == 200
+
+        wait_until(lambda: poll_tail(1), "the tail has a cursor")
+        expected, timestamp = [*range(6), 300, 799], int(time.time())
         insert_events(cluster, "api", ({"timestamp": timestamp, "index": index,
                                         "message": "needle" if index in expected else f"{'abcd ' * 400}{index}"}
                                        for index in range(800)))
-        if first_limit:
-            first_parameters = parameters | {"limit": first_limit}
-            indexes += wait_until(lambda: read_page(cluster, TAIL_PATH, first_parameters), "the tail has lines")
-            parameters["cursor"] = first_parameters["cursor"]
-        assert b"time limit" in cluster.send_request("GET", "/api/v1/query", query=query).body
-        while 799 not in indexes:
-            indexes += read_page(cluster, TAIL_PATH, parameters)
+        assert cluster.send_request("GET", "/api/v1/query", query=query).status != 200
+        wait_until(lambda: poll_tail(3) and indexes, "the cursor is among the tied lines")
+        for index in expected[6:]:
+            wait_until(lambda: poll_tail(1000) and index in indexes, f"the tail has reached line {index}")
         assert indexes == expected

@@ -112,7 +112,7 @@ void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
   sets.push_back(find_branch_id_tokens(branch));
   if (!sets.back().empty() || tokens.empty()) return;
   sets.back() = {tokens[0]};
-  for (const int character : kEscapedPunctuation) {
+  for (const uint8_t character : kEscapedPunctuation) {
     sets.push_back({fmt::format("u{:04x}{}", character, tokens[0])});
     if (character % 16 > 9) sets.push_back({fmt::format("u{:04X}{}", character, tokens[0])});
   }
