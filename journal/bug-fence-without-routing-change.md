@@ -11,4 +11,8 @@ from an earlier release, it refuses the give-up.
 **Cost and limits.** A replica reads the map before it logs a fence. `--allow-data-loss` overrides the refusal, and the
 shard then fails until the routing reaches that version.
 
-**Test.** `Routing.ChangeThatOnlyAFenceRemembersReturnsToTheMap`.
+**Rejected for several changes.** Keeping the change of every fence leaves gaps, because a change that moves none of a shard's services
+logs no fence there. Making the proposer save its map first does not help when the kept log is a follower's. Making every replica do so would stop
+a follower that cannot reach the store from confirming inserts. These were reasoned through, not built.
+
+**Test.** `LostRoutingChange.ChangeThatOnlyAFenceRemembersReturnsToTheMap`. `TwoChangesThatOnlyFencesRememberNeedNoConsentToDataLoss` is expected to fail.

@@ -8,7 +8,10 @@ flags.
 **Fix.** Only voters count.
 
 **Cost and limits.** If the store and one disk are lost before the incoming replica has a current log, the restore needs
-`--allow-data-loss` even where nothing is lost.
+`--allow-data-loss` even where nothing is lost. No rule can avoid that. Let B lag, and let D be incoming. In one history D never
+starts, and A and the store are lost. In another, D starts, acknowledges lines with A, and both are lost with the store. Every surviving byte is the
+same. Only making D's first start wait for B would tell them apart, and a shard must accept inserts with one replica down while a second rebuilds.
+`UnstartedReplica.RestoreNeedsNoConsentAfterTheLossOfTheStoreAndOneDisk` is expected to fail.
 
 **Test.** `SupersededReplicas.LogOfARetiringNodeDoesNotExcuseTwoEmptyLogs` failed before the fix and passes after it.
 One assertion of `RestorePlan.NeedsEveryReplicaAndAtMostOneIncompleteLog` demanded the bug, and was inverted.

@@ -20,4 +20,5 @@ seconds, but a lone one answers no fresh read until a peer returns.
 - A process that is restored with its memory has, by definition, no trace of what it confirmed later.
 - A node of 0.1.0 runs its own start rule.
 
-**Test.** `DamagedStore.LoneReplicaNoticesARestoreThatWasShorterThanTheLease` and `tests/cluster/test_external_store.py`.
+**Test.** `DamagedStore.LoneReplicaNoticesARestoreThatWasShorterThanTheLease` and `tests/cluster/test_external_store.py`. The first two
+tests of `tests/simulation/known_rollback_bugs_test.cpp` are expected to fail. No test has a binary of 0.1.0.

@@ -5,6 +5,7 @@
 #include "replica/log_messages.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -241,39 +242,63 @@ INSTANTIATE_TEST_SUITE_P(Routing, LostRouting, testing::Combine(testing::Bool(),
 
 // C is given up and B loses its disk. D has the fence of shard 1, but A lacks the change in shard 0, and neither has
 // saved the map.
-TEST_F(Routing, ChangeThatOnlyAFenceRemembersReturnsToTheMap) {
-  start_with_two_shards();
-  const auto service = std::ranges::find_if(services, [&](const std::string& name) {
-    return ShardRouter(cluster->get_newest_map()).select_group(name) == 0;
-  });
-  ASSERT_NE(service, services.end());
-  for (const NodeId node : {kNodeA, kNodeD}) {
-    cluster->get_disk(node).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
-      return path.starts_with(get_shard_directory(ShardId(1))) ? std::nullopt : std::optional(ErrorCode::kDiskFailure);
+class LostRoutingChange : public Routing {
+ protected:
+  // Leaves the fences of shard 1 as the only trace of the changes on A, B and D.
+  void lose_changes(uint32_t change_count) {
+    start_with_two_shards();
+    const auto service = std::ranges::find_if(services, [&](const std::string& name) {
+      return ShardRouter(cluster->get_newest_map()).select_group(name) == 0;
     });
+    ASSERT_NE(service, services.end());
+    for (const NodeId node : {kNodeA, kNodeD}) {
+      cluster->get_disk(node).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
+        return path.starts_with(get_shard_directory(ShardId(1))) ? std::nullopt
+                                                                 : std::optional(ErrorCode::kDiskFailure);
+      });
+    }
+    for (uint32_t index = 1; index < change_count; ++index) {
+      ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeB, *service, ShardId(0), 2)));
+    }
+    ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeB, *service, ShardId(1), 1)));
+    changed_map = cluster->get_newest_map();
+    batch = client->make_batch({*service});
+    ASSERT_TRUE(insert_batch(kNodeB, batch));
+    cluster->run_for(3s);
+    for (const NodeId node : cluster->get_nodes()) {
+      cluster->cut_power(node);
+      cluster->get_disk(node).set_fault_hook({});
+    }
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store({});
+    for (const NodeId node : {kNodeA, kNodeB, kNodeD}) cluster->start_node(node);
+    cluster->run_for(10s);
+    // The first run gives B a map, so that it can answer the second.
+    (void)cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}}));
+    cluster->run_for(3s);
   }
-  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeB, *service, ShardId(1), 1)));
-  const ClusterMap changed_map = cluster->get_newest_map();
-  const auto batch = client->make_batch({*service});
-  ASSERT_TRUE(insert_batch(kNodeB, batch));
-  cluster->run_for(3s);
-  for (const NodeId node : cluster->get_nodes()) {
-    cluster->cut_power(node);
-    cluster->get_disk(node).set_fault_hook({});
-  }
-  cluster->replace_disk(kNodeB);
-  cluster->roll_back_store({});
-  for (const NodeId node : {kNodeA, kNodeB, kNodeD}) cluster->start_node(node);
-  cluster->run_for(10s);
-  // The first run gives B a map, so that it can answer the second.
-  (void)cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}}));
-  cluster->run_for(3s);
+
+  ClusterMap changed_map;
+  std::vector<TestPiece> batch;
+};
+
+TEST_F(LostRoutingChange, ChangeThatOnlyAFenceRemembersReturnsToTheMap) {
+  lose_changes(1);
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}})));
   cluster->run_for(5s);
   EXPECT_EQ(cluster->get_newest_map().routing_changes, changed_map.routing_changes);
   heal_faults();
   EXPECT_TRUE(insert_batch(kNodeB, batch));
   expect_one_copy_of_each(batch);
+}
+
+TEST_F(LostRoutingChange, TwoChangesThatOnlyFencesRememberNeedNoConsentToDataLoss) {
+  lose_changes(2);
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}}));
+  if (!status) {
+    ASSERT_THAT(status.get_error().message, testing::HasSubstr("routing version 2, which the cluster map lacks"));
+  }
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(status), "status");
 }
 
 TEST_F(Routing, FenceBeforeTheForkDoesNotQuarantineABranch) {
