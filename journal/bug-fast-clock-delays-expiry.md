@@ -16,9 +16,15 @@ replaced node's reading was never forgotten, so one slow machine counted twice, 
 gone, since a stamp that is too late only keeps data. Former replicas' readings are now forgotten, because the deduplication window uses
 them too. Letting a part expire with an earlier-stamped successor was rejected for the same reason.
 
-**What remains.** If every replica restarts after the wrong stamp has passed, lines stay too long, by at most the clock's error.
+A restart of every replica after the wrong stamp had passed lost the timing. The local log now keeps the measured ages, at the cost of one
+rewrite a minute while it has any. Logging a corrected stamp was rejected: machines that all start with a clock far in the past
+would restamp every part, and expire them all once the clocks are set.
+
+**What remains.** No monotonic clock runs while a replica is down, so lines stay longer by the shortest downtime among the replicas, and
+by at most the clock's error. `PartFromAFastClockExpiresInTimeAfterEveryReplicaWasDown` is expected to fail.
 A new cluster also expires nothing until each node has run once or `set-retention` is given. The absent node's
 `--retention` may be the longest, so any other rule would guess, and delete.
 
-**Tests.** `Retention.ReadingOfAStoppedSlowClockDoesNotAgeNewParts`, `Retention.PartFromTheNearFutureDelaysNoLaterPart` and
+**Tests.** `Retention.PartFromAFastClockExpiresInTimeAfterEveryReplicaRestarts`,
+`Retention.ReadingOfAStoppedSlowClockDoesNotAgeNewParts`, `Retention.PartFromTheNearFutureDelaysNoLaterPart` and
 `MergePolicy.TimeLimitCoversAPartFromTheFutureInsideARun`.

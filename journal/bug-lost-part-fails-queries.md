@@ -1,7 +1,6 @@
 # One lost part fails a shard's queries, even after `--allow-data-loss`
 
-**Found by** a model, as a limit of [the restore](second-history.md). **It is still open.** These designs were rejected
-on reading; none was built.
+**Found by** a model, as a limit of [the restore](second-history.md). These designs were at first rejected on reading.
 
 | Design | Why it fails |
 |---|---|
@@ -10,10 +9,21 @@ on reading; none was built.
 | Cut the log before it | The survivors' logs then fork from the store's, and no replica has a checkpoint of the earlier state. |
 | Let snapshots skip it | A returning copy shows on one replica only, and has missed every deletion since. |
 
-Queries fail, and name the blocks. `allow_partial` reads the other shards.
+**Cause.** No entry could remove a part from the middle of a shard. An independent tester (a model) found that the shard also
+refused inserts for an hour, because the part's batch keys were unknown. With an intact store, `restore-log` did nothing at all.
 
-**Fixed.** An independent tester (a model) found that the shard also refused inserts for an hour, because the part's batch
-keys were unknown. `StartEpoch` now records the accepted loss, which ends that wait.
+**Fix.** The second design. `StartEpoch` records the accepted loss, which ends the wait for keys, and `ReplaceLostPart` puts an
+empty part in its place. It needs no cluster format: the proposer first asks each running holder with a new message, which an
+earlier release refuses. The state remembers the lost part, so that a copy becomes an abandoned part, whether its holder applies
+the entry, installs a checkpoint, or finds the file. The keys of a lost block no longer count, and no replica confirms it, since
+a running writer would otherwise acknowledge a retry against the empty part.
 
-**Test.** `SecondHistory.InsertsResumeAfterConsentToTheLossOfARecentPart`. `tests/cluster/test_known_restore_bugs.py`
-expects the query to fail.
+**Cost and limits.** A copy that returns soon after the consent used to take its old place, and is now appended or quarantined. A
+node of an earlier release that returns after a trim deletes its copy. A file that returns without its log is recognised only if it
+is the lost part itself, not one of its sources.
+
+**Still open.** Without consent, a new writer refuses inserts for up to an hour. Any batch may be a retry of one in the part, and
+the part may return, so accepting it could store it twice. `LostPart.NewWriterAcceptsInsertsWithoutConsent` is expected to fail.
+
+**Test.** `tests/simulation/lost_part_test.cpp`, `SecondHistory.InsertsResumeAfterConsentToTheLossOfARecentPart`, and
+`test_shard_answers_after_consent_to_the_loss_of_a_part` in `tests/cluster/test_returning_machine.py`.

@@ -10,14 +10,18 @@ Separately, one machine's clock and map decided when quarantined files were dele
 bound can precede a fence that both histories have, which quarantined the whole branch. `StartEpoch` now records the kept
 log's last fence.
 
+A fork before the deduplication window was quarantined too. A merge drops keys only from a part that spans over an hour and
+3,600 blocks, so the holder now searches the parts for its keys, and sends the block again. Searching only the hour after the fork was
+rejected, because an operator who has given lines up may send them again much later.
+
 The other causes of a quarantine have no exact fix in the stored format. A part does not say which rows belong to which
 key. Subtracting the rows of the kept block fails, because a line without a timestamp gets another one at each attempt, and
 equal lines of different batches would cancel. Once the kept history has dropped its keys, nothing tells whether it stored
 a retry. Across a fence, the block's services may belong to shards that never saw its keys. `tests/cluster/test_known_restore_bugs.py`
-expects that case to fail.
+expects that case to fail, and `tests/simulation/known_recovery_bugs_test.cpp` the others. Appending only the rows that no deletion may cover
+fails as well: with the block's keys, a retry would be acknowledged without the other rows, and without them it would be stored twice.
 
-**Cost and limits.** They outlive the retention until the operator deletes them. Blocks with partly shared keys, across
-routing fences, or after a fork older than the deduplication window are still quarantined.
+**Cost and limits.** They outlive the retention until the operator deletes them. The search reads up to 2²⁶ keys for each 200,000 rows.
 
 **Test.** `SupersededReplicas.BranchLongerThanTheRetainedEntriesIsAppended` failed before the fix and passes after it.
-So do `WrongClockDeletesNoQuarantinedBlock` and `Routing.FenceBeforeTheForkDoesNotQuarantineABranch`.
+So do `BranchIsAppendedOnceAfterTheDeduplicationWindow`, `WrongClockDeletesNoQuarantinedBlock` and `Routing.FenceBeforeTheForkDoesNotQuarantineABranch`.

@@ -13,11 +13,13 @@ and fetches the parts that are gone. A local error no longer makes a source susp
 Another tester then moved the directory back, and the replica confirmed inserts into an unlinked log. Each append, and the periodic
 check, now compares the size of the file at the log's path with the size that was written.
 
-**Still open.** Until the node restarts, it does not know the part files of a directory that has returned. They outlive their
-retention, and a deletion stays pending, as a third tester showed. Adopting them safely needs a list of the files that writers still own.
-`FilesOfADirectoryThatHasReturnedAreCleanedUp` is expected to fail.
+A third tester showed that the part files of a directory that had returned stayed unknown until a restart, so they outlived their
+retention and held up a deletion. `PartDirectory` now tracks the names in use, and a replica adopts each file that two listings
+in a row find without an owner. It renames the file first: a deletion may be queued for the old name, and an adopted file can count
+as a copy. Files are now compared by path, since a returned file with the same id hid the loss of the newer one.
 
-**Cost.** One `open` for each append, and for each replica every 3 s.
+**Cost.** One `open` for each append, and for each replica every 3 s. One listing for each replica every 30 s.
 
-**Tests.** `StorageFailure.VanishedShardDirectoryIsRepairedWithoutARestart` and
+**Tests.** `FilesOfADirectoryThatHasReturnedAreCleanedUp`, `DeletionCompletesAfterAnOldFileHasReturned`,
+`StorageFailure.VanishedShardDirectoryIsRepairedWithoutARestart` and
 `LogThatWasReplacedByAnOlderFileConfirmsNothingUntilItIsRewritten`.

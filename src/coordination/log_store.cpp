@@ -174,10 +174,11 @@ void LogStore::add_log_reset(Transaction& transaction, const ClusterMap& map, Ep
   if (skips_positions || map.first_position > Position(0)) {
     const Position position(((epoch.value - 1) * kPositionsPerEpoch) + (map.first_position.value % kPositionsPerEpoch));
     // The cluster's id marks a log that has never had another entry; see is_initial_log.
-    const EncodedEntry entry = encode_entry({.previous = head.point,
-                                             .id = skips_positions ? epoch.value : map.cluster_id.value,
-                                             .type = EntryType::kStartEpoch,
-                                             .epoch_start = {{position}}});
+    const EncodedEntry entry =
+        encode_entry({.previous = head.point,
+                      .id = skips_positions ? epoch.value : map.cluster_id.value,
+                      .type = EntryType::kStartEpoch,
+                      .epoch_start = {{.position = position, .is_empty_restart = skips_positions}}});
     head.point = entry.point;
     transaction.puts.push_back({make_entry_key(entry.point.position), entry.bytes});
     transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(entry.point.position)});

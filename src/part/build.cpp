@@ -353,4 +353,11 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
   return {summary, share_bytes(writer.take_bytes())};
 }
 
+BuiltPart build_empty_part(uint32_t block_count, int64_t window_end_ns, uint64_t salt, uint32_t format_version) {
+  columnar::PartWriter writer(nullptr, salt, columnar::kBuildOptions, format_version);
+  writer.begin_batch_keys();
+  const PartSummary summary = writer.finish(block_count, window_end_ns);
+  return {summary, share_bytes(writer.take_bytes())};
+}
+
 }  // namespace wintrail

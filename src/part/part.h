@@ -65,6 +65,9 @@ struct BuiltPart {
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
                      std::optional<int64_t> window_end_ns = std::nullopt, uint32_t format_version = kPartFormatVersion);
 
+// Encodes `block_count` blocks that have neither rows nor batch keys.
+BuiltPart build_empty_part(uint32_t block_count, int64_t window_end_ns, uint64_t salt, uint32_t format_version);
+
 struct MergeOptions {
   // The result has the greatest of this and the sources' versions.
   uint32_t format_version = kPartFormatVersion;

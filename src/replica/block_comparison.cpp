@@ -3,6 +3,7 @@
 #include "common/checksum.h"
 #include "part/reader.h"
 #include "replica/shard_core.h"
+#include "shard_state/lost_parts.h"
 
 namespace wintrail {
 namespace {
@@ -108,7 +109,10 @@ Task<Result<BlockMatches>> BlockComparison::compare_blocks(VisiblePart held, Blo
                         core_.list_other_holders(),
                         kComparisonTimeout};
   comparison.nodes.insert(comparison.nodes.begin(), core_.context.node);
-  co_return co_await run_comparison(std::move(comparison));
+  auto matches = co_await run_comparison(std::move(comparison));
+  if (matches)
+    std::erase_if(matches->common_blocks, [&](BlockNumber block) { return find_lost_part(state, block) != nullptr; });
+  co_return matches;
 }
 
 // Batch keys come first, because they are cheap to read and no deletion changes them.

@@ -4,6 +4,7 @@
 
 #include "part/row_batch.h"
 #include "part/service_key.h"
+#include "shard_state/lost_parts.h"
 
 namespace wintrail {
 namespace {
@@ -53,6 +54,34 @@ std::vector<DeletionRequest> list_later_deletions(const ShardLog& log, const App
   return deletions;
 }
 
+// True if the log was restarted empty after `epoch`, and so knows none of the deletions in between.
+bool has_lost_deletions(const ShardState& state, Epoch epoch) {
+  return std::ranges::any_of(state.epoch_starts, [epoch](const EpochStart& start) {
+    return start.is_empty_restart && start.position.value >= epoch.value * kPositionsPerEpoch;
+  });
+}
+
+bool may_append(const ShardState& state, const AppendBlockRequest& request) {
+  return !request.keys.empty() && request.fence_version == state.routing.get_fence_version() &&
+         !has_lost_deletions(state, request.branch_epoch);
+}
+
+// `blocks` has an element for each key of `request` that the kept history holds.
+bool has_all_batches(const ShardState& state, const AppendBlockRequest& request,
+                     const std::vector<BlockNumber>& blocks) {
+  return !blocks.empty() && blocks.size() == request.keys.size() &&
+         find_block_version(state.routing.fences, std::ranges::max(blocks)) <= request.fence_version;
+}
+
+bool has_row(const SharedBytes& rows) {
+  bool is_found = false;
+  visit_batch_rows_while(rows, [&](const Row& /*row*/) {
+    is_found = true;
+    return false;
+  });
+  return is_found;
+}
+
 bool has_covered_row(const SharedBytes& rows, const std::vector<DeletionRequest>& deletions) {
   bool is_covered = false;
   visit_batch_rows_while(rows, [&](const Row& row) {
@@ -75,11 +104,28 @@ BranchRecovery::BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& de
 Task<> BranchRecovery::recover_parts() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
+    abandon_returned_files();
     while (!core_.log.get_abandoned_parts().empty()) {
+      const PartId id = core_.log.get_abandoned_parts().front().part.id;
       if (!co_await recover_part(core_.log.get_abandoned_parts().front())) {
         co_await sleep_for(core_.context.runtime, kRetryDelay);
+      } else if (std::ranges::count(core_.log.get_state().lost_parts, id, &LoggedPart::id) > 0 && !is_abandoned(id)) {
+        core_.parts.discard_unlogged_part(id);
       }
     }
+  }
+}
+
+bool BranchRecovery::is_abandoned(PartId id) const {
+  return std::ranges::any_of(core_.log.get_abandoned_parts(),
+                             [id](const AbandonedPart& abandoned) { return abandoned.part.id == id; });
+}
+
+void BranchRecovery::abandon_returned_files() {
+  for (const LoggedPart& lost : core_.log.get_state().lost_parts) {
+    if (!core_.parts.find_file(lost.id) || is_abandoned(lost.id)) continue;
+    core_.log.abandon_lost_copy(lost, lost);
+    core_.parts.get_mask_signal().notify_all();
   }
 }
 
@@ -93,7 +139,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
     co_return Ok{};
   }
   VisiblePart held{part, core_.parts.find_file(part.id)};
-  if (!held.file) co_return handle_read_error(abandoned, {ErrorCode::kNotFound, "its file is missing"});
+  if (!held.file) co_return co_await handle_read_error(held, make_error(ErrorCode::kNotFound, "its file is missing"));
   const Status has_mask = core_.masks.attach_masks({&held, 1});
   if (!has_mask && core_.parts.find_file(part.mask->file_id)) co_return has_mask;
   abandoned.lacks_deletions |= !has_mask;
@@ -101,7 +147,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   BlockRange blocks{abandoned.next_block, part.blocks.last};
   Result<BlockMatches> matches = BlockMatches{};
   if (point.is_lower_bound) matches = co_await core_.block_comparison.compare_blocks(held, blocks);
-  if (!matches) co_return handle_read_error(abandoned, matches.get_error());
+  if (!matches) co_return co_await handle_read_error(held, matches.get_error());
   core_.log.advance_branch_point(matches->last_shared_block);
   point = core_.log.get_abandoned_parts().front().branch_point;
 
@@ -111,11 +157,16 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
     blocks.last = std::min(part.blocks.last, blocks.first + (kRowsPerPass / rows_per_block));
     auto requests = co_await run_work(context.runtime, WorkClass::kTransfer,
                                       std::bind_front(extract_blocks, std::ref(context.file_system), held, blocks));
-    if (!requests) co_return handle_read_error(abandoned, requests.get_error());
+    if (!requests) co_return co_await handle_read_error(held, requests.get_error());
+    KeySearch search;
+    for (const AppendBlockRequest& request : *requests) search.keys.insert(request.keys.begin(), request.keys.end());
     for (size_t index = 0; index < requests->size(); ++index) {
       const BlockNumber block = blocks.first + index;
       if (matches->common_blocks.contains(block)) continue;
-      const Status status = co_await recover_block(std::move((*requests)[index]), block, abandoned);
+      AppendBlockRequest& request = (*requests)[index];
+      describe_block(request, block, abandoned);
+      if (request.keys.empty() && !has_row(request.rows)) continue;
+      const Status status = co_await recover_block(std::move(request), block, part.id, search);
       if (!status) co_return status;
     }
     core_.log.record_recovery(blocks.last);
@@ -123,12 +174,24 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   co_return Ok{};
 }
 
-Status BranchRecovery::handle_read_error(const AbandonedPart& abandoned, const Error& error) {
-  if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) return error;
-  spdlog::error("shard {}: cannot recover part {} of an abandoned branch: {}", core_.shard,
-                format_part_name(abandoned.part), error.message);
-  core_.log.record_recovery(abandoned.part.blocks.last);
-  return Ok{};
+Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
+  const LoggedPart& part = held.part;
+  if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
+  // No replica has a better copy of a lost part.
+  if (error.code == ErrorCode::kCorrupt && find_lost_part(core_.log.get_state(), part.blocks.first) != nullptr) {
+    const auto bytes = co_await run_work(core_.context.runtime, WorkClass::kTransfer,
+                                         [&file_system = core_.context.file_system, held] {
+                                           return SharedBytes(read_whole_file(file_system, held.file->path));
+                                         });
+    if (!bytes) co_return bytes.get_error();
+    const Status status = co_await core_.context.quarantine.add_block(
+        fmt::format("{}-damaged-{:016x}", core_.shard, part.id), part.max_insert_time_ns, *bytes);
+    if (!status) co_return status;
+  }
+  spdlog::error("shard {}: cannot recover part {} of an abandoned branch: {}", core_.shard, format_part_name(part),
+                error.message);
+  core_.log.record_recovery(part.blocks.last);
+  co_return Ok{};
 }
 
 bool BranchRecovery::has_expired(int64_t insert_time_ns) const {
@@ -136,29 +199,76 @@ bool BranchRecovery::has_expired(int64_t insert_time_ns) const {
   return retention > 0s && core_.log.get_time_bounds().min_time_ns - insert_time_ns > retention.count();
 }
 
-Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumber block,
-                                           const AbandonedPart& abandoned) {
-  NodeContext& context = core_.context;
-  const PartId part = abandoned.part.id;
+void BranchRecovery::describe_block(AppendBlockRequest& request, BlockNumber block,
+                                    const AbandonedPart& abandoned) const {
   const BranchPoint& point = abandoned.branch_point;
   request.shard = core_.shard;
   request.epoch = core_.log.get_epoch();
+  request.branch_epoch = abandoned.branch_end.epoch;
   request.branch_point = {point.last_block};
+  // A lost part holds no retry, but any later block may, even a common one.
+  const LoggedPart* const lost = find_lost_part(core_.log.get_state(), block);
+  if (lost != nullptr && lost->blocks.first <= point.last_block + 1) request.branch_point = {lost->blocks.last};
   request.fence_version = find_block_version(point.fences, block);
   // Without keys the block is quarantined, so that no deleted line is appended.
   if (abandoned.lacks_deletions) request.keys.clear();
   // The kept log may have given the version of a fence that only this branch has to another change.
   if (request.fence_version > std::max(find_block_version(point.fences, point.last_block), point.common_fence_version))
     request.keys.clear();
-  const std::shared_ptr<const ClusterMap> map = context.directory.get_map();
-  if (map->nodes.at(context.node.value).state == NodeState::kRemoved) request.quarantine_id = {block, part};
-  Result<bool> is_stored = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no replica", core_.shard);
-  for (const NodeId node : get_placement(*map, core_.shard).replicas) {
-    if (!is_stored) is_stored = co_await call_node(context.network, node, request, {.timeout = kAppendTimeout});
+}
+
+Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumber block, PartId part,
+                                           KeySearch& search) {
+  NodeContext& context = core_.context;
+  Result<bool> is_stored = co_await send_block(request);
+  if (is_stored && !*is_stored) is_stored = co_await resend_block(request, search);
+  if (is_stored && !*is_stored &&
+      context.directory.get_map()->nodes.at(context.node.value).state == NodeState::kRemoved) {
+    request.quarantine_id = {block, part};
+    is_stored = co_await send_block(request);
   }
   if (!is_stored) co_return is_stored.get_error();
   if (*is_stored) co_return Ok{};
   co_return co_await quarantine_block(std::move(request), block, part);
+}
+
+Task<Result<bool>> BranchRecovery::send_block(AppendBlockRequest request) {
+  Result<bool> is_stored = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no replica", core_.shard);
+  const ReplicaSet replicas = core_.context.get_placement(core_.shard).replicas;
+  for (const NodeId node : replicas) {
+    if (!is_stored) is_stored = co_await call_node(core_.context.network, node, request, {.timeout = kAppendTimeout});
+  }
+  co_return is_stored;
+}
+
+// The receiver's index may not reach back to the fork, but the parts often still have those keys.
+Task<Result<bool>> BranchRecovery::resend_block(AppendBlockRequest request, KeySearch& search) {
+  const ShardLog& log = core_.log;
+  const BlockRange range{request.branch_point.last_block + 1, log.get_state().blocks.last};
+  if (range.last < range.first + core_.context.options.deduplication_blocks || !may_append(log.get_state(), request) ||
+      failed_search_ == std::pair(log.get_generation(), range.first)) {
+    co_return false;
+  }
+  if (search.generation != log.get_generation() || range.first < search.range.first) {
+    search.generation = log.get_generation();
+    search.range = range;
+    search.blocks = co_await deduplicator_.search_stored_keys(range, search.keys);
+  }
+  if (!search.blocks) {
+    if (search.blocks.get_error().code == ErrorCode::kNotFound)
+      failed_search_ = {*search.generation, search.range.first};
+    co_return false;
+  }
+  std::vector<BlockNumber> blocks;
+  for (const BatchKey& key : request.keys) {
+    if (search.blocks->contains(key)) blocks.push_back(search.blocks->at(key));
+  }
+  if (!blocks.empty()) {
+    co_return has_all_batches(log.get_state(), request, blocks) &&
+        std::ranges::max(blocks) <= log.get_chain().find_last_block(log.get_quorum_durable_position());
+  }
+  request.branch_point = {search.range.last};
+  co_return co_await send_block(std::move(request));
 }
 
 Task<Status> BranchRecovery::quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part) {
@@ -189,13 +299,11 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
     for (const BatchKey& key : request.keys) {
       if (const auto block = deduplicator_.find_block(key)) blocks.push_back(*block);
     }
-    const RoutingState& routing = core_.log.get_state().routing;
-    if (!blocks.empty() && blocks.size() == request.keys.size() &&
-        find_block_version(routing.fences, std::ranges::max(blocks)) <= request.fence_version) {
+    if (has_all_batches(core_.log.get_state(), request, blocks)) {
       status = co_await quorum_.confirm_blocks({std::ranges::min(blocks), std::ranges::max(blocks)}, deadline);
       co_return status ? Result<bool>(true) : status.get_error();
     }
-    if (!blocks.empty() || request.keys.empty() || request.fence_version != routing.get_fence_version() ||
+    if (!blocks.empty() || !may_append(core_.log.get_state(), request) ||
         !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
       co_return false;
     }

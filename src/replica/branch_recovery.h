@@ -1,6 +1,7 @@
 // Recovers the blocks of a branch that restore-log did not keep, such as that of a replica that was given up and has
 // returned. They may have been acknowledged. The holder sends each block to a replica, which appends it unless the kept
-// history has some of its batch keys; the holder then quarantines it. Both sides are here.
+// history has some of its batch keys; the holder then quarantines it. A copy of a part that the log has given up as
+// lost counts as such a branch. Both sides are here.
 #pragma once
 
 #include "replica/deduplicator.h"
@@ -26,6 +27,8 @@ struct AppendBlockRequest {
   RoutingVersion fence_version;
   // Set by a removed node, whose quarantine no status would report. The receiver then quarantines the block itself.
   std::optional<std::pair<BlockNumber, PartId>> quarantine_id;
+  // The epoch of the abandoned branch.
+  Epoch branch_epoch;
 };
 
 class BranchRecovery {
@@ -35,12 +38,27 @@ class BranchRecovery {
   Task<Result<bool>> serve_append(AppendBlockRequest request);
 
  private:
+  // Where the kept history has the batch keys of a group of blocks, before the deduplication window too.
+  struct KeySearch {
+    std::set<BatchKey> keys;
+    // Of the log that was searched. Absent until a block needs the search.
+    std::optional<uint64_t> generation;
+    BlockRange range;
+    Result<std::map<BatchKey, BlockNumber>> blocks = Error{};
+  };
+
   Task<> recover_parts();
+  bool is_abandoned(PartId id) const;
+  void abandon_returned_files();
   Task<Status> recover_part(AbandonedPart abandoned);
-  // Ends the recovery of a file that is damaged or gone. Returns any other error.
-  Status handle_read_error(const AbandonedPart& abandoned, const Error& error);
+  // Ends the recovery of a file that is damaged or gone. Yields any other error.
+  Task<Status> handle_read_error(VisiblePart held, Error error);
   bool has_expired(int64_t insert_time_ns) const;
-  Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, const AbandonedPart& abandoned);
+  void describe_block(AppendBlockRequest& request, BlockNumber block, const AbandonedPart& abandoned) const;
+  Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part, KeySearch& search);
+  // These yield what the reply to an AppendBlockRequest does.
+  Task<Result<bool>> send_block(AppendBlockRequest request);
+  Task<Result<bool>> resend_block(AppendBlockRequest request, KeySearch& search);
   Task<Status> quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part);
   Task<Result<bool>> append_block(AppendBlockRequest request);
   Task<Result<Proposal>> build_proposal(AppendBlockRequest request);
@@ -49,6 +67,8 @@ class BranchRecovery {
   ShardCore& core_;
   Quorum& quorum_;
   Deduplicator& deduplicator_;
+  // The generation and the first block of a search that would fail again.
+  std::pair<uint64_t, BlockNumber> failed_search_;
   TaskScope tasks_;
 };
 

@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <limits>
 
+#include "shard_state/lost_parts.h"
+
 namespace wintrail {
 namespace {
 
 constexpr Duration kReadKeysTimeout = 3s;
 // About 1 MB, so that no reply stalls an event loop or a connection.
 constexpr uint64_t kPageKeyCount = 1 << 16;
+// Bounds the work of a search, which each group of a returning machine's blocks repeats.
+constexpr uint64_t kMaxSearchedKeyCount = 1 << 26;
 // A longer range is a whole window or a long catch-up. A shorter one must not queue behind the transfers of parts.
 constexpr uint64_t kMaxInteractiveBlockCount = 64;
 
@@ -78,8 +82,9 @@ Task<Status> Deduplicator::complete_index() {
 
 std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
   const auto block = index_->keys.find_block(key);
-  // The rows of a dropped block are gone, so a retry must store them again.
-  return block && *block >= core_.log.get_state().blocks.first ? block : std::nullopt;
+  // The rows of a dropped or lost block are gone, so a retry must store them again.
+  const ShardState& state = core_.log.get_state();
+  return block && *block >= state.blocks.first && find_lost_part(state, *block) == nullptr ? block : std::nullopt;
 }
 
 BlockNumber Deduplicator::get_first_indexed_block() const {
@@ -97,6 +102,33 @@ void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std:
   index_->insert_times.emplace_back(block, std::min(insert_time_ns, core_.log.get_time_bounds().max_time_ns));
   index_->last_block = block;
   expire_keys();
+}
+
+Task<Result<std::map<BatchKey, BlockNumber>>> Deduplicator::search_stored_keys(BlockRange range,
+                                                                               std::set<BatchKey> keys) {
+  const ShardState& state = core_.log.get_state();
+  const uint64_t generation = core_.log.get_generation();
+  std::map<BatchKey, BlockNumber> found_blocks;
+  for (uint64_t page_count = 0; !range.empty(); ++page_count) {
+    if (page_count * kPageKeyCount >= kMaxSearchedKeyCount)
+      co_return make_error(ErrorCode::kNotFound, "the blocks have over {} batch keys", kMaxSearchedKeyCount);
+    const auto page = co_await collect_keys(std::vector(1, range), {BlockNumber(0), INT64_MIN});
+    if (!page) co_return page.get_error();
+    if (generation != core_.log.get_generation()) co_return make_error(ErrorCode::kReplicaLost, "the log was replaced");
+    std::set<BlockNumber> read_blocks;
+    for (const BlockKeys& block_keys : page->blocks) {
+      const BlockNumber block(block_keys.block_index);
+      read_blocks.insert(block);
+      for (const BatchKey& key : block_keys.keys) {
+        if (keys.contains(key) && find_lost_part(state, block) == nullptr) found_blocks[key] = block;
+      }
+    }
+    for (; range.first <= page->last_block.value_or(range.last); range.first = range.first + 1) {
+      if (!read_blocks.contains(range.first) && find_lost_part(state, range.first) == nullptr)
+        co_return make_error(ErrorCode::kNotFound, "the batch keys of block {} have expired", range.first);
+    }
+  }
+  co_return found_blocks;
 }
 
 Task<Result<HeldKeys>> Deduplicator::serve_keys(NodeId sender, ReadKeysRequest request) {
@@ -240,10 +272,7 @@ Task<Result<std::vector<BlockKeys>>> Deduplicator::salvage_keys(BlockRange range
     // so the clocks end the wait.
     const Duration remaining_time = Duration(part.max_insert_time_ns - core_.log.get_time_bounds().min_time_ns) +
                                     core_.context.options.deduplication_time;
-    const bool is_loss_accepted = std::ranges::any_of(core_.log.get_state().epoch_starts, [&](const EpochStart& start) {
-      return part.blocks.last <= start.last_lost_block;
-    });
-    if (remaining_time > 0s && !is_loss_accepted) {
+    if (remaining_time > 0s && !is_loss_accepted(core_.log.get_state(), part.blocks)) {
       co_return make_error(ErrorCode::kNotEnoughReplicas,
                            "no replica holds the batch keys of blocks {} to {} of shard {}, so it cannot recognise "
                            "retries until a copy returns or {} s have passed",

@@ -34,6 +34,9 @@ class Deduplicator {
   // Frees the index; the next complete_index builds it again.
   void reset_index();
 
+  // Yields the last block in `range` of each of `keys`, from the parts instead of the index. Fails with kNotFound if a
+  // merge has dropped the keys of any block in `range`, or if there are too many.
+  Task<Result<std::map<BatchKey, BlockNumber>>> search_stored_keys(BlockRange range, std::set<BatchKey> keys);
   Task<Result<HeldKeys>> serve_keys(NodeId sender, ReadKeysRequest request);
 
  private:

@@ -6,14 +6,27 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kRepairInterval = 3s;
+// A listing costs a system call for each part.
+constexpr Duration kRescanInterval = 30s;
 
-Task<> restore_vanished_files(ShardCore& core) {
-  if (!co_await core.log.restore_missing_file()) co_return;
-  spdlog::error("shard {}: the local log in {} was moved or replaced; writing it again", core.shard, core.path);
-  const auto ids = co_await core.directory.list_file_ids();
-  if (!ids) co_return;
-  for (const PartFileStatus& file : core.parts.list_files()) {
-    if (!ids->contains(file.id)) core.verifier.report_suspect_part(file.id);
+Task<> reconcile_files(ShardCore& core) {
+  // A file that is complete only later may be absent from the listing.
+  const std::vector<PartFileStatus> held_files = core.parts.list_files();
+  auto changes = co_await core.directory.rescan_files();
+  if (!changes) co_return;
+  for (const PartFileStatus& file : held_files) {
+    if (!changes->absent_paths.contains(file.path)) continue;
+    if (const auto held = core.parts.find_file(file.id);
+        held && held->path == file.path && !file.is_logged &&
+        std::ranges::count(changes->added_files, file.id, &std::pair<PartId, FoundFile>::first) > 0) {
+      core.parts.discard_unlogged_part(file.id);
+    }
+    co_await core.verifier.verify_held_part(file.id);
+  }
+  for (auto& [id, found] : changes->added_files) {
+    // The PartSet keeps it unless it has another copy.
+    found.file->is_kept = false;
+    core.parts.add_unlogged_part(id, std::move(found), std::nullopt);
   }
 }
 
@@ -38,9 +51,15 @@ Task<> free_space_for_fetches(ShardCore& core) {
 }  // namespace
 
 Task<> repair_disk(ShardCore& core) {
-  while (true) {
+  for (TimePoint scan_time = core.context.get_time();;) {
     co_await sleep_for(core.context.runtime, kRepairInterval);
-    co_await restore_vanished_files(core);
+    const bool was_displaced = co_await core.log.restore_missing_file();
+    if (was_displaced)
+      spdlog::error("shard {}: the local log in {} was moved or replaced; writing it again", core.shard, core.path);
+    if (was_displaced || core.context.get_time() >= scan_time + kRescanInterval) {
+      co_await reconcile_files(core);
+      scan_time = core.context.get_time();
+    }
     co_await free_space_for_fetches(core);
   }
 }

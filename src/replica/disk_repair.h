@@ -1,4 +1,4 @@
-// What a running replica does when its directory has vanished, or when obsolete files leave no room for a fetch.
+// What a running replica does when files have vanished or returned, or when obsolete files leave no room for a fetch.
 #pragma once
 
 #include "replica/shard_core.h"

@@ -40,6 +40,8 @@ struct LogFileHeader {
   std::deque<AbandonedPart> abandoned_parts;
   // False in the files of earlier releases.
   bool has_append_markers = false;
+  // See ShardLog::get_block_times.
+  std::map<BlockNumber, Duration> block_ages;
 };
 
 struct LogFileContents {

@@ -17,6 +17,12 @@ struct FoundFiles {
   std::map<PartId, FoundFile> partial;
 };
 
+struct DirectoryChanges {
+  std::vector<std::pair<PartId, FoundFile>> added_files;
+  // The paths that an OwnedFile names, but that do not exist.
+  std::set<std::string> absent_paths;
+};
+
 class PartDirectory {
  public:
   PartDirectory(NodeContext& context, std::string path);
@@ -26,6 +32,9 @@ class PartDirectory {
 
   // Creates the directory if needed. Of several files for one id, only the newest is kept.
   Task<Result<FoundFiles>> scan_files();
+  // Takes over the part files that no OwnedFile has named since the previous call, such as those of a directory that
+  // has returned. Each gets a new name, because a deletion may still be queued for its old one.
+  Task<Result<DirectoryChanges>> rescan_files();
   // The writer continues `partial` if that has a file. Its files are deleted unless they are marked as kept.
   std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {},
                                               WriteMode mode = WriteMode::kBulk);
@@ -42,6 +51,8 @@ class PartDirectory {
 
  private:
   std::shared_ptr<OwnedFile> make_file(PartId id, bool is_temporary);
+  std::shared_ptr<OwnedFile> register_file(const std::string& name, bool is_kept);
+  std::set<std::string> list_owned_paths();
 
   NodeContext& context_;
   std::string path_;
@@ -49,6 +60,10 @@ class PartDirectory {
   std::shared_ptr<DeletionQueue> deletions_;
   uint64_t next_sequence_number_ = 0;
   std::vector<std::pair<PartId, std::weak_ptr<PartFileWriter>>> writers_;
+  std::vector<std::weak_ptr<OwnedFile>> files_;
+  std::set<std::string> unowned_names_;
+  // A listing may miss both names of a file that is being renamed.
+  Semaphore rename_lock_{context_.runtime, 1};
   TimePoint cached_until_;
 };
 

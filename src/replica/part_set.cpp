@@ -23,7 +23,9 @@ void PartSet::on_entry_applied(const LogEntry& entry) {
   if (entry.type != EntryType::kCreatePart && log_.get_state().deletion_log.is_pending()) {
     mask_release_position_ = log_.get_position();
   }
-  const bool has_part = entry.type == EntryType::kCreatePart || entry.type == EntryType::kMergeParts;
+  if (entry.type == EntryType::kReplaceLostPart) demote_parts(entry.part.blocks);
+  const bool has_part = entry.type == EntryType::kCreatePart || entry.type == EntryType::kMergeParts ||
+                        entry.type == EntryType::kReplaceLostPart;
   if (has_part || entry.type == EntryType::kDropRange) erase_missing_parts(entry.part.blocks);
   if (entry.type == EntryType::kDropRange) {
     cleanups_.push_back({log_.get_position(), {BlockNumber(0), entry.part.blocks.last}});
@@ -34,16 +36,9 @@ void PartSet::on_entry_applied(const LogEntry& entry) {
 }
 
 void PartSet::on_state_replaced(const std::vector<LoggedPart>& superseded_parts) {
-  for (auto& [blocks, held] : logged_) unlogged_[held.part.id] = {{std::move(held.file), held.part.summary.byte_count}};
-  // The new chain may not name a quarantined part, or may name it for other blocks.
-  for (auto& [id, quarantined] : std::exchange(quarantined_, {})) {
-    const HeldPart& held = quarantined.held;
-    if (!unlogged_.try_emplace(id, FoundFile{held.file, held.part.summary.byte_count}).second)
-      held.file->is_kept = false;
-  }
+  // The new chain may not name a held part, or may name it for other blocks.
+  demote_parts({BlockNumber(0), kMaxBlock});
   for (auto& [id, unlogged] : unlogged_) unlogged.last_position.reset();
-  logged_.clear();
-  logged_ranges_.clear();
   missing_.clear();
   cleanups_.clear();
   const ShardState& state = log_.get_state();
@@ -211,6 +206,13 @@ std::vector<VisiblePart> PartSet::find_cover(BlockRange range) const {
   return cover;
 }
 
+std::vector<LoggedPart> PartSet::list_copies(BlockRange range) const {
+  std::vector<LoggedPart> parts;
+  for (const VisiblePart& held : find_cover(range)) parts.push_back(held.part);
+  for (const HeldPart& held : list_quarantined_parts(range)) parts.push_back(held.part);
+  return parts;
+}
+
 std::vector<BlockRange> PartSet::find_gaps(BlockRange range, size_t max_count) const {
   std::vector<BlockRange> gaps;
   const auto add_gap = [&](BlockRange gap) {
@@ -261,6 +263,18 @@ bool PartSet::promote_unlogged_part(const LoggedPart& part) {
   found.file->is_kept = false;
   add_logged_part(part, found.file);
   return true;
+}
+
+void PartSet::demote_parts(BlockRange range) {
+  const auto demote_part = [&](const HeldPart& held) {
+    if (!range.contains(held.part.blocks)) return false;
+    if (!unlogged_.try_emplace(held.part.id, FoundFile{held.file, held.part.summary.byte_count}).second)
+      held.file->is_kept = false;
+    logged_ranges_.erase(held.part.id);
+    return true;
+  };
+  std::erase_if(logged_, [&](const auto& entry) { return demote_part(entry.second); });
+  std::erase_if(quarantined_, [&](const auto& entry) { return demote_part(entry.second.held); });
 }
 
 void PartSet::erase_missing_parts(BlockRange range) {
@@ -315,6 +329,7 @@ void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position
   if (gc_position < mask_release_position_) return;
   const ShardState& state = log_.get_state();
   auto needed_files = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
+  for (const LoggedPart& lost : state.lost_parts) needed_files.emplace(lost.id, lost);
   for (const AbandonedPart& abandoned : log_.get_abandoned_parts()) {
     needed_files.emplace(abandoned.part.id, abandoned.part);
     needed_files.merge(list_mask_files({&abandoned.part, 1}));

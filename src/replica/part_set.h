@@ -8,7 +8,7 @@
 //   as it does below once two peers hold every missing part;
 // - it is unlogged and can no longer be committed, and no target part is missing, or two peers hold them all. The log
 //   has then passed its last position, or dropped some of its blocks. Abandoned parts stay, and count as missing
-//   ones do.
+//   ones do. Only BranchRecovery deletes the file of a lost part.
 //
 // A mask file counts as unlogged, and is kept while a target part refers to it. A part that a rewrite has replaced
 // becomes unlogged too.
@@ -87,6 +87,7 @@ class PartSet : public LogObserver {
   const std::map<BlockNumber, MissingPart>& get_missing_parts() const { return missing_; }
   bool is_missing(const LoggedPart& part) const;
   std::vector<VisiblePart> find_cover(BlockRange range) const override;
+  std::vector<LoggedPart> list_copies(BlockRange range) const override;
   // The unexpired blocks of `range` that no held logged part covers, up to `max_count` ranges.
   std::vector<BlockRange> find_gaps(BlockRange range, size_t max_count = SIZE_MAX) const;
   bool holds_blocks(BlockRange range) const { return find_gaps(range, 1).empty(); }
@@ -125,6 +126,8 @@ class PartSet : public LogObserver {
 
   // Returns false if no file of the right size is waiting under the part's id.
   bool promote_unlogged_part(const LoggedPart& part);
+  // Makes the logged and quarantined parts inside `range` unlogged.
+  void demote_parts(BlockRange range);
   void erase_missing_parts(BlockRange range);
   void update_masked_parts(const LogEntry& entry);
   // Returns false if a held part with the same blocks is no older than `part`.

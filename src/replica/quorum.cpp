@@ -1,5 +1,7 @@
 #include "replica/quorum.h"
 
+#include "shard_state/lost_parts.h"
+
 namespace wintrail {
 namespace {
 
@@ -220,6 +222,10 @@ Task<Status> Quorum::confirm_locally(ChainPoint point, BlockRange blocks, TimePo
     if (const Status status = co_await core_.follower.wait_for_map_lease(); !status) co_return status;
   }
   if (const Status status = log.check_participation(); !status) co_return status;
+  if (!blocks.empty() && (find_lost_part(log.get_state(), blocks.first) != nullptr ||
+                          find_lost_part(log.get_state(), blocks.last) != nullptr))
+    co_return make_error(ErrorCode::kDataUnavailable, "blocks {} to {} have lost their rows", blocks.first,
+                         blocks.last);
   if (is_durable && history == std::pair(log.get_epoch(), log.get_generation())) co_return Ok{};
   co_return make_error(ErrorCode::kReplicaBehind, "position {} or blocks {} to {} are not on its disk", point.position,
                        blocks.first, blocks.last);

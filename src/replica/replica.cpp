@@ -27,6 +27,7 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       membership_(core_, quorum_),
       retention_(core_, quorum_),
       recovery_(core_, quorum_, deduplicator_),
+      lost_part_replacer_(core_, quorum_),
       snapshots_(core_),
       deletion_verifier_(core_, quorum_),
       open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {
@@ -92,6 +93,10 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
 
 Task<Result<bool>> Replica::serve_request(NodeId /*sender*/, AppendBlockRequest request) {
   return recovery_.serve_append(std::move(request));
+}
+
+Task<Result<bool>> Replica::serve_request(NodeId sender, CheckLostPartRequest request) {
+  return lost_part_replacer_.serve_check(sender, std::move(request));
 }
 
 Task<Result<BlockDigests>> Replica::serve_request(NodeId /*sender*/, CompareBlockRequest request) {

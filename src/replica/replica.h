@@ -6,6 +6,7 @@
 #include "replica/branch_recovery.h"
 #include "replica/deletion_verifier.h"
 #include "replica/inserter.h"
+#include "replica/lost_part_replacer.h"
 #include "replica/membership_changer.h"
 #include "replica/merger.h"
 #include "replica/part_sender.h"
@@ -29,6 +30,7 @@ class Replica {
   Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
   Task<Result<LogReport>> serve_request(NodeId sender, FenceLogRequest request);
   Task<Result<bool>> serve_request(NodeId sender, AppendBlockRequest request);
+  Task<Result<bool>> serve_request(NodeId sender, CheckLostPartRequest request);
   Task<Result<BlockDigests>> serve_request(NodeId sender, CompareBlockRequest request);
   Task<Result<RoutingVersion>> serve_request(NodeId sender, ChangeRoutingRequest request);
   Task<Result<KeyFilter>> serve_request(NodeId sender, ReadKeyFilterRequest request);
@@ -65,6 +67,7 @@ class Replica {
   MembershipChanger membership_;
   RetentionEnforcer retention_;
   BranchRecovery recovery_;
+  LostPartReplacer lost_part_replacer_;
   SnapshotSource snapshots_;
   DeletionVerifier deletion_verifier_;
   Status open_status_;

@@ -48,7 +48,9 @@ class ShardRestore {
     const LogChain chain(reports_.at(preview.get_source()).checkpoint);
     is_store_log_initial_ = is_matching && head && head->point == chain.get_state().head &&
                             is_initial_log(chain, *environment_.directory.get_map());
-    if (is_matching && head && !is_waiting_for_missing_node(preview)) {
+    // Only a StartEpoch can record the consent to the loss of a part.
+    const bool accepts_lost_part = consent_.allows_data_loss && !preview.check_kept_parts();
+    if (is_matching && head && !accepts_lost_part && !is_waiting_for_missing_node(preview)) {
       co_return ShardRestoreReport{shard_, false, head->epoch, head->point.position};
     }
     check_consent(preview);

@@ -12,6 +12,8 @@ constexpr Duration kMaxStageTime = 10min;
 // The same while something waits for such a file to go: a deletion, or a fetch that needs its space.
 constexpr Duration kMaxAwaitedStageTime = 5s;
 constexpr Duration kConfirmationTimeout = 2s;
+// A restart takes at most this much from the age of a block.
+constexpr Duration kMaxAgeSaveInterval = 1min;
 
 }  // namespace
 
@@ -65,7 +67,7 @@ void RetentionEnforcer::observe_future_parts() {
   if (!core_.log.knows_peer_clock()) return;
   const ShardState& state = core_.log.get_state();
   if (observations_.log_generation != core_.log.get_generation()) observations_ = {core_.log.get_generation()};
-  auto& times = observations_.times;
+  auto times = core_.log.get_block_times();
   times.erase(times.begin(), times.lower_bound(state.blocks.first));
   const int64_t future_time_ns = core_.log.get_time_bounds().min_time_ns + kMaxClockDifference.count();
   const BlockRange new_blocks{std::exchange(observations_.last_block, state.blocks.last) + 1, state.blocks.last};
@@ -73,10 +75,14 @@ void RetentionEnforcer::observe_future_parts() {
   // Bounds the number of observations while a clock stays wrong.
   const Duration interval = core_.context.get_expected_retention() / kRetentionPrecision;
   for (const LoggedPart& part : find_target_parts(state, new_blocks)) {
-    if (part.max_insert_time_ns <= future_time_ns) continue;
+    if (part.max_insert_time_ns <= future_time_ns || times.lower_bound(part.blocks.last) != times.end()) continue;
     if (times.size() > 1 && now - std::next(times.rbegin())->second < interval) times.erase(std::prev(times.end()));
     times.emplace(part.blocks.last, now);
   }
+  const bool is_save_due = times.size() > core_.log.get_block_times().size() ||
+                           (!times.empty() && now - observations_.save_time >= std::min(interval, kMaxAgeSaveInterval));
+  if (is_save_due) observations_.save_time = now;
+  core_.log.set_block_times(std::move(times), is_save_due);
 }
 
 std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<int64_t> peer_time_ns) const {
@@ -85,8 +91,8 @@ std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<
   if (retention == 0s) return {};
   const int64_t own_time_ns = context.runtime.get_unix_time_ns();
   ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
-  for (const auto& [last_block, time] : observations_.times) {
-    if (observations_.log_generation != core_.log.get_generation() || context.get_time() - time < retention) break;
+  for (const auto& [last_block, time] : core_.log.get_block_times()) {
+    if (context.get_time() - time < retention) break;
     evidence.last_aged_block = last_block;
   }
   return select_expired_parts(core_.log.get_state().parts, retention, evidence);

@@ -1,7 +1,6 @@
 // Keeps the retention in the log, and appends the DropRange entries that expire old parts and abandoned staged files.
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "replica/quorum.h"
@@ -20,8 +19,8 @@ class RetentionEnforcer {
     uint64_t log_generation = 0;
     // The blocks up to this one have been examined.
     BlockNumber last_block;
-    // The blocks up to each key existed at that time.
-    std::map<BlockNumber, TimePoint> times;
+    // When the ages of ShardLog::get_block_times were last saved.
+    TimePoint save_time;
   };
 
   Task<> enforce_retention();

@@ -15,6 +15,12 @@ constexpr size_t kMaxReplyEntryCount = 1024;
 constexpr uint64_t kMinKeptEntryCount = 8;
 constexpr Duration kSaveRetryDelay = 500ms;
 
+// A copy of the lost `blocks` counts as a branch that left the log just before them.
+BranchPoint make_loss_point(const ShardState& state, BlockRange blocks) {
+  const RoutingFences& fences = state.routing.fences;
+  return {blocks.first - 1, fences, find_block_version(fences, blocks.last), /*is_lower_bound=*/true};
+}
+
 }  // namespace
 
 ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& directory, Signal& changed)
@@ -28,6 +34,7 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   auto contents = co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->read_file(); });
   if (!contents) co_return contents.get_error();
   observer_ = &observer;
+  abandoned_parts_ = std::move(contents->header.abandoned_parts);
   const Status replayed = capture_failure([&] {
     chain_ = LogChain(contents->header.checkpoint);
     observer.on_state_replaced(contents->header.superseded_parts);
@@ -38,7 +45,7 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   if (get_epoch() != Epoch(0)) {
     phase_ = contents->header.is_lost ? ReplicaPhase::kVerifyingCheckpoint : ReplicaPhase::kVerifyingLog;
   }
-  abandoned_parts_ = std::move(contents->header.abandoned_parts);
+  for (const auto& [block, age] : contents->header.block_ages) block_times_[block] = context_.get_time() - age;
   provenance_ = contents->header.provenance;
   provenance_.is_incomplete |= contents->is_damaged || get_epoch() == Epoch(0);
   if (!provenance_.last_current_position) provenance_.last_current_position = get_position();
@@ -145,16 +152,40 @@ void ShardLog::advance_branch_point(BlockNumber last_block) {
   }
 }
 
+void ShardLog::abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count) {
+  abandoned_parts_.push_back({part, point, std::max(part.blocks.first, point.last_block + 1),
+                              deleted_row_count > part.get_deleted_row_count(),
+                              EpochPosition(get_epoch(), get_position())});
+  request_rewrite();
+}
+
+void ShardLog::abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost) {
+  abandon_part(copy, make_loss_point(get_state(), lost.blocks), lost.get_deleted_row_count());
+}
+
+void ShardLog::set_block_times(std::map<BlockNumber, TimePoint> times, bool needs_save) {
+  block_times_ = std::move(times);
+  if (needs_save) request_rewrite();
+}
+
 void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& point) {
   if (point) {
     for (const VisiblePart& held : observer_->find_cover({point->last_block + 1, get_state().blocks.last})) {
       if (std::ranges::count(chain.get_state().parts, held.part.id, &LoggedPart::id) > 0) continue;
-      abandoned_parts_.push_back({held.part, *point, std::max(held.part.blocks.first, point->last_block + 1),
-                                  count_deleted_rows(get_state(), held.part.blocks) > held.part.get_deleted_row_count(),
-                                  EpochPosition(get_epoch(), get_position())});
+      abandon_part(held.part, *point, count_deleted_rows(get_state(), held.part.blocks));
+    }
+  }
+  const BlockNumber last_common_block = point ? point->last_block : get_state().blocks.last;
+  for (const LoggedPart& lost : chain.get_state().lost_parts) {
+    const BlockRange blocks{lost.blocks.first, std::min(lost.blocks.last, last_common_block)};
+    if (std::ranges::count(get_state().lost_parts, lost.id, &LoggedPart::id) > 0) continue;
+    for (const LoggedPart& copy : observer_->list_copies(blocks)) {
+      abandon_part(copy, make_loss_point(get_state(), blocks),
+                   std::max(lost.get_deleted_row_count(), count_deleted_rows(get_state(), copy.blocks)));
     }
   }
   chain_ = std::move(chain);
+  block_times_.clear();
   ++generation_;
   provenance_.last_current_position = Position(0);
   quorum_durable_position_ = Position(0);
@@ -179,6 +210,10 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
   if (const Status valid = validate_entry(get_state(), entry.entry); !valid) {
     spdlog::error("shard {}: {}", shard_, valid.get_error().message);
     return;
+  }
+  if (entry.entry.type == EntryType::kReplaceLostPart) {
+    const LoggedPart& lost = find_target_parts(get_state(), entry.entry.part.blocks).front();
+    for (const LoggedPart& copy : observer_->list_copies(lost.blocks)) abandon_lost_copy(copy, lost);
   }
   chain_.append_entry(std::move(entry), std::max(context_.options.log_retention_entries, kMinKeptEntryCount));
   for (const NodeId node : get_state().previous_replicas) {
@@ -312,6 +347,7 @@ Task<Status> ShardLog::write_changes() {
   LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost(), observer_->list_superseded_parts()};
   header.provenance = provenance_;
   header.abandoned_parts = abandoned_parts_;
+  for (const auto& [block, time] : block_times_) header.block_ages[block] = context_.get_time() - time;
   return run_work(context_.runtime, WorkClass::kDisk,
                   [file = file_, header = std::move(header)]() mutable { file->rewrite_file(std::move(header)); });
 }

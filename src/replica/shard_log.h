@@ -22,6 +22,8 @@ class LogObserver {
   virtual std::vector<LoggedPart> list_superseded_parts() const = 0;
   // The outermost held logged parts that overlap `range`, in block order.
   virtual std::vector<VisiblePart> find_cover(BlockRange range) const = 0;
+  // Those, and then the logged parts inside `range` whose files have failed a read.
+  virtual std::vector<LoggedPart> list_copies(BlockRange range) const = 0;
 };
 
 class ShardLog {
@@ -91,9 +93,11 @@ class ShardLog {
   void record_stored_position(std::optional<StoreIncarnation> incarnation, Position position);
   // Makes `epoch` the epoch of the chain as it stands.
   void enter_epoch(Epoch epoch);
-  // The held parts with blocks after `point` become abandoned parts.
+  // The held parts with blocks after `point`, or with blocks that `chain` has lost, become abandoned parts.
   void replace_chain(LogChain chain, const std::optional<BranchPoint>& point);
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
+  // Makes `copy`, whose file has rows of the part `lost`, an abandoned part.
+  void abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost);
   // The blocks of the first abandoned part have been handled up to `last_block`.
   void record_recovery(BlockNumber last_block);
   // The branch of the first abandoned part equals the kept history up to `last_block`.
@@ -103,6 +107,10 @@ class ShardLog {
   void clear_fence();
   // Applies `entry` if it directly follows the head and the log is not fenced.
   void apply_committed_entry(EncodedEntry entry);
+
+  // The blocks up to each key existed at that time. The file keeps their ages, which omit the time between two runs.
+  const std::map<BlockNumber, TimePoint>& get_block_times() const { return block_times_; }
+  void set_block_times(std::map<BlockNumber, TimePoint> times, bool needs_save);
 
   LogExchange make_request_exchange(NodeId peer) const;
   LogExchange make_reply_exchange(const LogExchange& request) const;
@@ -122,6 +130,8 @@ class ShardLog {
 
   LogExchange make_exchange(Position peer_position, size_t max_entry_count) const;
   Position get_stored_position() const;
+  // `deleted_row_count` is the most that the part's blocks may have lost to deletions.
+  void abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count);
   void request_rewrite();
   void update_quorum_durable_position();
   Task<> save_changes();
@@ -139,6 +149,7 @@ class ShardLog {
   ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
   LogProvenance provenance_;
   std::deque<AbandonedPart> abandoned_parts_;
+  std::map<BlockNumber, TimePoint> block_times_;
   TimePoint last_entry_time_;
   StoreIncarnation stored_incarnation_;
   Position stored_position_;

@@ -38,6 +38,7 @@ enum class MessageType : uint8_t {
   kReadMaskFile = 24,
   kVerifyDeletion = 25,
   kCompareBlock = 29,
+  kCheckLostPart = 30,
   kReadKeyFilter = 31,
   // query/
   kShardQuery = 32,

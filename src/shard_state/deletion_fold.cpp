@@ -18,14 +18,6 @@ LoggedDeletion& record_request(DeletionLog& log, const DeletionRequest& request,
   return *deletion;
 }
 
-void add_horizon(std::vector<MaskHorizon>& horizons, MaskHorizon added) {
-  while (!horizons.empty() && horizons.back().max_timestamp_ns <= added.max_timestamp_ns) horizons.pop_back();
-  horizons.push_back(added);
-  if (horizons.size() <= kMaxHorizonCount) return;
-  horizons[0].position = horizons[1].position;
-  horizons.erase(horizons.begin() + 1);
-}
-
 // The highest position up to which every mask has been applied.
 Position find_applied_position(const ShardState& state) {
   Position position = state.deletion_log.last_position;
@@ -36,6 +28,14 @@ Position find_applied_position(const ShardState& state) {
 }
 
 }  // namespace
+
+void add_horizon(std::vector<MaskHorizon>& horizons, MaskHorizon added) {
+  while (!horizons.empty() && horizons.back().max_timestamp_ns <= added.max_timestamp_ns) horizons.pop_back();
+  horizons.push_back(added);
+  if (horizons.size() <= kMaxHorizonCount) return;
+  horizons[0].position = horizons[1].position;
+  horizons.erase(horizons.begin() + 1);
+}
 
 bool is_valid_mask_change(const ShardState& state, const MaskChange& change) {
   const auto parts = find_target_parts(state, change.blocks);

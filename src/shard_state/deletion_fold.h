@@ -8,6 +8,9 @@
 
 namespace wintrail {
 
+// Invalidates the cached results that may hold rows up to `added.max_timestamp_ns`.
+void add_horizon(std::vector<MaskHorizon>& horizons, MaskHorizon added);
+
 bool is_valid_mask_change(const ShardState& state, const MaskChange& change);
 // For an entry with a DeletionStep.
 bool is_valid_deletion_entry(const ShardState& state, const LogEntry& entry);

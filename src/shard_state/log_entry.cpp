@@ -43,6 +43,8 @@ std::string_view get_entry_type_name(EntryType type) {
       return "CompleteDeletion";
     case EntryType::kSetRetention:
       return "SetRetention";
+    case EntryType::kReplaceLostPart:
+      return "ReplaceLostPart";
   }
   return "Unknown";
 }

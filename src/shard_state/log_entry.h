@@ -35,6 +35,7 @@ enum class EntryType : uint8_t {
   kRecordRouting = 10,
   kConfirmRouting = 11,
   kSetRetention = 12,
+  kReplaceLostPart = 13,
 };
 
 // Returns a name such as "CreatePart".
@@ -52,10 +53,12 @@ struct EpochStart {
   BlockNumber last_valid_block;
   // Of the kept log. A later version may have been given up, and then taken by another change.
   RoutingVersion fence_version;
-  // The last block of a part that no replica held, and whose loss the operator has accepted; otherwise 0.
-  BlockNumber last_lost_block;
+  // The parts that no replica held, and whose loss the operator has accepted.
+  std::vector<BlockRange> lost_ranges;
+  // No replica had a log, so the deletions of earlier epochs are unknown.
+  bool is_empty_restart = false;
 
-  // An earlier release drops the last two fields from the checkpoints that it sends.
+  // An earlier release drops the fields from `fence_version` on from the checkpoints that it sends.
   bool operator==(const EpochStart& other) const {
     return position == other.position && last_valid_position == other.last_valid_position &&
            last_valid_block == other.last_valid_block;
@@ -68,8 +71,8 @@ struct LogEntry {
   // Random, so that two proposals never have the same hash.
   uint64_t id = 0;
   EntryType type = EntryType::kCreatePart;
-  // kCreatePart and kMergeParts: the new part. kDropRange: only part.blocks is set, to the expired blocks,
-  // of which there may be none.
+  // kCreatePart, kMergeParts and kReplaceLostPart: the new part. kDropRange: only part.blocks is set, to the expired
+  // blocks, of which there may be none.
   LoggedPart part;
   // kChangeReplicas: the new set. An entry that repeats the current set completes the change before it.
   ReplicaSet replicas;

@@ -145,7 +145,7 @@ Status RestorePlan::check_kept_parts() const {
   if (are_parts_unknown || are_parts_held(get_kept_chain())) return Ok{};
   return make_error(ErrorCode::kNotEnoughReplicas,
                     "the log names a part that only a missing replica can hold; start it, or pass --allow-data-loss, "
-                    "after which queries of this shard fail until that part returns or expires");
+                    "after which queries omit the lines of that part");
 }
 
 std::vector<LoggedPart> RestorePlan::list_key_parts() const {
@@ -178,7 +178,7 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool 
     append_if_valid(chain, {.type = EntryType::kStartEpoch,
                             .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
                                              kept.get_state().routing.get_fence_version(),
-                                             allows_data_loss ? find_last_lost_block(kept) : BlockNumber(0)}}});
+                                             allows_data_loss ? list_lost_ranges(kept) : std::vector<BlockRange>()}}});
   }
   std::set<BatchKey> appended_keys;
   for (const Branch& branch : branches) {
@@ -236,14 +236,17 @@ bool RestorePlan::is_extended(const LogChain& chain) const {
   });
 }
 
-BlockNumber RestorePlan::find_last_lost_block(const LogChain& chain) const {
+std::vector<BlockRange> RestorePlan::list_lost_ranges(const LogChain& chain) const {
   const auto is_held = [this](PartId id) {
     return std::ranges::any_of(reports_, [&](const auto& pair) { return pair.second.held_parts.contains(id); });
   };
-  for (const LoggedPart& part : chain.get_state().parts | std::views::reverse) {
-    if (!is_held(part.id) || (part.mask && !is_held(part.mask->file_id))) return part.blocks.last;
+  std::vector<BlockRange> ranges;
+  for (const LoggedPart& part : chain.get_state().parts) {
+    if (is_held(part.id) && (!part.mask || is_held(part.mask->file_id))) continue;
+    if (ranges.empty() || ranges.back().last + 1 != part.blocks.first) ranges.push_back(part.blocks);
+    ranges.back().last = part.blocks.last;
   }
-  return BlockNumber(0);
+  return ranges;
 }
 
 std::vector<RestorePlan::Branch> RestorePlan::list_branches() const {

@@ -92,8 +92,8 @@ class RestorePlan {
   const LogChain& get_kept_chain() const { return chains_.at(source_); }
   std::optional<ChainPoint> find_agreed_point(Epoch epoch) const;
   bool is_extended(const LogChain& chain) const;
-  bool are_parts_held(const LogChain& chain) const { return find_last_lost_block(chain) == BlockNumber(0); }
-  BlockNumber find_last_lost_block(const LogChain& chain) const;
+  bool are_parts_held(const LogChain& chain) const { return list_lost_ranges(chain).empty(); }
+  std::vector<BlockRange> list_lost_ranges(const LogChain& chain) const;
   std::vector<Branch> list_branches() const;
   // Returns false, and adds none, if the keys of `part` are unknown or one of them is in `keys`.
   bool add_distinct_keys(const LoggedPart& part, std::set<BatchKey>& keys) const;

@@ -28,6 +28,12 @@ bool is_valid_routing(const RoutingState& routing, const LogEntry& entry) {
   return routing.get_progress().covers(progress) && progress.covers(routing.confirmed) && progress != routing.confirmed;
 }
 
+bool is_valid_replacement(const ShardState& state, const LoggedPart& part) {
+  const auto targets = find_target_parts(state, part.blocks);
+  return targets.size() == 1 && part.summary.row_count == 0 &&
+         part == describe_empty_replacement(targets.front(), part.id, part.summary);
+}
+
 bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
   if (entry.previous != state.head || entry.epoch_start.has_value() != (entry.type == EntryType::kStartEpoch)) {
     return false;
@@ -51,6 +57,8 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
       return is_valid_routing(state.routing, entry);
     case EntryType::kSetRetention:
       return entry.retention > state.retention;
+    case EntryType::kReplaceLostPart:
+      return is_valid_replacement(state, entry.part);
     default:
       return false;
   }
@@ -92,6 +100,12 @@ std::span<const LoggedPart> find_target_parts(const ShardState& state, BlockRang
   const auto end = std::partition_point(begin, state.parts.end(),
                                         [&](const LoggedPart& part) { return part.blocks.first <= range.last; });
   return {begin, end};
+}
+
+LoggedPart describe_empty_replacement(const LoggedPart& lost, PartId id, const PartSummary& summary) {
+  LoggedPart part = describe_merged_part({&lost, 1}, id, summary);
+  part.omitted_row_count += lost.get_visible_row_count();
+  return part;
 }
 
 LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, const PartSummary& summary) {
@@ -141,6 +155,13 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
     case EntryType::kDropRange:
       if (!entry.part.blocks.empty()) erase_target_parts(state, entry.part.blocks);
       state.blocks.first = entry.part.blocks.last + 1;
+      std::erase_if(state.lost_parts, [&](const LoggedPart& lost) { return lost.blocks.last < state.blocks.first; });
+      break;
+    case EntryType::kReplaceLostPart:
+      state.lost_parts.push_back(find_target_parts(state, entry.part.blocks).front());
+      state.parts.insert(erase_target_parts(state, entry.part.blocks), entry.part);
+      add_horizon(state.deletion_log.horizons,
+                  {encoded.point.position, state.lost_parts.back().summary.max_timestamp_ns});
       break;
     case EntryType::kChangeReplicas:
       state.previous_replicas = state.previous_replicas.empty() ? state.replicas : ReplicaSet{};

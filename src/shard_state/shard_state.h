@@ -26,6 +26,8 @@ struct ShardState {
   RetentionSetting retention;
   // An earlier release drops these from its checkpoints, so replicas may differ in them.
   WriterSessions writer_sessions;
+  // The unexpired parts that a ReplaceLostPart has removed from `parts`.
+  std::vector<LoggedPart> lost_parts;
 
   bool operator==(const ShardState&) const = default;
 };
@@ -51,6 +53,9 @@ std::span<const LoggedPart> find_target_parts(const ShardState& state, BlockRang
 // Describes the merge of `sources`, which are adjacent and in block order, without their masked rows. The merge of one
 // source is a rewrite, which keeps its level.
 LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, const PartSummary& summary);
+
+// The rows of `lost` count as omitted, so that no older part of its blocks is fetched or read.
+LoggedPart describe_empty_replacement(const LoggedPart& lost, PartId id, const PartSummary& summary);
 
 bool is_valid_merge(const ShardState& state, const LoggedPart& merged);
 // Fails with kConflict unless `entry` may follow state.head.

@@ -3,7 +3,7 @@
 import json
 
 from local_cluster import make_lines, wait_until
-from operated_cluster import COORDINATORS, OperatedCluster
+from operated_cluster import COORDINATORS, NODES, OperatedCluster
 
 BASE_PORT = 14500
 
@@ -30,3 +30,43 @@ def test_returning_block_that_a_deletion_covers_is_quarantined(tmp_path):
         output = cluster.run_command("admin", "export-quarantine", "--tenant", "default",
                                      *cluster.directory.glob("node-0/quarantine/*.part")).stdout
         assert [json.loads(line)["index"] for line in output.splitlines()] == [0, 1, 2]
+
+
+def test_deleted_lines_stay_deleted_after_an_empty_restart(tmp_path):
+    node_flags = ["--part-interval", "10ms", "--log-retention-entries", "8", "--shutdown-delay", "0s"]
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), node_flags) as cluster:
+        def get_replica(name):
+            return cluster.send_request("GET", "/api/v1/shards/0", name=name).parse_json()
+
+        cluster.wait_until_settled()
+        cluster.run_command("admin", "merges", "pause")
+        cluster.run_command("insert", stdin=make_lines("secret", 3))
+        # These appends trim the store's log, so that an erased replica cannot follow it from the start.
+        cluster.insert_lines(30)
+        position = max(get_replica(name)["position"] for name in NODES)
+        wait_until(lambda: (replica := get_replica("node-2"))["position"] >= position
+                   and replica["pending_parts"] == 0, "node-2 holds every entry and part")
+        cluster.kill_processes("node-2")
+        cluster.run_command("admin", "delete", '{service="secret"}', "--yes")
+        assert cluster.export_lines("secret") == []
+
+        cluster.kill_processes("node-0", "node-1")
+        cluster.erase_disks("node-0", "node-1")
+        cluster.start_processes("node-0", "node-1")
+        wait_until(lambda: cluster.run_command("admin", "restore-log", "--allow-data-loss",
+                                               expected_exit_code=None).returncode == 0, "the shard restarts empty")
+        cluster.start_processes("node-2")
+
+        def list_kept_messages():
+            paths = list(cluster.directory.glob("node-2/quarantine/*.part"))
+            output = cluster.run_command("admin", "export-quarantine", *paths).stdout if paths else ""
+            return {json.loads(line)["message"] for line in output.splitlines()}
+
+        def is_recovery_complete():
+            result = cluster.run_command("query", '{service="secret"}', "--all", expected_exit_code=None)
+            assert not result.stdout, "a query returned the deleted lines"
+            return list_kept_messages() >= set(cluster.messages)
+
+        wait_until(is_recovery_complete, "node-2 has quarantined every other line")
+        cluster.run_command("insert", stdin=make_lines("later", 1))
+        assert cluster.export_lines("secret") == []

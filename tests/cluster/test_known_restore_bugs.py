@@ -2,7 +2,7 @@
 
 from known_bugs import expect_known_bug, known_bug
 from local_cluster import wait_until
-from operated_cluster import COORDINATORS, NODES, OperatedCluster
+from operated_cluster import COORDINATORS, OperatedCluster
 
 BASE_PORT = 13080
 NODE_FLAGS = ["--part-interval", "10ms", "--shutdown-delay", "0s"]
@@ -11,21 +11,6 @@ NODE_FLAGS = ["--part-interval", "10ms", "--shutdown-delay", "0s"]
 def restore_log(cluster, *flags):
     wait_until(lambda: cluster.run_text_command("admin", "restore-log", *flags, check=False).returncode == 0,
                "the log is restored")
-
-
-@known_bug("no log entry can remove a lost part, so its shard fails queries until the part expires")
-def test_shard_answers_after_consent_to_the_loss_of_a_part(tmp_path):
-    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
-        cluster.insert_lines(1)
-        cluster.kill_processes(*COORDINATORS, *NODES)
-        for path in cluster.directory.glob("node-*/shards/0/*.part"):
-            path.unlink()
-        cluster.erase_disks(*COORDINATORS)
-        cluster.run_cluster_command("start", *COORDINATORS, *NODES)
-        restore_log(cluster, "--allow-data-loss")
-        wait_until(lambda: cluster.send_request("GET", "/ready").status == 200, "node-0 is ready")
-        with expect_known_bug():
-            assert cluster.send_request("GET", "/api/v1/query", query='{service="operated"}').status == 200
 
 
 @known_bug("a returning machine's blocks are quarantined if the routing has changed since they were written")

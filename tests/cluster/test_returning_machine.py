@@ -1,4 +1,4 @@
-"""Two give-ups start the same epoch, and the machine of the first history returns after the second has trimmed it."""
+"""A machine or a file returns after restore-log has given it up."""
 
 import json
 
@@ -48,3 +48,30 @@ def test_position_that_a_restore_invalidated_gets_log_diverged(tmp_path):
         response = cluster.send_request("GET", "/api/v1/query", query="{}", min_positions="0:500")
         assert response.status == 503
         assert b'"log_diverged"' in response.body
+
+
+def test_shard_answers_after_consent_to_the_loss_of_a_part(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
+        cluster.insert_lines(1)
+        cluster.kill_processes(*COORDINATORS, *NODES)
+        saved_files = {path: path.read_bytes() for path in cluster.directory.glob("node-*/shards/0/*.part")}
+        for path in saved_files:
+            path.unlink()
+        cluster.erase_disks(*COORDINATORS)
+        cluster.run_cluster_command("start", *COORDINATORS, *NODES)
+        wait_until(lambda: cluster.run_text_command("admin", "restore-log", "--allow-data-loss",
+                                                    check=False).returncode == 0, "the log is restored")
+        wait_until(lambda: cluster.send_request("GET", "/ready").status == 200, "node-0 is ready")
+        wait_until(lambda: cluster.send_request("GET", "/api/v1/query", query='{service="operated"}').status == 200,
+                   "the shard answers")
+        cluster.insert_lines(12)
+        assert len(cluster.export_lines("operated")) == 120
+
+        cluster.kill_processes(*NODES)
+        for path, contents in saved_files.items():
+            path.write_bytes(contents)
+        cluster.run_cluster_command("start", *NODES)
+        wait_until(lambda: len(cluster.run_text_command("query", '{service="operated"}', "--all",
+                                                        check=False).stdout.splitlines()) >= 130,
+                   "the returned part is appended")
+        cluster.check_lines()

@@ -7,7 +7,7 @@ namespace {
 
 using KnownRetentionBugs = Scenario;
 
-TEST_F(KnownRetentionBugs, PartFromAFastClockExpiresInTimeAfterEveryReplicaRestarts) {
+TEST_F(KnownRetentionBugs, PartFromAFastClockExpiresInTimeAfterEveryReplicaWasDown) {
   options.replica.retention = 60s;
   start_cluster();
   cluster->kill_node(kNodeC);
@@ -18,8 +18,9 @@ TEST_F(KnownRetentionBugs, PartFromAFastClockExpiresInTimeAfterEveryReplicaResta
   cluster->set_wall_clock_offset(kNodeA, 0s);
   heal_faults();
   // The new processes see a timestamp that is no longer in the future.
+  for (const NodeId node : cluster->get_nodes()) cluster->kill_node(node);
   cluster->run_for(35s);
-  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  heal_faults();
   cluster->run_for(20s);
   ASSERT_EQ(get_status(kNodeA).target_part_count, 1);
   cluster->run_for(20s);

@@ -59,6 +59,25 @@ TEST_F(Retention, ReadingOfAStoppedSlowClockDoesNotAgeNewParts) {
   EXPECT_EQ(get_status(kNodeA).target_part_count, 0);
 }
 
+TEST_F(Retention, PartFromAFastClockExpiresInTimeAfterEveryReplicaRestarts) {
+  options.replica.retention = 60s;
+  start_cluster();
+  cluster->kill_node(kNodeC);
+  cluster->set_wall_clock_offset(kNodeA, 30s);
+  restart_node(kNodeA);
+  wait_until([&] { return get_status(kNodeA).accepts_inserts; });
+  insert_pieces(kNodeA, 1);
+  cluster->set_wall_clock_offset(kNodeA, 0s);
+  heal_faults();
+  // The new processes see a timestamp that is no longer in the future.
+  cluster->run_for(35s);
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  cluster->run_for(20s);
+  ASSERT_EQ(get_status(kNodeA).target_part_count, 1);
+  cluster->run_for(20s);
+  EXPECT_EQ(get_status(kNodeA).target_part_count, 0);
+}
+
 TEST_F(Retention, PartFromTheNearFutureDelaysNoLaterPart) {
   start_cluster();
   insert_pieces(kNodeA, 1);

@@ -3,7 +3,6 @@
 
 #include "replica/local_log.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -154,8 +153,23 @@ TEST_F(StorageFailure, FilesOfADirectoryThatHasReturnedAreCleanedUp) {
   for (const auto& [name, contents] : image.at(directory)) replace_file(disk, directory, name, contents);
   cluster->run_for(3min);
   ASSERT_EQ(get_status(kNodeB).target_part_count, 0);
-  const size_t file_count = list_part_paths(kNodeB).size();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(file_count, 0), "file_count");
+  EXPECT_THAT(list_part_paths(kNodeB), testing::IsEmpty());
+}
+
+TEST_F(StorageFailure, DeletionCompletesAfterAnOldFileHasReturned) {
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  expect_convergence();
+  const std::string directory = get_shard_directory({});
+  MemoryFileSystem& disk = cluster->get_disk(kNodeB);
+  const DiskImage image = disk.take_image();
+  cluster->get_checker().record_disk_damage(kNodeB);
+  disk.remove_path(directory);
+  cluster->run_for(10s);
+  for (const auto& [name, contents] : image.at(directory)) replace_file(disk, directory, name, contents);
+  ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeA, {}, {piece.id})));
+  wait_until([&] { return !get_status(kNodeA).has_pending_deletion; }, 90s);
 }
 
 TEST_F(StorageFailure, RetryIsRefusedWhileEveryCopyOfItsBlockIsMissing) {

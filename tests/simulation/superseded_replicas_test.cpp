@@ -426,6 +426,29 @@ TEST_F(SupersededReplicas, BranchLongerThanTheRetainedEntriesIsAppended) {
   EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
 }
 
+TEST_F(SupersededReplicas, BranchIsAppendedOnceAfterTheDeduplicationWindow) {
+  options.replica.deduplication_blocks = 4;
+  options.replica.deduplication_time = 1s;
+  start_with_stopped_replica();
+  const TestPiece retried_piece = cluster->make_piece();
+  insert_piece(kNodeA, retried_piece);
+  insert_pieces(kNodeA, 2);
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  cluster->run_for(10s);
+  insert_piece(kNodeB, retried_piece);
+  cluster->run_for(5s);
+  insert_pieces(kNodeB, 60);
+  heal_faults();
+  expect_every_piece_once(kNodeB);
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+}
+
 TEST_F(SupersededReplicas, WrongClockDeletesNoQuarantinedBlock) {
   options.node_count = 3;
   start_cluster();

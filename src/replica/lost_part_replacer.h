@@ -1,0 +1,37 @@
+// Replaces each part whose loss the operator has accepted by an empty one, so that the shard answers queries again.
+// BranchRecovery handles any copy that turns up. Both sides are here.
+#pragma once
+
+#include "replica/quorum.h"
+
+namespace wintrail {
+
+// The reply is true if the receiver may yet supply the rows of `blocks`.
+struct CheckLostPartRequest {
+  static constexpr MessageType kType = MessageType::kCheckLostPart;
+  using Reply = bool;
+
+  ShardId shard;
+  LogExchange log;
+  BlockRange blocks;
+};
+
+class LostPartReplacer {
+ public:
+  LostPartReplacer(ShardCore& core, Quorum& quorum);
+
+  Task<Result<bool>> serve_check(NodeId sender, CheckLostPartRequest request);
+
+ private:
+  Task<> replace_parts();
+  std::optional<LoggedPart> select_part() const;
+  bool may_supply_blocks(BlockRange blocks) const;
+  Task<Status> check_other_holders(BlockRange blocks);
+  Task<Status> replace_part(LoggedPart lost);
+
+  ShardCore& core_;
+  Quorum& quorum_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

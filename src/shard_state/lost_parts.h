@@ -1,0 +1,22 @@
+// What a ShardState says about parts of which no replica had a copy.
+#pragma once
+
+#include "shard_state/shard_state.h"
+
+namespace wintrail {
+
+// True if `restore-log --allow-data-loss` has found all of `blocks` without a copy.
+inline bool is_loss_accepted(const ShardState& state, BlockRange blocks) {
+  return std::ranges::any_of(state.epoch_starts, [&](const EpochStart& start) {
+    return std::ranges::any_of(start.lost_ranges, [&](BlockRange range) { return range.contains(blocks); });
+  });
+}
+
+// Returns the part with `block` that an empty one has replaced, or null.
+inline const LoggedPart* find_lost_part(const ShardState& state, BlockNumber block) {
+  const auto part = std::ranges::find_if(state.lost_parts,
+                                         [&](const LoggedPart& lost) { return lost.blocks.contains({block, block}); });
+  return part == state.lost_parts.end() ? nullptr : &*part;
+}
+
+}  // namespace wintrail

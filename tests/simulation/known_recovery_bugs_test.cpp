@@ -1,0 +1,71 @@
+// A returning machine's blocks that are quarantined instead of appended, as the README's known issues describe.
+#include "simulation/scenario.h"
+#include "support/known_bug.h"
+
+namespace wintrail {
+namespace {
+
+class KnownRecoveryBugs : public Scenario {
+ protected:
+  // Gives up A, which has the only copy of one block with both pieces.
+  void SetUp() override {
+    options.replica.merge_policy.fan_in = 4;
+    start_cluster();
+    insert_pieces(kNodeA, 1);
+    expect_convergence();
+    cluster->disable_checks();
+    cluster->kill_node(kNodeC);
+    piece_ = cluster->make_piece();
+    other_piece = cluster->make_piece();
+    ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, {piece_, other_piece})));
+    ASSERT_EQ(get_status(kNodeA).blocks.last, BlockNumber(2));
+    cluster->cut_power(kNodeA);
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store({});
+    cluster->start_node(kNodeB);
+    cluster->start_node(kNodeC);
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+    cluster->run_for(10s);
+  }
+
+  void expect_known_quarantine() {
+    cluster->start_node(kNodeA);
+    cluster->run_for(30s);
+    const auto pieces = read_pieces(kNodeB);
+    ASSERT_TRUE(pieces) << pieces.get_error().message;
+    const uint64_t appended_count = std::ranges::count(*pieces, piece_.id);
+    ASSERT_EQ(appended_count + get_statistics(kNodeA).quarantined_block_count, 1);
+    EXPECT_KNOWN_BUG(EXPECT_EQ(appended_count, 1), "appended_count");
+  }
+
+  TestPiece other_piece;
+
+ private:
+  TestPiece piece_;
+};
+
+TEST_F(KnownRecoveryBugs, BatchIsAppendedAfterARetryOfAnotherInItsBlock) {
+  insert_piece(kNodeB, other_piece);
+  expect_known_quarantine();
+}
+
+TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterADeletionOfOtherLines) {
+  ASSERT_TRUE(cluster->run_call(cluster->run_on_node<uint64_t>(kNodeB, [](NodeProcess& process) {
+    return process.host->mask_rows({}, {.id = 1, .min_time_ns = INT64_MIN, .max_time_ns = INT64_MAX},
+                                   [](auto&&...) -> Task<Result<RowMask>> { co_return RowMask(); });
+  })));
+  expect_known_quarantine();
+}
+
+TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterAMergeHasDroppedLaterKeys) {
+  insert_pieces(kNodeB, 1);
+  cluster->run_for(61min);
+  insert_pieces(kNodeB, 6000);
+  cluster->run_for(30s);
+  ASSERT_EQ(find_part_path(kNodeB, 2), find_part_path(kNodeB, 3700));
+  expect_known_quarantine();
+}
+
+}  // namespace
+}  // namespace wintrail

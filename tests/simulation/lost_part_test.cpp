@@ -1,0 +1,175 @@
+// No running replica has a part, and the operator accepts its loss. The checker's model has no such loss.
+#include <gmock/gmock.h>
+
+#include "simulation/scenario.h"
+#include "support/known_bug.h"
+
+namespace wintrail {
+namespace {
+
+class LostPart : public Scenario {
+ protected:
+  void start_with_first_block() {
+    start_cluster();
+    cluster->disable_checks();
+    insert_pieces(kNodeA, 1);
+    cluster->run_for(2s);
+    lost_piece = cluster->make_piece();
+  }
+
+  // `lost_piece` is block 2 of 3. The writer keeps running, so its index has the piece's key.
+  void damage_every_copy(const std::function<void(MemoryFileSystem&, const std::string& path)>& damage) {
+    start_with_first_block();
+    insert_piece(kNodeA, lost_piece);
+    insert_pieces(kNodeA, 1);
+    cluster->run_for(2s);
+    saved_path_ = find_part_path(kNodeC, 2);
+    saved_bytes_ = read_whole_file(cluster->get_disk(kNodeC), saved_path_);
+    for (const NodeId node : cluster->get_nodes()) damage(cluster->get_disk(node), find_part_path(node, 2));
+    wait_until(
+        [&] {
+          return std::ranges::all_of(cluster->get_nodes(),
+                                     [&](NodeId node) { return get_status(node).pending_part_count == 1; });
+        },
+        30min);
+  }
+
+  void remove_every_copy() { damage_every_copy(&MemoryFileSystem::remove_path); }
+
+  void restore_saved_file() {
+    replace_file(cluster->get_disk(kNodeC), get_shard_directory({}), saved_path_.substr(saved_path_.rfind('/') + 1),
+                 saved_bytes_);
+  }
+
+  // Leaves A stopped with the only copy of `lost_piece`.
+  void stop_only_holder() {
+    start_with_first_block();
+    drop_requests(MessageType::kStagePart, kNodeC);
+    drop_requests(MessageType::kFetchPart, kNodeC);
+    insert_piece(kNodeA, lost_piece);
+    insert_pieces(kNodeA, 2);
+    cluster->run_for(5s);
+    cluster->kill_node(kNodeA);
+    cluster->replace_disk(kNodeB);
+    heal_faults();
+    cluster->kill_node(kNodeA);
+    cluster->run_for(10s);
+  }
+
+  void accept_loss() {
+    ASSERT_FALSE(read_pieces(kNodeC));
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+    cluster->run_for(10s);
+    const auto pieces = read_pieces(kNodeC);
+    ASSERT_TRUE(pieces) << pieces.get_error().message;
+    EXPECT_THAT(*pieces, testing::Contains(PieceId(1)));
+    EXPECT_THAT(*pieces, testing::Not(testing::Contains(lost_piece.id)));
+  }
+
+  void expect_acknowledged_pieces(uint64_t quarantined_count = 0) {
+    cluster->run_for(70s);
+    for (const NodeId node : cluster->get_nodes()) {
+      const auto pieces = read_pieces(node);
+      ASSERT_TRUE(pieces) << pieces.get_error().message;
+      EXPECT_THAT(*pieces, testing::ElementsAreArray(acknowledged_pieces[{}]));
+      quarantined_count -= get_statistics(node).quarantined_block_count;
+    }
+    EXPECT_EQ(quarantined_count, 0);
+  }
+
+  TestPiece lost_piece;
+
+ private:
+  std::string saved_path_;
+  std::string saved_bytes_;
+};
+
+TEST_F(LostPart, FailsQueriesWithoutConsent) {
+  remove_every_copy();
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  cluster->run_for(30s);
+  EXPECT_FALSE(read_pieces(kNodeC));
+}
+
+TEST_F(LostPart, ReplacementIsMergedWithItsNeighbours) {
+  options.replica.merge_policy.fan_in = 4;
+  remove_every_copy();
+  accept_loss();
+  acknowledged_pieces[{}].erase(lost_piece.id);
+  insert_pieces(kNodeA, 30);
+  expect_acknowledged_pieces();
+  EXPECT_EQ(find_part_path(kNodeA, 1), find_part_path(kNodeA, 3));
+}
+
+TEST_F(LostPart, RetryIsStoredOnceEvenIfTheFileReturns) {
+  remove_every_copy();
+  accept_loss();
+  insert_piece(kNodeA, lost_piece);
+  expect_acknowledged_pieces();
+  restore_saved_file();
+  restart_node(kNodeC);
+  expect_acknowledged_pieces();
+}
+
+TEST_F(LostPart, FileThatReturnsToARunningNodeIsAppended) {
+  remove_every_copy();
+  accept_loss();
+  insert_pieces(kNodeA, 100);
+  restore_saved_file();
+  expect_acknowledged_pieces();
+  EXPECT_EQ(list_part_paths(kNodeC).size(), get_status(kNodeC).target_part_count);
+}
+
+TEST_F(LostPart, DamagedCopiesAreQuarantined) {
+  damage_every_copy([](auto& disk, const std::string& path) { disk.flip_bit(path, 100); });
+  accept_loss();
+  acknowledged_pieces[{}].erase(lost_piece.id);
+  expect_acknowledged_pieces(3);
+}
+
+TEST_F(LostPart, HolderThatReturnsAppendsIt) {
+  stop_only_holder();
+  accept_loss();
+  cluster->start_node(kNodeA);
+  expect_acknowledged_pieces();
+}
+
+TEST_F(LostPart, HolderThatRestartsBeforeItsRecoveryAppendsIt) {
+  options.replica.merge_policy.fan_in = 2;
+  stop_only_holder();
+  accept_loss();
+  drop_requests(MessageType::kAppendBlock, kNodeA);
+  cluster->start_node(kNodeA);
+  wait_until([&] {
+    return cluster->get_replica_status(kNodeA) && get_status(kNodeA).log_position == get_status(kNodeC).log_position;
+  });
+  cluster->cut_power(kNodeA);
+  heal_faults();
+  expect_acknowledged_pieces();
+}
+
+// C has only the first source of the merged part.
+TEST_F(LostPart, HolderOfAMergedPartThatReturnsAfterATrimAppendsItsOtherBlocks) {
+  options.replica.log_retention_entries = 8;
+  options.replica.merge_policy.fan_in = 2;
+  stop_only_holder();
+  ASSERT_LT(get_status(kNodeC).target_part_count, 4);
+  accept_loss();
+  insert_pieces(kNodeB, 100);
+  cluster->start_node(kNodeA);
+  expect_acknowledged_pieces();
+  EXPECT_EQ(get_statistics(kNodeA).rebuild_count, 1);
+}
+
+TEST_F(LostPart, NewWriterAcceptsInsertsWithoutConsent) {
+  remove_every_copy();
+  restart_node(kNodeA);
+  cluster->run_for(10s);
+  const bool is_accepted = static_cast<bool>(try_insert(kNodeA, cluster->make_piece()));
+  accept_loss();
+  insert_pieces(kNodeA, 1);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_accepted), "is_accepted");
+}
+
+}  // namespace
+}  // namespace wintrail
