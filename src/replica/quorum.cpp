@@ -1,6 +1,9 @@
 #include "replica/quorum.h"
 
+#include <ranges>
+
 #include "shard_state/lost_parts.h"
+#include "shard_state/retention_policy.h"
 
 namespace wintrail {
 namespace {
@@ -31,9 +34,27 @@ Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
         node == core_.context.node ? stage_locally(proposal) : stage_on_peer(round, node, proposal, deadline)));
   }
   const Status status = co_await wait_for_two_answers(round, deadline, "stage a part");
-  proposal.clock_offset_ns = std::max(round->clock_offset_ns, core_.context.runtime.get_unix_time_ns() -
-                                                                  core_.context.get_time().time_since_epoch().count());
+  if (status) proposal.clock_offset_ns = co_await select_clock_offset(round->clock_offsets_ns);
   co_return status;
+}
+
+// The later of this machine's clock and the earliest peer's. If the first peer to answer decided, a fast clock would
+// make the insert times alternate, and such parts cannot be merged.
+Task<int64_t> Quorum::select_clock_offset(std::map<NodeId, int64_t> peer_offsets_ns) {
+  NodeContext& context = core_.context;
+  const int64_t own_offset_ns = context.runtime.get_unix_time_ns() - context.get_time().time_since_epoch().count();
+  const Duration tolerance = std::max(kMaxClockDifference, context.get_expected_retention() / kRetentionPrecision);
+  int64_t offset_ns = std::ranges::min(peer_offsets_ns | std::views::values);
+  for (const NodeId peer : core_.log.list_peers()) {
+    if (offset_ns - own_offset_ns <= tolerance.count() || peer_offsets_ns.contains(peer) ||
+        !context.network.is_responsive(peer)) {
+      continue;
+    }
+    const TimePoint send_time = context.get_time();
+    const auto reply = co_await core_.follower.sync_with_peer(peer);
+    if (reply) offset_ns = std::min(offset_ns, reply->unix_time_ns - send_time.time_since_epoch().count());
+  }
+  co_return std::max(own_offset_ns, offset_ns);
 }
 
 bool Quorum::is_staged(const Proposal& proposal) const {
@@ -177,8 +198,7 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
       co_return make_error(ErrorCode::kLogDiverged, "its log disagrees");
     }
     if (reply->is_staged) {
-      round->clock_offset_ns =
-          std::max(round->clock_offset_ns, reply->log.unix_time_ns - send_time.time_since_epoch().count());
+      round->clock_offsets_ns[peer] = reply->log.unix_time_ns - send_time.time_since_epoch().count();
       co_return Ok{};
     }
     if (!core_.parts.extend_stage(proposal.part.id, last_position)) break;

@@ -17,7 +17,7 @@ struct Proposal {
   Position last_position;
   ReplicaSet replicas;
   uint64_t generation = 0;
-  // The latest wall-clock time among the replicas that staged it, minus the monotonic time.
+  // The later wall-clock time of this replica and a peer, minus the monotonic time.
   int64_t clock_offset_ns = 0;
 
   // Taken at the append, so that no block is older than the append of the one before it, which retention relies on.
@@ -52,13 +52,15 @@ class Quorum {
     ReplicaSet successful_nodes;
     std::string errors;
     ErrorCode error_code = ErrorCode::kNotEnoughReplicas;
-    int64_t clock_offset_ns = INT64_MIN;
+    // Of the peers that have staged the part.
+    std::map<NodeId, int64_t> clock_offsets_ns;
     bool is_finished = false;
   };
 
   Task<> record_answer(std::shared_ptr<Round> round, NodeId node, Task<Status> answer);
   Task<Status> wait_for_two_answers(std::shared_ptr<Round> round, TimePoint deadline, std::string_view action);
   Task<Status> stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Proposal proposal, TimePoint deadline);
+  Task<int64_t> select_clock_offset(std::map<NodeId, int64_t> peer_offsets_ns);
   Task<Status> stage_locally(Proposal proposal);
   Task<Status> confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, BlockRange blocks, TimePoint deadline);
   Task<Status> confirm_locally(ChainPoint point, BlockRange blocks, TimePoint deadline);

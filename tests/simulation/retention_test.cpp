@@ -78,6 +78,15 @@ TEST_F(Retention, PartFromAFastClockExpiresInTimeAfterEveryReplicaRestarts) {
   EXPECT_EQ(get_status(kNodeA).target_part_count, 0);
 }
 
+TEST_F(Retention, FastClockOfAFollowerDoesNotStopMerges) {
+  options.replica.merge_policy.fan_in = 8;
+  start_cluster();
+  cluster->set_wall_clock_offset(kNodeC, std::chrono::days(40));
+  insert_pieces(kNodeA, 200);
+  cluster->run_for(5s);
+  EXPECT_LT(get_status(kNodeA).target_part_count, 20);
+}
+
 TEST_F(Retention, PartFromTheNearFutureDelaysNoLaterPart) {
   start_cluster();
   insert_pieces(kNodeA, 1);
