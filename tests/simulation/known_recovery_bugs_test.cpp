@@ -1,4 +1,4 @@
-// A returning machine's blocks that are quarantined instead of appended, as the README's known issues describe.
+// A returning machine's blocks that are quarantined, or that expire late, as the README's known issues describe.
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -65,6 +65,21 @@ TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterAMergeHasDroppedLaterKeys) {
   cluster->run_for(30s);
   ASSERT_EQ(find_part_path(kNodeB, 2), find_part_path(kNodeB, 3700));
   expect_known_quarantine();
+}
+
+TEST_F(KnownRecoveryBugs, AppendedBlockExpiresByItsFirstInsertTime) {
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) {
+    map.retention = 10min;
+    ++map.retention_version;
+  })));
+  cluster->run_for(7min);
+  cluster->start_node(kNodeA);
+  wait_until([&] { return get_status(kNodeB).blocks.last == BlockNumber(2); });
+  cluster->run_for(5min);
+  const uint64_t overdue_part_count = get_status(kNodeB).target_part_count;
+  cluster->run_for(6min);
+  ASSERT_EQ(get_status(kNodeB).target_part_count, 0);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(overdue_part_count, 0), "overdue_part_count");
 }
 
 }  // namespace
