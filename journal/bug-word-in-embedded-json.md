@@ -12,6 +12,10 @@ Escapes were decoded only in a value that began and ended with a bracket.
 They are also decoded in JSON text within a value, and in quoted logfmt values whose escapes are all valid. Other
 backslashes stay, so that a deletion does not match the rest of a Windows path.
 
+Any bracketed text with a quote first counted as JSON, and another tester (a model) showed that a deletion of `smith` then removed
+`[INFO] "main" accepted CORP\tsmith []`. Only a sequence of JSON tokens counts now. `Account="CORP\nsmith"` still matches, since it is also
+the logfmt of a line feed.
+
 ## Cost
 
 An `any_field` expression scans a candidate value with a backslash up to two more times.

@@ -42,6 +42,8 @@ def find_values(cluster, service, word):
     ("stored-escape", "Jos\\u00e9e", ['{"a":"Jos\\u00e9e"}'], ["Josée"]),
     ("nested", "bob", [json.dumps({"a": '{"b":"c\\nbob"}'}), ['{"b":"c\\tbob"}']],
      [json.dumps({"a": '{"b":"C:\\\\nbob"}'})]),
+    ("bracketed", "smith", ['[INFO] got {"a":"b\\nsmith"} []'],
+     ['[INFO] "main" accepted CORP\\tsmith [] []', '{"a":1} C:\\Users\\bsmith {"b":"\\n"}']),
     ("letter", "nora", [["nora"]], [["a\nora"]]),
     ("backslash", "CORP\\bob", [["CORP\\bob"], "CORP\\bob"], [["CORP\\bobby"]]),
     ("indexed", TRACE_ID, [[f"a\n{TRACE_ID}"]], [f"n{TRACE_ID}"]),

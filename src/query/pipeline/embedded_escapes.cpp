@@ -51,28 +51,26 @@ std::string decode_strings(std::string_view json_text, int depth) {
   }
 }
 
-// True for a message or a string that holds a JSON object or array with an escape, as a structured OTLP body does.
-bool is_escaped_json_text(std::string_view text) {
-  const bool has_brackets =
-      (text.starts_with('{') && text.ends_with('}')) || (text.starts_with('[') && text.ends_with(']'));
-  return has_brackets && text.find('"') < text.find('\\');
-}
-
 std::optional<std::string> decode_embedded_text(std::string_view text, int depth) {
   if (depth == kMaxDepth || text.find('\\') == std::string_view::npos) return std::nullopt;
-  if (is_escaped_json_text(text)) return decode_strings(text, depth);
+  // JSON tokens between brackets, or a quoted logfmt value.
   static const re2::LazyRE2 kEscapedText = {
-      R"re((?s)\{\s*"[^"]*"\s*:.*\}|\[\s*(?:\{\s*)?".*["}]\s*\]|\w="(?:[^"\\]|\\["\\/bfnrtu])*")re", RE2::Latin1};
+      R"re([\[{](?:[\s,:\[\]{}]|"(?:[^"\\]|\\["\\/bfnrtu])*"|[-+.\deE]|true|false|null|NaN|Infinity)*[\]}])re"
+      R"re(|\w="(?:[^"\\]|\\["\\/bfnrtu])*")re",
+      RE2::Latin1};
   std::string decoded;
+  size_t decoded_end = 0;
   size_t offset = 0;
   for (re2::StringPiece match; kEscapedText->Match(text, offset, text.size(), RE2::UNANCHORED, &match, 1);) {
     WorkGuard::count_work(text.size() - offset);
     const auto start = static_cast<size_t>(match.data() - text.data());
-    decoded += text.substr(offset, start - offset);
-    decoded += decode_strings(text.substr(start, match.size()), depth);
     offset = start + match.size();
+    if (match.find('\\') == re2::StringPiece::npos) continue;
+    decoded += text.substr(decoded_end, start - decoded_end);
+    decoded += decode_strings(text.substr(start, match.size()), depth);
+    decoded_end = offset;
   }
-  return offset == 0 ? std::nullopt : std::optional(decoded.append(text.substr(offset)));
+  return decoded_end == 0 ? std::nullopt : std::optional(decoded.append(text.substr(decoded_end)));
 }
 
 }  // namespace
