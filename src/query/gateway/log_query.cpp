@@ -35,13 +35,13 @@ Task<Result<std::vector<ResultLine>>> LogQuery::read_first_page() {
     reader_.reset();
     ScatterGather shards(context_, client_, get_map_, options_);
     if (const Status status = co_await shards.route_request({.log_scan = scan_}); !status) co_return status.get_error();
-    const bool is_leased = restart_count > 0 || scan_.limit > kMaxUnleasedLineCount;
-    if (is_leased) shards.start_lease();
+    if (restart_count > 0 || scan_.limit > kMaxUnleasedLineCount) shards.start_lease();
     reader_.emplace(std::move(shards), scan_, context_.options.page_bytes);
     Result<std::vector<ResultLine>> page = co_await reader_->read_page();
     if (!page) co_return page;
     bool needs_restart = lacks_removed_lines(*page);
     if (!needs_restart && !reader_->is_finished() && interval_ == 0s) {
+      const bool is_leased = reader_->get_shards().has_lease();
       needs_restart = co_await reader_->keep_snapshots() && !is_leased;
     }
     if (!needs_restart || restart_count == kMaxRestartCount ||
@@ -52,7 +52,6 @@ Task<Result<std::vector<ResultLine>>> LogQuery::read_first_page() {
 }
 
 bool LogQuery::lacks_removed_lines(const std::vector<ResultLine>& page) const {
-  if (reader_->get_shards().get_removed_lines().has_deletion()) return true;
   const std::optional<int64_t> expired_ns = reader_->get_shards().get_removed_lines().find_expired_timestamp();
   // A backward query may reach its limit before the expired lines.
   return expired_ns &&
@@ -63,8 +62,7 @@ Task<Result<std::vector<ResultLine>>> LogQuery::read_next_page() {
   Result<std::vector<ResultLine>> page = co_await (reader_ ? reader_->read_page() : read_first_page());
   if (!page) co_return page;
   if (lacks_removed_lines(*page)) {
-    co_return make_error(ErrorCode::kDataUnavailable,
-                         "lines expired or were deleted while the query read them; repeat the request");
+    co_return make_error(ErrorCode::kDataUnavailable, "lines expired while the query read them; repeat the request");
   }
   const Coverage& coverage = reader_->get_shards().get_coverage();
   if (coverage_.positions.empty()) coverage_ = coverage;

@@ -37,6 +37,8 @@ class LogReader {
   uint64_t page_bytes_;
   std::shared_ptr<LineMerger> merger_ = make_merger();  // A worker may outlive a cancelled query.
   TieHistory tie_history_;
+  // Before the first page. After a restart, only a failover can need another.
+  int remaining_restart_count_ = 3;
 };
 
 }  // namespace wintrail

@@ -154,13 +154,23 @@ void ScatterGather::set_rules(logql::RuleSet rules) {
 bool ScatterGather::restart_with_older_rules() {
   if (!std::exchange(needs_restart_, false)) return false;
   set_rules(logql::RuleSet::kFirstVersion2);
+  forget_replies();
+  restart_time_limit();
+  return true;
+}
+
+void ScatterGather::restart_with_lease() {
+  forget_replies();
+  lease_.reset();
+  start_lease();
+}
+
+void ScatterGather::forget_replies() {
   new_shards_.assign(selected_shards_.begin(), selected_shards_.end());
   memory_ = std::make_shared<QueryMemory>(context_.options, context_.memory_total);
   coverage_ = {};
   removed_lines_ = {};
   snapshot_ends_.clear();
-  restart_time_limit();
-  return true;
 }
 
 Task<Status> ScatterGather::add_shard(ShardId shard) {

@@ -40,6 +40,9 @@ class ScatterGather {
 
   // From now on, a replica that answers a request keeps its snapshot for the later ones.
   void start_lease();
+  bool has_lease() const { return lease_ != nullptr; }
+  // Forgets all replies, so that take_first_requests repeats the requests under a new lease.
+  void restart_with_lease();
   // Makes all replicas keep their snapshots. Yields true if one already lacks lines of a first reply.
   Task<bool> keep_snapshots();
 
@@ -58,6 +61,7 @@ class ScatterGather {
   Task<Status> select_first_shards(const std::optional<std::vector<std::string>>& services);
   // Makes every shard answer by the rules of one release.
   Task<> select_release(bool supports_version_1);
+  void forget_replies();
   void set_rules(logql::RuleSet rules);
   bool needs_upgraded_replicas() const { return depends_on_rules_ && rules_ == logql::RuleSet::kCurrent; }
   void select_shard(ShardId shard);

@@ -59,6 +59,7 @@ class ChangingShardsTest : public testing::Test {
     for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
       Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
       snapshot.tenant_mask_positions[get_tenant_slot("")] = snapshot.position = snapshot.position + 1;
+      snapshot.mask_horizons.push_back({snapshot.position, INT64_MAX});
     }
   }
 
@@ -205,6 +206,20 @@ TEST_F(ChangingShardsTest, NoMomentOfADeletionFailsAnAnswer) {
   for (Duration delay = 0s; delay < 10ms; delay += 100us) {
     cluster.clock.schedule_timer(cluster.clock.get_time() + delay, [this] { record_deletion(); });
     EXPECT_TRUE(query_logs(scan)) << delay.count();
+    cluster.clock.run_for(1s);
+  }
+}
+
+TEST_F(ChangingShardsTest, TailAnswerHasNoLinesFromBothSidesOfADeletion) {
+  cluster.get_node(2).context.options.page_bytes = 4 << 20;
+  cluster.insert_rows(std::vector<TestRow>(1500, {1000, "alias", "", "tied"}));
+  const TailRequest tail{.query = "{}", .cursor = TailCursor()};
+  for (Duration delay = 0s; delay < 10ms; delay += 200us) {
+    cluster.clock.schedule_timer(cluster.clock.get_time() + delay, [this] { record_deletion(); });
+    const std::vector<ResultLine> lines = cluster.run_query(cluster.get_gateway().tail_logs(tail))->lines;
+    ASSERT_EQ(lines.size(), tail.limit);
+    // Only then do their ordinals count the same rows.
+    EXPECT_EQ(lines.front().key.mask_position, lines.back().key.mask_position);
     cluster.clock.run_for(1s);
   }
 }
