@@ -121,6 +121,7 @@ void LineMerger::add_replies(const std::vector<std::pair<ShardId, ShardQueryRepl
   for (const auto& [shard, reply] : replies) {
     auto result = decode_value<LogScanResult>(reply.results.at(0));
     Source& source = sources_.at(shard);
+    source.has_reply = true;
     // Later rounds read the blocks of the first, whose position the answer reports, even from another replica.
     LogScan& scan = *source.request.log_scan;
     source.request.requirement = {
@@ -157,6 +158,21 @@ std::vector<ResultLine> LineMerger::take_page() {
   }
   capacity_ -= line_count;
   return page;
+}
+
+void LineMerger::skip_lines(TimeRange time_range, uint32_t limit) {
+  for (const ResultLine& line : std::exchange(lines_, {})) release_bytes(line);
+  capacity_ = size_t{limit} + 1;
+  std::vector<ShardQueryRequest> requests;
+  for (auto& [shard, source] : std::exchange(sources_, {})) {
+    if (!source.has_reply) continue;
+    LogScan& scan = *requests.emplace_back(std::move(source.request)).log_scan;
+    scan.time_range = time_range;
+    scan.after.reset();
+    scan.tie_history = {};
+    scan.needs_first_line = false;
+  }
+  add_shards(std::move(requests));
 }
 
 bool LineMerger::is_finished() const { return capacity_ <= 1 || find_blocking_source() == nullptr; }

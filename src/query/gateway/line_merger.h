@@ -26,6 +26,8 @@ class LineMerger {
 
   // Requires that a page is ready. `memory` includes its lines until the next make_requests.
   std::vector<ResultLine> take_page();
+  // After take_page: continues with the first `limit` lines of `time_range` in the same blocks.
+  void skip_lines(TimeRange time_range, uint32_t limit);
   // After take_page: true if that was the last page.
   bool is_finished() const;
   // After the last page: true if a line follows the first `limit`.
@@ -39,6 +41,7 @@ class LineMerger {
     // The line at the frontier has not been sent, because it did not fit.
     bool is_frontier_pending = false;
     bool is_new = true;
+    bool has_reply = false;
     uint64_t buffered_bytes = 0;
   };
 

@@ -40,7 +40,7 @@ Task<Result<std::vector<ResultLine>>> LogQuery::read_first_page() {
     Result<std::vector<ResultLine>> page = co_await reader_->read_page();
     if (!page) co_return page;
     bool needs_restart = lacks_removed_lines(*page);
-    if (!needs_restart && !reader_->is_finished() && interval_ == 0s) {
+    if (!needs_restart && (interval_ > 0s ? reader_->has_more() : !reader_->is_finished())) {
       const bool is_leased = reader_->get_shards().has_lease();
       needs_restart = co_await reader_->keep_snapshots() && !is_leased;
     }
@@ -64,24 +64,17 @@ Task<Result<std::vector<ResultLine>>> LogQuery::read_next_page() {
   if (lacks_removed_lines(*page)) {
     co_return make_error(ErrorCode::kDataUnavailable, "lines expired while the query read them; repeat the request");
   }
-  const Coverage& coverage = reader_->get_shards().get_coverage();
-  if (coverage_.positions.empty()) coverage_ = coverage;
-  // The response has reported which shards it lacks.
-  if (!std::ranges::includes(coverage_.missing_shards, coverage.missing_shards)) {
-    co_return make_error(ErrorCode::kDataUnavailable, "a shard became unavailable during the query");
-  }
-  (coverage_.statistics = earlier_statistics_) += coverage.statistics;
+  coverage_ = reader_->get_shards().get_coverage();
   is_finished_ = reader_->is_finished();
   // Once a response has begun, a refusal would break it off, so new queries are refused instead.
   reader_->get_shards().get_memory()->set_guaranteed_bytes(3 * context_.options.page_bytes);
   co_return page;
 }
 
-// Each page starts a new reader at the next line that can be returned, so the lines between are never read.
+// Each page starts at the next line that can be returned, so the lines between are never read.
 Task<Result<std::vector<ResultLine>>> LogQuery::read_spaced_lines() {
   if (running_.get_elapsed_time() >= context_.options.timeout) co_return make_time_limit_error(context_.options);
-  reader_.reset();
-  earlier_statistics_ = coverage_.statistics;
+  if (reader_) reader_->skip_lines(scan_.time_range, scan_.limit);
   Result<std::vector<ResultLine>> page = co_await read_next_page();
   if (!page) co_return page;
   std::vector<ResultLine> lines;

@@ -40,7 +40,6 @@ class LogQuery {
   uint32_t remaining_line_count_;
   RunningQuery running_;
   std::optional<LogReader> reader_;
-  ScanStatistics earlier_statistics_;  // Of earlier readers.
   Coverage coverage_;
   uint64_t line_count_ = 0;
   bool is_finished_ = false;

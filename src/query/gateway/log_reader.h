@@ -19,6 +19,8 @@ class LogReader {
 
   // Requires that the previous page is no longer used. Only the last page can be empty.
   Task<Result<std::vector<ResultLine>>> read_page();
+  // See LineMerger.
+  void skip_lines(TimeRange time_range, uint32_t limit) { merger_->skip_lines(time_range, limit); }
   bool is_finished() const { return merger_->is_finished(); }
   // True if a line may follow those that were read. Exact after the last page.
   bool has_more() const { return !is_finished() || merger_->has_more(); }

@@ -72,8 +72,9 @@ class ChangingShardsTest : public testing::Test {
   }
 
   // Calls `change_shards` after the first page.
-  Result<std::vector<int64_t>> stream_timestamps(const LogScan& log_scan, const std::function<void()>& change_shards) {
-    const std::unique_ptr<LogQuery> query = cluster.get_gateway().start_log_query(log_scan, {});
+  Result<std::vector<int64_t>> stream_timestamps(const LogScan& log_scan, const std::function<void()>& change_shards,
+                                                 Duration interval = {}) {
+    const std::unique_ptr<LogQuery> query = cluster.get_gateway().start_log_query(log_scan, {}, interval);
     std::vector<int64_t> timestamps;
     while (!query->is_finished()) {
       const Result<std::vector<ResultLine>> page = cluster.run_query(query->read_page());
@@ -222,6 +223,16 @@ TEST_F(ChangingShardsTest, TailAnswerHasNoLinesFromBothSidesOfADeletion) {
     EXPECT_EQ(lines.front().key.mask_position, lines.back().key.mask_position);
     cluster.clock.run_for(1s);
   }
+}
+
+TEST_F(ChangingShardsTest, AnswerWithAnIntervalReflectsItsFirstPositions) {
+  scan.is_forward = true;
+  insert_lines(1000);
+  const auto replace_lines = [this] {
+    insert_lines(2000);
+    expire_first_part();
+  };
+  EXPECT_EQ(*stream_timestamps(scan, replace_lines, 40ns), (std::vector<int64_t>{1000, 1040, 1080}));
 }
 
 TEST_F(ChangingShardsTest, ExpiryOfAnotherServicesLinesIsHarmless) {
