@@ -18,4 +18,4 @@ third, and logcli sends the same request in both cases. One needs two lines and 
 frames are not acknowledged and its predecessor may be dead. Sending every later block would trade the missed line for repeats without
 bound, since the last line of a frame can be from any earlier block. Both failures have a test that is expected to fail.
 
-**Test.** `test_logcli_reconnection_gets_every_later_line` in `tests/cluster/test_tail_completeness.py`.
+**Test.** `test_second_logcli_connection_gets_every_line_from_its_start` in `tests/cluster/test_tail_completeness.py`.

@@ -171,38 +171,53 @@ Task<Status> send_tail_message(WebSocket& socket, TailResult result, LineFormat 
   co_return status;
 }
 
-// A Failure becomes the reason in the close frame, which clients print.
-Task<> stream_tail(QueryGateway& gateway, TailRequest request, TailResult result, WebSocket& socket) {
-  while (true) {
-    request.cursor = result.cursor;
-    if (!co_await send_tail_message(socket, std::move(result), request.format)) co_return;
-    result = *co_await poll_with_retries(gateway, request);
-  }
-}
-
 // logcli reconnects with its last line's timestamp as `start`, in a request that is otherwise that of a first
 // connection, whose `start` is inclusive. In doubt that line is sent again.
 class ReconnectionDetector {
  public:
   explicit ReconnectionDetector(int64_t start_time_ns) : start_time_ns_(start_time_ns) {}
 
-  // Records the connection.
+  // For a connection that has ended within a message, as that of a reader that is too slow does.
+  void record_interruption(const TailRequest& request) {
+    const uint64_t hash = hash_tail(request);
+    tail_hashes_[hash % tail_hashes_.size()] = hash;
+  }
+
+  // Each interruption counts once.
   bool is_reconnection(const TailRequest& request, int64_t now_ns) {
-    const uint64_t hash = compute_checksum(encode_value(std::pair(request.tenant, request.query)));
-    const bool was_connected = std::exchange(tail_hashes_[hash % tail_hashes_.size()], hash) == hash;
+    const uint64_t hash = hash_tail(request);
+    const bool was_interrupted = std::exchange(tail_hashes_[hash % tail_hashes_.size()], 0) == hash;
     const bool may_follow_restart =
         request.history_start_ns < start_time_ns_ && Duration(now_ns - start_time_ns_) < kReconnectionPeriod;
     // People seldom type a time with more than milliseconds.
     const Duration start(request.history_start_ns);
-    return (was_connected && start % 1s != 0s) || (may_follow_restart && start % 1ms != 0s);
+    return (was_interrupted && start % 1s != 0s) || (may_follow_restart && start % 1ms != 0s);
   }
 
  private:
   static constexpr Duration kReconnectionPeriod = 2min;
 
+  static uint64_t hash_tail(const TailRequest& request) {
+    return compute_checksum(encode_value(std::pair(request.tenant, request.query)));
+  }
+
   int64_t start_time_ns_;
   std::array<uint64_t, 4096> tail_hashes_{};
 };
+
+// A Failure becomes the reason in the close frame, which clients print.
+Task<> stream_tail(ReconnectionDetector& detector, QueryGateway& gateway, TailRequest request, TailResult result,
+                   WebSocket& socket) {
+  while (true) {
+    request.cursor = result.cursor;
+    absl::Cleanup record_interruption = [&, has_lines = !result.lines.empty()] {
+      if (has_lines && request.resumes_by_timestamp) detector.record_interruption(request);
+    };
+    if (!co_await send_tail_message(socket, std::move(result), request.format)) co_return;
+    std::move(record_interruption).Cancel();
+    result = *co_await poll_with_retries(gateway, request);
+  }
+}
 
 Task<HttpResponse> serve_tail(ReconnectionDetector& detector, QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
@@ -218,10 +233,10 @@ Task<HttpResponse> serve_tail(ReconnectionDetector& detector, QueryGateway& gate
   // Before the upgrade, so that a bad query gets an HTTP error, and so that the client misses no line inserted after
   // it.
   TailResult history = *co_await gateway.tail_logs(tail);
-  co_return HttpResponse{
-      .run_web_socket = [&gateway, tail = std::move(tail), history = std::move(history)](WebSocket& socket) mutable {
-        return stream_tail(gateway, tail, std::move(history), socket);
-      }};
+  co_return HttpResponse{.run_web_socket = [&detector, &gateway, tail = std::move(tail),
+                                            history = std::move(history)](WebSocket& socket) mutable {
+    return stream_tail(detector, gateway, tail, std::move(history), socket);
+  }};
 }
 
 }  // namespace

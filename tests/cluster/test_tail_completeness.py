@@ -119,10 +119,10 @@ def test_history_is_complete_or_refused(cluster):
     assert response.status == 400 and b"memory" in response.body
 
 
-def read_loki_tail(service, user_agent, start_ns, limit=30):
+def read_loki_tail(service, user_agent, start_ns, limit=30, port=BASE_PORT):
     """Returns the indexes up to 99 that one connection gets."""
     indexes = []
-    with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", {"User-Agent": user_agent}, query=f'{{service="{service}"}}',
+    with WebSocketClient(port, "/loki/api/v1/tail", {"User-Agent": user_agent}, query=f'{{service="{service}"}}',
                          start=start_ns, limit=limit) as tail:
         while 99 not in indexes:
             streams = json.loads(tail.read_non_ping_message()[1])["streams"]
@@ -130,12 +130,24 @@ def read_loki_tail(service, user_agent, start_ns, limit=30):
     return indexes
 
 
-@pytest.mark.parametrize(("user_agent", "first_index"), [("loki-logcli/3.0", 10), ("other", 70)])
-def test_logcli_reconnection_gets_every_later_line(cluster, user_agent, first_index):
+@pytest.mark.parametrize(("user_agent", "first_index"), [("loki-logcli/3.0", 9), ("other", 70)])
+def test_second_logcli_connection_gets_every_line_from_its_start(cluster, user_agent, first_index):
     service, start_ns = f"resumed{first_index}", (int(time.time()) - 60) * 10**9
-    insert_events(cluster, service, ({"timestamp": start_ns + index, "message": str(index)} for index in range(100)))
+    insert_events(cluster, service, ({"timestamp": start_ns + index * 10**6, "message": str(index)}
+                                     for index in range(100)))
     read_loki_tail(service, user_agent, start_ns - 1)
-    assert read_loki_tail(service, user_agent, start_ns + 9) == list(range(first_index, 100))
+    assert read_loki_tail(service, user_agent, start_ns + 9 * 10**6) == list(range(first_index, 100))
+
+
+@known_bug("just after a node's start, a first logcli connection with a precise start equals a reconnection")
+def test_first_logcli_connection_to_a_new_process_gets_the_line_at_its_start(tmp_path):
+    start_ns = (int(time.time()) - 60) * 10**9
+    with LocalCluster(tmp_path / "cluster", BACKLOG_BASE_PORT, ["--shards", "1"]) as cluster:
+        insert_events(cluster, "api", ({"timestamp": start_ns + index, "message": str(index)} for index in range(100)))
+        indexes = read_loki_tail("api", "loki-logcli/3.0", start_ns + 9, port=BACKLOG_BASE_PORT)
+    assert indexes[-90:] == list(range(10, 100))
+    with expect_known_bug():
+        assert indexes[0] == 9
 
 
 @known_bug("logcli's reconnection names only a timestamp, so a late line of the gap is missed")
