@@ -6,14 +6,11 @@
 
 **Cause.** The first retention is the longest among all nodes, and only a running node could report its own.
 
-**Fix.** The bootstrap records the longest retention of the nodes' configuration files as `planned_retention`. A running node whose own value is
-at least that sets the cluster's retention. Until all nodes have run together, a longer value lengthens it, so the final value is the same as before.
-`admin set-retention` prevails over all of them.
+**Attempt.** In `4bf758d` the bootstrap recorded the longest retention of the nodes' configuration files, and a running node with at least that value set
+the cluster's. It was undone. A longer retention on the absent node's command line no longer protected lines, and the manual promises that a new cluster drops nothing
+until all nodes run.
 
-**Rejected.** Taking the longest among the running nodes would delete what the absent one is configured to keep. Taking the files' value as
-it stands would ignore a flag: a shorter one for ever, and a longer one until its node starts.
+**No fix is possible** that keeps both promises, because only the absent node knows its command line. The cluster keeps the lines. Status and an alert name the node, and
+starting or removing it ends the wait.
 
-**Cost.** A longer retention that only the command line of a node has does not protect lines before that node's first start. If command lines shorten
-the retention on every running node, the cluster still waits for the absent one, whose file says that it keeps lines for longer.
-
-**Tests.** `test_lines_expire_while_one_node_has_never_run`, and `NewClusterTest` in `tests/unit/coordination/settings_negotiator_test.cpp`.
+**Test.** `test_lines_expire_only_once_every_node_has_reported_its_retention`.

@@ -308,7 +308,6 @@ ProcessConfiguration ClusterConfiguration::read_process(const std::string& name)
   }
   const bool uses_https = settings_.is_secured || !client_certificate_file.empty();
   const std::string listen_address = get_text("listen");
-  const std::string retention_flag = find_flag_value(settings_.node_flags, "--retention");
   return {.record = {.name = name,
                      .machine = get_text("machine"),
                      .site = get_text("site"),
@@ -326,8 +325,7 @@ ProcessConfiguration ClusterConfiguration::read_process(const std::string& name)
           .store_endpoints = get_strings(table, "store_endpoints"),
           .store_prefix = table["store_prefix"].value_or(std::string(kDefaultKeyPrefix)),
           .store_tls = {get_tls_file("tls_cert_file"), get_tls_file("tls_key_file"), get_tls_file("tls_ca_file")},
-          .client_certificate_file = std::move(client_certificate_file),
-          .retention = retention_flag.empty() ? get_text("retention") : retention_flag};
+          .client_certificate_file = std::move(client_certificate_file)};
 }
 
 std::vector<NodeRecord> ClusterConfiguration::read_node_records() const {

@@ -63,8 +63,6 @@ struct ProcessConfiguration {
   TlsOptions store_tls;
   // Empty unless the client port has a certificate of its own.
   std::string client_certificate_file;
-  // Empty if the node has the default.
-  std::string retention;
 };
 
 class ClusterConfiguration {

@@ -7,14 +7,12 @@
 
 #include "cli/cluster_processes.h"
 #include "cli/cluster_restore.h"
-#include "common/units.h"
 #include "coordination/cluster_directory.h"
 #include "coordination/etcd_store.h"
 #include "coordination/placement.h"
 #include "coordination/store_recovery.h"
 #include "http/http_client.h"
 #include "net/socket.h"
-#include "replica/options.h"
 #include "server/addresses.h"
 
 namespace wintrail {
@@ -157,19 +155,6 @@ std::vector<std::string> select_client_urls(const ClusterConfiguration& configur
   return urls;
 }
 
-// Returns std::nullopt if a value is invalid. Its node reports that, and may start with any value afterwards.
-std::optional<Duration> find_longest_retention(const ClusterConfiguration& configuration) {
-  Duration longest_retention{};
-  for (const std::string& name : configuration.get_settings().node_names) {
-    const std::string text = configuration.read_process(name).retention;
-    const auto retention =
-        capture_failure([&] { return text.empty() ? ReplicaOptions().retention : parse_duration(text); });
-    if (!retention) return std::nullopt;
-    longest_retention = std::max(longest_retention, *retention);
-  }
-  return longest_retention;
-}
-
 ClusterMap make_initial_map(const ClusterConfiguration& configuration) {
   const ClusterSettings& settings = configuration.get_settings();
   if (settings.shard_count == 0 || settings.shards_per_group == 0) {
@@ -178,8 +163,7 @@ ClusterMap make_initial_map(const ClusterConfiguration& configuration) {
   ClusterMap map{.cluster_id = configuration.parse_cluster_id(),
                  .shards_per_group = settings.shards_per_group,
                  .nodes = configuration.read_node_records(),
-                 .format_version = kClusterFormatVersion,
-                 .planned_retention = find_longest_retention(configuration)};
+                 .format_version = kClusterFormatVersion};
   place_shards(map, settings.shard_count);
   return map;
 }

@@ -78,9 +78,6 @@ struct ClusterMap {
   // Where an added shard's log starts. Above 0 only in a cluster that was restored from a backup, which must refuse the
   // old cluster's positions.
   Position first_position;
-  // Set from the bootstrap until all nodes have run together: the longest retention in their configuration files. See
-  // SettingsNegotiator.
-  std::optional<Duration> planned_retention;
 
   bool operator==(const ClusterMap&) const = default;
   uint32_t get_initial_shard_count() const {

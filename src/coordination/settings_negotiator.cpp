@@ -9,19 +9,6 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kRoundInterval = 200ms;
-// Above 0, so that the shards log the setting. `admin set-retention` uses the Unix time, and so prevails.
-constexpr uint64_t kLengthenedRetentionVersion = 1;
-
-bool is_retention_shorter(const ClusterMap& map, Duration retention) {
-  return !map.retention ||
-         (map.planned_retention && map.retention_version <= kLengthenedRetentionVersion && *map.retention < retention);
-}
-
-void lengthen_retention(ClusterMap& map, Duration retention) {
-  if (!is_retention_shorter(map, retention)) return;
-  if (map.retention) map.retention_version = kLengthenedRetentionVersion;
-  map.retention = retention;
-}
 
 }  // namespace
 
@@ -55,25 +42,12 @@ Task<> SettingsNegotiator::mark_data_directory() {
 }
 
 bool SettingsNegotiator::are_settings_final() const {
-  const ClusterMap& map = *directory_.get_map();
-  return map.format_version >= kClusterFormatVersion && map.retention && !map.planned_retention;
-}
-
-Task<> SettingsNegotiator::offer_retention() {
-  const auto is_applicable = [this](const ClusterMap& map) {
-    return map.planned_retention && *map.planned_retention <= configured_retention_ &&
-           is_retention_shorter(map, configured_retention_);
-  };
-  if (!is_applicable(*directory_.get_map())) co_return;
-  (void)co_await directory_.update_map([&](ClusterMap& map) {
-    if (is_applicable(map)) lengthen_retention(map, configured_retention_);
-  });
+  return directory_.get_map()->format_version >= kClusterFormatVersion && directory_.get_map()->retention;
 }
 
 Task<> SettingsNegotiator::run_rounds() {
   while (true) {
     while (!are_settings_final()) {
-      co_await offer_retention();
       const std::vector<NodeId> nodes = list_present_nodes(*directory_.get_map());
       const bool is_first_node = !nodes.empty() && nodes.front() == local_node_;
       if (!is_first_node || !co_await negotiate_settings()) co_await sleep_for(runtime_, kRoundInterval);
@@ -102,8 +76,7 @@ Task<Status> SettingsNegotiator::negotiate_settings() {
   const Status status = co_await directory_.update_map([&](ClusterMap& map) {
     if (list_present_nodes(map) != nodes) throw_failure(ErrorCode::kConflict, "a node joined or left during the round");
     map.format_version = kClusterFormatVersion;
-    lengthen_retention(map, settings->retention);
-    map.planned_retention.reset();
+    if (!map.retention) map.retention = settings->retention;
   });
   if (!status) co_return status;
   spdlog::info("every node has reported its settings; the cluster uses format version {}", kClusterFormatVersion);

@@ -3,9 +3,6 @@
 //
 // The first node in the map asks all the others, and changes the map only if all answer in one round. No answer is
 // stored, because a node may be downgraded again until the last one has been upgraded.
-//
-// A node that never starts must not suspend expiry in a new cluster. So until that round, any node sets the retention
-// to its own if that is at least ClusterMap::planned_retention. The value only grows, up to the result of the round.
 #pragma once
 
 #include <functional>
@@ -44,7 +41,6 @@ class SettingsNegotiator {
   Task<> mark_data_directory();
   bool are_settings_final() const;
   Task<> run_rounds();
-  Task<> offer_retention();
   Task<Status> negotiate_settings();
   Task<Result<NodeSettings>> request_settings(NodeId node, NodeSettingsRequest request);
   // Yields the longest retention, or the first failure.

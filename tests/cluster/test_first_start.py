@@ -1,6 +1,9 @@
 """The first start of a cluster that lacks one of its machines."""
 
+import math
+
 from deployed_cluster import make_deployment
+from harness import poll_until
 from local_cluster import wait_until
 from operated_cluster import COORDINATORS, NODES
 
@@ -17,7 +20,7 @@ def test_two_replicas_serve_after_the_bootstrap_without_the_third(tmp_path):
         deployment.check_lines()
 
 
-def test_lines_expire_while_one_node_has_never_run(tmp_path):
+def test_lines_expire_only_once_every_node_has_reported_its_retention(tmp_path):
     def are_lines_expired():
         result = deployment.run_text_command("query", '{service="operated"}', "--all", check=False)
         return result.returncode == 0 and result.stdout == ""
@@ -28,4 +31,6 @@ def test_lines_expire_while_one_node_has_never_run(tmp_path):
         deployment.run_cluster_command("bootstrap")
         wait_until(lambda: deployment.run_text_command("query", "{}", check=False).returncode == 0, "a query succeeds")
         deployment.insert_lines(1)
+        assert poll_until(are_lines_expired, 8, 0.5) == math.inf
+        deployment.start_processes(NODES[2])
         wait_until(are_lines_expired, "the lines expire")

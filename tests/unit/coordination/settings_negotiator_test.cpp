@@ -46,7 +46,7 @@ class SettingsNegotiatorTest : public testing::Test {
   }
   const ClusterMap& get_map(uint32_t index = 0) const { return *nodes[index]->directory.get_map(); }
 
-  ClusterMap initial_map = make_placed_map(kNodeCount, kNodeCount, 4);
+  const ClusterMap initial_map = make_placed_map(kNodeCount, kNodeCount, 4);
   SimulatedRuntime clock;
   SimulatedNetwork network{clock};
   SimulatedStore store{clock};
@@ -89,43 +89,6 @@ TEST_F(SettingsNegotiatorTest, RestartsWithAnotherRetentionChangeNothing) {
   for (uint32_t index = 0; index < kNodeCount; ++index) start_new_node(index, 24h);
   for (uint32_t index = kNodeCount; index > 0; --index) start_new_node(index - 1, 30s);
   EXPECT_EQ(get_map().retention, 24h);
-}
-
-class NewClusterTest : public SettingsNegotiatorTest {
- protected:
-  NewClusterTest() {
-    initial_map.format_version = kClusterFormatVersion;
-    initial_map.planned_retention = 24h;
-  }
-};
-
-TEST_F(NewClusterTest, RetentionStartsAtThePlannedValueAndEndsAtTheLongest) {
-  start_new_node(3, 1h);
-  EXPECT_EQ(get_map(3).retention, std::nullopt);
-  start_new_node(2, 24h);
-  EXPECT_EQ(get_map(2).retention, 24h);
-  start_new_node(1, 48h);
-  EXPECT_EQ(get_map(1).get_retention_setting(), (RetentionSetting{1, 48h}));
-  start_new_node(0, 30h);
-  EXPECT_EQ(get_map().retention, 48h);
-  start_new_node(0, 72h);
-  EXPECT_EQ(get_map().retention, 48h);
-}
-
-TEST_F(NewClusterTest, ShorterFlagsApplyOnceAllNodesRun) {
-  for (uint32_t index = 0; index < kNodeCount; ++index) start_new_node(index, 1h);
-  EXPECT_EQ(get_map().retention, 1h);
-}
-
-TEST_F(NewClusterTest, LateNodeDoesNotOverrideTheOperatorsRetention) {
-  start_new_node(0);
-  ASSERT_TRUE(clock.run_task(nodes[0]->directory.update_map([](ClusterMap& map) {
-    map.retention = 1h;
-    map.retention_version = 1'700'000'000;
-  })));
-  for (uint32_t index = 1; index < kNodeCount; ++index) start_new_node(index, 48h);
-  EXPECT_EQ(get_map().retention, 1h);
-  EXPECT_EQ(get_map().planned_retention, std::nullopt);
 }
 
 TEST_F(SettingsNegotiatorTest, NodeThatMissedTheRaiseNeverConfirmsTheOldVersion) {
