@@ -43,7 +43,7 @@ Task<StoreIncarnation> start_heartbeat(Runtime& runtime, StoreLease& lease, Task
   co_return get_incarnation();
 }
 
-// Ends at the timeout if no node of shard 0 runs. The incarnation then ends with this process.
+// Ends at the timeout if no node asks for the lease. The incarnation then ends with this process.
 Task<> wait_for_lease_transfer(Runtime& runtime, StoreLease& lease) {
   const TimePoint deadline = runtime.get_time() + kLeaseTransferTimeout;
   while (!lease.was_challenged() && runtime.get_time() < deadline) co_await sleep_for(runtime, 100ms);

@@ -77,7 +77,7 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
     // The last writer's swap serves as its read. Two requests for each renewal would outlast the lease on a slow store.
     const bool is_writer = std::exchange(has_written, false) && is_held();
     while (!is_writer && !co_await read_heartbeat()) co_await sleep_for(runtime_, kRetryDelay);
-    if (writer == HeartbeatWriter::kNode && is_written_by_coordinator()) co_return;
+    if (writer == HeartbeatWriter::kNode && is_written_by_coordinator() && !is_stalled()) co_return;
     if (is_held()) {
       // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
       while (is_held() && (is_challenged_ ||
@@ -90,7 +90,7 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
         if (!has_written) co_await sleep_for(runtime_, 10ms);
       }
     } else if (starts_incarnation || heartbeat_->incarnation == StoreIncarnation(0) || heartbeat_->writer != writer ||
-               read_time_ - sequence_time_ >= kStoreLeaseTime) {
+               is_stalled()) {
       starts_incarnation = false;
       co_await start_incarnation(writer);
       has_written = is_held();

@@ -39,6 +39,8 @@ class StoreLease {
   // Notified when get_incarnation changes.
   Signal& get_change_signal() { return changed_; }
   bool is_written_by_coordinator() const;
+  // True if the last read showed that the heartbeat had not advanced for the lease time.
+  bool is_stalled() const { return read_time_ - sequence_time_ >= kStoreLeaseTime; }
 
   // Takes the result of a read of kHeartbeatKey that was sent at `send_time`. Regular reads renew a held lease.
   void record_read(TimePoint send_time, const std::vector<KeyValue>& values);

@@ -1,5 +1,6 @@
 #include "replica/replica_host.h"
 
+#include "coordination/placement.h"
 #include "replica/backup_source.h"
 #include "replica/insert_server.h"
 #include "replica/key_lookup_server.h"
@@ -11,11 +12,26 @@
 namespace wintrail {
 namespace {
 
-// Where no coordinator writes the store's heartbeat, the nodes of shard 0 do, which are on three machines.
+// Each holder of the store's lease reads the heartbeat once a second.
+constexpr size_t kMaxFirstHolderCount = 9;
+// The coordinators and the usual holders come first, and the other nodes take turns.
+constexpr uint32_t kMinStalledTickCount = 5;
+constexpr uint32_t kStalledTickSpread = 16;
+
+// The nodes of shard 0 are on three machines. The cluster's first nodes keep the incarnation if those fail together.
+bool is_usual_lease_holder(const NodeContext& context) {
+  ReplicaSet nodes = list_present_nodes(*context.directory.get_map());
+  nodes.resize(std::min(nodes.size(), kMaxFirstHolderCount));
+  return contains_node(nodes, context.node) || context.is_placed_here(ShardId(0));
+}
+
+// Writes the store's heartbeat where no coordinator does.
 Task<> maintain_heartbeat(NodeContext& context) {
   StoreLease& lease = context.directory.get_store_lease();
-  while (true) {
-    if (!lease.is_written_by_coordinator() && contains_node(context.get_placement(ShardId(0)).replicas, context.node)) {
+  for (uint32_t stalled_tick_count = 0;;) {
+    stalled_tick_count = context.directory.has_quorum() && lease.is_stalled() ? stalled_tick_count + 1 : 0;
+    if ((!lease.is_written_by_coordinator() && is_usual_lease_holder(context)) ||
+        stalled_tick_count > kMinStalledTickCount + (context.node.value % kStalledTickSpread)) {
       co_await lease.maintain_heartbeat(HeartbeatWriter::kNode, /*starts_incarnation=*/false);
     }
     co_await context.tick.wait_for_notification(kNoDeadline);
