@@ -36,17 +36,20 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
     wait_until([&] { return get_status(kNodeB).accepts_inserts && get_status(survivor).accepts_inserts; });
   }
 
+  // `node` must be stopped.
+  void update_saved_state(NodeId node, const std::function<void(ShardState&)>& update) {
+    LocalLog file(cluster->get_disk(node), get_shard_directory({}),
+                  make_genesis_point(cluster->get_initial_map().cluster_id, {}));
+    LogFileContents contents = file.read_file();
+    LogChain chain(contents.header.checkpoint);
+    for (const std::string& bytes : contents.entries) chain.append_entry(decode_entry(bytes), 8);
+    contents.header.checkpoint = chain.make_checkpoint();
+    update(contents.header.checkpoint.state);
+    file.rewrite_file(contents.header);
+  }
+
   void start_returning_node(NodeId node) {
-    if (!GetParam()) {
-      LocalLog file(cluster->get_disk(node), get_shard_directory({}),
-                    make_genesis_point(cluster->get_initial_map().cluster_id, {}));
-      LogFileContents contents = file.read_file();
-      LogChain chain(contents.header.checkpoint);
-      for (const std::string& bytes : contents.entries) chain.append_entry(decode_entry(bytes), 8);
-      contents.header.checkpoint = chain.make_checkpoint();
-      contents.header.checkpoint.state.writer_sessions.clear();
-      file.rewrite_file(contents.header);
-    }
+    if (!GetParam()) update_saved_state(node, [](ShardState& state) { state.writer_sessions.clear(); });
     cluster->start_node(node);
   }
 
@@ -108,6 +111,21 @@ TEST_P(TrimmedLog, ForkIsKeptWhileNoReplicaCanCompareIt) {
   cluster->run_for(30s);
   replace_file(cluster->get_disk(kNodeB), get_shard_directory({}), path.substr(path.rfind('/') + 1), bytes);
   restart_node(kNodeB);
+  expect_every_piece_once();
+}
+
+// As after the restore of a writer with its memory.
+TEST_P(TrimmedLog, SessionThatContinuesInBothHistoriesDoesNotHideAFork) {
+  start_first_history();
+  insert_pieces(kNodeB, 2);
+  give_up_node(kNodeA, kNodeC);
+  insert_pieces(kNodeB, 60);
+  ChainHash session_id;
+  cluster->kill_node(kNodeC);
+  update_saved_state(kNodeC, [&](ShardState& state) { session_id = state.writer_sessions.back().id; });
+  update_saved_state(kNodeA, [&](ShardState& state) { state.writer_sessions.back().id = session_id; });
+  cluster->start_node(kNodeC);
+  start_returning_node(kNodeA);
   expect_every_piece_once();
 }
 
