@@ -11,6 +11,9 @@ the hashes of the last 128 distinct contents that it has passed, with their coun
 remaining lines, and continues after the last passed one that remains. It refuses rather than guesses. The promise and its check
 are strict again.
 
+An independent tester (a model) of the core showed that a stale replica, which lacked the deletion, refused the cursor with 400 too. Its
+error is now transient (`ReplicaThatLacksACursorsDeletionGivesATransientError`).
+
 **Cost.** A tied line is decoded once more for its hash, and a cursor among tied lines grows by up to 1.5 kB.
 
 **Still open.** The cursor is refused if it has passed over 128 contents and all the remembered ones are deleted, or the last

@@ -14,6 +14,7 @@ while two replicas are away.
 **Cost.** Up to 2 MiB for each replica.
 
 **Still open.** The hashes are in memory, so such a cursor is refused if the log is trimmed and all three replicas restart
-before its next poll. The test's last check expects that failure.
+before its next poll. The test's last check expects that failure. Saving only the hashes of issued cursors would
+still depend on one disk; a complete fix needs every replica to sync its hashes before it trims its log.
 
 **Test.** `TailCursorOfAnUnconfirmedEntryOutlivesTheRecentEntries` in `tests/simulation/second_history_test.cpp`.

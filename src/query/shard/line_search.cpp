@@ -47,7 +47,11 @@ bool may_cursor_have_moved(const ScanContext& context, const LogScan& scan) {
   const Snapshot& snapshot = *context.snapshot;
   const LineKey& cursor = *scan.after;
   if (!cursor.mask_position || snapshot.has_same_masks(*cursor.mask_position, cursor.timestamp_ns)) return false;
-  if (*cursor.mask_position > snapshot.get_mask_position()) refuse_moved_cursor(scan);
+  if (*cursor.mask_position > snapshot.get_mask_position()) {
+    if (*cursor.mask_position <= snapshot.position) refuse_moved_cursor(scan);
+    throw_failure(ErrorCode::kDataUnavailable, "the cursor needs position {} of shard {}, and the replica has {}",
+                  *cursor.mask_position, snapshot.shard, snapshot.position);
+  }
   const LoggedPart* const part = find_part_of_block(snapshot, cursor.block);
   const auto tenant = snapshot.tenant_mask_positions.find(get_tenant_slot(context.tenant));
   return part != nullptr && part->get_deleted_row_count() > 0 && tenant != snapshot.tenant_mask_positions.end() &&

@@ -235,6 +235,12 @@ TEST_F(ChangingShardsTest, AnswerWithAnIntervalReflectsItsFirstPositions) {
   EXPECT_EQ(*stream_timestamps(scan, replace_lines, 40ns), (std::vector<int64_t>{1000, 1040, 1080}));
 }
 
+TEST_F(ChangingShardsTest, ReplicaThatLacksACursorsDeletionGivesATransientError) {
+  insert_lines(1000);
+  scan.after = LineKey{1050, kAliasShard, BlockNumber(1), "alias", 1, 0, Position(1000)};
+  EXPECT_EQ(query_logs(scan, {.allows_stale = true}).get_error().code, ErrorCode::kDataUnavailable);
+}
+
 TEST_F(ChangingShardsTest, ExpiryOfAnotherServicesLinesIsHarmless) {
   cluster.insert_rows({{.timestamp_ns = 1000, .service = "other", .routing_key = "alias"}});
   for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
