@@ -31,6 +31,8 @@ ClientHosts::Connection::~Connection() {
 
 void ClientHosts::Connection::add_to_counts(int difference) {
   entry_->second.connection_counts[static_cast<size_t>(kind_)] += difference;
+  if (is_new_) entry_->second.new_connection_count += difference;
+  hosts_.connection_count_ += difference;
   if (kind_ == RequestKind::kInsert) hosts_.insert_connection_count_ += difference;
   if (kind_ == RequestKind::kQuery) hosts_.query_connection_count_ += difference;
 }
@@ -55,7 +57,7 @@ bool ClientHosts::Connection::is_low_priority() const {
 }
 
 bool ClientHosts::Connection::is_host_flooding(TimePoint now) const {
-  return now - kFloodTime < entry_->second.refusal_time;
+  return now - kFloodTime < entry_->second.refusal_time || entry_->second.new_connection_count > kFreeConnectionCount;
 }
 
 size_t ClientHosts::Connection::get_host_connection_count() const {

@@ -16,6 +16,7 @@ class ClientHosts {
     size_t count_connections(RequestKind kind) const { return connection_counts[static_cast<size_t>(kind)]; }
 
     std::array<size_t, 3> connection_counts{};  // By RequestKind.
+    size_t new_connection_count = 0;
     TimePoint refusal_time = TimePoint::min();
   };
 
@@ -34,9 +35,12 @@ class ClientHosts {
 
     // True for the query connections of a host that has many. Also for its new ones, unless it mostly inserts.
     bool is_low_priority() const;
+    // True if the host was refused recently, or has many connections that wait for their first request to be read.
     bool is_host_flooding(TimePoint now) const;
     uint64_t get_host_hash() const { return std::hash<std::string>()(entry_->first); }
     size_t get_host_connection_count() const;
+    // Those whose first request has not been read.
+    size_t get_host_new_connection_count() const { return entry_->second.new_connection_count; }
 
    private:
     void add_to_counts(int difference);
@@ -47,11 +51,13 @@ class ClientHosts {
     bool is_new_ = true;
   };
 
+  size_t get_connection_count() const { return connection_count_; }
   bool has_insert_connections() const { return insert_connection_count_ > 0; }
   // True if all hosts together have many more connections for queries than for inserts.
   bool has_query_flood() const;
 
  private:
+  size_t connection_count_ = 0;
   size_t insert_connection_count_ = 0;
   size_t query_connection_count_ = 0;
   std::unordered_map<std::string, Host> hosts_;  // By address. Its entries never move.

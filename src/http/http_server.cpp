@@ -7,9 +7,6 @@
 namespace wintrail {
 namespace {
 
-// After this long, the connections of low priority need more of the event loop than it has.
-constexpr Duration kMaxBacklogTime = 100ms;
-
 class TcpHttpServer final : public HttpServer {
  public:
   TcpHttpServer(EventLoop& loop, const HttpServerOptions& options)
@@ -44,14 +41,10 @@ class TcpHttpServer final : public HttpServer {
   }
 
  private:
-  // The cheapest refusal of a flood is to close its new connections, whose requests could not be read anyway.
+  // The last resort, for a host that opens connections faster than their requests can be read.
   bool should_shed_connection(const ClientHosts::Connection& host) const {
-    // With few connections, each can wait for a response.
-    if (sessions_.size() < context_.options.limits.max_handshake_count / 4) return false;
-    const size_t divisor = host.is_host_flooding(context_.loop.get_time()) ? 16 : 1;
     return host.is_low_priority() &&
-           (context_.handshake_count * divisor >= context_.options.limits.max_handshake_count ||
-            context_.deferred_poller.get_backlog_time() >= kMaxBacklogTime);
+           host.get_host_new_connection_count() > context_.options.limits.max_handshake_count && context_.has_backlog();
   }
 
   // Returns false if it has closed `socket`.

@@ -22,10 +22,10 @@ struct HttpServerLimits {
   // Parsed or unfinished headers that are larger than usual, until their response is sent. kOverloaded.
   size_t max_buffered_header_bytes = size_t{256} << 20;
   size_t max_connection_count = 100'000;  // Also capped at 3/4 of the open file limit. kOverloaded.
-  // Beyond this many unfinished TLS handshakes, new connections of low priority are closed at once, and those
-  // of a flooding host beyond a sixteenth. None is closed while the server has under a quarter as many connections. See
+  // This many unfinished TLS handshakes are a backlog, unless the server has under four times as many connections.
+  // During a backlog, a flood's queries are refused at once, and its new connections beyond this many are closed. See
   // ClientHosts.
-  size_t max_handshake_count = 4096;
+  size_t max_handshake_count = 256;
   Duration header_timeout = 10s;  // From a request's first byte; also for the TLS handshake. kTimeout.
   // A body, in either direction, has this long plus one second for each min_body_bytes_per_second transferred, and
   // may never stall for longer than this. kTimeout.

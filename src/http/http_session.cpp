@@ -18,6 +18,9 @@ constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 constexpr Duration kMaxResetCheckInterval = 100ms;
 constexpr Duration kBufferPollInterval = 100ms;
+constexpr Duration kMaxBacklogTime = 100ms;
+// With the gateway's own waits, a refusal still arrives within 5 s.
+constexpr Duration kMaxPacingDelay = 4s;
 
 uint64_t get_size_class(size_t byte_count) {
   return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
@@ -38,6 +41,12 @@ const std::string& format_http_date(int64_t unix_time_ns) {
 }
 
 }  // namespace
+
+bool HttpServerContext::has_backlog() const {
+  // With few connections, each can wait for its turn.
+  if (hosts.get_connection_count() <= 4 * options.limits.max_handshake_count) return false;
+  return handshake_count >= options.limits.max_handshake_count || deferred_poller.get_backlog_time() >= kMaxBacklogTime;
+}
 
 struct HttpSession::Exchange {
   void finish_receiving() {
@@ -97,6 +106,18 @@ void HttpSession::update_priority() {
   connection_.get_stream().set_deferred_poller(host_.is_low_priority() ? &server_.deferred_poller : nullptr);
 }
 
+// A client opens another connection for each query that is due while its others wait. Those would crowd out the new
+// connections for inserts from its address, which look the same. An immediate refusal frees this one instead.
+void HttpSession::refuse_query_of_flood(Exchange& exchange) {
+  if (!host_.is_low_priority() || !host_.is_host_flooding(server_.loop.get_time()) || !server_.has_backlog()) {
+    return;
+  }
+  server_.deferred_poller.record_refusal();
+  exchange.response = server_.options.make_error_response(
+      exchange.request,
+      {ErrorCode::kOverloaded, "the node is overloaded: it cannot start all the queries of this client address"});
+}
+
 Task<> HttpSession::serve_requests() {
   const HttpServerLimits& limits = server_.options.limits;
   const TimePoint header_deadline = server_.loop.get_time() + limits.header_timeout;
@@ -116,8 +137,12 @@ Task<> HttpSession::serve_requests() {
 }
 
 Task<bool> HttpSession::accept_tls(TimePoint deadline) {
+  // A silent connection costs no CPU time, so it is no reason to refuse others.
+  if (!co_await connection_.get_stream().wait_until_readable(deadline)) co_return false;
   ++server_.handshake_count;
   const absl::Cleanup end_handshake = [this] { --server_.handshake_count; };
+  has_passed_pacer_ = co_await server_.pacer.wait_for_turn(deadline);
+  if (!has_passed_pacer_) co_return false;
   try {
     co_await connection_.get_stream().accept_tls(*server_.options.tls, deadline, WorkClass::kClientHandshake);
   } catch (const Failure&) {
@@ -151,10 +176,17 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   exchange.request.connection_start_time = start_time_;
   exchange.request.client_host_hash = host_.get_host_hash();
   exchange.request.connection_tag = connection_tag_;
-  if (!co_await receive_request(exchange)) co_return false;
+  const bool is_received = co_await receive_request(exchange);
+  const bool is_insert = exchange.request.kind == RequestKind::kInsert;
+  const auto abandon_request = [&] {
+    if (is_insert) server_.pacer.record_abandoned_insert();
+    return false;
+  };
+  if (!is_received) co_return abandon_request();
   exchange.finish_receiving();
   const TimePoint handler_start = server_.loop.get_time();
-  if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
+  if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return abandon_request();
+  if (is_insert) server_.pacer.record_answered_insert();
   if (exchange.response->status == 503) host_.record_refusal(server_.loop.get_time());
   const bool is_polled =
       !host_.is_low_priority() && tolerates_polling(exchange, server_.loop.get_time() - handler_start);
@@ -188,6 +220,8 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
     if (options.inspect_headers) exchange.response = options.inspect_headers(exchange.request);
     host_.record_request(exchange.request.kind);
     update_priority();
+    if (!exchange.response) refuse_query_of_flood(exchange);
+    if (exchange.request.kind == RequestKind::kInsert && !has_passed_pacer_) co_await wait_for_first_insert();
     if (!exchange.response) co_await receive_body(exchange);
   } catch (const Failure& failure) {
     if (!connection_.get_stream().get_close_reason().empty()) co_return false;
@@ -200,6 +234,12 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
     if (!message.is_header_done && code == ErrorCode::kTooLarge) exchange.response->status = 431;
   }
   co_return true;
+}
+
+// Without TLS the headers are cheap to read, so only inserts are paced.
+Task<> HttpSession::wait_for_first_insert() {
+  has_passed_pacer_ = co_await server_.pacer.wait_for_turn(server_.loop.get_time() + kMaxPacingDelay);
+  if (!has_passed_pacer_) throw_failure(ErrorCode::kOverloaded, "this node is short of CPU, and limits new connections");
 }
 
 Task<> HttpSession::receive_body(Exchange& exchange) {

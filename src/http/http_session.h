@@ -3,6 +3,7 @@
 
 #include "common/fair_budget.h"
 #include "http/client_hosts.h"
+#include "http/connection_pacer.h"
 #include "http/http_connection.h"
 #include "http/http_server.h"
 #include "net/batch_poller.h"
@@ -14,6 +15,8 @@ namespace wintrail {
 struct HttpServerContext {
   // With fewer requests in progress, frequent wake-ups are affordable.
   bool is_busy() const { return active_request_count >= 32; }
+  // True if the connections of low priority need more CPU time than they get.
+  bool has_backlog() const;
 
   EventLoop& loop;
   const HttpServerOptions options;
@@ -22,8 +25,9 @@ struct HttpServerContext {
   BatchPoller poller{loop, [this] { return is_busy(); }};
   ClientHosts hosts;
   DeferredPoller deferred_poller{loop, [this] { return hosts.has_insert_connections(); }};
+  ConnectionPacer pacer{loop};
   size_t active_request_count = 0;
-  size_t handshake_count = 0;  // Of unfinished TLS handshakes.
+  size_t handshake_count = 0;  // Of TLS handshakes that the client has begun and that are unfinished.
   bool is_stopping = false;
 };
 
@@ -51,6 +55,7 @@ class HttpSession {
   Task<bool> send_status_prefix(Exchange& exchange);
   Task<bool> send_response(Exchange& exchange);
 
+  Task<> wait_for_first_insert();
   Task<> receive_body(Exchange& exchange);
   Task<> start_body_step(Exchange& exchange, BodyProgress progress);
   Task<> run_handler(Exchange& exchange);
@@ -60,6 +65,7 @@ class HttpSession {
   void reserve_header_bytes(Exchange& exchange, size_t byte_count) const;
   bool tolerates_polling(const Exchange& exchange, Duration handler_duration) const;
   void update_priority();
+  void refuse_query_of_flood(Exchange& exchange);
   bool is_drained() const;
   TransferDeadline make_body_deadline() const;
 
@@ -69,6 +75,7 @@ class HttpSession {
   HttpConnection connection_;
   std::optional<Error> refusal_;
   std::shared_ptr<uint64_t> connection_tag_ = std::make_shared<uint64_t>();
+  bool has_passed_pacer_ = false;
   std::function<void()> on_stopping_;
 };
 

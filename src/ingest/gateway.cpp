@@ -249,7 +249,7 @@ class IngestGateway::Pipeline {
   Duration get_max_credit_wait(const InsertRequest& request, uint64_t upload_bytes) const {
     // This connection will close, so the retry can reach a faster gateway, after its Retry-After of a second.
     if (health_.get_demotion_start_time() > request.connection_start_time) return 1s;
-    return std::min<Duration>(2s + (3us * static_cast<int64_t>(upload_bytes)), 20s);
+    return std::min<Duration>(2s + (3us * static_cast<int64_t>(upload_bytes)), kMaxRefusalDelay);
   }
 
   // The sender's service is a guess, which is wrong on a shared connection. A small body is cheap to decode, so only

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMinSliceTime = 100us;
 constexpr Duration kMaxSliceTime = 5ms;
 constexpr int kShareDivisor = 10;
+constexpr int kRefusalShareDivisor = 2;
+constexpr Duration kRefusalShareTime = 100ms;
 // The share of this long can be used at once, so that a light load never waits.
 constexpr Duration kBurstTime = 200ms;
 constexpr Duration kMinPauseTime = 5ms;
@@ -38,8 +40,9 @@ Duration DeferredPoller::get_backlog_time() const {
 bool DeferredPoller::handle_events(uint32_t /*events*/) {
   const TimePoint start_time = loop_.get_time();
   const Duration other_work_time = backlog_start_time_ ? start_time - slice_end_time_ : 0s;
+  const int share_divisor = start_time - kRefusalShareTime < refusal_time_ ? kRefusalShareDivisor : kShareDivisor;
   const TimePoint deadline =
-      start_time + std::clamp<Duration>(other_work_time / (kShareDivisor - 1), kMinSliceTime, kMaxSliceTime);
+      start_time + std::clamp<Duration>(other_work_time / (share_divisor - 1), kMinSliceTime, kMaxSliceTime);
   backlog_start_time_ = backlog_start_time_.value_or(start_time);
   do {
     std::array<epoll_event, 2> events;
@@ -53,7 +56,7 @@ bool DeferredPoller::handle_events(uint32_t /*events*/) {
     backlog_start_time_.reset();
   if (!is_limited_()) return true;
   paid_time_ =
-      std::max(paid_time_, start_time) + (kShareDivisor * std::min(slice_end_time_ - start_time, kMaxSliceTime));
+      std::max(paid_time_, start_time) + (share_divisor * std::min(slice_end_time_ - start_time, kMaxSliceTime));
   if (paid_time_ > slice_end_time_ + kBurstTime) {
     set_paused(true);
     resume_timer_ = loop_.schedule_timer(paid_time_ - kBurstTime + kMinPauseTime, [this] { set_paused(false); });

@@ -24,6 +24,9 @@ class DeferredPoller final : private Poller::Watcher {
   Poller& get_poller() { return poller_; }
   // How long some of its sockets have been ready without a break.
   Duration get_backlog_time() const;
+  // Call this for a request that is refused at once. For a moment the sockets then get half of the time, because a
+  // client whose refusal is late opens another connection.
+  void record_refusal() { refusal_time_ = loop_.get_time(); }
 
  private:
   bool handle_events(uint32_t events) override;
@@ -36,6 +39,7 @@ class DeferredPoller final : private Poller::Watcher {
   TimePoint slice_end_time_;
   // When the share will have paid for the slices so far.
   TimePoint paid_time_;
+  TimePoint refusal_time_ = TimePoint::min();
   std::optional<TimerId> resume_timer_;
 };
 

@@ -2,7 +2,7 @@
 
 import resource
 import socket
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from urllib.parse import urlsplit
 
 from known_bugs import expect_known_bug, known_bug
@@ -11,10 +11,11 @@ from local_cluster import LocalCluster
 BASE_PORT = 12200
 QUERY_CONNECTION_COUNT = 70
 MAX_HANDSHAKE_COUNT = 4096
+TLS_HANDSHAKE_RECORD_TYPE = b"\x16"
 
 
-@known_bug("a new connection for inserts from the address of a query flood is closed without a 503")
-def test_insert_from_the_address_of_a_query_flood_gets_a_response(tmp_path):
+def insert_beside_pending_connections(tmp_path, first_bytes):
+    """Returns the status of an insert from a host with many query connections, or None without a response."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     options = ["--secure", "--shards", "1"]
     with LocalCluster(tmp_path, BASE_PORT, options, ["--header-timeout", "5m"]) as cluster, ExitStack() as connections:
@@ -26,10 +27,20 @@ def test_insert_from_the_address_of_a_query_flood_gets_a_response(tmp_path):
             assert response.status in (200, 503), response.read()
         url = urlsplit(cluster.get_process("node-0")["url"])
         for _ in range(MAX_HANDSHAKE_COUNT + 100):
-            connections.enter_context(socket.create_connection((url.hostname, url.port)))
+            with suppress(ConnectionError):
+                connections.enter_context(socket.create_connection((url.hostname, url.port))).sendall(first_bytes)
         try:
-            status = cluster.send_request("POST", "/api/v1/insert", b"line\n", headers).status
+            return cluster.send_request("POST", "/api/v1/insert", b"line\n", headers).status
         except OSError:
-            status = None
-        with expect_known_bug():
-            assert status in (200, 503)
+            return None
+
+
+def test_insert_from_the_address_of_a_query_flood_gets_a_response(tmp_path):
+    assert insert_beside_pending_connections(tmp_path, b"") in (200, 503)
+
+
+@known_bug("a new connection for inserts is closed without a 503 while its address has a backlog of handshakes")
+def test_insert_from_the_address_of_a_handshake_flood_gets_a_response(tmp_path):
+    status = insert_beside_pending_connections(tmp_path, TLS_HANDSHAKE_RECORD_TYPE)
+    with expect_known_bug():
+        assert status in (200, 503)

@@ -53,6 +53,7 @@ class HttpTest : public testing::Test {
     last_request = request;
     EXPECT_GE(request.body.capacity(), request.body.size() + kBodyPadding);
     if (request.path == "/fail") throw_failure(ErrorCode::kNotFound, "no such path");
+    if (request.path == "/refuse") co_return HttpResponse{.status = 503, .body = "empty"};
     if (request.path == "/drop") co_return HttpResponse{.drops_connection = true};
     if (request.path == "/inject") co_return HttpResponse{.headers = {{"Name", "a\r\nInjected: b"}}};
     if (request.path.starts_with("/socket")) {
@@ -447,6 +448,24 @@ TEST_F(HttpTest, NewConnectionIsShedOnlyIfItsHostMostlyQueries) {
   for (int index = 0; index <= 164; ++index) ASSERT_TRUE(is_served("/query"));
   EXPECT_EQ(RawClient(loop, port).read_until_closed(), "");
   EXPECT_EQ(server->get_statistics().dropped_connection_count, 1);
+}
+
+TEST_F(HttpTest, QueryOfAFloodingHostIsRefusedAtOnceAndKeepsItsConnection) {
+  options.limits.max_handshake_count = 0;
+  options.inspect_headers = [](HttpRequest& request) -> std::optional<HttpResponse> {
+    request.kind = request.path == "/insert" ? RequestKind::kInsert : RequestKind::kQuery;
+    return std::nullopt;
+  };
+  start_server();
+  std::deque<RawClient> clients;
+  for (int index = 0; index < 65; ++index) {
+    clients.emplace_back(loop, port).send_bytes("GET /refuse HTTP/1.1\r\nHost: a\r\n\r\n");
+    ASSERT_THAT(clients.back().read_until("empty"), StartsWith("HTTP/1.1 503"));
+  }
+  clients.front().send_bytes(
+      "GET /query HTTP/1.1\r\nHost: a\r\n\r\nGET /insert HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(clients.front().read_until_closed(),
+              testing::AllOf(testing::HasSubstr("[overloaded]"), testing::HasSubstr("X-Path: /insert")));
 }
 
 TEST_F(HttpTest, InsertOvertakesTheRequestsOfAHostWithManyConnections) {

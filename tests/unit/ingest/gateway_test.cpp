@@ -4,7 +4,6 @@
 #include "busy_runtime.h"
 #include "decoding.h"
 #include "replica/insert_messages.h"
-#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -380,7 +379,7 @@ TEST_F(LoadedGateway, RefusesALargeUploadWithinFiveSeconds) {
   const Status status = runtime.run_task(gateway->wait_for_upload_credit(request, {kUploadBytes, 0, kBodyStepBytes}));
   const Duration wait_time = runtime.get_time() - start_time;
   ASSERT_FALSE(status);
-  EXPECT_KNOWN_BUG(EXPECT_LE(wait_time, 5s), "wait_time");
+  EXPECT_LE(wait_time, 5s);
 }
 
 TEST_F(LoadedGateway, StalledUploadsDoNotDelayAnother) {
