@@ -37,9 +37,29 @@ Lines a second during the overload, on one core. These are single runs on a host
 | 12, 1,200,000 | 23,000 to 48,000 | 107,000 to 139,000 after the first 9 s, with clients that wait 10 s; with the default ones, near 0 for up to 25 s, and then about 110,000 |
 | 36, 700,000 | 0 to 330 | 200 to 20,000 |
 
-**What remains:** if accepting and refusing the retries alone fills the cores, goodput stays low. `floor` itself was not run again.
-
 **Cost.** Refusals of a starved gateway take 3.5 s. After such an overload, admission doubles about once a second instead of opening at once.
+
+## Reconnecting clients
+
+With TLS, 12 nodes on one core and 2,000 senders of 800,000 lines/s, 42 to 49% of the CPU time went to handshakes. Parts (5 to 24 a second) and resent pieces (under 80)
+were no longer the cause. Clients left a gateway whose probe was late, and each new connection made the others later.
+
+`ConnectionPacer` now limits the rate of new connections, once timers are late and clients abandon inserts or handshakes. Thousands of lines a second, in single runs of
+45 s at a load average of about 70. The core takes about 200.
+
+| | From 9 to 24 s | From 24 to 45 s |
+|---|--:|--:|
+| TLS, before | 0 to 1 | 1 to 23 |
+| TLS, after; two runs | 34 to 116 | 14 to 138 |
+| Plain, before | 0 | 2 to 142 |
+| Plain, after, with an earlier version of the rate's rule | 38 to 129 | 68 to 160 |
+
+**What remains:** goodput is near zero for the first 6 to 9 s, and uneven afterwards, because refusals on established connections still take CPU time.
+`floor` itself was not run again.
+
+**Cost.** On such a host, any new TLS connection may wait up to `--header-timeout`, and is then closed without a 503. The limit takes 5 s to end after the starvation.
+
+**Tests.** `ConnectionPacerTest`, and `HttpTest.StarvedServerRefusesNewInsertsAfterClientsHaveAbandonedTheirs`.
 
 ## Failed attempts
 
@@ -51,3 +71,5 @@ Lines a second during the overload, on one core. These are single runs on a host
 - The window let a shard that was down delay healthy ones for a minute after one stall of the gateway, as an independent tester (a model) showed: the dead
   shard's requests kept it full. The limit now ends once a request is long overdue while the loop is not late (`RequestsOfAnUnavailableShardDoNotProlong…`).
 - A silence timeout of 2 s instead of 0.5 s did not help.
+- A pacer that opened as soon as clients stopped leaving gave 1,000 to 40,000 lines/s, because its backlog came in at once.
+- A pacer that followed late timers alone gave 85,000 to 216,000. It was rejected, because a busy neighbour would throttle a healthy node's connections.

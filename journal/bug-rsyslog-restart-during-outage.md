@@ -13,7 +13,8 @@ The documented queue is on disk with a checkpoint for each line, and its shutdow
 the retries: either they succeed, or the service manager kills it before the queue has recorded the batch as done.
 
 With only `queue.type="disk"`, 1,990 of 2,002 lines arrived. With `queue.timeoutShutdown` and `queue.timeoutActionCompletion` at
-1, 1,792 did. Each was run once.
+1, 1,792 did. Three more attempts let rsyslog stop by itself, and each lost the batch in retry: a long `queue.timeoutActionCompletion`
+(1,998 lines), a cancellation during a long `action.resumeInterval` (1,999), and `retryfailures` (1,980). Each was run once.
 
 ## Cost
 

@@ -20,6 +20,9 @@ These remain, because a node cannot act for the client:
 | rsyslog behind an HTTP proxy | Loses a refused batch | It resends only after a broken connection, which the proxy turns into a status. If the node is down, the proxy answers alone. |
 | rsyslog, winston-loki, and small batches without a key | Store lines twice after a lost response | The retry has other bytes, or equals a second real event. Only a key for each line could tell, and at 16 bytes each for an hour those would take 115 GB at 2M lines/s. |
 
+The settings in `docs/shippers/nginx.conf` remove most of these. That proxy closes rsyslog's connection instead of answering 502, and repeats a request at another
+node under a key of its own. An outage of the whole cluster still loses pino-loki's batches, and can repeat one whose outcome was unknown.
+
 ## Cost
 
 Existing programs must adopt the settings. The wrapped exporter opens a connection for each batch.

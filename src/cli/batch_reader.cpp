@@ -70,7 +70,7 @@ size_t find_object_end(std::string_view text, size_t newline) {
 size_t BatchReader::find_batch_size() {
   const auto end_offset = end_offsets_.upper_bound(taken_byte_count_);
   if (end_offset == end_offsets_.end()) {
-    return error_ && are_cuts_repeatable_ && !is_stop_requested_ && buffer_.size() <= batch_bytes_
+    return error_ && are_cuts_repeatable_ && !is_stop_requested() && buffer_.size() <= batch_bytes_
                ? 0
                : find_full_batch_size();
   }
@@ -78,7 +78,7 @@ size_t BatchReader::find_batch_size() {
   if (is_at_end_ && buffer_.size() < remaining_bytes) {
     // A shorter batch would store lines again that the earlier run has stored.
     if (error_) return 0;
-    if (is_stop_requested_) throw_failure(ErrorCode::kInternal, "interrupted");
+    if (is_stop_requested()) throw_failure(ErrorCode::kInternal, "interrupted");
     throw_failure(ErrorCode::kBadRequest, "{} is shorter than in the run that printed this key", input_.get_name());
   }
   if (remaining_bytes > batch_bytes_) return std::min(find_full_batch_size(), remaining_bytes);
@@ -192,7 +192,8 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
 }
 
 void BatchReader::read_input(Duration timeout) {
-  if (is_stop_requested_ && !stop_offset_) stop_offset_ = input_.get_read_byte_count() + input_.count_unread_bytes();
+  if (std::chrono::steady_clock::now() >= stop_time_.load() && !stop_offset_)
+    stop_offset_ = input_.get_read_byte_count() + input_.count_unread_bytes();
   bool is_stopped = stop_offset_ && input_.get_read_byte_count() >= *stop_offset_ && !input_.has_buffered_bytes();
   std::string bytes;
   is_at_end_ = is_stopped || !input_.append_bytes(bytes, timeout);
@@ -209,7 +210,7 @@ void BatchReader::read_input(Duration timeout) {
   if (!is_stopped) {
     // Ctrl-C also ends the pipe's producer, and that end can be read before the signal is handled.
     std::this_thread::sleep_for(kStopCheckInterval);
-    is_stopped = is_stop_requested_;
+    is_stopped = is_stop_requested();
   }
   if (is_stopped) {
     throw_failure(ErrorCode::kInternal, "interrupted within a line of {}, which was not stored", input_.get_name());

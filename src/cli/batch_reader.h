@@ -50,12 +50,13 @@ class BatchReader {
   }
   // After the last of `end_offsets`, repeats those of `batches` that this input contains too.
   void set_earlier_batches(LoggedBatches batches) { earlier_batches_ = std::move(batches); }
-  // Makes read_batch, also one that is waiting on another thread, return the lines that have reached the pipe, then
-  // end. It fails instead of returning an incomplete line.
-  void stop_reading() { is_stop_requested_ = true; }
+  // Makes read_batch, also one that is waiting on another thread, return the lines that reach the pipe within
+  // `timeout`, then end. It fails instead of returning an incomplete line.
+  void stop_reading(Duration timeout = {}) { stop_time_ = std::chrono::steady_clock::now() + timeout; }
   const InputStream& get_input() const { return input_; }
 
  private:
+  bool is_stop_requested() const { return stop_time_.load() != kNoDeadline; }
   void read_input(Duration timeout);
   size_t find_batch_size();
   std::optional<size_t> find_earlier_batch_size();
@@ -77,7 +78,7 @@ class BatchReader {
   // The start of the line or object inside which an earlier run's input ended. The next batch repeats it.
   std::string fragment_;
   bool is_at_end_ = false;
-  std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<TimePoint> stop_time_ = kNoDeadline;
   // After stop_reading: the input ends here, before decompression.
   std::optional<uint64_t> stop_offset_;
   // The previous timed cut left an unfinished object at the start of buffer_.

@@ -19,6 +19,7 @@ struct InsertCommandOptions {
   uint64_t batch_bytes = uint64_t{8} << 20;
   uint32_t concurrency = 8;
   Duration flush_interval = 250ms;
+  Duration stop_timeout = 3s;
   RetryPolicy retry_policy{.retry_timeout = 2min};
   bool is_quiet = false;
   bool prints_json = false;

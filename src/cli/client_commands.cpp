@@ -80,6 +80,8 @@ void register_insert_command(CLI::App& parent, const SharedConnection& connectio
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   add_duration_option(command, "--flush-interval", options->flush_interval, "How long lines from a pipe wait for more");
+  add_duration_option(command, "--stop-timeout", options->stop_timeout,
+                      "How long a pipe is read after SIGINT or SIGTERM");
   add_duration_option(command, "--retry-timeout", options->retry_policy.retry_timeout,
                       "How long to retry a batch; if given, also before any node has answered")
       ->each([options](const std::string&) { options->retry_policy.first_contact_timeout = Duration::max(); });

@@ -12,7 +12,6 @@
 namespace wintrail {
 namespace {
 
-constexpr int64_t kContextRangeNs = Duration(24h).count();
 constexpr std::array<std::string_view, 2> kServiceLabels = {"service", "service_name"};
 
 std::string make_selector(std::string_view label, std::string_view service) {
@@ -80,14 +79,12 @@ Task<std::vector<std::string>> read_union(ApiClient& client, LogSearch search, s
 Task<std::vector<std::string>> read_window(ApiClient& client, int64_t time_ns, std::string service,
                                            NameValuePairs parameters, ContextSize size) {
   const auto get_next_ns = [](int64_t last_ns) { return std::min(last_ns, INT64_MAX - 1) + 1; };
-  const int64_t min_ns = std::max(time_ns, INT64_MIN + kContextRangeNs) - kContextRangeNs;
-  const int64_t max_ns = std::min(time_ns, INT64_MAX - kContextRangeNs) + kContextRangeNs;
   LogSearch window{"", time_ns, get_next_ns(time_ns), true, UINT64_MAX, parameters};
   // One more line tells whether the window adjoins what has been printed.
-  const std::vector<std::string> before =
-      co_await read_union(client, {"", min_ns, time_ns, false, uint64_t{size.before_count} + 1, parameters}, service);
+  const std::vector<std::string> before = co_await read_union(
+      client, {"", INT64_MIN, time_ns, false, uint64_t{size.before_count} + 1, parameters}, service);
   const std::vector<std::string> after =
-      co_await read_union(client, {"", window.end_ns, max_ns, true, size.after_count, parameters}, service);
+      co_await read_union(client, {"", window.end_ns, INT64_MAX, true, size.after_count, parameters}, service);
   if (!before.empty()) window.start_ns = parse_line_time(parse_result_line(before.front()));
   if (!after.empty()) window.end_ns = get_next_ns(parse_line_time(parse_result_line(after.back())));
   co_return co_await read_union(client, window, service);

@@ -73,13 +73,14 @@ class Uploader {
     print_summary();
   }
 
-  // The first signal ends the input, so that `tail -f FILE | wintrail insert` loses nothing that it has read.
+  // The first signal ends the input, so that `tail -f FILE | wintrail insert` loses nothing that it has read. A
+  // producer that got the same signal may still log its shutdown.
   void handle_interrupt() {
     if (std::exchange(is_interrupted_, true)) {
       print_diagnostic(explain_error({ErrorCode::kInternal, "interrupted", /*is_outcome_unknown=*/true}).message);
       std::quick_exit(128 + SIGINT);
     }
-    if (reader_ && !reader_->get_input().is_regular_file()) reader_->stop_reading();
+    if (reader_ && !reader_->get_input().is_regular_file()) reader_->stop_reading(options_.stop_timeout);
   }
 
  private:

@@ -9,6 +9,7 @@
 #include "common/json_text.h"
 #include "common/timestamp.h"
 #include "common/units.h"
+#include "http/url.h"
 #include "query/logql/parser.h"
 #include "query/pipeline/regex_analysis.h"
 
@@ -51,13 +52,14 @@ std::string make_word_pattern(const std::string& word) {
 }
 
 HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, const std::string& cursor) {
-  HttpRequest request{.method = "GET", .path = "/api/v1/query", .parameters = search.other_parameters};
-  request.parameters.insert(request.parameters.end(), {{"query", search.logql},
-                                                       {"start", format_rfc3339(search.start_ns)},
-                                                       {"end", format_rfc3339(search.end_ns)},
-                                                       {"direction", search.is_forward ? "forward" : "backward"},
-                                                       {"limit", fmt::to_string(line_count)}});
-  if (!cursor.empty()) request.parameters.emplace_back("cursor", cursor);
+  NameValuePairs parameters = search.other_parameters;
+  parameters.insert(parameters.end(), {{"query", search.logql},
+                                       {"start", format_rfc3339(search.start_ns)},
+                                       {"end", format_rfc3339(search.end_ns)},
+                                       {"direction", search.is_forward ? "forward" : "backward"},
+                                       {"limit", fmt::to_string(line_count)}});
+  if (!cursor.empty()) parameters.emplace_back("cursor", cursor);
+  HttpRequest request = make_query_request("/api/v1/query", std::move(parameters));
   if (line_count > 1) request.max_response_bytes = 2 * kPageBytes;
   return request;
 }
@@ -97,6 +99,18 @@ int64_t parse_time_flag(std::string_view flag, std::string_view text, int64_t no
   throw_failure(ErrorCode::kBadRequest,
                 "invalid {} \"{}\": expected a duration such as 15m or 2d, or a time such as 2027-01-08T03:00:00Z",
                 flag, text);
+}
+
+HttpRequest make_query_request(std::string path, NameValuePairs parameters) {
+  // Many proxies limit the request line to 8 KiB.
+  constexpr size_t kMaxQueryStringBytes = 4096;
+  std::string form = format_query_string(parameters);
+  if (form.size() <= kMaxQueryStringBytes)
+    return {.method = "GET", .path = std::move(path), .parameters = std::move(parameters)};
+  return {.method = "POST",
+          .path = std::move(path),
+          .headers = {{"content-type", "application/x-www-form-urlencoded"}},
+          .body = std::move(form)};
 }
 
 Task<bool> read_pages(ApiClient& client, LogSearch search, std::function<void(LinePage&)> consume_page) {

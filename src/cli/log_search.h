@@ -34,6 +34,9 @@ struct LogSearch {
 // message_only_logql and returns true, so that a rolling upgrade fails no query.
 bool fall_back_to_messages(LogSearch& search, const Error& error);
 
+// Uses POST only for long parameters, because a proxy repeats a failed GET by itself.
+HttpRequest make_query_request(std::string path, NameValuePairs parameters);
+
 // Passes each page to `consume_page`, and yields true if it stopped at search.limit with lines remaining.
 // Throws Failure.
 Task<bool> read_pages(ApiClient& client, LogSearch search, std::function<void(LinePage&)> consume_page);

@@ -43,27 +43,27 @@ LogSearch make_search(const QueryCommandOptions& options, int64_t now_ns) {
 
 Task<> print_metric_query(ApiClient& client, const LinePrinter& printer, const QueryCommandOptions& options,
                           LogSearch search) {
-  HttpRequest request{.method = "GET", .path = "/api/v1/query", .parameters = search.other_parameters};
-  request.parameters.emplace_back("query", search.logql);
+  NameValuePairs parameters = search.other_parameters;
+  parameters.emplace_back("query", search.logql);
   const bool is_instant = options.step.empty();
   if (is_instant && !(options.start.empty() && options.search.since.empty())) {
     print_diagnostic(
         "without --step, a metric query has one value for each series, which covers the query's own [range]");
   }
   // Without an end, the node includes the lines that are ahead of its clock.
-  if (!options.end.empty()) request.parameters.emplace_back(is_instant ? "time" : "end", format_rfc3339(search.end_ns));
+  if (!options.end.empty()) parameters.emplace_back(is_instant ? "time" : "end", format_rfc3339(search.end_ns));
   if (!is_instant) {
     int64_t range_ns = 0;
     if (options.end.empty() && options.start.empty() &&
         !__builtin_sub_overflow(search.end_ns, search.start_ns, &range_ns)) {
-      request.parameters.emplace_back("since", fmt::format("{}ns", range_ns));
+      parameters.emplace_back("since", fmt::format("{}ns", range_ns));
     } else {
-      request.parameters.emplace_back("start", format_rfc3339(search.start_ns));
+      parameters.emplace_back("start", format_rfc3339(search.start_ns));
     }
-    request.parameters.emplace_back("step", options.step);
+    parameters.emplace_back("step", options.step);
   }
   std::string text;
-  co_await client.send_request(std::move(request), {},
+  co_await client.send_request(make_query_request("/api/v1/query", std::move(parameters)), {},
                                [&](const std::string& body) { text = printer.format_series(body); });
   write_output(text);
 }
@@ -95,7 +95,7 @@ Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch sea
     parameters.emplace_back("query", search.logql);
     LinePage page;
     try {
-      co_await client.send_request({.method = "GET", .path = "/api/v1/tail", .parameters = parameters}, policy,
+      co_await client.send_request(make_query_request("/api/v1/tail", parameters), policy,
                                    [&page](const std::string& body) { page = parse_line_page(body); });
     } catch (const Failure& failure) {
       if (!fall_back_to_messages(search, failure.get_error())) throw;

@@ -28,6 +28,8 @@ class DescriptorBudget {
     const size_t client_count = connection_limit_ + get_reserve_count() + get_refusal_count();
     return std::min(file_limit_ / 4, (file_limit_ - std::min(file_limit_, client_count)) / 2);
   }
+  // Connections to the peer port that have not identified themselves yet.
+  size_t get_peer_handshake_limit() const { return std::max<size_t>(get_cached_file_limit() / 4, 8); }
 
  private:
   size_t file_limit_ = 0;

@@ -15,9 +15,8 @@ constexpr double kMinAbandonedCount = 16;
 constexpr double kMinAbandonedRatio = 0.25;
 // In connections a second. The limit ends above kMaxRate.
 constexpr double kMinRate = 4;
-constexpr double kInitialRate = 32;
 constexpr double kMaxRate = 1000;
-constexpr double kRateGrowthPerSecond = 4;
+constexpr double kRateGrowthPerSecond = 3;
 
 }  // namespace
 
@@ -28,9 +27,9 @@ void ConnectionPacer::record_abandoned_insert() {
   issuer_.spawn_task(issue_tokens());
 }
 
-Task<bool> ConnectionPacer::wait_for_turn(TimePoint deadline) {
+Task<bool> ConnectionPacer::wait_for_turn(TimePoint deadline, bool is_low_priority) {
   if (!rate_) co_return true;
-  const auto turn = waiters_.emplace(waiters_.begin(), runtime_);
+  const auto turn = waiters_.emplace(is_low_priority ? waiters_.end() : waiters_.begin(), runtime_);
   const absl::Cleanup leave_queue = [this, turn] { waiters_.erase(turn); };
   co_return (co_await turn->wait_until(deadline)).has_value();
 }
@@ -60,13 +59,15 @@ void ConnectionPacer::adjust_rate(Duration tick_time) {
   // One late tick may be a pause of this process.
   const bool is_starved = std::exchange(was_tick_late_, timer_delay > kStarvedTimerDelay) && was_tick_late_;
   if (!rate_) {
-    if (wastes_work && is_starved) rate_ = kInitialRate;
+    if (wastes_work && is_starved) rate_ = kMinRate;
     return;
   }
   // Once the limit has ended the waste, its waiters would bring it back.
   const bool has_backlog = !waiters_.empty() && runtime_.get_time() - kMaxBacklogTime < waste_time_;
+  if (is_starved && (wastes_work || has_backlog)) rate_ = kMinRate;
   // The rate settles where the timers are half a period late.
-  const double slack_seconds = convert_to_seconds(wastes_work || has_backlog ? kTickPeriod - (2 * timer_delay) : tick_time);
+  const double slack_seconds =
+      convert_to_seconds(wastes_work || has_backlog ? kTickPeriod - (2 * timer_delay) : tick_time);
   rate_ = std::max(*rate_ * std::pow(kRateGrowthPerSecond, slack_seconds), kMinRate);
   if (*rate_ > kMaxRate) rate_.reset();
 }

@@ -20,7 +20,8 @@ class ConnectionPacer {
   void record_abandoned_insert();
   void record_answered_insert() { ++answered_count_; }
   // Yields false at `deadline`. The newest waiter goes first, because its client is the least likely to have left.
-  Task<bool> wait_for_turn(TimePoint deadline);
+  // Those of low priority go last.
+  Task<bool> wait_for_turn(TimePoint deadline, bool is_low_priority = false);
 
  private:
   Task<> issue_tokens();
@@ -34,7 +35,7 @@ class ConnectionPacer {
   bool was_tick_late_ = false;
   std::optional<double> rate_;  // Connections a second. Absent without a limit.
   double token_count_ = 0;
-  std::list<Future<Ok>> waiters_;  // The newest first.
+  std::list<Future<Ok>> waiters_;  // In the order of their turns.
   TaskScope issuer_;
 };
 

@@ -141,11 +141,13 @@ Task<bool> HttpSession::accept_tls(TimePoint deadline) {
   if (!co_await connection_.get_stream().wait_until_readable(deadline)) co_return false;
   ++server_.handshake_count;
   const absl::Cleanup end_handshake = [this] { --server_.handshake_count; };
-  has_passed_pacer_ = co_await server_.pacer.wait_for_turn(deadline);
+  has_passed_pacer_ = co_await server_.pacer.wait_for_turn(deadline, host_.is_low_priority());
   if (!has_passed_pacer_) co_return false;
   try {
     co_await connection_.get_stream().accept_tls(*server_.options.tls, deadline, WorkClass::kClientHandshake);
   } catch (const Failure&) {
+    // Its request is unknown, but a client that times out leaves its handshake too.
+    if (!host_.is_low_priority()) server_.pacer.record_abandoned_insert();
     co_return false;  // OpenSSL has sent the client an alert.
   }
   co_return true;
@@ -239,7 +241,8 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
 // Without TLS the headers are cheap to read, so only inserts are paced.
 Task<> HttpSession::wait_for_first_insert() {
   has_passed_pacer_ = co_await server_.pacer.wait_for_turn(server_.loop.get_time() + kMaxPacingDelay);
-  if (!has_passed_pacer_) throw_failure(ErrorCode::kOverloaded, "this node is short of CPU, and limits new connections");
+  if (!has_passed_pacer_)
+    throw_failure(ErrorCode::kOverloaded, "this node is short of CPU, and limits new connections");
 }
 
 Task<> HttpSession::receive_body(Exchange& exchange) {
@@ -320,9 +323,12 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
     co_return true;
   }
   // Nothing would tell the abandoned attempts of an insert without a key from distinct requests.
-  if (exchange.request.kind == RequestKind::kInsert && !exchange.request.find_header("idempotency-key") &&
-      connection_.get_unparsed_size() == 0 && !connection_.read_available()) {
-    if (!co_await is_client_listening(exchange)) co_return false;
+  if (exchange.request.kind == RequestKind::kInsert && !exchange.request.find_header("idempotency-key")) {
+    // A disconnect must release the batch's key before the retry arrives.
+    connection_.get_stream().set_poller(nullptr);
+    if (connection_.get_unparsed_size() == 0 && !connection_.read_available()) {
+      if (!co_await is_client_listening(exchange)) co_return false;
+    }
   }
   TaskScope scope;
   scope.spawn_task(run_handler(exchange));

@@ -4,7 +4,7 @@ namespace wintrail {
 
 BatchKey BatchKeyPool::acquire_key(BatchKey content_hash) {
   expire_keys();
-  for (auto* keys : {&previous_keys_, &current_keys_}) {
+  for (auto* keys : {&previous_.keys, &current_.keys}) {
     if (const auto entry = keys->extract(content_hash)) return entry.mapped();
   }
   const uint64_t bits = runtime_.draw_random();
@@ -12,17 +12,28 @@ BatchKey BatchKeyPool::acquire_key(BatchKey content_hash) {
           static_cast<uint32_t>(runtime_.draw_random())};
 }
 
-void BatchKeyPool::release_key(BatchKey content_hash, BatchKey key) {
+void BatchKeyPool::release_key(BatchKey content_hash, BatchKey key, uint64_t body_checksum) {
   expire_keys();
-  current_keys_.emplace(content_hash, key);
+  current_.keys.emplace(content_hash, key);
+  current_.content_hashes.emplace(body_checksum, content_hash);
+}
+
+void BatchKeyPool::renew_keys(uint64_t body_checksum) {
+  expire_keys();
+  auto entry = previous_.content_hashes.lower_bound({body_checksum, {}});
+  while (entry != previous_.content_hashes.end() && entry->first == body_checksum) {
+    while (auto key = previous_.keys.extract(entry->second)) current_.keys.insert(std::move(key));
+    current_.content_hashes.insert(previous_.content_hashes.extract(entry++));
+  }
 }
 
 void BatchKeyPool::expire_keys() {
   const TimePoint now = runtime_.get_time();
   const int64_t generation_count = (now - generation_start_) / kGenerationDuration;
-  if (generation_count == 0 && current_keys_.size() < kMaxGenerationKeyCount) return;
-  if (generation_count > 1) current_keys_.clear();
-  previous_keys_ = std::exchange(current_keys_, {});
+  const size_t entry_count = std::max(current_.keys.size(), current_.content_hashes.size());
+  if (generation_count == 0 && entry_count < kMaxGenerationKeyCount) return;
+  if (generation_count > 1) current_ = {};
+  previous_ = std::exchange(current_, {});
   generation_start_ += generation_count * kGenerationDuration;
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/ids.h"
 #include "runtime/runtime.h"
@@ -23,15 +24,21 @@ class BatchKeyPool {
   explicit BatchKeyPool(Runtime& runtime) : runtime_(runtime) {}
 
   BatchKey acquire_key(BatchKey content_hash);
-  void release_key(BatchKey content_hash, BatchKey key);
+  void release_key(BatchKey content_hash, BatchKey key, uint64_t body_checksum);
+  // For a request that was refused before its decoding, so that only the checksum of its raw body is known.
+  void renew_keys(uint64_t body_checksum);
 
  private:
+  struct Generation {
+    std::multimap<BatchKey, BatchKey> keys;                  // By content hash.
+    std::set<std::pair<uint64_t, BatchKey>> content_hashes;  // Each follows its body's checksum.
+  };
+
   void expire_keys();
 
   Runtime& runtime_;
-  // Both are keyed by content hash.
-  std::multimap<BatchKey, BatchKey> current_keys_;
-  std::multimap<BatchKey, BatchKey> previous_keys_;
+  Generation current_;
+  Generation previous_;
   TimePoint generation_start_;
 };
 
@@ -39,14 +46,15 @@ class BatchKeyPool {
 // it.
 class BatchKeyLease {
  public:
-  BatchKeyLease(BatchKeyPool& pool, BatchKey content_hash, bool identifies_retry)
+  BatchKeyLease(BatchKeyPool& pool, BatchKey content_hash, bool identifies_retry, uint64_t body_checksum = 0)
       : pool_(identifies_retry ? nullptr : &pool),
         content_hash_(content_hash),
+        body_checksum_(body_checksum),
         key_(identifies_retry ? content_hash : pool.acquire_key(content_hash)) {}
   BatchKeyLease(const BatchKeyLease&) = delete;
   BatchKeyLease& operator=(const BatchKeyLease&) = delete;
   ~BatchKeyLease() {
-    if (pool_ != nullptr) pool_->release_key(content_hash_, key_);
+    if (pool_ != nullptr) pool_->release_key(content_hash_, key_, body_checksum_);
   }
 
   BatchKey get_key() const { return key_; }
@@ -55,6 +63,7 @@ class BatchKeyLease {
  private:
   BatchKeyPool* pool_;
   BatchKey content_hash_;
+  uint64_t body_checksum_;
   BatchKey key_;
 };
 

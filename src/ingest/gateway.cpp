@@ -23,6 +23,8 @@ constexpr Duration kMaxClassPause = 500ms;
 // The latest time after its arrival to which a refusal is delayed. Many clients time out after 5 s, and then reconnect.
 constexpr Duration kMaxRefusalDelay = 3500ms;
 
+// The start of a body selects the keys that its refusal renews. A false match only keeps a key longer.
+constexpr size_t kMaxChecksumBytes = 4 << 10;
 // How long a retry is promised to be stored once.
 constexpr Duration kRetryWindow = 1h;
 
@@ -149,9 +151,12 @@ class IngestGateway::Pipeline {
     };
     const uint64_t upload_bytes = request.body.size();
     const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
+    const uint64_t body_checksum =
+        request.idempotency_key ? 0 : compute_checksum(std::string_view(request.body).substr(0, kMaxChecksumBytes));
     bool is_admitted = false;
-    Result<InsertResult> result = co_await store_batch(std::move(request), is_admitted);
+    Result<InsertResult> result = co_await store_batch(std::move(request), body_checksum, is_admitted);
     if (result) co_return result;
+    key_pool_.renew_keys(body_checksum);
     ++statistics_.failed_request_counts[result.get_error().code];
     co_await delay_refusal(result.get_error().code, upload_bytes, is_admitted, start_time + kMaxRefusalDelay);
     co_return result;
@@ -172,7 +177,7 @@ class IngestGateway::Pipeline {
 
  private:
   // Sets `is_admitted` once the request has its credit.
-  Task<Result<InsertResult>> store_batch(InsertRequest request, bool& is_admitted) {
+  Task<Result<InsertResult>> store_batch(InsertRequest request, uint64_t body_checksum, bool& is_admitted) {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
 
     const uint64_t body_bytes = std::min(estimate_body_bytes(request), max_request_bytes_);
@@ -210,7 +215,7 @@ class IngestGateway::Pipeline {
 
     uint64_t row_bytes = 0;
     for (const DecodedPiece& piece : batch->pieces) row_bytes += piece.rows.size();
-    BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry);
+    BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry, body_checksum);
     const BatchKey key = key_lease.get_key();
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");

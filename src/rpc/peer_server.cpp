@@ -6,6 +6,8 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 10s;
+// A peer has given up its connection by then.
+constexpr Duration kMinEvictionAge = 500ms;
 
 std::optional<Error> check_hello(const PeerHello& hello, const TcpNetworkOptions& options) {
   if (hello.version == 0 || hello.version > kPeerProtocolVersion) {
@@ -41,6 +43,14 @@ class PeerServer::Connection final : public FrameConnection {
     for (const auto& [call_id, call] : running_calls_) {
       if (call.cancelled) call.cancelled->set_value({});
     }
+  }
+
+  TimePoint get_start_time() const { return start_time_; }
+
+  // Removes this connection from PeerServer::handshakes_.
+  void end_handshake() {
+    if (handshake_entry_) server_.handshakes_.erase(*handshake_entry_);
+    handshake_entry_.reset();
   }
 
   void finish_call(uint64_t call_id, Result<ByteSegments> result) {
@@ -97,6 +107,7 @@ class PeerServer::Connection final : public FrameConnection {
     write_handshake_frame(get_stream(),
                           {FrameKind::kWelcome, 0, SharedBytes(hello.version > 1 ? encode_value(welcome) : "")});
     complete_handshake(welcome);
+    end_handshake();
     sender_ = hello.sender;
     server_.on_frame_(hello.sender, FrameKind::kHello);
   }
@@ -139,6 +150,9 @@ class PeerServer::Connection final : public FrameConnection {
   }
 
   PeerServer& server_;
+  const TimePoint start_time_ = server_.context_.loop.get_time();
+  std::optional<std::list<Connection*>::iterator> handshake_entry_ =
+      server_.handshakes_.insert(server_.handshakes_.end(), this);
   Socket socket_;  // Until open_stream.
   std::optional<NodeId> sender_;
   // When the client began to wait for a byte.
@@ -153,6 +167,7 @@ PeerServer::PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> t
       listener_(std::in_place, context.loop, context.options.listen_address),
       port_(listener_->get_port()) {
   connection_scope_.spawn_task(listener_->accept_connections([this](Socket socket) {
+    if (!admit_connection()) return false;
     connection_scope_.spawn_task(run_connection(std::move(socket)));
     return true;
   }));
@@ -169,8 +184,19 @@ void PeerServer::stop_serving() {
   handlers_ = {};
 }
 
+// Anyone who reaches the port can open connections, which must not take the descriptors of files and clients.
+bool PeerServer::admit_connection() {
+  if (handshakes_.size() < max_handshake_count_) return true;
+  Connection& oldest = *handshakes_.front();
+  if (context_.loop.get_time() < oldest.get_start_time() + kMinEvictionAge) return false;
+  oldest.end_handshake();
+  oldest.close_connection("too many unfinished handshakes");
+  return true;
+}
+
 Task<> PeerServer::run_connection(Socket socket) {
   const auto connection = std::make_shared<Connection>(*this, std::move(socket));
+  const absl::Cleanup end_handshake = [&connection] { connection->end_handshake(); };
   co_await connection->run_connection();
 }
 

@@ -1,6 +1,9 @@
 // The serving side of TcpNetwork: accepts connections, runs handlers, and sends heartbeats while they run.
 #pragma once
 
+#include <list>
+
+#include "common/descriptor_budget.h"
 #include "rpc/frame_connection.h"
 
 namespace wintrail {
@@ -20,6 +23,7 @@ class PeerServer {
  private:
   class Connection;
 
+  bool admit_connection();
   Task<> run_connection(Socket socket);
   Task<Result<ByteSegments>> run_handler(NodeId sender, MessageType type, SharedBytes request);
   Task<> serve_remote_call(std::weak_ptr<Connection> connection, NodeId sender, Frame frame);
@@ -34,6 +38,8 @@ class PeerServer {
   std::array<std::shared_ptr<Network::Handler>, 256> handlers_;
   std::optional<Listener> listener_;
   uint16_t port_;
+  const size_t max_handshake_count_ = DescriptorBudget(SIZE_MAX).get_peer_handshake_limit();
+  std::list<Connection*> handshakes_;  // The connections before their hello, oldest first.
   TaskScope handler_scope_;
   TaskScope connection_scope_;
 };

@@ -19,11 +19,14 @@ from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
 
 BASE_PORT = 6100
 SYSLOG_PORT = 6099
+NGINX_PORT = 6098
 TOKEN_CLUSTER_BASE_PORT = 6300
 LINE_COUNT = 600
 RSYSLOG_TOKEN = "rsyslog-secret-0123456789"
 CLIENTS_DIRECTORY = Path(__file__).resolve().parent
 RSYSLOG_DIRECTORY = CLIENTS_DIRECTORY.parents[1] / "build/clients/rsyslog/usr"
+NGINX = CLIENTS_DIRECTORY.parents[1] / "build/clients/nginx/usr/sbin/nginx"
+NGINX_SETTINGS_PATH = CLIENTS_DIRECTORY.parents[1] / "docs/shippers/nginx.conf"
 
 # These resend the same bytes, so the batch key makes a retry harmless.
 EXACTLY_ONCE_CLIENTS = ["otlp_json", "otlp_protobuf", "elasticsearch"]
@@ -46,9 +49,9 @@ def count_stored_lines(cluster, service):
     return Counter(int(re.search(r"line (\d+)", line["message"])[1]) for line in lines)
 
 
-def is_syslog_port_open():
+def is_port_open(port):
     with socket.socket() as connection:
-        return connection.connect_ex(("127.0.0.1", SYSLOG_PORT)) == 0
+        return connection.connect_ex(("127.0.0.1", port)) == 0
 
 
 @contextmanager
@@ -61,7 +64,7 @@ def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None):
                work_directory / "rsyslog.pid", "-M", library_directory / "rsyslog"]
     with subprocess.Popen(command, env=environment) as process:
         try:
-            wait_until(is_syslog_port_open, "rsyslog listens")
+            wait_until(lambda: is_port_open(SYSLOG_PORT), "rsyslog listens")
             yield process
         finally:
             process.kill()
@@ -287,6 +290,48 @@ def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path):
         wait_until_all_stored(cluster, "marker", 1)
     with expect_known_bug():
         assert count_stored_lines(cluster, "behind") == Counter([0])
+
+
+@contextmanager
+def run_nginx(upstream_port, directory):
+    """Uses the documented settings, with `upstream_port` for every node."""
+    settings = re.sub(r":310\d", f":{upstream_port}", NGINX_SETTINGS_PATH.read_text().replace("3099", str(NGINX_PORT)))
+    paths = "".join(f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+    (directory / "nginx.conf").write_text(
+        f"daemon off; master_process off; pid nginx.pid; events {{}} http {{ access_log off; {paths}\n{settings}}}")
+    with subprocess.Popen([NGINX, "-p", directory, "-c", "nginx.conf", "-e", "stderr"]) as process:
+        try:
+            wait_until(lambda: is_port_open(NGINX_PORT), "nginx listens")
+            yield
+        finally:
+            process.kill()
+
+
+def test_rsyslog_loses_nothing_behind_nginx_while_inserts_are_refused(cluster, tmp_path):
+    with run_nginx(get_node_port(cluster), tmp_path), run_rsyslog(NGINX_PORT, tmp_path):
+        with refuse_inserts(cluster):
+            old_count = count_refused_bulk_requests(cluster)
+            send_syslog_lines("nginx-refused", 1)
+            wait_until(lambda: count_refused_bulk_requests(cluster) >= old_count + 3, "nginx has tried every node")
+        wait_until_all_stored(cluster, "nginx-refused", 1)
+    assert count_stored_lines(cluster, "nginx-refused") == Counter([0])
+
+
+@pytest.mark.parametrize("client", ["rsyslog", "winston_json", "pino"])
+def test_every_line_is_stored_once_behind_nginx_after_a_lost_response(cluster, client, tmp_path):
+    if client != "rsyslog" and not has_javascript_runtime():
+        pytest.skip("Node.js 20 or later and npm are not installed")
+    response_counter = itertools.count(1)
+
+    def drop_second_response(status):
+        if status < 300 and next(response_counter) == 2:
+            raise ConnectionResetError
+
+    with (run_proxy(cluster.get_process("node-0")["url"], drop_second_response) as proxy,
+          run_nginx(proxy.server_port, tmp_path)):
+        ship_lines(cluster, client, NGINX_PORT, f"nginx-{client}", tmp_path)
+    assert next(response_counter) > 2
+    assert count_stored_lines(cluster, f"nginx-{client}") == Counter(range(LINE_COUNT))
 
 
 def test_rsyslog_without_bulk_mode(cluster, tmp_path):

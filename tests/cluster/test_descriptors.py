@@ -25,17 +25,31 @@ def cluster(tmp_path):
         yield local_cluster
 
 
-def test_connections_within_the_limit_leave_descriptors_for_queries(cluster):
+def restart_with_file_limit(cluster):
     cluster.run_cluster_command("stop", *NODES)
     start = cluster.start_command("cluster", "start", "--data-dir", cluster.directory, *NODES,
                                   preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (FILE_LIMIT,) * 2))
     assert start.wait() == 0
     cluster.wait_until_healthy()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+
+
+def test_silent_connections_to_the_peer_port_leave_descriptors_for_inserts(cluster):
+    restart_with_file_limit(cluster)
+    with ExitStack() as connections:
+        for index in range(len(NODES)):
+            for _ in range(FILE_LIMIT + 100):
+                connections.enter_context(socket.create_connection(("127.0.0.1", BASE_PORT + len(NODES) + index)))
+        cluster.run_command("insert", stdin=make_lines("api", 1))
+    assert not any("Too many open files" in cluster.read_log(name) for name in NODES)
+
+
+def test_connections_within_the_limit_leave_descriptors_for_queries(cluster):
+    restart_with_file_limit(cluster)
     assert cluster.send_request("POST", "/api/v1/admin/merges/pause").status == 200
     body = b"".join(make_lines(f"service-{index}", 1) for index in range(40))
     for batch in range(240):
         assert cluster.send_request("POST", "/api/v1/insert", body, {"Idempotency-Key": str(batch)}).status == 200
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with ExitStack() as connections:
         for index in range(len(NODES)):
             for _ in range(FILE_LIMIT * 3 // 4 - 8):

@@ -67,6 +67,18 @@ def test_context_keeps_equal_lines_and_equal_matches(cluster):
     assert [text for text, _, _ in actual] == ["hit", "hit", "same", "same", "hit", "same"]
 
 
+def test_context_reaches_lines_that_are_days_away(cluster):
+    events = [(-400_000, {"message": "before"}), (0, {"message": "hit"}), (400_000, {"message": "after"})]
+    assert [text for text, _, _ in query_context(cluster, "daily", events, '|= "hit"')] == ["before", "hit", "after"]
+
+
+def test_query_may_be_longer_than_a_request_line(cluster):
+    cluster.run_command("insert", "--service", "listed", stdin=b'{"message":"found","order":1000000007}')
+    selector = '{service="listed", order=~"%s"}' % "|".join(str(1_000_000_000 + index) for index in range(5100))
+    assert cluster.run_command("query", selector, "--output", "raw").stdout == b"found\n"
+    assert b",1]]" in cluster.run_command("query", f"sum(count_over_time({selector}[1h]))").stdout
+
+
 def test_context_tells_a_parsed_match_from_a_line_with_its_message(cluster):
     events = [(0, {"message": "code=2", "host": host}) for host in "abcde"]
     actual = query_context(cluster, "parsed", events, '| logfmt | code = 2 | host = "c"')

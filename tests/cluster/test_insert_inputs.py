@@ -96,6 +96,26 @@ def test_retry_completes_the_attempt_of_an_earlier_release(cluster):
     assert (len(cluster.export_lines("former")), cluster.export_lines("repaired")) == (1, [])
 
 
+@known_bug("a node of 1eb9553 does not know the key under which a newer one has stored an irregular array")
+def test_retry_at_an_earlier_release_stores_an_irregular_array_once(cluster):
+    body = b'[{"msg":"a"},{"msg":"\xe9"}]'
+    for content_type in ("application/json", "text/plain"):  # As text, it is decoded as that release does.
+        headers = {"Content-Type": content_type, "Idempotency-Key": "1"}
+        assert cluster.send_request("POST", "/api/v1/insert", body, headers, service="downgraded").status == 200
+    with expect_known_bug():
+        assert list_values(cluster, "downgraded") == ["a", "\ufffd"]
+
+
+@known_bug("an attempt that 1eb9553 has stored for an index with a slash equals a request to the index's prefix")
+def test_retry_after_an_upgrade_stores_a_bulk_request_to_an_index_with_a_slash_once(cluster):
+    for index in ("crossing", "crossing%2Feu"):  # That release ends the index at the slash.
+        response = cluster.send_request("POST", f"/{index}/_bulk", '{"index":{}}\n{"message":"event"}\n',
+                                        {"Idempotency-Key": "1"})
+        assert response.status == 200
+    with expect_known_bug():
+        assert list_values(cluster, "crossing") + list_values(cluster, "crossing/eu") == ["event"]
+
+
 @pytest.mark.parametrize(("service", "body"), [("array", b'[{"msg":"a"},{"msg":"\xe9"}]'),
                                                ("indented", b'{\n "msg":"a"\n}\n{\n "msg":"\xe9"\n}\n')])
 def test_invalid_utf8_changes_only_its_own_byte(cluster, service, body):
@@ -252,6 +272,17 @@ def test_signal_fails_the_command_if_input_remains(cluster, tmp_path, service, s
         process.send_signal(signal.SIGTERM)
         assert process.wait(TIMEOUT_SECONDS) == 1
     assert list_values(cluster, service) == ["first"]
+
+
+def test_lines_that_a_producer_logs_after_the_signal_are_stored(cluster):
+    with cluster.start_command("insert", "--service", "draining", "--stop-timeout", "1h", stdin=subprocess.PIPE,
+                               bufsize=0) as process:
+        process.stdin.write(b"started\n")
+        wait_until(lambda: cluster.export_lines("draining"), "the first line is stored")
+        process.send_signal(signal.SIGTERM)
+        time.sleep(0.5)
+        process.communicate(b"stopped\n", TIMEOUT_SECONDS)
+    assert (process.returncode, list_values(cluster, "draining")) == (0, ["started", "stopped"])
 
 
 def test_signal_just_after_the_end_of_a_pipe_withholds_half_a_line(cluster):

@@ -14,3 +14,13 @@ add_test(NAME load_simulation_burst-and-storm
 # A fifth of the cluster, whose cores can answer at most 6,800 of these queries a second, is sent 70,000.
 add_test(NAME load_simulation_query-flood
          COMMAND wintrail-load-simulator query-flood --shrink 5 --queries 3500 --shards-per-group 6)
+add_test(NAME load_simulation_stalled-links COMMAND wintrail-load-simulator stalled-links --shrink 3 --gateways 30)
+
+# Known issues of the README. Each test passes only if that phase misses its limit.
+add_test(NAME load_simulation_known_bug_saturated-processors
+         COMMAND wintrail-load-simulator slow-gateways --shrink 5 --dedicated-gateways)
+set_tests_properties(load_simulation_known_bug_saturated-processors
+                     PROPERTIES PASS_REGULAR_EXPRESSION "stolen CPU[^\n]*FAILED")
+add_test(NAME load_simulation_known_bug_saturated-links
+         COMMAND wintrail-load-simulator burst-and-storm --shrink 5 --gateways 5)
+set_tests_properties(load_simulation_known_bug_saturated-links PROPERTIES PASS_REGULAR_EXPRESSION "overload[^\n]*FAILED")

@@ -118,6 +118,31 @@ void run_bad_machines(LoadScenario& scenario) {
             [](ModeledMachine& machine, bool is_active) { machine.link_ns_per_byte *= is_active ? 16 : 1.0 / 16; });
 }
 
+// During a burst, a gateway's machine and one other lose each other for 3 s, while both answer the rest.
+void run_stalled_links(LoadScenario& scenario) {
+  scenario.start_clients({.client_count = scenario.get_options().agent_count,
+                          .batch_bytes = 3 * LoadScenario::kAgentBatchBytes / 2,
+                          .is_ordinary = true});
+  scenario.run_phase("burst", 3s, {.insert_maximum = 2500ms});
+  ModeledMachine& gateway_machine = scenario.get_cluster().get_machine(0);
+  for (const size_t machine_index : {1, 2, 3, 6, 9}) {
+    ModeledMachine& machine = scenario.get_cluster().get_machine(machine_index);
+    gateway_machine.stalled_peer = &machine;
+    machine.stalled_peer = &gateway_machine;
+    scenario.run_phase(fmt::format("machine {}", machine_index), 3s, {.insert_maximum = 2500ms});
+    gateway_machine.stalled_peer = machine.stalled_peer = nullptr;
+    scenario.run_phase("  its end", 2300ms, {.insert_maximum = 2500ms});
+  }
+}
+
+// Every gateway is left with less CPU than its clients need, so that none can send them elsewhere.
+void run_slow_gateways(LoadScenario& scenario) {
+  for (size_t index = 0; index < scenario.get_options().cluster.gateway_count; ++index) {
+    scenario.get_cluster().get_gateway(index).runtime.get_machine().stolen_fraction = 0.97;
+  }
+  scenario.run_phase("stolen CPU", 4s, {.insert_maximum = 2500ms});
+}
+
 // A gateway is left with less CPU than its clients need. Nothing checks its health, so only it can make them move.
 void run_slow_gateway(LoadScenario& scenario) {
   ModeledMachine& machine = scenario.get_cluster().get_gateway(0).runtime.get_machine();
@@ -146,11 +171,12 @@ class VirtualTimeFormatter final : public spdlog::formatter {
 
 int run_load_simulator(int argument_count, char** arguments) {
   const std::map<std::string, void (*)(LoadScenario&)> scenarios = {
-      {"steady", run_steady_load},        {"burst", run_burst},
-      {"new-agents", run_new_agents},     {"storm", run_storm},
-      {"query-flood", run_query_flood},   {"slow-store", run_slow_store},
-      {"slow-gateway", run_slow_gateway}, {"bad-machines", run_bad_machines},
-      {"slow-network", run_slow_network}, {"burst-and-storm", run_burst_and_storm}};
+      {"stalled-links", run_stalled_links}, {"slow-gateways", run_slow_gateways},
+      {"steady", run_steady_load},          {"burst", run_burst},
+      {"new-agents", run_new_agents},       {"storm", run_storm},
+      {"query-flood", run_query_flood},     {"slow-store", run_slow_store},
+      {"slow-gateway", run_slow_gateway},   {"bad-machines", run_bad_machines},
+      {"slow-network", run_slow_network},   {"burst-and-storm", run_burst_and_storm}};
   std::string name;
   LoadOptions options;
   uint32_t divisor = 1;

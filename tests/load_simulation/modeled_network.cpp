@@ -21,7 +21,8 @@ Task<> ModeledConnection::transmit_bytes(uint64_t byte_count) {
   TimePoint end_time;
   for (byte_count += kHeaderBytes; byte_count > 0;) {
     const uint64_t segment_bytes = std::min(byte_count, kSegmentBytes);
-    if (segment_bytes > kMaxUndroppedBytes && destination_.ingress_end_time > clock_.get_time() + kMaxQueueDelay) {
+    const bool is_queue_full = destination_.ingress_end_time > clock_.get_time() + kMaxQueueDelay;
+    if (source_.stalled_peer == &destination_ || (segment_bytes > kMaxUndroppedBytes && is_queue_full)) {
       co_await sleep_for(clock_, kRetransmissionTimeout);
       continue;
     }
@@ -58,7 +59,7 @@ Task<Result<SharedBytes>> ModeledNetwork::send_request(NodeId node, MessageType 
   TimePoint tick_time = runtime_.get_time() + std::min(options.reply_delay, kMaxReplyDelay) + kSilenceTimeout;
   for (; runtime_.get_time() < deadline; tick_time = runtime_.get_time() + kTickPeriod) {
     if (auto result = co_await reply.wait_until(std::min(deadline, tick_time))) co_return std::move(*result);
-    if (callee.is_silent()) {
+    if (callee.is_silent(*this)) {
       unresponsive_nodes_.insert(node);
       break;
     }
@@ -68,12 +69,15 @@ Task<Result<SharedBytes>> ModeledNetwork::send_request(NodeId node, MessageType 
 
 bool ModeledNetwork::is_responsive(NodeId node) {
   if (!unresponsive_nodes_.contains(node)) return true;
-  if (endpoints_[node.value]->is_silent()) return false;
+  if (endpoints_[node.value]->is_silent(*this)) return false;
   unresponsive_nodes_.erase(node);
   return true;
 }
 
-bool ModeledNetwork::is_silent() const { return runtime_.get_queue_delay() >= kSilenceTimeout; }
+bool ModeledNetwork::is_silent(const ModeledNetwork& caller) const {
+  return runtime_.get_queue_delay() >= kSilenceTimeout ||
+         runtime_.get_machine().stalled_peer == &caller.runtime_.get_machine();
+}
 
 Task<> ModeledNetwork::deliver_message(ModeledNetwork& receiver, uint64_t byte_count, bool is_reply, bool is_bulk) {
   const Duration cost =

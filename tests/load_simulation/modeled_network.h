@@ -46,7 +46,7 @@ class ModeledNetwork : public Network {
   using Reply = Future<Result<SharedBytes>>;
 
   // True if this node's heartbeats are late.
-  bool is_silent() const;
+  bool is_silent(const ModeledNetwork& caller) const;
   // Continues on the event loop of `receiver`.
   Task<> deliver_message(ModeledNetwork& receiver, uint64_t byte_count, bool is_reply, bool is_bulk);
   Task<> run_call(ModeledNetwork& callee, MessageType type, SharedBytes request, bool is_bulk, Reply reply);

@@ -31,6 +31,8 @@ struct ModeledMachine {
   double stolen_fraction = 0;
   double link_ns_per_byte = 0;
   Duration added_link_delay{};
+  // The machine that its packets do not reach for now.
+  const ModeledMachine* stalled_peer = nullptr;
   // When each direction of the link has sent all that is queued.
   TimePoint egress_end_time;
   TimePoint ingress_end_time;

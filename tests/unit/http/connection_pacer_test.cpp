@@ -10,7 +10,7 @@ namespace {
 class StarvedRuntime final : public SimulatedRuntime {
  public:
   TimerId schedule_timer(TimePoint time, Callback callback) override {
-    return SimulatedRuntime::schedule_timer(time + timer_delay, std::move(callback));
+    return SimulatedRuntime::schedule_timer(time > get_time() ? time + timer_delay : time, std::move(callback));
   }
 
   Duration timer_delay{};
@@ -46,7 +46,7 @@ TEST_F(ConnectionPacerTest, LimitsConnectionsUntilTheLoopGetsItsCoreAgain) {
   // The backlog keeps the limit, although no client leaves any more.
   EXPECT_NEAR(run_load(20s, 0, 100), 4, 2);
   runtime.timer_delay = 0s;
-  EXPECT_EQ(run_load(6s, 0, 100), 1000);
+  EXPECT_EQ(run_load(7s, 0, 100), 1000);
 }
 
 TEST_F(ConnectionPacerTest, LimitEndsOnAHostThatStaysSlow) {

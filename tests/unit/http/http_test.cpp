@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "http/http_client.h"
 #include "http/http_server.h"
 #include "http/url.h"
@@ -466,6 +468,62 @@ TEST_F(HttpTest, QueryOfAFloodingHostIsRefusedAtOnceAndKeepsItsConnection) {
       "GET /query HTTP/1.1\r\nHost: a\r\n\r\nGET /insert HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
   EXPECT_THAT(clients.front().read_until_closed(),
               testing::AllOf(testing::HasSubstr("[overloaded]"), testing::HasSubstr("X-Path: /insert")));
+}
+
+TEST_F(HttpTest, StarvedServerRefusesNewInsertsAfterClientsHaveAbandonedTheirs) {
+  constexpr int kClientCount = 200;
+  options.inspect_headers = [](HttpRequest& request) -> std::optional<HttpResponse> {
+    request.kind = RequestKind::kInsert;
+    return std::nullopt;
+  };
+  start_server();
+  std::deque<RawClient> clients;
+  const auto send_inserts = [&] {
+    while (clients.size() < kClientCount) clients.emplace_back(loop, port);
+    for (RawClient& client : clients) ASSERT_TRUE(client.write_bytes("POST /wait HTTP/1.1\r\nHost: a\r\n\r\n"));
+  };
+  send_inserts();
+  wait_for_waiting_count(kClientCount);
+  // These connect before the loop is slow, and send afterwards.
+  std::deque<RawClient> next_clients;
+  while (next_clients.size() < kClientCount) next_clients.emplace_back(loop, port);
+  clients.swap(next_clients);
+  next_clients.clear();
+  const auto starve_loop = [](EventLoop& starved_loop) -> Task<> {
+    for (;; co_await sleep_for(starved_loop, 1ms)) std::this_thread::sleep_for(60ms);
+  };
+  TaskScope scope;
+  scope.spawn_task(starve_loop(loop));
+  wait_for_waiting_count(0);
+  for (int tick = 0; tick < 5; ++tick) loop.run_task(sleep_for(loop, 20ms));
+  send_inserts();
+  EXPECT_THAT(clients[kClientCount / 2].read_until("]"), testing::HasSubstr("[overloaded]"));
+  EXPECT_GT(waiting_count, 0);
+}
+
+TEST_F(HttpTest, DisconnectOfAKeylessInsertIsSeenBeforeItsRetry) {
+  constexpr int kAttemptCount = 8;
+  options.inspect_headers = [](HttpRequest& request) -> std::optional<HttpResponse> {
+    request.kind = RequestKind::kInsert;
+    return std::nullopt;
+  };
+  start_server();
+  int overlap_count = 0;
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    {
+      // After a slow insert, the connection is polled on a timer.
+      RawClient raw(loop, port);
+      raw.send_bytes("POST /slow HTTP/1.1\r\nHost: a\r\n\r\n");
+      raw.read_until("empty");
+      raw.send_bytes("POST /wait HTTP/1.1\r\nHost: a\r\n\r\n");
+      wait_for_waiting_count(1);
+    }
+    ASSERT_TRUE(post_body("/retry"));
+    overlap_count += waiting_count;
+    wait_for_waiting_count(0);
+  }
+  // The kernel may deliver the packets of two connections in either order.
+  EXPECT_LT(overlap_count, kAttemptCount / 2);
 }
 
 TEST_F(HttpTest, InsertOvertakesTheRequestsOfAHostWithManyConnections) {

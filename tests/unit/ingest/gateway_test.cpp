@@ -258,6 +258,21 @@ TEST_F(Gateway, GivesUpAndThenRefusesAtOnceWithoutQuorum) {
   EXPECT_TRUE(attempts.empty());
 }
 
+TEST_F(Gateway, RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage) {
+  failing_shard = ShardId(1);
+  ASSERT_FALSE(insert_body(make_mixed_body()));
+  failing_shard.reset();
+  store.set_quorum(false);
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    runtime.run_for(30s);
+    ASSERT_EQ(insert_body(make_mixed_body()).get_error().code, ErrorCode::kNoQuorum);
+  }
+  store.set_quorum(true);
+  runtime.run_for(10s);
+  ASSERT_TRUE(insert_body(make_mixed_body()));
+  EXPECT_EQ(stored_keys.size(), 2);
+}
+
 TEST_F(Gateway, PiecesOfAllShardsOfANodeShareACallAndKeepTheirOwnOutcomes) {
   TaskGroup<Result<InsertResult>> inserts(runtime);
   start_inserts(inserts, 128);

@@ -1,0 +1,20 @@
+# A keyless batch was stored twice after an outage of two minutes
+
+Found by an independent tester (a model) of the core. The client retried at one node every second.
+
+## Cause
+
+Only a decoded request renewed its key in `BatchKeyPool`, and a gateway without a quorum or credit refuses before it decodes.
+
+## Fix
+
+Every refusal renews the keys of bodies with the same first 4 KiB. An upload of over 64 KiB that is refused before its body is read
+cannot be recognised, so two minutes of only such refusals still expire its key.
+
+## Cost
+
+One checksum of up to 4 KiB for each keyless request.
+
+## Test
+
+`Gateway.RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage`.
