@@ -11,7 +11,10 @@ proves freshness now returns the heartbeat too, and an earlier one ends the leas
 store's contents cannot show such a restore, and neither can the raft term, which may repeat. But a restore restarts every member, which ends its
 connections. Where the nodes write the heartbeat, a lease now counts only if no member that answered was reconnected since the lease's start.
 
-**Cost.** A restart of an external etcd that interrupts all nodes starts a new incarnation, however short it is. Two current replicas verify that within
+An independent tester (a model) showed that the restart of one member of three then stopped a lone replica. Open connections to a majority now
+keep the lease too, and its holder reconnects to a restarted member at once.
+
+**Cost.** A restart of a majority of an external etcd starts a new incarnation, however short it is. Two current replicas verify that within
 seconds, but a lone one answers no fresh read until a peer returns.
 
 **What no fix can reach.** In each remaining case the running processes see exactly what they would see in a healthy run:

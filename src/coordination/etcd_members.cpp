@@ -19,6 +19,7 @@ constexpr Duration kProbeTimeout = 3s;
 // Longer than etcd's own request timeout, whose error says more.
 constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kReconnectionInterval = 500ms;
 // A new leader is busy with the requests that waited for it.
 constexpr Duration kMemberCheckSpread = 5s;
 constexpr Duration kMemberCheckInterval = 45s;
@@ -151,7 +152,7 @@ Task<> MemberSet::run_probe(size_t member_index) {
 
 void MemberSet::record_response(size_t member_index, const boost::json::object& response) {
   members_[member_index].last_error.clear();
-  connection_time_ = std::max(connection_time_, http_client_.get_connection_time(members_[member_index].endpoint));
+  update_connection_time(members_[member_index]);
   const Result<uint64_t> term = capture_failure([&] {
     const boost::json::object& header = get_object(response, "header");
     revision_ = get_integer(header, "revision");
@@ -167,6 +168,35 @@ void MemberSet::record_response(size_t member_index, const boost::json::object& 
     schedule_member_check(0s);
   }
   end_stall(member_index);
+}
+
+void MemberSet::update_connection_time(Member& member) {
+  const TimePoint time = http_client_.get_connection_time(member.endpoint);
+  if (std::exchange(member.connection_time, time) == time) return;
+  std::vector<TimePoint> times;
+  for (const Member& other : members_) {
+    if (http_client_.has_open_connection(other.endpoint))
+      times.push_back(http_client_.get_connection_time(other.endpoint));
+  }
+  std::ranges::sort(times);
+  const size_t majority_index = members_.size() / 2;
+  const TimePoint majority_time = majority_index < times.size() ? times[majority_index] : kNoDeadline;
+  connection_time_ = std::max(connection_time_, std::min(time, majority_time));
+}
+
+TimePoint MemberSet::get_connection_time() {
+  if (!is_stalled_ && runtime_.get_time() >= next_reconnection_time_) {
+    next_reconnection_time_ = runtime_.get_time() + kReconnectionInterval;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (!http_client_.has_open_connection(members_[index].endpoint)) tasks_.spawn_task(reconnect_member(index));
+    }
+  }
+  return connection_time_;
+}
+
+Task<> MemberSet::reconnect_member(size_t member_index) {
+  ++request_count_;
+  (void)co_await call_member(http_client_, members_[member_index].endpoint, {kStatusPath}, kStatusTimeout);
 }
 
 void MemberSet::record_error(size_t member_index, const Error& error, uint64_t election_count_at_start) {

@@ -36,8 +36,9 @@ class MemberSet {
 
   // What each member last failed with.
   std::string describe_failures() const;
-  // See KeyValueStore::get_connection_time.
-  TimePoint get_connection_time() const { return connection_time_; }
+  // See KeyValueStore::get_connection_time. It also reconnects to restarted members, so that a rolling restart leaves
+  // connections to a majority.
+  TimePoint get_connection_time();
   uint64_t get_raft_term() const { return raft_term_; }
   uint64_t get_revision() const { return revision_; }
   uint64_t get_request_count() const { return request_count_; }
@@ -49,6 +50,8 @@ class MemberSet {
     std::string last_error;
     // kNoDeadline while a probe is in flight.
     TimePoint next_probe_time = TimePoint::min();
+    // HttpClient::get_connection_time at its last response.
+    TimePoint connection_time;
   };
   struct Exchange;
 
@@ -58,6 +61,8 @@ class MemberSet {
   void start_probe();
   Task<> run_probe(size_t member_index);
   void record_response(size_t member_index, const boost::json::object& response);
+  void update_connection_time(Member& member);
+  Task<> reconnect_member(size_t member_index);
   void record_error(size_t member_index, const Error& error, uint64_t election_count_at_start);
   void select_member_after_election(size_t responding_index);
   void end_stall(size_t member_index);
@@ -74,6 +79,7 @@ class MemberSet {
   uint64_t raft_term_ = 0;
   uint64_t revision_ = 0;
   TimePoint connection_time_;
+  TimePoint next_reconnection_time_;
   uint64_t election_count_ = 0;
   // Set from a failed or overdue attempt until a member shows that it has a leader.
   bool is_stalled_ = false;

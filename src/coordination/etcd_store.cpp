@@ -125,7 +125,7 @@ class EtcdStore::Implementation {
                     /*is_outcome_unknown=*/is_write};
   }
 
-  TimePoint get_connection_time() const { return members_.get_connection_time(); }
+  TimePoint get_connection_time() { return members_.get_connection_time(); }
 
   EtcdStatistics get_statistics() const {
     return {transaction_count_,
@@ -156,7 +156,7 @@ Task<Result<TransactionResult>> EtcdStore::execute_transaction(Transaction trans
   return implementation_->execute_transaction(std::move(transaction), timeout);
 }
 
-TimePoint EtcdStore::get_connection_time() const { return implementation_->get_connection_time(); }
+TimePoint EtcdStore::get_connection_time() { return implementation_->get_connection_time(); }
 
 EtcdStatistics EtcdStore::get_statistics() const { return implementation_->get_statistics(); }
 

@@ -44,7 +44,7 @@ class EtcdStore : public KeyValueStore {
   ~EtcdStore() override;
 
   Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) override;
-  TimePoint get_connection_time() const override;
+  TimePoint get_connection_time() override;
 
   EtcdStatistics get_statistics() const;
 

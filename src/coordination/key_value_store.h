@@ -57,8 +57,8 @@ class KeyValueStore {
   // any error, or cancellation, the transaction may still apply at any later time.
   virtual Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) = 0;
 
-  // The members that have answered so far have not restarted since this time, as far as their connections show.
-  virtual TimePoint get_connection_time() const { return {}; }
+  // Each answer so far came over connections that had been open since this time, to its member or to a majority.
+  virtual TimePoint get_connection_time() { return {}; }
 };
 
 }  // namespace wintrail

@@ -121,6 +121,7 @@ class HttpClient {
   virtual Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) = 0;
   // When a connection to `base_url` was last lost, or opened as the only one. Only a persistent client tracks this.
   virtual TimePoint get_connection_time(const std::string& /*base_url*/) const { return {}; }
+  virtual bool has_open_connection(const std::string& /*base_url*/) { return true; }
 };
 
 }  // namespace wintrail

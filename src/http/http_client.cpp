@@ -192,6 +192,11 @@ class PersistentPool {
 
   TimePoint get_connection_time() const { return connection_time_; }
 
+  bool has_open_connection() {
+    remove_closed_connections();
+    return !idle_connections_.empty() || busy_connection_count_ > 0;
+  }
+
  private:
   void remove_closed_connections() {
     while (!idle_connections_.empty() && !is_usable(idle_connections_.back())) {
@@ -231,8 +236,7 @@ class PersistentPool {
       auto stream =
           std::make_unique<Stream>(co_await connect_socket(loop_, url_.address, loop_.get_time() + kConnectTimeout));
       if (tls_) co_await stream->connect_tls(*tls_, url_.address.host, loop_.get_time() + kHandshakeTimeout);
-      remove_closed_connections();
-      if (idle_connections_.empty() && busy_connection_count_ == 0) connection_time_ = loop_.get_time();
+      if (!has_open_connection()) connection_time_ = loop_.get_time();
       idle_connections_.emplace_back(std::move(stream));
     } catch (const Failure& failure) {
       connect_error_ = failure.get_error();
@@ -287,6 +291,11 @@ class PersistentHttpClient final : public HttpClient {
   TimePoint get_connection_time(const std::string& base_url) const override {
     const auto pool = pools_.find(base_url);
     return pool == pools_.end() ? TimePoint() : pool->second.get_connection_time();
+  }
+
+  bool has_open_connection(const std::string& base_url) override {
+    const auto pool = pools_.find(base_url);
+    return pool != pools_.end() && pool->second.has_open_connection();
   }
 
  private:
