@@ -125,6 +125,16 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     if (present && request.lease_id == 0 && (*present)->position >= request.requirement.min_position)
       scan->spawn_task(scan_snapshot(*present, request, progress, deadline, may_restart));
     auto snapshot = *co_await freshness_check.wait_for_result();
+    // A snapshot has the deletions of the whole log, even if a missing part holds its position back.
+    while (snapshot && find_tenant_mask_position(**snapshot, request.tenant) > (*snapshot)->position) {
+      const auto later = co_await source_.acquire_snapshot(
+          request.shard, {.min_position = find_tenant_mask_position(**snapshot, request.tenant),
+                          .allows_stale = true,
+                          .timeout = request.requirement.timeout,
+                          .purpose = ReadPurpose::kNotification});
+      if (!later) co_return later.get_error();
+      snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
+    }
     if (!snapshot) co_return snapshot.get_error();
     if (request.lease_id != 0) {
       // The gateway renews the lease only after the first page.

@@ -241,6 +241,16 @@ TEST_F(ChangingShardsTest, ReplicaThatLacksACursorsDeletionGivesATransientError)
   EXPECT_EQ(query_logs(scan, {.allows_stale = true}).get_error().code, ErrorCode::kDataUnavailable);
 }
 
+TEST_F(ChangingShardsTest, ReportedPositionIncludesEveryAppliedDeletion) {
+  insert_lines(1000);
+  record_deletion();
+  const Position deletion_position = cluster.get_node(2).snapshots[kAliasShard.value].position;
+  // As on replicas that lack the part of an entry before the deletion.
+  for (const uint32_t index : {0, 1})
+    cluster.get_node(index).snapshots[kAliasShard.value].position = deletion_position - 1;
+  EXPECT_EQ(query_logs(scan, {.allows_stale = true})->coverage.positions.at(kAliasShard), deletion_position);
+}
+
 TEST_F(ChangingShardsTest, ExpiryOfAnotherServicesLinesIsHarmless) {
   cluster.insert_rows({{.timestamp_ns = 1000, .service = "other", .routing_key = "alias"}});
   for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
