@@ -145,6 +145,13 @@ class Uploader {
     if (timed_cut_count_ > kMaxResumableTimedCuts) return;
     last_offsets_[input_index] = batch.end_offset;
     if (batch.is_cut_by_time) key_.end_offsets[input_index].insert(batch.end_offset);
+    // A cut by size can retreat to the start of a block in braces. A run that resumes up to the end of this batch would
+    // then join it with the previous one.
+    const uint64_t previous_start_offset = std::exchange(last_start_offset_, batch.start_offset);
+    if (batch.start_offset > 0 && batch.end_offset - previous_start_offset <= options_.batch_bytes &&
+        key_.end_offsets[input_index].insert(batch.start_offset).second) {
+      ++timed_cut_count_;
+    }
   }
 
   // A resumed run need not repeat a batch that was refused, and that may end inside a line of a growing file.
@@ -184,8 +191,10 @@ class Uploader {
       request.body = std::move(batch.body);
     }
     try {
-      const std::string body = co_await client_.send_request(std::move(request), options_.retry_policy);
-      record_response(json::parse(body).as_object(), input_name, batch.first_line_number);
+      json::object response;
+      co_await client_.send_request(std::move(request), options_.retry_policy,
+                                    [&response](const std::string& body) { response = json::parse(body).as_object(); });
+      record_response(response, input_name, batch.first_line_number);
       stored_byte_count_ += byte_count;
       report_progress();
     } catch (const Failure& failure) {
@@ -195,7 +204,8 @@ class Uploader {
                                   error.is_outcome_unknown ? "may not be stored" : "was not stored", error.message);
       record_error(error);
     } catch (const std::exception& exception) {
-      record_error(make_error(ErrorCode::kInternal, "unexpected response to an insert: {}", exception.what()));
+      record_error({ErrorCode::kInternal, fmt::format("unexpected response to an insert: {}", exception.what()),
+                    /*is_outcome_unknown=*/true});
     }
     co_return Ok{};
   }
@@ -278,7 +288,8 @@ class Uploader {
   uint64_t deduplicated_count_ = 0;
   uint64_t warning_count_ = 0;
   Positions positions_;
-  uint64_t timed_cut_count_ = 0;
+  uint64_t timed_cut_count_ = 0;  // Also counts the cuts by size that key_ lists.
+  uint64_t last_start_offset_ = 0;
   // For each input, the end of the last batch that was sent. A resumed run must not cut by time before it.
   std::map<size_t, uint64_t> last_offsets_;
   bool is_interrupted_ = false;

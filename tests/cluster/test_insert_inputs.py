@@ -213,6 +213,17 @@ def test_read_error_prints_a_key_if_an_earlier_batch_may_be_stored(cluster, tmp_
     assert list_values(cluster, "unknown-outcome") == ["event"]
 
 
+def test_response_that_a_proxy_truncates_is_retried(cluster):
+    responses = [b'HTTP/1.1 200 OK\r\nContent-Length: 5\r\nConnection: close\r\n\r\n{"acc']
+
+    def replace_first_response(chunk):
+        return responses.pop() if responses else chunk
+
+    with run_tcp_proxy(cluster.list_urls()[0], transform_response=replace_first_response) as url:
+        cluster.run_command("insert", "--url", url, "--service", "truncated-response", stdin=b"event\n")
+    assert not responses and list_values(cluster, "truncated-response") == ["event"]
+
+
 def test_batch_of_a_text_file_may_start_like_an_array(cluster):
     lines = ["job started, results:", "[", '{"id":1},', '{"id":2},', '{"id":3},', "job cancelled"]
     cluster.run_command("insert", "--service", "dump", "--batch-size", "22", stdin="\n".join(lines).encode())
@@ -327,6 +338,23 @@ def test_slow_pipe_with_a_key_is_flushed_and_resumed(cluster, tmp_path):
         key = re.search(r"with --idempotency-key (.+)", diagnostic)[1]
     cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(chunks))
     assert list_values(cluster, "flushed", "index") == list(range(9))
+
+
+def test_resumed_run_repeats_a_cut_by_size_before_a_flushed_block(cluster, tmp_path):
+    arguments = ("insert", "--service", "braces", "--batch-size", "20")
+    lines = ["first line", "{", "  a: 1", "  b: 2", "}"]
+    text = "\n".join(lines).encode()
+    (tmp_path / "broken.gz").write_bytes(gzip.compress(b"line\n")[:12])
+    with cluster.start_command(*arguments, "-", tmp_path / "broken.gz", stdin=subprocess.PIPE, stderr=subprocess.PIPE,
+                               bufsize=0) as process:
+        process.stdin.write(text[:-2])
+        try:
+            wait_until(lambda: len(cluster.export_lines("braces")) == 3, "the complete lines are stored")
+        finally:
+            diagnostic = process.communicate(text[-2:], TIMEOUT_SECONDS)[1].decode()
+    key = re.search(r"with --idempotency-key (.+)", diagnostic)[1]
+    cluster.run_command(*arguments, "--idempotency-key", key, stdin=text)
+    assert list_values(cluster, "braces") == lines
 
 
 def insert_chunks_under_key(cluster, service, chunks, line_counts):
