@@ -82,6 +82,9 @@ def test_gateway_that_cannot_reach_the_replicas_degrades_the_status(tmp_path):
         cluster.start_processes("node-3")
         wait_until(lambda: cluster.get_status()["nodes"][3].get("unreachable_peers") == NODES, "the links are named")
         assert cluster.get_status()["health"] != "healthy"
+        # On a loaded machine, a probe that times out makes one status "unavailable".
+        wait_until(lambda: (status := cluster.get_status())["health"] == "degraded"
+                   and status["nodes"][3].get("unreachable_peers") == NODES, "the status is degraded")
 
 
 @pytest.mark.parametrize("keeps_disk", [True, False])

@@ -139,6 +139,20 @@ def test_second_logcli_connection_gets_every_line_from_its_start(cluster, user_a
     assert read_loki_tail(service, user_agent, start_ns + 9 * 10**6) == list(range(first_index, 100))
 
 
+def test_logcli_reconnection_after_an_interruption_gets_only_later_lines(cluster):
+    start_ns, user_agent = (int(time.time()) - 60) * 10**9, "loki-logcli/3.0"
+    # More than the socket buffers take, so the first connection ends within its first message.
+    insert_events(cluster, "interrupted", [{"timestamp": start_ns, "message": "x" * 20_000}] * 500)
+    insert_events(cluster, "interrupted", ({"timestamp": start_ns + index * 10**6, "message": str(index)}
+                                           for index in range(100)))
+    with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", {"User-Agent": user_agent}, query='{service="interrupted"}',
+                         start=start_ns - 1, limit=1000) as tail:
+        assert b"streams" in tail.stream.read(100)
+    # The node notices the interruption asynchronously, and repeats line 9 until then.
+    wait_until(lambda: read_loki_tail("interrupted", user_agent, start_ns + 9 * 10**6) == list(range(10, 100)),
+               "a reconnection gets each later line once")
+
+
 @known_bug("just after a node's start, a first logcli connection with a precise start equals a reconnection")
 def test_first_logcli_connection_to_a_new_process_gets_the_line_at_its_start(tmp_path):
     start_ns = (int(time.time()) - 60) * 10**9
@@ -229,7 +243,8 @@ def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path, burst_co
         assert sorted(indexes) == expected
 
 
-def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path):
+@pytest.mark.parametrize("first_limit", [3, 1000])
+def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path, first_limit):
     query = "{}" + ' | line_format `{{ regexReplaceAll "([a-z])" __line__ "$1" }}`' * 30 + ' |= "needle"'
     with LocalCluster(tmp_path / "cluster", BACKLOG_BASE_PORT, ["--shards", "1"],
                       ["--query-timeout", "1s", "--threads", "2"]) as cluster:
@@ -238,6 +253,7 @@ def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path):
         def poll_tail(limit):
             # On a loaded machine, any request can exceed this timeout.
             response = cluster.send_request("GET", TAIL_PATH, limit=limit, **parameters)
+            assert response.status in (200, 503) or b"time limit" in response.body, response.body
             if response.status == 200:
                 parameters["cursor"] = response.parse_json()["next_cursor"]
                 indexes.extend(line["index"] for line in response.parse_json()["lines"])
@@ -248,8 +264,9 @@ def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path):
         insert_events(cluster, "api", ({"timestamp": timestamp, "index": index,
                                         "message": "needle" if index in expected else f"{'abcd ' * 400}{index}"}
                                        for index in range(800)))
-        assert cluster.send_request("GET", "/api/v1/query", query=query).status != 200
-        wait_until(lambda: poll_tail(3) and indexes, "the cursor is among the tied lines")
+        wait_until(lambda: b"time limit" in cluster.send_request("GET", "/api/v1/query", query=query).body,
+                   "a query of the block exceeds the timeout")
+        wait_until(lambda: poll_tail(first_limit) and indexes, "the tail has lines")
         for index in expected[6:]:
             wait_until(lambda: poll_tail(1000) and index in indexes, f"the tail has reached line {index}")
         assert indexes == expected

@@ -1,5 +1,7 @@
 #include "simulation/convergence.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 
 #include "replica/part_set.h"
@@ -50,6 +52,12 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   return std::nullopt;
 }
 
+bool is_retirement_record(const ClusterOptions& options, const std::string& path, std::string_view contents) {
+  static const RE2 kPattern(fmt::format(R"({}/retired-(\d+)-\d+-\d+)", kDataDirectory));
+  uint32_t shard = 0;
+  return contents.empty() && RE2::FullMatch(path, kPattern, &shard) && shard < options.get_max_shard_count();
+}
+
 std::optional<std::string> find_garbage(CheckedCluster& cluster,
                                         const std::map<NodeId, std::vector<std::string>>& old_paths) {
   const ClusterMap map = cluster.get_newest_map();
@@ -66,8 +74,9 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster,
       }
     }
     for (const std::string& path : paths) {
-      if (!expected_paths.contains(path) && !path.starts_with(kQuarantineDirectory) &&
-          !path.starts_with(fmt::format("{}/retired-", kDataDirectory)) && cluster.get_disk(node).find_contents(path))
+      const auto contents = cluster.get_disk(node).find_contents(path);
+      if (contents && !expected_paths.contains(path) && !path.starts_with(kQuarantineDirectory) &&
+          !is_retirement_record(cluster.get_options(), path, *contents))
         return fmt::format("node {} keeps {}", node, path);
     }
   }

@@ -173,14 +173,20 @@ TEST_F(Counterexample, ExpiredPartInTheDeduplicationWindowDoesNotBlockInserts) {
   expect_convergence();
 }
 
-TEST_F(Counterexample, PartThatIsCorruptEverywhereDoesNotBlockInserts) {
+// The parameter is true for a truncation, and false for a flipped bit.
+class CorruptPart : public Scenario, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Counterexample, CorruptPart, testing::Bool());
+
+TEST_P(CorruptPart, PartThatIsCorruptEverywhereDoesNotBlockInserts) {
   start_cluster();
   const TestPiece piece = cluster->make_piece();
   insert_piece(kNodeA, piece);
   expect_convergence();
   for (const NodeId node : cluster->get_nodes()) {
     cluster->get_checker().record_disk_damage(node);
-    cluster->get_disk(node).flip_bit(find_part_path(node, 1), 100);
+    const std::string path = find_part_path(node, 1);
+    GetParam() ? cluster->get_disk(node).truncate_file(path, 10) : cluster->get_disk(node).flip_bit(path, 100);
   }
   EXPECT_TRUE(cluster->run_call(cluster->insert_batch(kNodeB, {cluster->make_piece()})));
   restart_node(kNodeA);

@@ -69,6 +69,7 @@ void FaultInjector::start_round() {
   if (absent_node_) cluster_.start_node(*std::exchange(absent_node_, {}));
   is_round_running_ = true;
   is_store_lost_ = is_store_damaged_ = has_given_up_ = has_added_shards_ = false;
+  unfinished_restore_count_ = 0;
   lost_node_ = draw_node();
   loss_ =
       random_.draw_element({RoundLoss::kNone, RoundLoss::kMachine, RoundLoss::kMachine, RoundLoss::kStoreAndMachine,
@@ -375,7 +376,8 @@ Task<> FaultInjector::attempt_restore() {
   RestoreConsent consent;
   if (given_up_node_) consent.given_up_nodes = {*given_up_node_};
   has_given_up_ = given_up_node_.has_value();
-  (void)co_await cluster_.restore_logs(draw_node(), consent);
+  ++unfinished_restore_count_;
+  if (co_await cluster_.restore_logs(draw_node(), consent)) --unfinished_restore_count_;
 }
 
 // Does what the manual tells an operator to do, and nothing else.
@@ -393,7 +395,9 @@ Task<> FaultInjector::repair_as_operator() {
     // While the store has kept its data and its quorum, the loss of a machine must need no command but the move.
     // A round that loses no data must need no command at all, even after an outage of the store.
     const bool has_lost_evidence = may_lose_machine() && find_incarnation() != verified_incarnation_;
-    if (needs_restore && (is_store_lost_ || is_store_damaged_ || has_given_up_ || has_lost_evidence)) {
+    // Damaged reads need no command either, but can end a restore-log after its fence, which must then be repeated.
+    const bool must_repeat_restore = is_store_damaged_ && unfinished_restore_count_ > 0;
+    if (needs_restore && (is_store_lost_ || must_repeat_restore || has_given_up_ || has_lost_evidence)) {
       RestoreConsent consent;
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
       // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.

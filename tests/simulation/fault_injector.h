@@ -108,6 +108,7 @@ class FaultInjector {
   bool has_added_shards_ = false;
   bool is_store_lost_ = false;
   bool is_store_damaged_ = false;
+  int unfinished_restore_count_ = 0;
   // At most one node is removed in a seed. It keeps running, as it does while it has a replica.
   std::optional<NodeId> removed_node_;
   bool is_round_running_ = false;

@@ -245,7 +245,7 @@ TEST_P(StalledStoreLink, OfAWriterDelaysNoAcknowledgementBeyondTheLimit) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AnyPhase, StalledStoreLink,
-                         testing::Combine(testing::Range(0, 900, 200),
+                         testing::Combine(testing::Range(0, 900, 100),
                                           testing::Values(500, 700, 900, 1200, 1700, 4000)));
 
 // The parameters are when the fault starts, in milliseconds of the part interval, and the node that loses the writer.

@@ -54,8 +54,10 @@ TEST_F(Retention, ReadingOfAStoppedSlowClockDoesNotAgeNewParts) {
     if (node == kNodeC) cluster->kill_node(node);
     cluster->set_wall_clock_offset(node, 0s);
   }
+  cluster->run_for(16s);
+  EXPECT_GE(get_status(kNodeA).target_part_count, 2);
   // The checker compares each dropped block's true age with the retention.
-  cluster->run_for(25s);
+  cluster->run_for(9s);
   EXPECT_EQ(get_status(kNodeA).target_part_count, 0);
 }
 

@@ -201,6 +201,17 @@ TEST_F(SupersededReplicas, GiveUpWaitsForTheNodesThatMayHaveTakenOverTheShard) {
   expect_convergence();
 }
 
+TEST_F(SupersededReplicas, RepeatedRetirementsLeaveOneRecord) {
+  start_cluster();
+  for (int round = 0; round < 3; ++round) {
+    if (round > 0) move_replica(kNodeD, kNodeC);
+    insert_pieces(kNodeA, 1);
+    move_replica(kNodeC, kNodeD);
+    expect_convergence();
+    EXPECT_THAT(cluster->get_disk(kNodeC).list_file_paths(), testing::Contains(HasSubstr("/retired-")).Times(1));
+  }
+}
+
 TEST_F(SupersededReplicas, TwoVotersAreNotGivenUpWithoutConsentToDataLoss) {
   replace_two_replicas();
   for (const NodeId node : {kNodeB, kNodeD, kNodeE}) cluster->kill_node(node);
@@ -208,6 +219,7 @@ TEST_F(SupersededReplicas, TwoVotersAreNotGivenUpWithoutConsentToDataLoss) {
   cluster->roll_back_store({});
   cluster->start_node(kNodeC);
   cluster->run_for(10s);
+  ASSERT_FALSE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA, kNodeB}})));
   const Status status = cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA, kNodeB, kNodeD, kNodeE}}));
   ASSERT_FALSE(status);
   EXPECT_THAT(status.get_error().message, HasSubstr("--allow-data-loss"));
