@@ -12,7 +12,8 @@ store's contents cannot show such a restore, and neither can the raft term, whic
 connections. Where the nodes write the heartbeat, a lease now counts only if no member that answered was reconnected since the lease's start.
 
 An independent tester (a model) showed that the restart of one member of three then stopped a lone replica. Open connections to a majority now
-keep the lease too, and its holder reconnects to a restarted member at once.
+keep the lease too, and its holder reconnects to a restarted member at once. The same tester showed that the first connection to the leader ended the lease, so a
+member's first response now counts as continuous while an earlier member stays connected (`EtcdResend.*ConnectionTime*`).
 
 **Cost.** A restart of a majority of an external etcd starts a new incarnation, however short it is. Two current replicas verify that within
 seconds, but a lone one answers no fresh read until a peer returns.

@@ -172,7 +172,14 @@ void MemberSet::record_response(size_t member_index, const boost::json::object& 
 
 void MemberSet::update_connection_time(Member& member) {
   const TimePoint time = http_client_.get_connection_time(member.endpoint);
-  if (std::exchange(member.connection_time, time) == time) return;
+  const TimePoint previous_time = std::exchange(member.connection_time, time);
+  const auto has_kept_connection = [&](const Member& other) {
+    return &other != &member && http_client_.has_open_connection(other.endpoint) &&
+           http_client_.get_connection_time(other.endpoint) == other.connection_time;
+  };
+  // A member's first response is no sign of a restart while a member that answered earlier stays connected.
+  if (previous_time == time || (previous_time == TimePoint() && std::ranges::any_of(members_, has_kept_connection)))
+    return;
   std::vector<TimePoint> times;
   for (const Member& other : members_) {
     if (http_client_.has_open_connection(other.endpoint))

@@ -57,7 +57,7 @@ class KeyValueStore {
   // any error, or cancellation, the transaction may still apply at any later time.
   virtual Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) = 0;
 
-  // Each answer so far came over connections that had been open since this time, to its member or to a majority.
+  // Open connections show that the store did not restart as a whole between this time and its last answer.
   virtual TimePoint get_connection_time() { return {}; }
 };
 

@@ -136,6 +136,7 @@ TEST_F(EtcdResend, ContactsEveryMemberOnceAMinute) {
 }
 
 TEST_F(EtcdResend, ConnectionTimeAdvancesOnlyIfAMajorityRestartsTogether) {
+  measure_write();
   const TimePoint start_time = runtime.get_time();
   for (const size_t member : {0, 2, 1}) {
     members.is_connected[member] = false;
@@ -148,6 +149,13 @@ TEST_F(EtcdResend, ConnectionTimeAdvancesOnlyIfAMajorityRestartsTogether) {
   members.is_connected = {true, false, false};
   measure_write();
   EXPECT_GT(store.get_connection_time(), start_time + 6s);
+}
+
+TEST_F(EtcdResend, FirstConnectionToTheLeaderKeepsTheConnectionTime) {
+  const TimePoint connection_time = store.get_connection_time();
+  measure_write();
+  ASSERT_THAT(members.write_counts, testing::ElementsAre(0, 1, 0));
+  EXPECT_EQ(store.get_connection_time(), connection_time);
 }
 
 TEST_F(EtcdResend, RemembersTheMemberThatWorks) {
