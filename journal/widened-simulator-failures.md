@@ -16,8 +16,4 @@ Each change of the protocol gives the seeds other histories. The run after those
 | 29284 | [A damaged merge result](bug-damaged-merge-result.md) |
 | 79476 | [The fence of a failed restore](bug-fence-keeps-replaced-replica.md) |
 
-A third run of seeds 1 to 100,000, shortly before `11decaf`, passed 99,999. Seed 7484 also fails on that commit, and stays open. Its replicas converge, but
-its clients need slightly more than 60 s to resend what 40 s of refusals had left. The seed's insert buffer has 16 kB, and admits about four pieces a second.
-Batches for two shards waste much of that, because a node admits each shard's piece separately. The seed passes with a limit of 70 s, which was not adopted.
-Two changes were rejected without a trial. Admitting a message only whole would let one full shard refuse other services' batches. Sealing early after a
-refusal would add parts in every overload.
+A third run of seeds 1 to 100,000, shortly before `11decaf`, found one more: seed 7484, [a small insert buffer](bug-small-insert-buffer-stays-full.md).

@@ -34,7 +34,7 @@ Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, 
       deduplicator_(deduplicator),
       routing_log_(routing_log),
       shard_budget_(kShardBudgetBytes),
-      seal_policy_(core.context.options.part_interval),
+      seal_policy_(core.context.options.part_interval, core.context.options.insert_buffer_bytes),
       seal_needed_(core.context.runtime) {
   tasks_.spawn_task(seal_buffers());
 }

@@ -99,7 +99,7 @@ bool SealPolicy::has_few_waiting_senders() const {
 
 TimePoint SealPolicy::get_seal_time(size_t unmerged_part_count, bool has_early_seal_token) const {
   if (piece_count_ == 0) return kNoDeadline;
-  if (byte_count_ >= kFullBufferBytes) return last_piece_time_;
+  if (byte_count_ >= full_buffer_bytes_) return last_piece_time_;
   if (unmerged_part_count >= kSlowSealPartCount) return regular_seal_time_ + 2 * part_interval_;
   const TimePoint earliest_time = last_seal_time_ + std::min(kMinSealSpacing, part_interval_);
   const TimePoint regular_time = std::max(regular_seal_time_, earliest_time);

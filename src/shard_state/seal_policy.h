@@ -1,6 +1,7 @@
 // Decides when a writer turns its buffered pieces into a part. See journal/early-seals.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/ids.h"
@@ -52,7 +53,9 @@ class EarlySealBudget {
 
 class SealPolicy {
  public:
-  explicit SealPolicy(Duration part_interval) : part_interval_(part_interval) {}
+  // One service may fill only a third of `insert_buffer_bytes`, so a small buffer counts as full before that.
+  explicit SealPolicy(Duration part_interval, uint64_t insert_buffer_bytes = UINT64_MAX)
+      : part_interval_(part_interval), full_buffer_bytes_(std::min(kFullBufferBytes, insert_buffer_bytes / 4)) {}
 
   struct Arrival {
     TimePoint time;
@@ -79,6 +82,7 @@ class SealPolicy {
   bool take_resend_token(TimePoint now);
 
   Duration part_interval_;
+  uint64_t full_buffer_bytes_;
   TimePoint last_seal_time_;
   TimePoint regular_seal_time_;
   TimePoint last_piece_time_;

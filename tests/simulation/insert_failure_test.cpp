@@ -239,5 +239,19 @@ INSTANTIATE_TEST_SUITE_P(WriterOrPeer, Failover,
                          testing::Combine(testing::Values(kNodeA.value, kNodeB.value), testing::Bool(),
                                           testing::Range(-1, 10)));
 
+using SmallInsertBuffer = Scenario;
+
+TEST_F(SmallInsertBuffer, IsSealedBeforeOneServiceHasFilledItsShare) {
+  options.replica.insert_buffer_bytes = 16'000;
+  options.replica.part_interval = 1s;
+  start_cluster();
+  std::vector<PendingInsert> inserts;
+  for (int index = 0; index < 40; ++index) {
+    inserts.push_back(start_insert(cluster->insert_at_writer(kNodeA, cluster->make_piece())));
+    cluster->run_for(50ms);
+  }
+  for (const PendingInsert& insert : inserts) ASSERT_TRUE(wait_for_insert(insert));
+}
+
 }  // namespace
 }  // namespace wintrail
