@@ -59,7 +59,7 @@ were no longer the cause. Clients left a gateway whose probe was late, and each 
 
 **Cost.** On such a host, any new TLS connection may wait up to `--header-timeout`, and is then closed without a 503. The limit takes 5 s to end after the starvation.
 
-**Tests.** `ConnectionPacerTest`, and `HttpTest.StarvedServerRefusesNewInsertsAfterClientsHaveAbandonedTheirs`.
+**Tests.** `ConnectionPacerTest`, and `HttpTest.StarvedServerRefusesNewInsertsAfterClientsHaveAbandonedTheirs`. `StarvedTlsServerAnswersEveryNewConnection` is expected to fail.
 
 ## Failed attempts
 

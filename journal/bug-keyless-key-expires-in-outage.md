@@ -8,8 +8,8 @@ Only a decoded request renewed its key in `BatchKeyPool`, and a gateway without 
 
 ## Fix
 
-Every refusal renews the keys of bodies with the same first 4 KiB. An upload of over 64 KiB that is refused before its body is read
-cannot be recognised, so two minutes of only such refusals still expire its key.
+Every refusal renews the keys of bodies with the same checksum. Bodies of over 4 KiB are matched by their size, so that a refusal
+before the upload counts too.
 
 ## Cost
 
@@ -17,4 +17,4 @@ One checksum of up to 4 KiB for each keyless request.
 
 ## Test
 
-`Gateway.RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage`.
+`Gateway.RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage` and `LoadedGateway.RetriesThatAreRefusedUnreadKeepTheKeyOfAKeylessBatch`.

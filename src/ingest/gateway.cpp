@@ -23,7 +23,8 @@ constexpr Duration kMaxClassPause = 500ms;
 // The latest time after its arrival to which a refusal is delayed. Many clients time out after 5 s, and then reconnect.
 constexpr Duration kMaxRefusalDelay = 3500ms;
 
-// The start of a body selects the keys that its refusal renews. A false match only keeps a key longer.
+// A refusal renews the keys of bodies with its checksum. The size of a larger body stands for its checksum, because it
+// may be refused unread. A false match only keeps a key longer.
 constexpr size_t kMaxChecksumBytes = 4 << 10;
 // How long a retry is promised to be stored once.
 constexpr Duration kRetryWindow = 1h;
@@ -139,6 +140,7 @@ class IngestGateway::Pipeline {
     }
     request.credit_wait_time += runtime_.get_time() - start_time;
     if (has_credit || !is_first_step) co_return Ok{};
+    key_pool_.renew_keys(upload_bytes);
     ++statistics_.failed_request_counts[ErrorCode::kOverloaded];
     co_return make_credit_error();
   }
@@ -151,8 +153,8 @@ class IngestGateway::Pipeline {
     };
     const uint64_t upload_bytes = request.body.size();
     const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
-    const uint64_t body_checksum =
-        request.idempotency_key ? 0 : compute_checksum(std::string_view(request.body).substr(0, kMaxChecksumBytes));
+    const bool has_checksum = !request.idempotency_key && upload_bytes <= kMaxChecksumBytes;
+    const uint64_t body_checksum = has_checksum ? compute_checksum(request.body) : upload_bytes;
     bool is_admitted = false;
     Result<InsertResult> result = co_await store_batch(std::move(request), body_checksum, is_admitted);
     if (result) co_return result;

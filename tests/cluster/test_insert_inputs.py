@@ -224,6 +224,32 @@ def test_response_that_a_proxy_truncates_is_retried(cluster):
     assert not responses and list_values(cluster, "truncated-response") == ["event"]
 
 
+@known_bug("insert repeats a batch with an unknown outcome even after the deduplication window")
+def test_retry_after_the_deduplication_window_is_stored_once(tmp_path):
+    flags = ["--deduplication-time", "1s", "--deduplication-blocks", "1", "--part-interval", "10ms"]
+    with LocalCluster(tmp_path, 16220, ["--shards", "1"], flags) as short_cluster:
+        dropped_chunks = []
+
+        def count_deduplicated_lines():
+            short_cluster.run_command("insert", stdin=b"filler\n")
+            summary = short_cluster.run_command("insert", "--json", "--idempotency-key", "probe", stdin=b"probe\n")
+            return json.loads(summary.stdout)["deduplicated"]
+
+        def drop_first_response(chunk):
+            if dropped_chunks or not chunk.startswith(b"HTTP/1.1 200"):
+                return chunk
+            dropped_chunks.append(chunk)
+            count_deduplicated_lines()
+            wait_until(lambda: count_deduplicated_lines() == 0, "a later key has left the window")
+            return b""
+
+        with run_tcp_proxy(short_cluster.list_urls()[0], transform_response=drop_first_response) as url:
+            short_cluster.run_command("insert", "--url", url, "--service", "late", "--retry-timeout", "24h",
+                                      stdin=b"event\n")
+        with expect_known_bug():
+            assert list_values(short_cluster, "late") == ["event"]
+
+
 def test_batch_of_a_text_file_may_start_like_an_array(cluster):
     lines = ["job started, results:", "[", '{"id":1},', '{"id":2},', '{"id":3},', "job cancelled"]
     cluster.run_command("insert", "--service", "dump", "--batch-size", "22", stdin="\n".join(lines).encode())

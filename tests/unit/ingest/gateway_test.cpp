@@ -397,6 +397,24 @@ TEST_F(LoadedGateway, RefusesALargeUploadWithinFiveSeconds) {
   EXPECT_LE(wait_time, 5s);
 }
 
+TEST_F(LoadedGateway, RetriesThatAreRefusedUnreadKeepTheKeyOfAKeylessBatch) {
+  constexpr uint64_t kUploadBytes = 1 << 20;
+  const std::string body = make_mixed_body() + make_line("s0", kUploadBytes);
+  failing_shard = ShardId(1);
+  ASSERT_FALSE(insert_body(body));
+  failing_shard.reset();
+  for (WriterScript& script : scripts) script.offer_delay = 10s;
+  for (int attempt = 0; attempt < 6; ++attempt) {
+    for (int index = 0; index < 6; ++index) inserts.spawn_task(insert_and_count(kUploadBytes));
+    runtime.run_for(100ms);
+    InsertRequest request;
+    ASSERT_FALSE(runtime.run_task(gateway->wait_for_upload_credit(request, {body.size(), 0, kBodyStepBytes})));
+    runtime.run_for(30s);
+  }
+  for (WriterScript& script : scripts) script.offer_delay = 0s;
+  EXPECT_GT(insert_body(body)->deduplicated_line_count, 0);
+}
+
 TEST_F(LoadedGateway, StalledUploadsDoNotDelayAnother) {
   constexpr uint64_t kUploadBytes = 16 << 20;
   const auto read_upload = [&](uint64_t byte_count) {
