@@ -10,7 +10,8 @@ unbalanced quotes and braces, a line break in a string, or a missing comma.
 
 ## Fix
 
-Other elements may precede the first object. After a fault, the splitter holds the input until it can tell text from a broken
+Other objects and `null` may precede the first event. Allowing any value split lines such as `["tag",1,{"a":1}]`, as a tester showed.
+ After a fault, the splitter holds the input until it can tell text from a broken
 array. An input that ends like an array of objects, or that still has `},{"` after half a MiB, is refused with the fault's line.
 Guessing the element's end from the next `},{"` was rejected, because a message may quote an array.
 

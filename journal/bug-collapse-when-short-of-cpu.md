@@ -44,7 +44,7 @@ Lines a second during the overload, on one core. These are single runs on a host
 With TLS, 12 nodes on one core and 2,000 senders of 800,000 lines/s, 42 to 49% of the CPU time went to handshakes. Parts (5 to 24 a second) and resent pieces (under 80)
 were no longer the cause. Clients left a gateway whose probe was late, and each new connection made the others later.
 
-`ConnectionPacer` now limits the rate of new connections, once timers are late and clients abandon inserts or handshakes. Thousands of lines a second, in single runs of
+`ConnectionPacer` (in `eff47df`, since removed) limited the rate of new connections, once timers were late and clients abandoned inserts or handshakes. Thousands of lines a second, in single runs of
 45 s at a load average of about 70. The core takes about 200.
 
 | | From 9 to 24 s | From 24 to 45 s |
@@ -54,12 +54,11 @@ were no longer the cause. Clients left a gateway whose probe was late, and each 
 | Plain, before | 0 | 2 to 142 |
 | Plain, after, with an earlier version of the rate's rule | 38 to 129 | 68 to 160 |
 
-**What remains:** goodput is near zero for the first 6 to 9 s, and uneven afterwards, because refusals on established connections still take CPU time.
-`floor` itself was not run again.
+**It was removed, because it caused a worse collapse.** An independent tester (a model) ran a gateway for 9 ms in every 59, as under a CPU quota, which sufficed
+for its load. After one pause of 5 s, or with a load balancer's TCP checks, the pacer cut its goodput to 3 to 20%, and with TLS it did not recover. Its timers were late whatever it
+admitted, and the pacer's own waiters kept the limit. A next attempt needs evidence that the delay falls with the rate.
 
-**Cost.** On such a host, any new TLS connection may wait up to `--header-timeout`, and is then closed without a 503. The limit takes 5 s to end after the starvation.
-
-**Tests.** `ConnectionPacerTest`, and `HttpTest.StarvedServerRefusesNewInsertsAfterClientsHaveAbandonedTheirs`. `StarvedTlsServerAnswersEveryNewConnection` is expected to fail.
+**What remains:** if accepting and refusing the retries alone fills the cores, goodput stays low. `floor` itself was not run again.
 
 ## Failed attempts
 

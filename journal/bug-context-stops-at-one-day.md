@@ -8,7 +8,7 @@ The client searched 24 hours on each side of a match.
 
 ## Fix
 
-It searches all times.
+It searches all times, but the earlier ones only if the previous 24 hours have too few lines. A tester showed that such a range reads every shard.
 
 ## Cost
 

@@ -9,7 +9,7 @@ Only a decoded request renewed its key in `BatchKeyPool`, and a gateway without 
 ## Fix
 
 Every refusal renews the keys of bodies with the same checksum. Bodies of over 4 KiB are matched by their size, so that a refusal
-before the upload counts too.
+before the upload counts too. So are compressed ones, whose header may differ in each attempt.
 
 ## Cost
 

@@ -10,6 +10,7 @@ A batch's key covers its body, and the second run did not know where pauses had 
 
 Before it sends a batch of a pipe under the user's key, the client appends its offset, size and checksums to a `BatchLog`. A later
 run repeats each batch whose bytes it has too, and waits for one only if its first line matches. Other input is cut as before.
+A first version skipped a last batch without a final line feed, which a tester then got stored twice.
 
 Rejected without being built:
 

@@ -22,6 +22,7 @@ These remain, because a node cannot act for the client:
 
 The settings in `docs/shippers/nginx.conf` remove most of these. That proxy closes rsyslog's connection instead of answering 502, and repeats a request at another
 node under a key of its own. An outage of the whole cluster still loses pino-loki's batches, and can repeat one whose outcome was unknown.
+Only a separate port adds that key: a tester showed that it defeats the deduplication of shippers that repeat a body unchanged.
 
 ## Cost
 

@@ -149,9 +149,7 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   // So have the first lines of a block of text in braces.
   const bool was_text = fragment_.ends_with('\n') && !may_be_json_object(fragment_ + batch.body);
   if (!was_complete && !was_text) batch.body.insert(0, fragment_);
-  const size_t complete_size = find_complete_size(batch.body);
-  batch.is_complete = complete_size == batch.body.size();
-  fragment_ = end_offsets_.contains(taken_byte_count_) ? batch.body.substr(complete_size) : "";
+  fragment_ = end_offsets_.contains(taken_byte_count_) ? batch.body.substr(find_complete_size(batch.body)) : "";
   return batch;
 }
 
@@ -161,7 +159,11 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
     const bool has_end_offset = end_offsets_.upper_bound(taken_byte_count_) != end_offsets_.end();
     const std::optional<size_t> earlier_size = has_end_offset ? std::nullopt : find_earlier_batch_size();
     const size_t byte_count = find_batch_size();
-    if (earlier_size > 0U) return take_batch(*earlier_size, /*is_cut_by_time=*/*earlier_size != byte_count);
+    if (earlier_size > 0U) {
+      // The earlier input may have ended here, within a line.
+      end_offsets_.insert(taken_byte_count_ + *earlier_size);
+      return take_batch(*earlier_size, /*is_cut_by_time=*/*earlier_size != byte_count);
+    }
     if (byte_count > 0) return take_batch(byte_count, false);
     if (error_) throw Failure(*error_);
     if (is_at_end_) return std::nullopt;

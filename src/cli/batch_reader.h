@@ -21,8 +21,6 @@ struct LineBatch {
   bool is_cut_by_time = false;
   // The input ended after this batch. A longer input would be cut elsewhere.
   bool is_last = false;
-  // It ends within neither a line nor an object.
-  bool is_complete = false;
   bool has_split_array = false;
   // In the decompressed input, after arrays have been split.
   uint64_t start_offset = 0;

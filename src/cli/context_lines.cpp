@@ -12,6 +12,8 @@
 namespace wintrail {
 namespace {
 
+// A range that reaches back past the retention reads every shard, so a short one comes first.
+constexpr int64_t kFirstRangeNs = Duration(24h).count();
 constexpr std::array<std::string_view, 2> kServiceLabels = {"service", "service_name"};
 
 std::string make_selector(std::string_view label, std::string_view service) {
@@ -81,8 +83,17 @@ Task<std::vector<std::string>> read_window(ApiClient& client, int64_t time_ns, s
   const auto get_next_ns = [](int64_t last_ns) { return std::min(last_ns, INT64_MAX - 1) + 1; };
   LogSearch window{"", time_ns, get_next_ns(time_ns), true, UINT64_MAX, parameters};
   // One more line tells whether the window adjoins what has been printed.
-  const std::vector<std::string> before = co_await read_union(
-      client, {"", INT64_MIN, time_ns, false, uint64_t{size.before_count} + 1, parameters}, service);
+  LogSearch earlier{"",
+                    std::max(time_ns, INT64_MIN + kFirstRangeNs) - kFirstRangeNs,
+                    time_ns,
+                    false,
+                    uint64_t{size.before_count} + 1,
+                    parameters};
+  std::vector<std::string> before = co_await read_union(client, earlier, service);
+  if (before.size() < earlier.limit) {
+    earlier.start_ns = INT64_MIN;
+    before = co_await read_union(client, earlier, service);
+  }
   const std::vector<std::string> after =
       co_await read_union(client, {"", window.end_ns, INT64_MAX, true, size.after_count, parameters}, service);
   if (!before.empty()) window.start_ns = parse_line_time(parse_result_line(before.front()));

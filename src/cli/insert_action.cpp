@@ -133,8 +133,10 @@ class Uploader {
   }
 
   void record_cut(size_t input_index, const LineBatch& batch) {
-    // A longer input must not be cut where this one has ended within a line.
-    if (batch_log_ && batch.is_complete && !batch_log_->append_batch(batch.start_offset, batch.body)) {
+    // The body may start with a repeated part of a line.
+    const auto input_bytes =
+        std::string_view(batch.body).substr(batch.body.size() - (batch.end_offset - batch.start_offset));
+    if (batch_log_ && !batch_log_->append_batch(batch.start_offset, input_bytes)) {
       print_diagnostic(
           fmt::format("warning: cannot write to {}, so only the key that a failure prints can resume this run",
                       batch_log_->get_directory().string()));

@@ -19,8 +19,6 @@ constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 constexpr Duration kMaxResetCheckInterval = 100ms;
 constexpr Duration kBufferPollInterval = 100ms;
 constexpr Duration kMaxBacklogTime = 100ms;
-// With the gateway's own waits, a refusal still arrives within 5 s.
-constexpr Duration kMaxPacingDelay = 4s;
 
 uint64_t get_size_class(size_t byte_count) {
   return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
@@ -141,13 +139,9 @@ Task<bool> HttpSession::accept_tls(TimePoint deadline) {
   if (!co_await connection_.get_stream().wait_until_readable(deadline)) co_return false;
   ++server_.handshake_count;
   const absl::Cleanup end_handshake = [this] { --server_.handshake_count; };
-  has_passed_pacer_ = co_await server_.pacer.wait_for_turn(deadline, host_.is_low_priority());
-  if (!has_passed_pacer_) co_return false;
   try {
     co_await connection_.get_stream().accept_tls(*server_.options.tls, deadline, WorkClass::kClientHandshake);
   } catch (const Failure&) {
-    // Its request is unknown, but a client that times out leaves its handshake too.
-    if (!host_.is_low_priority()) server_.pacer.record_abandoned_insert();
     co_return false;  // OpenSSL has sent the client an alert.
   }
   co_return true;
@@ -178,17 +172,10 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   exchange.request.connection_start_time = start_time_;
   exchange.request.client_host_hash = host_.get_host_hash();
   exchange.request.connection_tag = connection_tag_;
-  const bool is_received = co_await receive_request(exchange);
-  const bool is_insert = exchange.request.kind == RequestKind::kInsert;
-  const auto abandon_request = [&] {
-    if (is_insert) server_.pacer.record_abandoned_insert();
-    return false;
-  };
-  if (!is_received) co_return abandon_request();
+  if (!co_await receive_request(exchange)) co_return false;
   exchange.finish_receiving();
   const TimePoint handler_start = server_.loop.get_time();
-  if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return abandon_request();
-  if (is_insert) server_.pacer.record_answered_insert();
+  if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
   if (exchange.response->status == 503) host_.record_refusal(server_.loop.get_time());
   const bool is_polled =
       !host_.is_low_priority() && tolerates_polling(exchange, server_.loop.get_time() - handler_start);
@@ -223,7 +210,6 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
     host_.record_request(exchange.request.kind);
     update_priority();
     if (!exchange.response) refuse_query_of_flood(exchange);
-    if (exchange.request.kind == RequestKind::kInsert && !has_passed_pacer_) co_await wait_for_first_insert();
     if (!exchange.response) co_await receive_body(exchange);
   } catch (const Failure& failure) {
     if (!connection_.get_stream().get_close_reason().empty()) co_return false;
@@ -236,13 +222,6 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
     if (!message.is_header_done && code == ErrorCode::kTooLarge) exchange.response->status = 431;
   }
   co_return true;
-}
-
-// Without TLS the headers are cheap to read, so only inserts are paced.
-Task<> HttpSession::wait_for_first_insert() {
-  has_passed_pacer_ = co_await server_.pacer.wait_for_turn(server_.loop.get_time() + kMaxPacingDelay);
-  if (!has_passed_pacer_)
-    throw_failure(ErrorCode::kOverloaded, "this node is short of CPU, and limits new connections");
 }
 
 Task<> HttpSession::receive_body(Exchange& exchange) {

@@ -3,7 +3,6 @@
 
 #include "common/fair_budget.h"
 #include "http/client_hosts.h"
-#include "http/connection_pacer.h"
 #include "http/http_connection.h"
 #include "http/http_server.h"
 #include "net/batch_poller.h"
@@ -25,7 +24,6 @@ struct HttpServerContext {
   BatchPoller poller{loop, [this] { return is_busy(); }};
   ClientHosts hosts;
   DeferredPoller deferred_poller{loop, [this] { return hosts.has_insert_connections(); }};
-  ConnectionPacer pacer{loop};
   size_t active_request_count = 0;
   size_t handshake_count = 0;  // Of TLS handshakes that the client has begun and that are unfinished.
   bool is_stopping = false;
@@ -55,7 +53,6 @@ class HttpSession {
   Task<bool> send_status_prefix(Exchange& exchange);
   Task<bool> send_response(Exchange& exchange);
 
-  Task<> wait_for_first_insert();
   Task<> receive_body(Exchange& exchange);
   Task<> start_body_step(Exchange& exchange, BodyProgress progress);
   Task<> run_handler(Exchange& exchange);
@@ -75,7 +72,6 @@ class HttpSession {
   HttpConnection connection_;
   std::optional<Error> refusal_;
   std::shared_ptr<uint64_t> connection_tag_ = std::make_shared<uint64_t>();
-  bool has_passed_pacer_ = false;
   std::function<void()> on_stopping_;
 };
 

@@ -153,7 +153,9 @@ class IngestGateway::Pipeline {
     };
     const uint64_t upload_bytes = request.body.size();
     const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
-    const bool has_checksum = !request.idempotency_key && upload_bytes <= kMaxChecksumBytes;
+    // A gzip header may hold the time of the attempt.
+    const bool has_checksum =
+        !request.idempotency_key && request.compression == Compression::kNone && upload_bytes <= kMaxChecksumBytes;
     const uint64_t body_checksum = has_checksum ? compute_checksum(request.body) : upload_bytes;
     bool is_admitted = false;
     Result<InsertResult> result = co_await store_batch(std::move(request), body_checksum, is_admitted);

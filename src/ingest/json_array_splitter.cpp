@@ -45,6 +45,9 @@ void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool 
 void JsonArraySplitter::continue_array(char character, std::string& output) {
   if (!is_malformed_) fault_line_number_ = line_number_;
   if (!has_object_ && !absl::ascii_isspace(character)) {
+    // Only objects and null may precede the first event, unlike in a line such as ["tag",1,{"a":1}].
+    if (depth_ == 0 && std::string_view("{null,").find(character) == std::string_view::npos)
+      return pass_held_text(output);
     has_object_ = is_after_opening_brace_ && character == '"';
     is_after_opening_brace_ = character == '{' && depth_ == 0 && !is_after_value_ && state_ == State::kInArray;
   }

@@ -295,7 +295,8 @@ def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path):
 @contextmanager
 def run_nginx(upstream_port, directory):
     """Uses the documented settings, with `upstream_port` for every node."""
-    settings = re.sub(r":310\d", f":{upstream_port}", NGINX_SETTINGS_PATH.read_text().replace("3099", str(NGINX_PORT)))
+    settings = re.sub(r":310\d", f":{upstream_port}", NGINX_SETTINGS_PATH.read_text())
+    settings = re.sub(r"\b309[89]\b", lambda port: str(NGINX_PORT + 3098 - int(port[0])), settings)
     paths = "".join(f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (directory / "nginx.conf").write_text(
         f"daemon off; master_process off; pid nginx.pid; events {{}} http {{ access_log off; {paths}\n{settings}}}")

@@ -72,6 +72,15 @@ def test_context_reaches_lines_that_are_days_away(cluster):
     assert [text for text, _, _ in query_context(cluster, "daily", events, '|= "hit"')] == ["before", "hit", "after"]
 
 
+def test_context_reads_no_older_range_than_it_needs(cluster):
+    events = [(offset, {"message": text}) for offset, text in enumerate(["a", "b", "hit"])]
+    query_context(cluster, "nearby", events, '|= "hit"')
+    chunks = []
+    with run_tcp_proxy(cluster.list_urls()[0], transform_request=lambda chunk: chunks.append(chunk) or chunk) as url:
+        cluster.run_command("query", '{service="nearby"} |= "hit"', "-B", 1, "--url", url)
+    assert b"start=2" in b"".join(chunks) and b"start=1677" not in b"".join(chunks)
+
+
 def test_query_may_be_longer_than_a_request_line(cluster):
     cluster.run_command("insert", "--service", "listed", stdin=b'{"message":"found","order":1000000007}')
     selector = '{service="listed", order=~"%s"}' % "|".join(str(1_000_000_000 + index) for index in range(5100))

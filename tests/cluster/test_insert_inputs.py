@@ -162,7 +162,7 @@ def test_array_with_an_element_without_a_recognisable_end_is_refused(cluster, el
     assert set(list_values(cluster, "endless")) <= {"a"}  # The command sends the elements before a distant fault.
 
 
-@pytest.mark.parametrize("element", ["{}", "null", '"header"', '{msg:"a"}'])
+@pytest.mark.parametrize("element", ["{}", "null", '{msg:"a"}'])
 @pytest.mark.parametrize("separator", [",", ",\n"])
 def test_first_element_need_not_be_an_event(cluster, element, separator):
     service = f"first-{len(element)}-{len(separator)}"
@@ -170,6 +170,15 @@ def test_first_element_need_not_be_an_event(cluster, element, separator):
     cluster.run_command("insert", "--service", service, stdin=body)
     cluster.send_request("POST", "/api/v1/insert", body, service=service)
     assert list_values(cluster, service, "index") == 2 * [None, 1, 2]
+
+
+@pytest.mark.parametrize("line", ['["app.access",1799000000,{"path":"/a"}]', '[request: {"id":1}]',
+                                  '[12:00:01, INFO, {"id":1} done {"id":2}]'])
+def test_lines_in_brackets_that_contain_an_object_are_unchanged(cluster, line):
+    service, body = f"bracketed-{len(line)}", 2 * f"{line}\n".encode()
+    cluster.run_command("insert", "--service", service, stdin=body)
+    cluster.send_request("POST", "/api/v1/insert", body, service=service)
+    assert list_values(cluster, service) == 4 * [line]
 
 
 def test_malformed_first_element_of_an_indented_array(cluster):
@@ -403,6 +412,14 @@ def test_two_runs_with_one_key_store_a_paused_pipe_once(cluster):
     # Another input under that key is not held back for the earlier batches.
     insert_chunks_under_key(cluster, "paused", [make_lines("paused", 1, 6)], [7])
     assert list_values(cluster, "paused", "index") == list(range(7))
+
+
+def test_two_runs_with_one_key_store_a_pipe_without_a_final_newline_once(cluster):
+    body = make_lines("unended", 6).rstrip()
+    cluster.run_command("insert", "--idempotency-key", "unended", "--flush-interval", "1h", stdin=body)
+    insert_chunks_under_key(cluster, "unended", [body[:len(body) // 2], body[len(body) // 2:]], [6, 6])
+    cluster.run_command("insert", "--idempotency-key", "unended", stdin=make_lines("unended", 8))
+    assert list_values(cluster, "unended", "index") == list(range(8))
 
 
 @known_bug("a second run under the user's own key on another machine does not know where a pause has cut the first")

@@ -1,11 +1,8 @@
 #include <gmock/gmock.h>
 
-#include <thread>
-
 #include "http/http_client.h"
 #include "http/http_server.h"
 #include "http/url.h"
-#include "support/known_bug.h"
 #include "support/loopback_support.h"
 
 namespace wintrail {
@@ -73,10 +70,6 @@ class HttpTest : public testing::Test {
     EXPECT_TRUE(co_await socket.send_text(std::string(3'000'000, 'x') + "end", /*ends_message=*/true));
     if (last_request->path == "/socket/fail") throw_failure(ErrorCode::kBadRequest, "the reason");
     co_await wait_for_release();
-  }
-
-  Task<> starve_loop() {
-    for (;; co_await sleep_for(loop, 1ms)) std::this_thread::sleep_for(60ms);
   }
 
   Task<> wait_for_release() {
@@ -473,55 +466,6 @@ TEST_F(HttpTest, QueryOfAFloodingHostIsRefusedAtOnceAndKeepsItsConnection) {
       "GET /query HTTP/1.1\r\nHost: a\r\n\r\nGET /insert HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n");
   EXPECT_THAT(clients.front().read_until_closed(),
               testing::AllOf(testing::HasSubstr("[overloaded]"), testing::HasSubstr("X-Path: /insert")));
-}
-
-TEST_F(HttpTest, StarvedServerRefusesNewInsertsAfterClientsHaveAbandonedTheirs) {
-  constexpr int kClientCount = 200;
-  options.inspect_headers = [](HttpRequest& request) -> std::optional<HttpResponse> {
-    request.kind = RequestKind::kInsert;
-    return std::nullopt;
-  };
-  start_server();
-  std::deque<RawClient> clients;
-  const auto send_inserts = [&] {
-    while (clients.size() < kClientCount) clients.emplace_back(loop, port);
-    for (RawClient& client : clients) ASSERT_TRUE(client.write_bytes("POST /wait HTTP/1.1\r\nHost: a\r\n\r\n"));
-  };
-  send_inserts();
-  wait_for_waiting_count(kClientCount);
-  // These connect before the loop is slow, and send afterwards.
-  std::deque<RawClient> next_clients;
-  while (next_clients.size() < kClientCount) next_clients.emplace_back(loop, port);
-  clients.swap(next_clients);
-  next_clients.clear();
-  TaskScope scope;
-  scope.spawn_task(starve_loop());
-  wait_for_waiting_count(0);
-  for (int tick = 0; tick < 5; ++tick) loop.run_task(sleep_for(loop, 20ms));
-  send_inserts();
-  EXPECT_THAT(clients[kClientCount / 2].read_until("]"), testing::HasSubstr("[overloaded]"));
-  EXPECT_GT(waiting_count, 0);
-}
-
-TEST_F(HttpTest, StarvedTlsServerAnswersEveryNewConnection) {
-  constexpr int kClientCount = 200;
-  const TlsOptions certificate = create_certificate(directory, "server");
-  options.limits.header_timeout = 5s;
-  start_tls_server(certificate);
-  use_tls_client(certificate);
-  TaskScope scope;
-  {
-    std::deque<RawClient> clients;
-    while (clients.size() < kClientCount) clients.emplace_back(loop, port);
-    for (RawClient& raw : clients) raw.write_bytes("\x16");
-    scope.spawn_task(starve_loop());
-  }
-  for (int tick = 0; tick < 10; ++tick) loop.run_task(sleep_for(loop, 20ms));
-  TaskGroup<Result<HttpResponse>> requests(loop);
-  for (int index = 0; index < kClientCount; ++index) requests.spawn_task(start_request({.method = "GET", .path = "/"}));
-  int unanswered_count = 0;
-  while (const auto response = loop.run_task(requests.wait_for_result())) unanswered_count += *response ? 0 : 1;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(unanswered_count, 0), "unanswered_count");
 }
 
 TEST_F(HttpTest, DisconnectOfAKeylessInsertIsSeenBeforeItsRetry) {

@@ -273,6 +273,29 @@ TEST_F(Gateway, RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage) {
   EXPECT_EQ(stored_keys.size(), 2);
 }
 
+TEST_F(Gateway, RefusedRetriesThatAreCompressedDifferentlyKeepTheKeyToo) {
+  const auto insert_compressed = [&](char attempt) {
+    // A skippable zstd frame with `attempt`, and a frame with one raw block.
+    const std::string lines = make_mixed_body();
+    const size_t block_header = (lines.size() << 3) | 1;
+    std::string body = std::string("\x50\x2a\x4d\x18\x01\0\0\0", 8) + attempt + std::string("\x28\xb5\x2f\xfd\0\0", 6);
+    body += {static_cast<char>(block_header), static_cast<char>(block_header >> 8), '\0'};
+    return runtime.run_task(gateway->insert_batch({.compression = Compression::kZstd, .body = body + lines}));
+  };
+  failing_shard = ShardId(1);
+  ASSERT_FALSE(insert_compressed(0));
+  failing_shard.reset();
+  store.set_quorum(false);
+  for (char attempt = 1; attempt < 10; ++attempt) {
+    runtime.run_for(30s);
+    ASSERT_FALSE(insert_compressed(attempt));
+  }
+  store.set_quorum(true);
+  runtime.run_for(10s);
+  ASSERT_TRUE(insert_compressed(10));
+  EXPECT_EQ(stored_keys.size(), 2);
+}
+
 TEST_F(Gateway, PiecesOfAllShardsOfANodeShareACallAndKeepTheirOwnOutcomes) {
   TaskGroup<Result<InsertResult>> inserts(runtime);
   start_inserts(inserts, 128);
