@@ -19,8 +19,8 @@ found three more differences, which are fixed.
 **Failed attempt.** The first fix reproduced only text filters of 0.1.0, and sent any other query to the replicas of one release. Those
 queries got 503 whenever neither release had a replica of every shard, and the fault scenario `upgrade` failed (OP30).
 
-**Cost.** Until the raise, parsers read lines instead of columns, as in 0.1.0. Beside `1eb9553`, most queries at an upgraded gateway
-run their first round twice.
+**Cost.** Until the raise, parsers read lines instead of columns, as in 0.1.0. Beside `1eb9553`, a query at an upgraded gateway
+runs its first round twice.
 
 **What remains.** A replica of `1eb9553` keeps the faults that depend on its parts and indexes: it can miss an id after an escape or a
 very long service label, and orders tied samples arbitrarily. Refusing its replies would fail queries during the upgrade.

@@ -13,8 +13,15 @@ They are also decoded in JSON text within a value, and in quoted logfmt values w
 backslashes stay, so that a deletion does not match the rest of a Windows path.
 
 Any bracketed text with a quote first counted as JSON, and another tester (a model) showed that a deletion of `smith` then removed
-`[INFO] "main" accepted CORP\tsmith []`. Only a sequence of JSON tokens counts now. `Account="CORP\nsmith"` still matches, since it is also
-the logfmt of a line feed.
+`[INFO] "main" accepted CORP\tsmith []`. Only a sequence of JSON tokens counts now. A third tester showed that one
+bare token such as `[REDACTED]` then hid a whole object, so a well-formed `"key":"value"` after `{` or `,` counts by itself.
+
+A deletion of `smith` also removed `Account="CORP\nsmith"`. A logfmt value is now decoded only if it has JSON text or a `\u` escape.
+
+## Still open
+
+`--word bob` misses `msg="a\nbob"`, as in `1eb9553`. No fix is possible, since the same bytes are an account name, and a deletion must not guess.
+`|= "bob"` finds the line. `test_word_is_found_after_an_escape_in_a_logfmt_value` is expected to fail.
 
 ## Cost
 
@@ -22,4 +29,4 @@ An `any_field` expression scans a candidate value with a backslash up to two mor
 
 ## Test
 
-The cases `embedded` and `prefixed` in `tests/cluster/test_word_search.py`.
+The cases `embedded`, `prefixed`, `bracketed`, `account` and `bare-token` in `tests/cluster/test_word_search.py`.

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster
 
 TRACE_ID = "7c1e55aa90d3b2f4"
@@ -31,9 +32,10 @@ def find_values(cluster, service, word):
     ("array", "bob", [["a\nbob"], ["a\tbob"], ["a\x00bob"]], [["C:\\nbob"], "C:\\nbob"]),
     ("text", "bob", [json.dumps({"error": "a\nbob"})], [json.dumps({"path": "C:\\nbob"}), "[C:\\nbob]"]),
     ("embedded", "bob",
-     ['{"a":"b\\nbob"}\n', 'stdout F { "a": "b\\tbob" } end', 'got ["a\\nbob"]', 'x=1 msg="a\\nbob"'],
+     ['{"a":"b\\nbob"}\n', 'stdout F { "a": "b\\tbob" } end', 'got ["a\\nbob"]',
+      'x=1 body=' + json.dumps('{"a":"b\\nbob"}')],
      ['open "C:\\nbob" {"a":"b"}', 'path="C:\\Users\\nbob"', 'path="C:\\\\nbob"', 'x="a" C:\\nbob']),
-    ("prefixed", TRACE_ID, [f' {{"a":"b\\n{TRACE_ID}"}}', f'msg="a\\t{TRACE_ID}"'], [f'msg="n{TRACE_ID}"']),
+    ("prefixed", TRACE_ID, [f' {{"a":"b\\n{TRACE_ID}"}}'], [f'msg="n{TRACE_ID}"']),
     ("unicode", "Ren", ['{"a":"Ren \\u00e9"}'], ['{"a":"Ren\\u00e9e"}', json.dumps({"a": '{"a":"Ren\\u00e9e"}'})]),
     ("escaped-letter", "José", ['{"a":"Jos\\u00e9"}', 'a="Jos\\u00E9"'], ['{"a":"Jos\\u00e9phine"}']),
     ("escaped-bracket", "bob", ['{"a":"\\u003cbob\\u003e"}', '{"a":"\\u201cbob"}'], ['{"a":"\\u00e9bob"}']),
@@ -44,6 +46,10 @@ def find_values(cluster, service, word):
      [json.dumps({"a": '{"b":"C:\\\\nbob"}'})]),
     ("bracketed", "smith", ['[INFO] got {"a":"b\\nsmith"} []'],
      ['[INFO] "main" accepted CORP\\tsmith [] []', '{"a":1} C:\\Users\\bsmith {"b":"\\n"}']),
+    ("account", "smith", ['Account="CORP\\smith"'], ['Account="CORP\\nsmith"', 'a="C:\\tsmith\\" b="1"']),
+    ("account-name", "nsmith", ['Account="CORP\\nsmith"'], ['Account="CORP\\smith"']),
+    ("bare-token", "bob", ['{"a":[REDACTED],"b":"c\\nbob"}', '{"a":nan, "b":["\\tbob"]}', '{"b":"c\\nbob","trunc'],
+     ['{"a":nan,"b":"C:\\\\nbob"}', 'cannot open "file": "C:\\nbob"']),
     ("letter", "nora", [["nora"]], [["a\nora"]]),
     ("backslash", "CORP\\bob", [["CORP\\bob"], "CORP\\bob"], [["CORP\\bobby"]]),
     ("indexed", TRACE_ID, [[f"a\n{TRACE_ID}"]], [f"n{TRACE_ID}"]),
@@ -68,6 +74,16 @@ def test_word_is_found_after_an_escape_in_a_json_message(cluster, word):
     message = json.dumps({"error": f"denied for\n{word}"})
     cluster.run_command("insert", stdin=json.dumps({"service": "body", "message": message, "value": word[0]}).encode())
     assert find_values(cluster, "body", word) == [word[0]]
+
+
+@known_bug("a backslash in a quoted logfmt value may be a literal one")
+def test_word_is_found_after_an_escape_in_a_logfmt_value(cluster):
+    values = ['msg="denied for\\nbob"']
+    insert_values(cluster, "logfmt", values)
+    assert find_values(cluster, "logfmt", "denied") == values
+    actual = find_values(cluster, "logfmt", "bob")
+    with expect_known_bug():
+        assert actual == values
 
 
 def test_deletion_finds_an_id_after_a_colour_code(cluster):

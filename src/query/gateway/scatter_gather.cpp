@@ -33,7 +33,6 @@ struct RequestAnalysis {
   // std::nullopt if any service can match.
   std::optional<std::vector<std::string>> services{std::in_place};
   bool supports_version_1 = true;
-  bool has_only_text_filters = true;
 };
 
 RequestAnalysis analyze_queries(const std::vector<std::string>& queries) {
@@ -45,7 +44,6 @@ RequestAnalysis analyze_queries(const std::vector<std::string>& queries) {
     if (!plan.services) services.reset();
     if (services) services->insert(services->end(), plan.services->begin(), plan.services->end());
     analysis.supports_version_1 &= supports_version_1_rules(query);
-    analysis.has_only_text_filters &= has_only_text_filters(query);
   }
   return analysis;
 }
@@ -54,11 +52,6 @@ int64_t find_min_timestamp(const ShardQueryRequest& request) {
   int64_t min_ns = request.log_scan ? request.log_scan->time_range.min_ns : INT64_MAX;
   for (const CountScan& scan : request.count_scans) min_ns = std::min(min_ns, scan.time_range.min_ns);
   return min_ns;
-}
-
-// If its query has only text filters, such a scan has one result in all releases of format version 2.
-bool is_plain_count(const CountScan& scan) {
-  return scan.dialect == logql::Dialect::kNative && scan.labels.mode != LabelSelection::Mode::kLabelNames;
 }
 
 size_t count_reply_bytes(const ShardQueryReply& reply) {
@@ -115,8 +108,6 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
   if (!analysis) co_return analysis.get_error();
   if (const Status status = co_await select_first_shards(analysis->services); !status) co_return status;
   if (get_map_()->format_version < 2) co_await select_release(analysis->supports_version_1);
-  depends_on_rules_ = !analysis->has_only_text_filters || request_.log_scan ||
-                      !std::ranges::all_of(request_.count_scans, is_plain_count);
   co_return Ok{};
 }
 
@@ -274,8 +265,9 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     }
     request.rank = rank_;
     if (lease_) request.lease_id = lease_->add_shard(shard);
-    calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size(),
-                                                             coverage_.positions.contains(shard))));
+    calls.spawn_task(attach_shard(
+        shard, client_.query_shard(std::move(request), options_, requests.size(), coverage_.positions.contains(shard),
+                                   removed_lines_.find_first_state(shard))));
   }
   ShardReplies replies;
   while (!calls.empty()) {

@@ -63,7 +63,7 @@ class ScatterGather {
   Task<> select_release(bool supports_version_1);
   void forget_replies();
   void set_rules(logql::RuleSet rules);
-  bool needs_upgraded_replicas() const { return depends_on_rules_ && rules_ == logql::RuleSet::kCurrent; }
+  bool needs_upgraded_replicas() const { return rules_ == logql::RuleSet::kCurrent; }
   void select_shard(ShardId shard);
   void add_services(const std::vector<std::string>& services);
   void select_service_shards();
@@ -83,7 +83,6 @@ class ScatterGather {
   std::shared_ptr<QueryMemory> memory_;
   ShardQueryRequest request_;
   logql::RuleSet rules_ = logql::RuleSet::kCurrent;
-  bool depends_on_rules_ = true;  // RuleSet::kFirstVersion2 may give another answer.
   bool needs_restart_ = false;
   // std::nullopt stands for all services.
   std::optional<std::set<uint64_t>> service_hashes_;

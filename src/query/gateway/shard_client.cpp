@@ -27,6 +27,10 @@ bool is_bulk_request(const ShardQueryRequest& request) {
   return request.log_scan && request.log_scan->limit > kMaxInteractiveLineCount;
 }
 
+bool has_removed_lines(const ShardQueryReply& reply, const SnapshotState& first_state) {
+  return reply.first_block > first_state.first_block || reply.tenant_mask_position > first_state.tenant_mask_position;
+}
+
 Error combine_errors(ShardId shard, const std::vector<Error>& errors) {
   Error combined = make_error(ErrorCode::kDataUnavailable, "no replica of shard {} can answer", shard);
   for (const ErrorCode code :
@@ -67,7 +71,8 @@ bool ShardClient::take_hedge_credit(TimePoint request_time) {
 }
 
 Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request, const ReadOptions& options,
-                                                       size_t shard_count, bool is_continuation) {
+                                                       size_t shard_count, bool is_continuation,
+                                                       std::optional<SnapshotState> first_state) {
   request.timeout = context_.options.timeout;
   request.requirement.timeout = kSnapshotTimeout;
   if (options.is_local) {
@@ -91,7 +96,8 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
   while (true) {
     std::vector<Error> errors;
-    if (auto result = co_await race_replicas(request, options, is_urgent, errors)) co_return std::move(*result);
+    if (auto result = co_await race_replicas(request, options, is_urgent, first_state, errors))
+      co_return std::move(*result);
     if (request.requirement.purpose == ReadPurpose::kTail && !errors.empty() &&
         std::ranges::count(errors, kUnknownPointCode, &Error::code) == std::ssize(errors)) {
       co_return make_error(ErrorCode::kBadRequest,
@@ -114,6 +120,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
 
 Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request,
                                                                         const ReadOptions& options, bool is_urgent,
+                                                                        std::optional<SnapshotState> first_state,
                                                                         std::vector<Error>& errors) {
   MachineHealth& health = context_.flow_control.health;
   const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery, is_urgent);
@@ -128,6 +135,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
   }
   Signal changed(context_.runtime);
   std::list<Attempt> attempts;
+  std::optional<Result<ShardQueryReply>> unleased_reply;
   const TimePoint start_time = context_.runtime.get_time();
   // A scan also counts as slow once its replica has fallen behind the next one.
   const auto get_state = [&](const Attempt& attempt) {
@@ -148,6 +156,11 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       if (*attempt->result && options.needs_requested_rules && !(*attempt->result)->has_requested_rules) {
         attempt->result = make_error(ErrorCode::kDataUnavailable, "the query needs an upgraded replica");
       }
+      if (*attempt->result && request.lease_id != 0 && first_state &&
+          has_removed_lines(**attempt->result, *first_state)) {
+        unleased_reply = std::move(attempt->result);
+        attempt->result = make_error(ErrorCode::kDataUnavailable, "the replica lacks the query's snapshot");
+      }
       if (*attempt->result || is_final_error(attempt->result->get_error())) co_return std::move(attempt->result);
       const Error& error = attempt->result->get_error();
       errors.push_back(make_error(error.code, "{}: {}", get_map_()->nodes[attempt->node.value].name, error.message));
@@ -167,7 +180,11 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       untried.push_front(attempts.back().node);
       attempts.pop_back();
     }
-    if (attempts.empty() && untried.empty()) co_return std::nullopt;
+    if (attempts.empty() && untried.empty()) {
+      // The caller retries an overloaded replica, which may hold the lease.
+      if (std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0) co_return std::nullopt;
+      co_return unleased_reply;
+    }
     if (!untried.empty() &&
         std::ranges::count(attempts, ProgressMonitor::State::kSlow, get_state) == std::ssize(attempts) &&
         (attempts.empty() || take_hedge_credit(start_time))) {

@@ -27,8 +27,9 @@ class ShardClient {
 
   // Sets the request's id and timeouts. `options` must outlive the call. `shard_count` is that of the query.
   // A continuation outwaits an overload, because its failure would break off a response that has begun.
+  // With a lease, a replica that has removed lines since `first_state` answers only if no other can.
   Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options, size_t shard_count,
-                                            bool is_continuation);
+                                            bool is_continuation, std::optional<SnapshotState> first_state);
 
   // Returns once a replica of `shard` has passed `position` or failed, or after `timeout`.
   Task<> wait_for_shard(ShardId shard, Position position, Duration timeout);
@@ -44,7 +45,8 @@ class ShardClient {
   bool take_hedge_credit(TimePoint request_time);
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
   Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, const ReadOptions& options,
-                                                             bool is_urgent, std::vector<Error>& errors);
+                                                             bool is_urgent, std::optional<SnapshotState> first_state,
+                                                             std::vector<Error>& errors);
   Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
   Task<> send_lease_end(NodeId node, uint64_t lease_id);
 

@@ -53,10 +53,12 @@ std::string decode_strings(std::string_view json_text, int depth) {
 
 std::optional<std::string> decode_embedded_text(std::string_view text, int depth) {
   if (depth == kMaxDepth || text.find('\\') == std::string_view::npos) return std::nullopt;
-  // JSON tokens between brackets, or a quoted logfmt value.
+  // JSON tokens between brackets, a member of a malformed object, or a quoted logfmt value with a \u escape or JSON
+  // text. Any other logfmt value may hold a literal backslash, as in Account="CORP\nsmith".
   static const re2::LazyRE2 kEscapedText = {
       R"re([\[{](?:[\s,:\[\]{}]|"(?:[^"\\]|\\["\\/bfnrtu])*"|[-+.\deE]|true|false|null|NaN|Infinity)*[\]}])re"
-      R"re(|\w="(?:[^"\\]|\\["\\/bfnrtu])*")re",
+      R"re(|[{,]\s*"[^"\\]*"\s*:\s*"(?:[^"\\]|\\["\\/bfnrtu])*")re"
+      R"re(|\w="(?:[^"\\]|\\["\\/bfnrtu])*(?:\\u[[:xdigit:]]{4}|[\[{]\s*\\")(?:[^"\\]|\\["\\/bfnrtu])*")re",
       RE2::Latin1};
   std::string decoded;
   size_t decoded_end = 0;

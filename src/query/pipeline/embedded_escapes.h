@@ -14,7 +14,7 @@ inline constexpr std::string_view kEscapeLetters = "nrtbf\"\\";
 // Decodes the escapes of `json_text`, and those of JSON text within its strings.
 std::string decode_json_escapes(std::string_view json_text);
 
-// Returns `text` with the escapes of its JSON text and its quoted logfmt values decoded, or std::nullopt if it has
+// Returns `text` with the escapes of its JSON text and its unambiguous logfmt values decoded, or std::nullopt if it has
 // none. Other backslashes, as in a Windows path, are not escapes.
 std::optional<std::string> decode_embedded_escapes(std::string_view text);
 

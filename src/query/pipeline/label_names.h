@@ -4,7 +4,7 @@
 //   2. The last field with that name. One that is named like a stream label of its row gets kConflictSuffix.
 //   3. A built-in label, if it is visible. It also replaces an empty value of 1 or 2.
 //
-// The exception is `level` in the native dialect, which is always the row's normalised level.
+// In the native dialect, `level` is always the row's normalised level, and no field replaces `service`.
 #pragma once
 
 #include <string>
@@ -17,6 +17,7 @@ namespace wintrail {
 
 inline constexpr std::string_view kServiceLabel = "service";
 inline constexpr std::string_view kServiceAliasLabel = "service_name";
+inline constexpr std::string_view kRawServiceLabel = "service_raw";
 inline constexpr std::string_view kLevelLabel = "level";
 // The level, or "unknown" for a line without one, as Grafana expects.
 inline constexpr std::string_view kDetectedLevelLabel = "detected_level";
@@ -45,6 +46,11 @@ std::string_view get_level_label_value(std::string_view name, std::string_view l
 inline bool is_built_in_visible(std::string_view name, bool has_stream_labels, logql::Dialect dialect) {
   return !has_stream_labels || dialect == logql::Dialect::kNative || name == kServiceAliasLabel ||
          name == kDetectedLevelLabel;
+}
+
+// True if a field `service` that differs from its row's service is kRawServiceLabel, as a native line shows it.
+inline bool has_raw_service_label(logql::Dialect dialect, logql::RuleSet rules) {
+  return dialect == logql::Dialect::kNative && rules == logql::RuleSet::kCurrent;
 }
 
 // Returns the label name of a stored field or stream label. The result refers to `path` or to `buffer`.

@@ -62,6 +62,12 @@ void LogLine::load_row(const Row& row, Dialect dialect, RuleSet rules) {
   text_bytes_ = row.message.size();
   for (const Field& field : row.fields) load_label(field);
   if (has_stream_labels_) rename_conflicting_fields();
+  if (has_raw_service_label(dialect, rules)) {
+    for (Label& label : labels_) {
+      if (label.origin == Origin::kField && label.name == kServiceLabel && label.value != service_)
+        label.name = kRawServiceLabel;
+    }
+  }
   WorkGuard::add_input_bytes(text_bytes_);
   remaining_bytes_ = kBaseGrowthBytes + kGrowthFactor * (is_message_derived_ ? text_bytes_ : row.message.size());
 }

@@ -57,6 +57,9 @@ void clear_if_any_empty(IdTokenSets& alternatives) {
 
 // The ASCII punctuation for which the JSON encoders of Go, Java and .NET write \u escapes.
 constexpr std::string_view kEscapedPunctuation = "\"&'+<=>`";
+// Those, and the spaces, quotes, dashes, arrows and CJK punctuation that often precede an id. Each costs index lookups.
+constexpr std::u16string_view kEscapedIdPrefixes =
+    u"\"&'+<=>`\u00a0\u00ab\u2013\u2014\u2018\u201c\u201e\u2026\u2192\u3001\u300c\u3010\uff08\uff0c\uff1a";
 
 bool may_have_unicode_escape(const RequiredLiteral& literal) {
   return std::ranges::any_of(literal.text, [](char character) {
@@ -112,9 +115,10 @@ void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
   sets.push_back(find_branch_id_tokens(branch));
   if (!sets.back().empty() || tokens.empty()) return;
   sets.back() = {tokens[0]};
-  for (const uint8_t character : kEscapedPunctuation) {
+  for (const uint16_t character : kEscapedIdPrefixes) {
     sets.push_back({fmt::format("u{:04x}{}", character, tokens[0])});
-    if (character % 16 > 9) sets.push_back({fmt::format("u{:04X}{}", character, tokens[0])});
+    std::string upper_case_token = fmt::format("u{:04X}{}", character, tokens[0]);
+    if (upper_case_token != sets.back()[0]) sets.push_back({std::move(upper_case_token)});
   }
   for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + tokens[0]});
 }

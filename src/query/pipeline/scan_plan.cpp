@@ -13,7 +13,7 @@ using Role = PlannedStage::Role;
 
 // Each set costs one index lookup in each part.
 // Enough for three spellings of an id, each after every control sequence.
-constexpr size_t kMaxIdTokenSetCount = 1280;
+constexpr size_t kMaxIdTokenSetCount = 1380;
 
 // Two spellings of a label, such as a folded name or an alias, always get the same code.
 NameCode compute_label_code(std::string_view name) { return compute_name_code(resolve_label_alias(name)); }
@@ -230,11 +230,14 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   const auto changes_label = [&](const PlannedStage& stage) {
     return stage.role == Role::kLinesOnly && stage.may_change_label(name);
   };
-  if (get_label_source(name) > LabelSource::kField || name.ends_with(kConflictSuffix) ||
-      (name == kErrorDetailsLabel && !parsers.empty()) || std::ranges::any_of(stages, changes_label)) {
+  const bool has_raw_service = has_raw_service_label(dialect, rules);
+  if (get_label_source(name) > LabelSource::kField || (has_raw_service && name == kRawServiceLabel) ||
+      name.ends_with(kConflictSuffix) || (name == kErrorDetailsLabel && !parsers.empty()) ||
+      std::ranges::any_of(stages, changes_label)) {
     return std::nullopt;
   }
   LabelReference label{.name = name, .dialect = name_dialect, .is_built_in_only = rules == logql::RuleSet::kVersion1};
+  label.ignores_other_services = has_raw_service && name == kServiceLabel;
   std::ranges::copy_if(parsers, std::back_inserter(label.parsers), [&](const auto& parser) {
     return parser->paths.empty() || parser->paths.contains(name) || name == kErrorLabel;
   });

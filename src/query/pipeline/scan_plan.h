@@ -34,7 +34,8 @@ struct LabelReference {
   ColumnParsers parsers;  // Those before that point that may set the label, in order.
   LabelSource source = get_label_source(name);
   NameCode name_code = compute_name_code(name);
-  bool is_built_in_only = false;  // No field replaces a built-in label.
+  bool is_built_in_only = false;        // No field replaces a built-in label.
+  bool ignores_other_services = false;  // A field that differs from the row's service is kRawServiceLabel.
 };
 
 // A label filter, or an unwrap stage, which discards the rows without its label.

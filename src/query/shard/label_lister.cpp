@@ -58,11 +58,11 @@ void LabelLister::add_row_names(const RowList& rows) {
       if (key_states[key] == KeyState::kNew) {
         const std::string_view name = get_field_label_name(path, buffer, rules);
         // A field is renamed on the rows that have a stream label of its name, and with a built-in name it is a label
-        // only if it is not empty.
+        // only if it is not empty. The name of `service` depends on its value.
         const bool depends_on_record =
             !is_stream_label(path) &&
             ((rules == logql::RuleSet::kCurrent && get_label_source(name) != LabelSource::kField &&
-              !table_.contains_series(name)) ||
+              (name == kServiceLabel || !table_.contains_series(name))) ||
              (!stream_names.empty() && stream_names.contains(compute_name_code(path))));
         key_states[key] = depends_on_record ? KeyState::kDependsOnRecord : KeyState::kListed;
         if (!depends_on_record) add_name(name);

@@ -1,6 +1,7 @@
 #include "query/shard/label_reader.h"
 
 #include <array>
+#include <functional>
 
 #include "part/service_key.h"
 #include "query/shard/message_columns.h"
@@ -18,8 +19,9 @@ constexpr size_t kMaxKeyCount = 16;
 constexpr uint64_t kColumnCostNs = 2000;
 constexpr uint64_t kValueCostNs = 20;
 
-// Takes the column of a `service_name` field, and makes it absent where it is not that label. See alias_fields.h.
-LabelColumn remove_displaced_fields(OpenGranule& granule, const LabelColumn& column) {
+// Makes `column` absent where its field is not the label of its name. find_first_block(service_key, value) returns the
+// first block in which it is.
+LabelColumn remove_displaced_fields(OpenGranule& granule, const LabelColumn& column, auto find_first_block) {
   const std::span stored_codes = granule.expand_entries(column.codes, EntryKind::kRow);
   const std::span codes = granule.allocate_array<uint32_t>(granule.get_index().row_count);
   const RowRange rows = granule.get_rows();
@@ -32,7 +34,7 @@ LabelColumn remove_displaced_fields(OpenGranule& granule, const LabelColumn& col
       const uint32_t code = stored_codes[row];
       if (std::exchange(previous_code, code) != code) {
         const std::string_view value = column.values[code];
-        first_block = value == kUndecidedValue ? BlockNumber() : granule.find_first_alias_block(run.service, value);
+        first_block = value == kUndecidedValue ? BlockNumber() : find_first_block(run.service, value);
       }
       const bool is_displaced =
           first_block > granule.get_part().logged.blocks.first && first_block > granule.read_block(row);
@@ -77,10 +79,11 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
   bool has_folded_name = false;
   Rank stream_labels{.has_stream_labels = true};
   Rank fields;
-  for (const ColumnKey& key : granule.get_reader().find_columns(ColumnSource::kFields, label.name_code)) {
+  for (ColumnKey key : granule.get_reader().find_columns(ColumnSource::kFields, label.name_code)) {
     const std::string_view name = get_field_label_name(key.path, buffer);
     if (!is_label_named(name, label.name)) continue;
     has_folded_name |= name != label.name;
+    key.path = granule.copy_text(key.path);  // The next find_columns overwrites it.
     (is_stream_label(key.path) ? stream_labels : fields).keys.push_back(key);
   }
   // A stream label hides only the fields with exactly its name.
@@ -141,7 +144,12 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
           column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
     }
     if (rank.parser == nullptr && label_.name == kServiceAliasLabel && !is_stream_label(key.path)) {
-      column = remove_displaced_fields(granule_, column);
+      column =
+          remove_displaced_fields(granule_, column, std::bind_front(&OpenGranule::find_first_alias_block, &granule_));
+    } else if (rank.parser == nullptr && label_.ignores_other_services && !is_stream_label(key.path)) {
+      column = remove_displaced_fields(granule_, column, [](std::string_view service_key, std::string_view value) {
+        return BlockNumber(value.empty() || value == get_key_service(service_key) ? 0 : UINT64_MAX);
+      });
     }
     // A parsed label replaces a stream label that is only a placeholder.
     if (rank.has_stream_labels && ranks_.back().parser != nullptr) {

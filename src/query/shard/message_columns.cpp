@@ -76,8 +76,7 @@ absl::InlinedVector<ColumnKey, 2> find_parsed_keys(OpenGranule& granule, const C
         (needs_exact_path || (has_plain_path(key) && get_field_label_name(key.path, buffer) != source))) {
       continue;
     }
-    const std::span path = granule.allocate_array<char>(key.path.size());
-    key.path = {path.data(), key.path.copy(path.data(), path.size())};
+    key.path = granule.copy_text(key.path);
     keys.push_back(key);
   }
   return keys;
@@ -119,8 +118,7 @@ LabelColumn read_parsed_column(OpenGranule& granule, const ColumnParser& parser,
     if (is_json_literal && text == "null") return {};
     if (key.type != FieldType::kString || text.find('\\') == std::string_view::npos) return text;
     if (!unescape_json_string(text, buffer) || !is_valid_utf8(buffer) || needs_cleaning(buffer)) return kUndecidedValue;
-    const std::span copy = granule.allocate_array<char>(buffer.size());
-    return {copy.data(), buffer.copy(copy.data(), copy.size())};
+    return granule.copy_text(buffer);
   });
   return {column.codes, values};
 }

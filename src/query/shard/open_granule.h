@@ -102,6 +102,12 @@ class OpenGranule {
   bool has_reader() const { return reader_ != nullptr; }
   GranuleReader& get_reader();
 
+  // The copy lives as long as the results of allocate_array.
+  std::string_view copy_text(std::string_view text) {
+    const std::span<char> copy = allocate_array<char>(text.size());
+    return {copy.data(), text.copy(copy.data(), copy.size())};
+  }
+
   std::span<const int64_t> read_timestamps();
   BlockNumber read_block(uint32_t row);
   // See AliasFields.

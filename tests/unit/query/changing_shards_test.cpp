@@ -177,6 +177,21 @@ TEST_F(ChangingShardsTest, AnswerThatHasBegunOutlivesExpiryAndAFailover) {
   }
 }
 
+TEST_F(ChangingShardsTest, AnswerThatHasBegunSkipsAReplicaWithoutItsLease) {
+  for (const bool is_deletion : {true, false}) {
+    for (uint32_t node_index = 0; node_index < TestCluster::kNodeCount; ++node_index) {
+      insert_lines(1000);
+      const auto timestamps = stream_timestamps(scan, [&] {
+        is_deletion ? record_deletion() : expire_first_part();
+        ++cluster.get_node(node_index).snapshots[kAliasShard.value].history_id;  // As after a restart.
+      });
+      ASSERT_TRUE(timestamps) << timestamps.get_error().message;
+      EXPECT_EQ(timestamps->size(), 100);
+      if (is_deletion) expire_first_part();
+    }
+  }
+}
+
 TEST_F(ChangingShardsTest, AnswerFailsIfLinesAreRemovedAfterItsLease) {
   insert_lines(1000);
   for (const bool is_deletion : {true, false}) {

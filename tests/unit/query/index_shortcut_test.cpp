@@ -2,14 +2,16 @@
 
 #include <gtest/gtest.h>
 
+#include "part/service_alias.h"
 #include "support/known_bug.h"
 #include "unit/query/test_shard.h"
 
 namespace wintrail {
 namespace {
 
-void expect_line_count(TestShard& shard, const std::string& query, size_t line_count) {
-  const LogScan scan{.query = query, .limit = 100};
+void expect_line_count(TestShard& shard, const std::string& query, size_t line_count,
+                       logql::Dialect dialect = logql::Dialect::kNative) {
+  const LogScan scan{.query = query, .limit = 100, .dialect = dialect};
   EXPECT_EQ(shard.compute_expected(scan).size(), line_count) << query;
   EXPECT_EQ(shard.read_all_pages(scan), shard.compute_expected(scan)) << query;
 }
@@ -43,9 +45,17 @@ TEST(IdIndexShortcutTest, AnExpressionFindsAnEscapedSlashInAnArray) {
   expect_line_count(shard, R"({} |~ any_field(`/api/v\d`))", 1);
 }
 
+TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfCommonPunctuationIsFound) {
+  for (const char* digits : {"201c", "201C", "00a0", "00AB", "2192", "ff1a"}) {
+    TestShard shard;
+    shard.insert_rows({{1, "api", "", fmt::format(R"({{"a":"\u{}7c1e55aa90d3b2f4"}})", digits)}});
+    expect_line_count(shard, R"({} |~ any_field(`\b7c1e55aa90d3b2f4\b`))", 1);
+  }
+}
+
 TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfANonAsciiCharacterIsFound) {
   TestShard shard;
-  shard.insert_rows({{1, "api", "", R"({"a":"\u201c7c1e55aa90d3b2f4"})"}});
+  shard.insert_rows({{1, "api", "", R"({"a":"\u53f77c1e55aa90d3b2f4"})"}});
   const LogScan scan{.query = R"({} |~ any_field(`\b7c1e55aa90d3b2f4\b`))", .is_forward = true, .limit = 9};
   ASSERT_EQ(shard.compute_expected(scan).size(), 1);
   const size_t line_count = shard.read_all_pages(scan).size();
@@ -62,9 +72,30 @@ TEST(ServiceShortcutTest, ALabelThatIsTooLongForAnAliasRowCounts) {
       for (const std::string& matcher : {"=`" + value + "`", std::string("=~`w+`"), std::string("=`billing`")}) {
         expect_line_count(shard, fmt::format("{{{}{}}}", name, matcher), 1);
       }
-      const CountScan scan{"{}", {0, 999}, 1000ns, 1000ns, {.names = {name}}};
+      CountScan scan{"{}", {0, 999}, 1000ns, 1000ns, {.names = {name}}};
       EXPECT_EQ(shard.run_scan(scan).size(), 2);
     }
+  }
+}
+
+TEST(ServiceShortcutTest, AFieldWithAnotherServiceIsServiceRawOnlyInTheNativeDialect) {
+  const std::string prefix(kStreamLabelPrefix);
+  TestShard shard;
+  for (const std::string value : {"shop", "payments"})
+    shard.insert_rows({{1, "shop", "", "a=1", {{prefix + "service_name", "shop"}, {"service", value}}},
+                       {.timestamp_ns = kAliasTimestampNs, .service = make_alias_key("", value, "shop")}});
+  for (int round = 0; round < 2; ++round, shard.merge_all_parts()) {
+    for (const std::string pipeline : {"{}", "{} | logfmt", "{} | regexp `(?P<b>a)`"}) {
+      expect_line_count(shard, pipeline + " | service=`shop`", 2);
+      expect_line_count(shard, pipeline + " | service=`payments`", 0);
+      expect_line_count(shard, pipeline + " | service_raw=`payments`", 1);
+      CountScan scan{pipeline, {0, 999}, 1000ns, 1000ns, {.names = {"service"}}};
+      EXPECT_EQ(shard.run_scan(scan).size(), 1);
+      scan.labels.names = {"service_raw"};
+      EXPECT_EQ(shard.run_scan(scan).size(), 2);
+    }
+    expect_line_count(shard, "{service=`payments`}", 1, logql::Dialect::kLoki);
+    expect_line_count(shard, "{service_raw=`payments`}", 0, logql::Dialect::kLoki);
   }
 }
 

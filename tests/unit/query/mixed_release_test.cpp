@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "part/service_alias.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -145,6 +146,17 @@ TEST_F(MixedReleaseTest, OneReplicaOfTheFirstVersion2SelectsItsRulesForAllShards
   EXPECT_EQ(count_series("count_over_time(" + query + "[1s])"), 0);
   EXPECT_EQ(count_lines("{} |= `alice`"), 1);
   EXPECT_EQ(count_series("count_over_time({} | json |= `alice` [1s]) == 1"), 1);
+}
+
+TEST_F(MixedReleaseTest, FieldReplacesTheServiceBesideAReplicaOfTheFirstVersion2) {
+  cluster.insert_rows(
+      {{1, "shop", "", "text", {{"service", "payments"}}},
+       {.timestamp_ns = kAliasTimestampNs, .service = make_alias_key("", "payments", "shop"), .routing_key = "shop"}});
+  const std::string query = "count_over_time({service=~`pay.+`}[1s])";
+  EXPECT_EQ(count_series(query), 0);
+  EXPECT_EQ(count_series("count_over_time({service_raw=`payments`}[1s])"), 1);
+  downgrade_shard(ShardId((cluster.get_rows().back().shard.value + 1) % TestCluster::kShardCount));
+  EXPECT_EQ(count_series(query), 1);
 }
 
 TEST_F(MixedReleaseTest, AnswerThatHasBegunSkipsAReplicaWithOtherRules) {
