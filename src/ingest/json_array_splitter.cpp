@@ -60,6 +60,7 @@ void JsonArraySplitter::continue_array(char character, std::string& output) {
       pass_held_text(output);
     }
   } else if (can_continue) {
+    held_array_size_ = held_text_.size();
     const bool continues_on_later_line = spans_lines_ && !has_bare_text_ && held_lines_.ends_with('\n');
     if (is_confirmed_ || continues_on_later_line || held_text_.size() > kMaxHeldBytes) {
       confirm_array(output);
@@ -112,7 +113,7 @@ void JsonArraySplitter::flush_held_input(std::string& buffer) {
 void JsonArraySplitter::flush_closed_array(std::string& buffer) {
   if (state_ != State::kBeforeArray || is_opened_ || held_lines_.empty()) return;
   // What follows the array is written alike whenever it is flushed.
-  std::string indentation = held_text_.substr(held_text_.find_last_of("]\n") + 1);
+  std::string indentation = held_text_.substr(std::max(held_array_size_, held_text_.rfind('\n') + 1));
   confirm_array(buffer);
   held_text_ = std::move(indentation);
 }
@@ -131,7 +132,9 @@ void JsonArraySplitter::pass_held_text(std::string& output) {
 
 void JsonArraySplitter::match_array_start(char character, std::string& output) {
   starts_on_own_line_ |= character == '\n' && is_opened_;
-  if (is_opened_ && !absl::ascii_isspace(character)) {
+  if (is_opened_ && character == ']') {
+    is_opened_ = false;  // An empty array decides nothing.
+  } else if (is_opened_ && !absl::ascii_isspace(character)) {
     is_opened_ = has_object_ = is_after_opening_brace_ = has_bare_text_ = false;
     state_ = State::kInArray;
     continue_array(character, output);

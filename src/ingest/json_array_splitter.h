@@ -45,6 +45,8 @@ class JsonArraySplitter {
   // The input that has produced no output yet, and its rewritten form.
   std::string held_text_;
   std::string held_lines_;
+  // The size of held_text_ after the last character of an array of events.
+  size_t held_array_size_ = 0;
   // The input is taken for JSON, so it can no longer pass as text from within an array.
   bool is_confirmed_ = false;
   // In kBeforeArray: the opening bracket has been read.

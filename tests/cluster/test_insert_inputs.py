@@ -181,6 +181,14 @@ def test_lines_in_brackets_that_contain_an_object_are_unchanged(cluster, line):
     assert list_values(cluster, service) == 4 * [line]
 
 
+def test_empty_array_is_skipped_among_arrays_and_kept_in_text(cluster):
+    for service, body, expected in (("pages", b'[]\n[{"msg":"a"},{"msg":"b"}]\n[ ]\n[{"msg":"c"}]\n[]\n', list("abc")),
+                                    ("no-pages", b"[]\n[] text\n", ["[]", "[] text"])):
+        cluster.run_command("insert", "--service", service, stdin=body)
+        cluster.send_request("POST", "/api/v1/insert", body, service=service)
+        assert list_values(cluster, service) == 2 * expected
+
+
 def test_malformed_first_element_of_an_indented_array(cluster):
     text = json.dumps([{"msg": "a X b", "code": 1}, {"msg": "c"}], indent=1).replace("X", '"x"')
     cluster.run_command("insert", "--service", "indented-first", stdin=text.encode())
