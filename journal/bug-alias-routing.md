@@ -13,6 +13,10 @@ Keeping alias rows longer would have kept the other lines of their parts too, be
 **Cost.** A service's query that reaches back to the retention needs every shard, as a query of all services does.
 
 **Still open.** Once its retention has passed, a line can still be missed if its timestamp is later than its insert by more than
-that eighth. Covering any timestamp would make every query ask every shard. One of the tests expects this failure.
+that eighth. One of the tests expects this failure.
+
+**Failed attempt.** With an unbounded horizon that test passed, but after a shard's first expiry every selector read every shard. One
+unavailable shard would then fail the queries of all services. A narrower horizon needs the timestamps of expired aliased lines, which neither
+alias rows nor the replicated state hold.
 
 **Tests.** `tests/unit/query/changing_shards_test.cpp`.

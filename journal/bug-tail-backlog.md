@@ -14,7 +14,8 @@ If one block still exceeds a limit, a scan takes 64 rows of the selected service
 So the cursor advances without a match. Splitting by time would not have divided rows with one timestamp.
 
 **Cost.** Each reduction wastes one timeout, and its poll may be empty although lines are waiting. A scan of rows needs upgraded replicas. If
-it starts among tied lines of which some are delivered, any deletion on the shard since then refuses the cursor.
+it starts among tied lines of which some are delivered, it skips those by their contents. The first fix skipped them by count, and a third
+tester (a model) showed that any deletion then refused the cursor. That remains only after over 128 distinct tied lines.
 
 **Tests.** `test_tail_passes_a_backlog_that_exceeds_the_query_timeout` and `test_tail_passes_a_block_that_exceeds_the_query_timeout` in
 `tests/cluster/test_tail_completeness.py`.

@@ -15,6 +15,7 @@ while two replicas are away.
 
 **Still open.** The hashes are in memory, so such a cursor is refused if the log is trimmed and all three replicas restart
 before its next poll. The test's last check expects that failure. Saving only the hashes of issued cursors would
-still depend on one disk; a complete fix needs every replica to sync its hashes before it trims its log.
+still depend on one disk; a complete fix needs every replica to sync its hashes before it trims its log. A tail that withheld
+unconfirmed entries would need no hash, but would hide acknowledged lines on a last survivor, which must answer.
 
 **Test.** `TailCursorOfAnUnconfirmedEntryOutlivesTheRecentEntries` in `tests/simulation/second_history_test.cpp`.

@@ -138,6 +138,7 @@ struct TailCursor {
   uint32_t max_row_count = 0;
   // Such scans have passed this many of the delivered lines that tie with the last backlog's key.
   uint64_t passed_tie_count = 0;
+  std::vector<uint64_t> passed_line_counts;  // The same for each hash of that backlog's tie_history.
 };
 
 struct TailRequest {

@@ -243,8 +243,8 @@ def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path, burst_co
         assert sorted(indexes) == expected
 
 
-@pytest.mark.parametrize("first_limit", [3, 1000])
-def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path, first_limit):
+@pytest.mark.parametrize(("first_limit", "has_deletion"), [(3, False), (3, True), (1000, False)])
+def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path, first_limit, has_deletion):
     query = "{}" + ' | line_format `{{ regexReplaceAll "([a-z])" __line__ "$1" }}`' * 30 + ' |= "needle"'
     with LocalCluster(tmp_path / "cluster", BACKLOG_BASE_PORT, ["--shards", "1"],
                       ["--query-timeout", "1s", "--threads", "2"]) as cluster:
@@ -267,6 +267,8 @@ def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path, first_limi
         wait_until(lambda: b"time limit" in cluster.send_request("GET", "/api/v1/query", query=query).body,
                    "a query of the block exceeds the timeout")
         wait_until(lambda: poll_tail(first_limit) and indexes, "the tail has lines")
+        if has_deletion:
+            cluster.run_command("admin", "delete", '{index="0"}', "--yes")
         for index in expected[6:]:
             wait_until(lambda: poll_tail(1000) and index in indexes, f"the tail has reached line {index}")
         assert indexes == expected

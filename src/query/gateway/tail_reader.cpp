@@ -67,13 +67,21 @@ Status keep_new_matches(std::vector<ResultLine>& rows, TailCursor& cursor) {
   std::erase_if(rows, [](const ResultLine& row) { return row.text.empty(); });
   if (cursor.backlogs.empty()) return Ok{};
   const LineKey& last = cursor.backlogs.back().after;
+  const TieHistory& history = cursor.backlogs.back().tie_history;
+  const size_t hash_count = history.row_hashes.size();
+  cursor.passed_line_counts.resize(hash_count);
   auto row = rows.begin();
   for (; row != rows.end() && cursor.passed_tie_count < last.ordinal; ++row, ++cursor.passed_tie_count) {
     const LineKey& key = row->key;
     if (std::tie(key.timestamp_ns, key.shard, key.block, key.service) !=
         std::tie(last.timestamp_ns, last.shard, last.block, last.service))
       break;
-    if (last.mask_position && key.mask_position != last.mask_position) {
+    if (history.is_complete && history.line_counts.size() == hash_count) {
+      // A deletion lowers the ordinals, but not the count of any content that remains.
+      const size_t index = std::ranges::find(history.row_hashes, key.row_hash) - history.row_hashes.begin();
+      if (index == hash_count || cursor.passed_line_counts[index] == history.line_counts[index]) break;
+      ++cursor.passed_line_counts[index];
+    } else if (last.mask_position && key.mask_position != last.mask_position) {
       return make_error(ErrorCode::kBadRequest,
                         "a deletion may have moved the cursor among the lines with timestamp {}; repeat the request "
                         "without the cursor",
@@ -212,6 +220,7 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
       result.cursor.max_block_count = 1;
       result.cursor.max_row_count = scan.limit * (is_fast ? 2 : 1);
       result.cursor.passed_tie_count = cursor.passed_tie_count;
+      result.cursor.passed_line_counts = std::move(cursor.passed_line_counts);
     }
   }
   result.cursor.backlogs = std::move(cursor.backlogs);
