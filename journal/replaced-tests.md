@@ -105,3 +105,52 @@ The same model changed two of its own new scenarios, so these two have had no in
 
 Read by someone who wrote neither. `abandon_queries_through_faults` now also requires that every insert of its window succeeds, so it is stricter. `61e293e` only fills every
 former shard first, and leaves the assertion as it was.
+
+## From `1eb9553` to `b1e501e`
+
+A model that wrote none of these changes read the removed and changed lines of `tests` and of the fault, acceptance and harness tools, also in
+tests that were both added and changed in this range. The restored tests pass.
+
+### Weakened, and restored
+
+| Test | What had changed | Now |
+|---|---|---|
+| `PartThatIsCorruptEverywhereDoesNotBlockInserts` | Its truncation became a flipped bit, which leaves the batch keys readable. | It runs both. |
+| Simulator's operator | It ran `restore-log` after any damaged read, which would hide a replica that never recovers from one. | It only repeats a `restore-log` that did not finish. Without even that, 10 of 6,947 seeds fail. With it, only seed 7,484 of 10,000 failed on `7b822da`, as it did under the old rule. It passes on `eff47df`. |
+| Simulator's garbage check | It excused every path that begins with `retired-`. | Only empty, well-named records. A crash may leave several, so `RepeatedRetirementsLeaveOneRecord` checks the count. |
+| `ReadingOfAStoppedSlowClockDoesNotAgeNewParts` | It left early expiry to the checker. | It also asserts that the parts remain. |
+| `StalledStoreLink` | 5 phases instead of 9 | 9, for each delay |
+| `TwoVotersAreNotGivenUpWithoutConsentToDataLoss` | It gave up four nodes instead of two. | Both are refused. |
+| `test_gateway_that_cannot_reach_the_replicas_degrades_the_status` | It accepted `unavailable`. | It also waits for `degraded`. |
+| `test_returning_block_that_a_deletion_covers_is_quarantined` | Its tenants were swapped. | Both orders, with exact lines |
+| logcli's reconnection | No test required that a reconnection repeats no line. | One does, after an interrupted message. After a clean close the line now repeats, which the README lists. |
+| `test_tail_passes_a_block_that_exceeds_the_query_timeout` | It lost a case, and accepted any error. | Both cases, and the control must hit the time limit. A poll may still get 503 or that limit, as a loaded machine causes. |
+
+### Accepted
+
+| Change | Why |
+|---|---|
+| Fewer keyless bodies are retries, and the `_id` of an `index` makes none. | IN11 is narrower, as the changelog says. Both sides are tested. |
+| `BatchKey` of an index with `%2F` | The old assertion required a collision that lost lines. The duplicate that replaces it has a test that is expected to fail. |
+| 24 warnings instead of 100 (`5734047`) | The limit is in the changelog. The total is the same, and line numbers are now compared. |
+| rsyslog's work directory (`a2f7fe6`) and queue settings | They follow its page. The assertions are unchanged. |
+| A new cluster's retention (`0395d14`) | The deleted tests contradicted RET2. The successor requires no expiry before all nodes run, and expiry afterwards. |
+| The simulator's operator consents to data loss for a move's unstarted target. | **Looser on availability.** The checker excuses no loss, and the README lists it. The operator also lost an excuse, `lacks_target`. |
+| The simulator accepts a removed node's blocks in another's quarantine, and ignores its files in a deletion. | Seeds removed no node before. |
+| A range query omits a line ahead of the clock. A tail marks a line beyond a limit. | Q5 requires the first. The close code of the second is tested with a revoked token. |
+| Tests of mixed releases, of the median of clocks, and of `json` without a message | Their mechanisms changed, and the successors are as exact. |
+| Deleted tests of known bugs | Each has an ordinary successor. That of a lost part waits for the answer, and that of an empty restart expects a quarantine. |
+| `662b8ba` deletes the tests of the connection pacer, and the case of an array that begins with a string. `b1e501e` no longer finds a word after `\n` in a logfmt value. | **Narrower,** because those fixes were undone for causing other bugs. Read, not run. |
+| Cursors after deletions, backups across routing changes, tenants, `RestorePlan`, fault scenarios | Stricter |
+
+### Runs against old code
+
+| Test | Result |
+|---|---|
+| `test_thawed_processes_do_not_answer_without_later_lines`, without the give-up, which `1eb9553` does not need | With frozen coordinators, it fails there with the stale answer. The other case timed out in its set-up. |
+| `test_rsyslog_loses_nothing_if_it_restarts_while_inserts_are_refused`, with a pause instead of its look at the disk queue | It fails with the old `rsyslog.conf`. |
+| `TicksWhileLargePayloadsArrive` | Without `c2ada94`, ThreadSanitizer reports the race in 3 of 3 runs. |
+| The five planted bugs whose patches changed | Each fails within 1,000 seeds. |
+
+Every fuzzer ran for 40 s on `003f353`. Only `client_text` failed: since `insert` reads long zstd windows, it allocates more than the fuzzer allows.
+That fuzzer now skips files with a window over 128 MiB, which the client used to refuse. **This change has had no independent reader.**

@@ -1,5 +1,7 @@
 // What the client reads: input files, which may be compressed, and query responses.
 #include <sys/mman.h>
+#define ZSTD_STATIC_LINKING_ONLY
+#include <zstd.h>
 
 #include <algorithm>
 
@@ -10,7 +12,20 @@
 namespace wintrail {
 namespace {
 
+// The client allocates the window of `zstd --long`, up to 2 GiB, which exceeds the fuzzer's allocation limit.
+bool has_long_zstd_window(std::string_view bytes) {
+  for (; !bytes.empty(); bytes.remove_prefix(1)) {
+    ZSTD_frameHeader header;
+    if (ZSTD_getFrameHeader(&header, bytes.data(), bytes.size()) == 0 &&
+        header.windowSize > (1ULL << ZSTD_WINDOWLOG_LIMIT_DEFAULT)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void read_as_input_file(std::string_view bytes) {
+  if (has_long_zstd_window(bytes)) return;
   const FileDescriptor file(memfd_create("input", 0));
   WINTRAIL_CHECK(write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes), "cannot write the input file");
   BatchReader reader(fmt::format("/dev/fd/{}", file.get()), 64);
