@@ -21,6 +21,11 @@ def is_group_running(group_id: int) -> bool:
     return any(read_process_status(path.name)[2:3] == [str(group_id)] for path in Path("/proc").glob("[0-9]*"))
 
 
+def has_signal_handler(pid: int, signal_number: int) -> bool:
+    mask = int(re.findall(r"SigCgt:\s+(\w+)", Path(f"/proc/{pid}/status").read_text())[0], 16)
+    return bool(mask >> (signal_number - 1) & 1)
+
+
 def get_cpu_seconds(pid: int) -> float:
     """Returns the user and system time of all threads of a process, finished ones included."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()

@@ -12,7 +12,8 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
-from harness import LoopbackCluster, Machine, ScenarioError, SimulatedCluster
+from harness import LoopbackCluster, Machine, ScenarioError, SimulatedCluster, wait_until
+from harness.processes import has_signal_handler
 
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
 from .cluster import Cluster
@@ -84,6 +85,9 @@ class Experiment:
         with report_path.with_suffix(".log").open("w") as log:
             with subprocess.Popen(command + flags.split(), stdout=log, stderr=log) as benchmark:
                 try:
+                    # An earlier SIGINT would kill it without a report, or be ignored.
+                    wait_until(lambda: benchmark.poll() is not None or has_signal_handler(benchmark.pid, signal.SIGINT),
+                               300, "wintrail-bench has started", 0.01)
                     yield benchmark
                 except BaseException:
                     benchmark.kill()
