@@ -57,9 +57,10 @@ void clear_if_any_empty(IdTokenSets& alternatives) {
 
 // The ASCII punctuation for which the JSON encoders of Go, Java and .NET write \u escapes.
 constexpr std::string_view kEscapedPunctuation = "\"&'+<=>`";
-// Those, and the spaces, quotes, dashes, arrows and CJK punctuation that often precede an id. Each costs index lookups.
+// The space, all ASCII punctuation, and the non-ASCII separators that often precede an id. Each costs index lookups.
 constexpr std::u16string_view kEscapedIdPrefixes =
-    u"\"&'+<=>`\u00a0\u00ab\u2013\u2014\u2018\u201c\u201e\u2026\u2192\u3001\u300c\u3010\uff08\uff0c\uff1a";
+    u" !\"#$%&'()*+,-./:;<=>?@[\\]^`{|}~"
+    u"\u00a0\u00ab\u2013\u2014\u2018\u201c\u201e\u2026\u2192\u3001\u300c\u3010\uff08\uff0c\uff1a";
 
 bool may_have_unicode_escape(const RequiredLiteral& literal) {
   return std::ranges::any_of(literal.text, [](char character) {

@@ -13,7 +13,7 @@ using Role = PlannedStage::Role;
 
 // Each set costs one index lookup in each part.
 // Enough for three spellings of an id, each after every control sequence.
-constexpr size_t kMaxIdTokenSetCount = 1380;
+constexpr size_t kMaxIdTokenSetCount = 1500;
 
 // Two spellings of a label, such as a folded name or an alias, always get the same code.
 NameCode compute_label_code(std::string_view name) { return compute_name_code(resolve_label_alias(name)); }

@@ -46,7 +46,7 @@ TEST(IdIndexShortcutTest, AnExpressionFindsAnEscapedSlashInAnArray) {
 }
 
 TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfCommonPunctuationIsFound) {
-  for (const char* digits : {"201c", "201C", "00a0", "00AB", "2192", "ff1a"}) {
+  for (const char* digits : {"002f", "003A", "0040", "0020", "201c", "201C", "00a0", "00AB", "2192", "ff1a"}) {
     TestShard shard;
     shard.insert_rows({{1, "api", "", fmt::format(R"({{"a":"\u{}7c1e55aa90d3b2f4"}})", digits)}});
     expect_line_count(shard, R"({} |~ any_field(`\b7c1e55aa90d3b2f4\b`))", 1);
