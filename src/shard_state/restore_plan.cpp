@@ -34,6 +34,16 @@ bool append_if_valid(LogChain& chain, LogEntry entry) {
   return true;
 }
 
+// `chain` must retain every entry after `position`.
+RoutingVersion find_fence_version(const LogChain& chain, Position position) {
+  const RoutingFences& fences = chain.get_state().routing.fences;
+  const auto fence =
+      fences.rbegin() + std::ranges::count_if(chain.get_recent_entries(), [&](const EncodedEntry& encoded) {
+        return encoded.point.position > position && encoded.entry.type == EntryType::kFenceRouting;
+      });
+  return fence == fences.rend() ? RoutingVersion() : fence->version;
+}
+
 }  // namespace
 
 std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept) {
@@ -42,6 +52,7 @@ std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogCha
   std::optional<RoutingVersion> fence_version;
   if (const auto shared = chain.find_shared_point(kept)) {
     last_block = chain.find_last_block(shared->position);
+    fence_version = find_fence_version(chain, shared->position);
   } else {
     // One log has trimmed the shared point. A restore that only one of them has recorded bounds it.
     for (const auto& [own, other] : {std::pair(&state, &kept.get_state()), std::pair(&kept.get_state(), &state)}) {
