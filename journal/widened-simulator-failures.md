@@ -17,3 +17,4 @@ Each change of the protocol gives the seeds other histories. The run after those
 | 79476 | [The fence of a failed restore](bug-fence-keeps-replaced-replica.md) |
 
 A third run of seeds 1 to 100,000, shortly before `11decaf`, found one more: seed 7484, [a small insert buffer](bug-small-insert-buffer-stays-full.md).
+With that fix on top of `a0ee1cf`, all 100,000 seeds passed. None of these fixes changed the simulated operator or a check.
