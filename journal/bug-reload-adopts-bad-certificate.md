@@ -21,3 +21,6 @@ catches a forgotten intermediate. Changing a private authority, or a self-signed
 **Third fix.** etcd read the operator's files in each handshake. It now reads a private copy in the data directory, which the coordinator replaces once
 a reload has passed. The certificate and key share one file, so that one rename replaces both. A renewal now needs the documented SIGHUP
 (`test_etcd_keeps_its_certificate_if_the_new_one_is_unverifiable`).
+
+**Fourth fix.** An independent tester (a model) found that the second fix refused a renewal without the root, if the present chain ended in a root
+that has no authority key identifier. A root is now identified by its subject key, and identifiers are compared only if both exist (the same test).

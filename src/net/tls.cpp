@@ -121,20 +121,21 @@ bool is_chain_verified(SSL_CTX* context, const TlsOptions& options) {
   return is_verified;
 }
 
-// Identifies an authority by its name and its key identifier.
-std::string identify_issuer(X509* certificate) {
+AuthorityIdentity identify_issuer(X509* certificate) {
   const unsigned char* name = nullptr;
   size_t name_size = 0;
   X509_NAME_get0_der(X509_get_issuer_name(certificate), &name, &name_size);
-  std::string identity(name, name + name_size);
-  if (const ASN1_OCTET_STRING* key_id = X509_get0_authority_key_id(certificate))
-    identity.append(key_id->data, key_id->data + key_id->length);
+  AuthorityIdentity identity{.name = std::string(name, name + name_size)};
+  const bool is_self_signed = (X509_get_extension_flags(certificate) & EXFLAG_SS) != 0;
+  if (const auto* key_id =
+          is_self_signed ? X509_get0_subject_key_id(certificate) : X509_get0_authority_key_id(certificate))
+    identity.key_id.assign(key_id->data, key_id->data + key_id->length);
   return identity;
 }
 
 // From the certificate of `context` upwards, as far as unexpired certificates of its chain have signed each other.
-std::vector<std::string> list_issuers(SSL_CTX* context) {
-  std::vector<std::string> issuers;
+std::vector<AuthorityIdentity> list_issuers(SSL_CTX* context) {
+  std::vector<AuthorityIdentity> issuers;
   if (SSL_CTX_get0_certificate(context) == nullptr) return issuers;
   const CertificateVerifier verifier = make_verifier(context, nullptr);
   X509_verify_cert(verifier.get());  // A failure also leaves the chain that was found.
@@ -205,8 +206,12 @@ void TlsContext::reload_files() {
     throw_failure(ErrorCode::kBadRequest, "cannot use TLS certificate '{}': {}", options_.certificate_file, defect);
   }
   // The other side may trust a private authority that this process has no certificate of.
-  const std::vector<std::string> issuers = list_issuers(context.get());
-  if (!last_issuer_.empty() && std::ranges::count(issuers, last_issuer_) == 0 &&
+  const std::vector<AuthorityIdentity> issuers = list_issuers(context.get());
+  const auto is_last_issuer = [this](const AuthorityIdentity& issuer) {
+    return issuer.name == last_issuer_.name &&
+           (issuer.key_id.empty() || last_issuer_.key_id.empty() || issuer.key_id == last_issuer_.key_id);
+  };
+  if (!last_issuer_.name.empty() && std::ranges::none_of(issuers, is_last_issuer) &&
       !is_chain_verified(context.get(), options_)) {
     throw_failure(ErrorCode::kBadRequest,
                   "cannot use TLS certificate '{}': its chain leads neither to the present certificate's authority nor "

@@ -28,6 +28,12 @@ struct TlsOptions {
 
 enum class TlsRole : uint8_t { kClient, kServer };
 
+struct AuthorityIdentity {
+  std::string name;
+  // Empty if the certificate omits it.
+  std::string key_id;
+};
+
 // Loading one takes milliseconds, so share it. The const methods are thread-safe, except during reload_files.
 class TlsContext {
  public:
@@ -49,7 +55,7 @@ class TlsContext {
   std::optional<int64_t> expiry_seconds_;
   std::set<std::string> defects_;
   // The issuer at the end of the own certificate's chain, which the other side evidently knows.
-  std::string last_issuer_;
+  AuthorityIdentity last_issuer_;
 };
 
 inline std::shared_ptr<TlsContext> make_server_tls_context(const TlsOptions& options) {

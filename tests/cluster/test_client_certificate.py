@@ -11,7 +11,8 @@ EXTENSIONS = [*LEAF_EXTENSIONS, "subjectAltName=IP:127.0.0.1"]
 
 def issue_authority(directory, name, issuer=None):
     directory.mkdir(exist_ok=True)
-    return issue_certificate(directory / f"{name}.pem", directory / f"{name}.key", issuer)
+    extensions = [] if issuer else ["authorityKeyIdentifier=none"]
+    return issue_certificate(directory / f"{name}.pem", directory / f"{name}.key", issuer, extensions)
 
 
 def test_client_certificate_is_adopted_only_with_a_chain_to_its_authority(tmp_path):
@@ -37,6 +38,7 @@ def test_client_certificate_is_adopted_only_with_a_chain_to_its_authority(tmp_pa
     with LocalCluster(tmp_path / "cluster", BASE_PORT, ["--secure", "--shards", "1"], node_flags) as cluster:
         assert not is_adopted(issue_authority(tmp_path, "unknown"))
         assert not is_adopted(issue_authority(tmp_path / "other-key", "authority"))
+        assert is_adopted(authority, authority)
         assert is_adopted(authority)
         assert is_adopted(intermediate, intermediate)
         assert not is_adopted(intermediate)
