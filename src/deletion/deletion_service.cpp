@@ -103,7 +103,6 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
                          "lines can be deleted once every node is upgraded; see `wintrail status`");
   }
   DeletionRequest& deletion = request.deletion;
-  deletion.shard_count = map->shards.size();
   if (!scope) {
     auto current_scope = co_await read_scope(map);
     if (!current_scope) co_return current_scope.get_error();
@@ -116,6 +115,12 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
   if (scope->cluster_id != map->cluster_id) {
     co_return make_error(ErrorCode::kBadRequest, "scope is from a dry run on cluster {:016x}, but this is {:016x}",
                          scope->cluster_id, map->cluster_id);
+  }
+  deletion.shard_count = std::max(map->shards.size(), scope->bounds.size());
+  if (const size_t shard_count = environment_.directory.get_map()->shards.size(); shard_count < scope->bounds.size()) {
+    co_return make_error(ErrorCode::kReplicaBehind,
+                         "scope has {} shards, but this node's cluster map has only {}, so nothing was deleted",
+                         scope->bounds.size(), shard_count);
   }
   // A shard that was added since the dry run holds only later lines.
   scope->bounds.resize(deletion.shard_count);
@@ -148,6 +153,9 @@ Task<Result<DeletionScope>> DeletionService::read_scope(std::shared_ptr<const Cl
     if (!status) co_return status.get_error();
     if (environment_.directory.get_map()->epoch != map->epoch)
       co_return make_error(ErrorCode::kReplicaBehind, "the cluster map was restored meanwhile, so nothing was deleted");
+    // `map` may be from a stale read of the store, and then the added shards hold earlier lines.
+    if (environment_.directory.get_map()->shards.size() > map->shards.size())
+      co_return co_await read_scope(environment_.directory.get_map());
   }
   co_return DeletionScope{map->cluster_id, std::move(*bounds)};
 }

@@ -1,0 +1,61 @@
+// A deletion through a node whose cluster map lacks the added shards.
+#include <gmock/gmock.h>
+
+#include "deletion/deletion_service.h"
+#include "simulation/routed_client.h"
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+class DeletionWithOldMap : public Scenario {
+ protected:
+  // D holds no replica of shard 0, and reads the store as it was before shard 1 was added.
+  void SetUp() override {
+    options.node_count = 4;
+    options.max_shard_count = 2;
+    options.shards_per_group = 1;
+    start_cluster();
+    cluster->get_store().set_stale_reads(kNodeD, cluster->get_store().get_image());
+    drop_requests(MessageType::kClusterMap, kNodeD);
+    ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2)));
+    cluster->run_for(10s);
+    ASSERT_EQ(cluster->find_process(kNodeD)->directory->get_map()->shards.size(), 1);
+    for (const NodeId node : cluster->get_nodes()) {
+      NodeProcess& process = *cluster->find_process(node);
+      services_.try_emplace(node, process.get_environment(), *process.host);
+    }
+  }
+
+  // A dry run goes to the same shards, and adds no entry that the simulator's model would not know.
+  Result<DeletionResult> run_deletion(NodeId node, std::optional<DeletionScope> scope = std::nullopt) {
+    DeletionService& service = services_.at(node);
+    const DeleteLinesRequest request{
+        .deletion = service.make_request("", {}), .filter = R"({service="absent"})", .is_dry_run = true};
+    return cluster->run_call(service.delete_lines(request, std::move(scope)));
+  }
+
+ private:
+  std::map<NodeId, DeletionService> services_;
+};
+
+TEST_F(DeletionWithOldMap, CoversShardsThatOnlyTheSecondReadOfTheMapShows) {
+  cluster->intercept_messages([&](const NetworkMessage& message) -> Duration {
+    if (message.type == ReadDeletionBoundRequest::kType) cluster->get_store().set_stale_reads(kNodeD, std::nullopt);
+    return 0s;
+  });
+  const auto result = run_deletion(kNodeD);
+  ASSERT_TRUE(result) << result.get_error().message;
+  EXPECT_EQ(result->scope.bounds.size(), 2);
+}
+
+TEST_F(DeletionWithOldMap, RefusesAScopeWithMoreShards) {
+  const auto preview = run_deletion(kNodeA);
+  ASSERT_TRUE(preview) << preview.get_error().message;
+  const auto result = run_deletion(kNodeD, preview->scope);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.get_error().message, testing::HasSubstr("scope has 2 shards"));
+}
+
+}  // namespace
+}  // namespace wintrail
