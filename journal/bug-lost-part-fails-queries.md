@@ -19,8 +19,11 @@ the entry, installs a checkpoint, or finds the file. The keys of a lost block no
 a running writer would otherwise acknowledge a retry against the empty part.
 
 **Cost and limits.** A copy that returns soon after the consent used to take its old place, and is now appended or quarantined. A
-node of an earlier release that returns after a trim deletes its copy. A file that returns without its log is recognised only if it
-is the lost part itself, not one of its sources.
+node of an earlier release that returns after a trim deletes its copy.
+
+**Second fix.** A source of the part that returned without its log was deleted as an orphan. While the log has a lost part, a file of unknown origin
+is now quarantined first if its timestamps overlap that part's. It records no block numbers, so it cannot be appended, and an unrelated orphan with
+such timestamps is quarantined too (`SourceFileThatReturnsIsQuarantinedButAnotherOrphanIsDeleted`).
 
 **Still open.** Without consent, a new writer refuses inserts for up to an hour. Any batch may be a retry of one in the part, and
 the part may return, so accepting it could store it twice. `LostPart.NewWriterAcceptsInsertsWithoutConsent` is expected to fail.

@@ -19,7 +19,7 @@ A hash for each block would add 20 MB to the checkpoint of 30 days.
 
 **Cost and limits.** About 10 bytes in each `CreatePart`, and up to 10 kB in a checkpoint. A replica that stopped under an
 earlier release may read its last parts once. It quarantines a block whose keys have expired and whose rows a deletion has
-changed. A writer that is restored with its memory, which the fault model excludes, continues its session on the fork. One
+changed ([since narrowed](bug-trimmed-prefix-quarantined.md)). A writer that is restored with its memory, which the fault model excludes, continues its session on the fork. One
 comparison of the last block guards that case, if a peer answers.
 
 **Test.** `tests/simulation/trimmed_log_test.cpp`, with and without sessions. Its three `ForkIsKept` tests failed before the fix.

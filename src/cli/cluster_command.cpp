@@ -135,11 +135,13 @@ void register_deployment_commands(CLI::App& cluster) {
   add_set_option(init, options->assignments);
   set_simple_action(init, [options] { initialize_deployment(*options); });
 
-  set_simple_action(add_command("bootstrap", "Create the store and the shards, once the coordinators run"), [options] {
+  CLI::App& bootstrap = add_command("bootstrap", "Create the store and the shards, once the coordinators run");
+  bootstrap.add_flag("--repeat", options->repeats_bootstrap, "The store was lost before any node had started");
+  set_simple_action(bootstrap, [options] {
     const FileDescriptor lock = lock_configuration(options->directory);
     ClusterConfiguration configuration(options->directory);
     EventLoop loop;
-    bootstrap_cluster(loop, configuration);
+    bootstrap_cluster(loop, configuration, options->repeats_bootstrap);
     fmt::print("Created {} shards.\n", configuration.get_settings().shard_count);
   });
 

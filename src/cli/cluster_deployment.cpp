@@ -14,10 +14,12 @@
 #include "http/http_client.h"
 #include "net/socket.h"
 #include "server/addresses.h"
+#include "server/membership.h"
 
 namespace wintrail {
 namespace {
 
+constexpr Duration kStatusTimeout = 10s;
 constexpr Duration kHeartbeatTimeout = 3s;
 constexpr Duration kLeaseTransferTimeout = 8s;
 
@@ -168,6 +170,22 @@ ClusterMap make_initial_map(const ClusterConfiguration& configuration) {
   return map;
 }
 
+// A node with a map may hold lines, and restore-log can rebuild the store from it.
+void check_nodes_lack_map(EventLoop& loop, const ClusterConfiguration& configuration) {
+  for (const std::string& name : configuration.get_settings().node_names) {
+    const auto response =
+        loop.run_task(send_node_request(loop, configuration, name, {.method = "GET", .path = "/ready"}));
+    if (!response) {
+      throw_failure(ErrorCode::kUnreachable, "--repeat needs every node to run, but {} does not answer: {}", name,
+                    response.get_error().message);
+    }
+    if (response->body.find(kMissingMapNotice) == std::string::npos) {
+      throw_failure(ErrorCode::kConflict,
+                    "{} may have a cluster map; if the store is lost, run `wintrail admin restore-log`", name);
+    }
+  }
+}
+
 }  // namespace
 
 void initialize_deployment(const DeploymentOptions& options) {
@@ -255,12 +273,30 @@ std::unique_ptr<HttpClient> make_store_client(EventLoop& loop, const ClusterConf
   return make_http_client(loop, {.tls = has_tls_files ? make_client_tls_context(tls) : nullptr});
 }
 
-void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration) {
-  ClusterSettings& settings = configuration.get_settings();
-  if (settings.is_bootstrapped) {
-    throw_failure(ErrorCode::kConflict,
-                  "this cluster has been bootstrapped; if its store is lost, run `wintrail admin restore-log`");
+Task<Result<HttpResponse>> send_node_request(EventLoop& loop, const ClusterConfiguration& configuration,
+                                             std::string name, HttpRequest request) {
+  const ProcessConfiguration process = configuration.read_process(name);
+  HttpClientOptions options;
+  if (!process.client_certificate_file.empty()) {
+    // Its authority is unknown and its names are the public ones, so the certificate itself is the trust anchor.
+    options.tls = make_client_tls_context({.ca_file = process.client_certificate_file,
+                                           .verifies_host_name = false,
+                                           .trusts_first_certificate_only = true});
+  } else if (configuration.get_settings().is_secured) {
+    options.tls = make_client_tls_context({.ca_file = configuration.get_directory() + "/ca.pem"});
   }
+  const std::unique_ptr<HttpClient> client = make_http_client(loop, std::move(options));
+  co_return co_await client->send_request(process.direct_url, std::move(request), kStatusTimeout);
+}
+
+void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration, bool allows_repetition) {
+  ClusterSettings& settings = configuration.get_settings();
+  if (settings.is_bootstrapped && !allows_repetition) {
+    throw_failure(ErrorCode::kConflict,
+                  "this cluster has been bootstrapped; if its store is lost, run `wintrail admin restore-log`, or pass "
+                  "--repeat if no node had started by then");
+  }
+  if (settings.is_bootstrapped) check_nodes_lack_map(loop, configuration);
   ClusterMap map = make_initial_map(configuration);
   const std::unique_ptr<HttpClient> http_client = make_store_client(loop, configuration);
   const std::vector<std::string> endpoints = configuration.list_store_endpoints();

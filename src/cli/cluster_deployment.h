@@ -33,6 +33,7 @@ struct DeploymentOptions {
   std::vector<std::string> store_endpoints;
   std::vector<std::string> assignments;
   RestoreOptions restore;
+  bool repeats_bootstrap = false;
 };
 
 void initialize_deployment(const DeploymentOptions& options);
@@ -43,8 +44,11 @@ void replace_deployment_coordinator(const DeploymentOptions& options, const std:
 
 // A client with the credentials that nodes present to the store.
 std::unique_ptr<HttpClient> make_store_client(EventLoop& loop, const ClusterConfiguration& configuration);
-// Has the running coordinators form their store, and writes the first cluster map. Refuses to do so twice.
-void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration);
+Task<Result<HttpResponse>> send_node_request(EventLoop& loop, const ClusterConfiguration& configuration,
+                                             std::string name, HttpRequest request);
+// Has the running coordinators form their store, and writes the first cluster map. Refuses to do so twice,
+// unless `allows_repetition` is set and every node reports that it has no map.
+void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration, bool allows_repetition = false);
 
 // A command holds this from before it loads a configuration until it has saved it, or two would give out one name.
 FileDescriptor lock_configuration(const std::string& directory);

@@ -29,7 +29,6 @@ constexpr uint32_t kDefaultNodeCount = 3;
 constexpr uint32_t kDefaultShardCount = 4;
 constexpr uint16_t kDefaultBasePort = 3100;
 constexpr Duration kPollInterval = 50ms;
-constexpr Duration kStatusTimeout = 10s;
 // Once every shard takes inserts, the remaining replicas get this long to become active too.
 constexpr Duration kSettleTimeout = 5s;
 // A node that has no cluster map does not listen until it reaches the store.
@@ -207,22 +206,6 @@ Readiness read_readiness(const HttpResponse& response, size_t node_count) {
     }
   }
   return readiness;
-}
-
-Task<Result<HttpResponse>> send_node_request(EventLoop& loop, const ClusterConfiguration& configuration,
-                                             std::string name, HttpRequest request) {
-  const ProcessConfiguration process = configuration.read_process(name);
-  HttpClientOptions options;
-  if (!process.client_certificate_file.empty()) {
-    // Its authority is unknown and its names are the public ones, so the certificate itself is the trust anchor.
-    options.tls = make_client_tls_context({.ca_file = process.client_certificate_file,
-                                           .verifies_host_name = false,
-                                           .trusts_first_certificate_only = true});
-  } else if (configuration.get_settings().is_secured) {
-    options.tls = make_client_tls_context({.ca_file = configuration.get_directory() + "/ca.pem"});
-  }
-  const std::unique_ptr<HttpClient> client = make_http_client(loop, std::move(options));
-  co_return co_await client->send_request(process.direct_url, std::move(request), kStatusTimeout);
 }
 
 // A script may probe /ready as soon as the command returns.

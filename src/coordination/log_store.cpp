@@ -178,7 +178,7 @@ void LogStore::add_log_reset(Transaction& transaction, const ClusterMap& map, Ep
         encode_entry({.previous = head.point,
                       .id = skips_positions ? epoch.value : map.cluster_id.value,
                       .type = EntryType::kStartEpoch,
-                      .epoch_start = {{.position = position, .is_empty_restart = skips_positions}}});
+                      .epoch_start = {{.position = position, .has_unknown_deletions = skips_positions}}});
     head.point = entry.point;
     transaction.puts.push_back({make_entry_key(entry.point.position), entry.bytes});
     transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(entry.point.position)});

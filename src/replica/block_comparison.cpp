@@ -102,16 +102,27 @@ Task<std::optional<BranchPoint>> BlockComparison::locate_branch(const LogChain& 
 
 Task<Result<BlockMatches>> BlockComparison::compare_blocks(VisiblePart held, BlockRange blocks) {
   const ShardState& state = core_.log.get_state();
-  blocks = {std::max(blocks.first, state.blocks.first), std::min(blocks.last, state.blocks.last)};
-  if (blocks.empty()) co_return BlockMatches{};
+  BlockMatches expired;
+  for (; blocks.first < state.blocks.first && !blocks.empty(); blocks.first = blocks.first + 1) {
+    if (core_.log.is_in_first_epoch()) expired.common_blocks.insert(blocks.first);
+  }
+  blocks.last = std::min(blocks.last, state.blocks.last);
+  if (blocks.empty()) co_return expired;
   Comparison comparison{std::move(held),
                         {core_.shard, core_.log.get_epoch(), state.head, blocks},
                         core_.list_other_holders(),
                         kComparisonTimeout};
   comparison.nodes.insert(comparison.nodes.begin(), core_.context.node);
   auto matches = co_await run_comparison(std::move(comparison));
-  if (matches)
-    std::erase_if(matches->common_blocks, [&](BlockNumber block) { return find_lost_part(state, block) != nullptr; });
+  // Peers of an earlier release compare nothing, and this replica cannot before the old files have made room.
+  if (!matches && core_.log.is_in_first_epoch() && core_.parts.lacks_space()) {
+    matches = BlockMatches{};
+    for (BlockNumber block = blocks.first; block <= blocks.last; block = block + 1)
+      matches->common_blocks.insert(block);
+  }
+  if (!matches) co_return matches;
+  std::erase_if(matches->common_blocks, [&](BlockNumber block) { return find_lost_part(state, block) != nullptr; });
+  matches->common_blocks.merge(expired.common_blocks);
   co_return matches;
 }
 
@@ -149,6 +160,7 @@ Task<Result<BlockMatches>> BlockComparison::run_comparison(Comparison comparison
       matches.is_forked |= !own_rows.has_deleted_rows && !kept_rows.has_deleted_rows;
     }
   }
+  if (!matches.is_forked && core_.log.is_in_first_epoch()) matches.common_blocks.merge(undecided_blocks);
   co_return matches;
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "part/file/footer.h"
 #include "part/row_batch.h"
 #include "part/service_key.h"
 #include "shard_state/lost_parts.h"
@@ -57,7 +58,7 @@ std::vector<DeletionRequest> list_later_deletions(const ShardLog& log, const App
 // True if the log was restarted empty after `epoch`, and so knows none of the deletions in between.
 bool has_lost_deletions(const ShardState& state, Epoch epoch) {
   return std::ranges::any_of(state.epoch_starts, [epoch](const EpochStart& start) {
-    return start.is_empty_restart && start.position.value >= epoch.value * kPositionsPerEpoch;
+    return start.has_unknown_deletions && start.position.value >= epoch.value * kPositionsPerEpoch;
   });
 }
 
@@ -94,6 +95,26 @@ bool has_covered_row(const SharedBytes& rows, const std::vector<DeletionRequest>
   return is_covered;
 }
 
+// Returns the lost part that `file` may have been merged into. A file records neither its id nor its block numbers.
+std::optional<LoggedPart> find_possible_merge_result(FileSystem& file_system, const std::shared_ptr<OwnedFile>& file,
+                                                     const std::vector<LoggedPart>& lost_parts) {
+  const columnar::Footer footer =
+      columnar::read_footer(PartInput(read_part_salt(*file_system.open_file(file->path)), file_system, file->path));
+  const auto overlaps_file = [&](const TimeSegment& rows) {
+    return std::ranges::any_of(footer.segments, [&](const columnar::SegmentEntry& segment) {
+      return segment.rows.min_timestamp_ns <= rows.max_timestamp_ns &&
+             rows.min_timestamp_ns <= segment.rows.max_timestamp_ns;
+    });
+  };
+  for (const LoggedPart& lost : lost_parts) {
+    if (lost.blocks.first + footer.block_count <= lost.blocks.last + 1 &&
+        std::ranges::any_of(list_time_segments(lost.summary), overlaps_file)) {
+      return lost;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 BranchRecovery::BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
@@ -105,12 +126,15 @@ Task<> BranchRecovery::recover_parts() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
     abandon_returned_files();
+    for (const PartId id : core_.parts.list_uninspected_files()) {
+      if (co_await inspect_file(id)) core_.parts.record_inspection(id);
+    }
     while (!core_.log.get_abandoned_parts().empty()) {
-      const PartId id = core_.log.get_abandoned_parts().front().part.id;
+      const LoggedPart part = core_.log.get_abandoned_parts().front().part;
       if (!co_await recover_part(core_.log.get_abandoned_parts().front())) {
         co_await sleep_for(core_.context.runtime, kRetryDelay);
-      } else if (std::ranges::count(core_.log.get_state().lost_parts, id, &LoggedPart::id) > 0 && !is_abandoned(id)) {
-        core_.parts.discard_unlogged_part(id);
+      } else if (is_inside_lost_part(core_.log.get_state(), part.blocks) && !is_abandoned(part.id)) {
+        core_.parts.discard_unlogged_part(part.id);
       }
     }
   }
@@ -127,6 +151,31 @@ void BranchRecovery::abandon_returned_files() {
     core_.log.abandon_lost_copy(lost, lost);
     core_.parts.get_mask_signal().notify_all();
   }
+}
+
+// Without its block numbers, the routing version and the deletions of a source are unknown, so it cannot be appended.
+Task<Status> BranchRecovery::inspect_file(PartId id) {
+  const auto file = core_.parts.find_file(id);
+  if (!file) co_return Ok{};
+  const auto lost = co_await run_work(core_.context.runtime, WorkClass::kTransfer,
+                                      std::bind_front(find_possible_merge_result, std::ref(core_.context.file_system),
+                                                      file, core_.log.get_state().lost_parts));
+  // A mask file fails with kCorrupt too.
+  if (!lost && lost.get_error().code != ErrorCode::kCorrupt && lost.get_error().code != ErrorCode::kNotFound)
+    co_return lost.get_error();
+  if (!lost || !*lost) co_return Ok{};
+  co_return co_await quarantine_file(file, fmt::format("unlogged-{:016x}", id), (*lost)->max_insert_time_ns);
+}
+
+Task<Status> BranchRecovery::quarantine_file(std::shared_ptr<const PartFile> file, std::string name,
+                                             int64_t insert_time_ns) {
+  const auto bytes =
+      co_await run_work(core_.context.runtime, WorkClass::kTransfer, [&file_system = core_.context.file_system, file] {
+        return SharedBytes(read_whole_file(file_system, file->path));
+      });
+  if (!bytes) co_return bytes.get_error();
+  co_return co_await core_.context.quarantine.add_block(fmt::format("{}-{}", core_.shard, name), insert_time_ns,
+                                                        *bytes);
 }
 
 Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
@@ -179,13 +228,8 @@ Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
   if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
   // No replica has a better copy of a lost part.
   if (error.code == ErrorCode::kCorrupt && find_lost_part(core_.log.get_state(), part.blocks.first) != nullptr) {
-    const auto bytes = co_await run_work(core_.context.runtime, WorkClass::kTransfer,
-                                         [&file_system = core_.context.file_system, held] {
-                                           return SharedBytes(read_whole_file(file_system, held.file->path));
-                                         });
-    if (!bytes) co_return bytes.get_error();
-    const Status status = co_await core_.context.quarantine.add_block(
-        fmt::format("{}-damaged-{:016x}", core_.shard, part.id), part.max_insert_time_ns, *bytes);
+    const Status status =
+        co_await quarantine_file(held.file, fmt::format("damaged-{:016x}", part.id), part.max_insert_time_ns);
     if (!status) co_return status;
   }
   spdlog::error("shard {}: cannot recover part {} of an abandoned branch: {}", core_.shard, format_part_name(part),

@@ -50,6 +50,8 @@ class BranchRecovery {
   Task<> recover_parts();
   bool is_abandoned(PartId id) const;
   void abandon_returned_files();
+  Task<Status> inspect_file(PartId id);
+  Task<Status> quarantine_file(std::shared_ptr<const PartFile> file, std::string name, int64_t insert_time_ns);
   Task<Status> recover_part(AbandonedPart abandoned);
   // Ends the recovery of a file that is damaged or gone. Yields any other error.
   Task<Status> handle_read_error(VisiblePart held, Error error);

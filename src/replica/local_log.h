@@ -42,6 +42,9 @@ struct LogFileHeader {
   bool has_append_markers = false;
   // See ShardLog::get_block_times.
   std::map<BlockNumber, Duration> block_ages;
+  // Abandoned parts that are probably a prefix of the log. An earlier release would take them for a fork, so it must
+  // not see them.
+  std::deque<AbandonedPart> unproven_parts;
 };
 
 struct LogFileContents {

@@ -70,7 +70,7 @@ void PartSet::add_unlogged_part(PartId id, FoundFile file, std::optional<Positio
     return;
   }
   file.file->is_kept = true;
-  unlogged_[id] = {std::move(file), last_position, context_.get_time(), blocks};
+  unlogged_[id] = {std::move(file), last_position, context_.get_time(), blocks, /*has_unknown_origin=*/!last_position};
   // The entry may have arrived first. It is then among the newest, unless a merge result took long.
   const auto missing = std::find_if(missing_.rbegin(), missing_.rend(),
                                     [id](const auto& candidate) { return candidate.second.part.id == id; });
@@ -110,6 +110,19 @@ void PartSet::discard_unlogged_part(PartId id) {
 
 void PartSet::discard_merge_result(PartId id) {
   if (unlogged_.contains(id) && unlogged_.at(id).blocks) discard_unlogged_part(id);
+}
+
+std::vector<PartId> PartSet::list_uninspected_files() const {
+  std::vector<PartId> ids;
+  for (const auto& [id, unlogged] : unlogged_) {
+    if (unlogged.awaits_inspection) ids.push_back(id);
+  }
+  return ids;
+}
+
+void PartSet::record_inspection(PartId id) {
+  if (const auto unlogged = unlogged_.find(id); unlogged != unlogged_.end())
+    unlogged->second.has_unknown_origin = unlogged->second.awaits_inspection = false;
 }
 
 void PartSet::quarantine_part(const VisiblePart& part, bool may_be_intact) {
@@ -343,7 +356,8 @@ void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position
     const bool is_past_last_position = unlogged.last_position && gc_position >= *unlogged.last_position &&
                                        context_.get_time() >= unlogged.stage_time + kMinStageTime;
     if (has_expired || is_past_last_position) {
-      discard_unlogged_part(id);
+      unlogged.awaits_inspection = unlogged.has_unknown_origin && !state.lost_parts.empty();
+      if (!unlogged.awaits_inspection) discard_unlogged_part(id);
     } else if (!unlogged.last_position && has_matched_store) {
       // Whoever staged it was then at or before the head that the store has shown since.
       unlogged.last_position = log_.get_position() + kMergeStagePositions;

@@ -8,7 +8,8 @@
 //   as it does below once two peers hold every missing part;
 // - it is unlogged and can no longer be committed, and no target part is missing, or two peers hold them all. The log
 //   has then passed its last position, or dropped some of its blocks. Abandoned parts stay, and count as missing
-//   ones do. Only BranchRecovery deletes the file of a lost part.
+//   ones do. Only BranchRecovery deletes the file of a lost part. While the log has one, BranchRecovery also inspects
+//   each file of unknown origin first.
 //
 // A mask file counts as unlogged, and is kept while a target part refers to it. A part that a rewrite has replaced
 // becomes unlogged too.
@@ -62,6 +63,9 @@ class PartSet : public LogObserver {
   void discard_unlogged_part(PartId id);
   // Does nothing unless `id` is a staged merge result.
   void discard_merge_result(PartId id);
+  // The files of unknown origin that stay only because they may be sources of a lost part.
+  std::vector<PartId> list_uninspected_files() const;
+  void record_inspection(PartId id);
   // Treats the part as missing. Its file stays until a good copy arrives. `may_be_intact`: it failed with a read error.
   void quarantine_part(const VisiblePart& part, bool may_be_intact);
   // True if a file with blocks in `range` was recently quarantined for a read error, which may be transient.
@@ -105,6 +109,8 @@ class PartSet : public LogObserver {
     std::optional<Position> last_position;
     TimePoint stage_time;
     std::optional<BlockRange> blocks;
+    bool has_unknown_origin = false;
+    bool awaits_inspection = false;
   };
   struct QuarantinedPart {
     HeldPart held;

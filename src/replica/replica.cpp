@@ -227,8 +227,11 @@ Task<> Replica::finish_rebuilds() {
 
 std::string Replica::describe_problem() const {
   if (!open_status_) return open_status_.get_error().message;
+  const std::string& start_problem = core_.start_verifier.get_problem();
+  // Without a local log, the last comparison with the store may be from before the bootstrap.
+  if (core_.log.get_epoch() == Epoch(0) && !start_problem.empty()) return start_problem;
   if (const Status store = core_.follower.check_store(); !store) return store.get_error().message;
-  if (!core_.start_verifier.get_problem().empty()) return core_.start_verifier.get_problem();
+  if (!start_problem.empty()) return start_problem;
   if (core_.log.is_fenced()) return core_.log.check_participation().get_error().message;
   if (!core_.masks.get_problem().empty()) return core_.masks.get_problem();
   return core_.log.get_disk_problem().empty() ? fetcher_.get_problem() : core_.log.get_disk_problem();

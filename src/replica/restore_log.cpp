@@ -42,6 +42,7 @@ class ShardRestore {
     if (!has_log() && (!is_routed() || (consent_.allows_data_loss && answer_count >= 2))) {
       co_return co_await create_missing_log();
     }
+    if (!has_log()) (co_await check_seeded(store_, environment_.directory.get_map(), shard_)).throw_if_error();
     const RestorePlan preview(reports_);
     const bool is_matching = co_await does_store_match();
     const std::optional<StoreHead> head = (*co_await store_.read_head_value()).head;
@@ -342,6 +343,17 @@ bool is_initial_log(const LogChain& chain, const ClusterMap& map) {
     if (encoded.entry.id == map.cluster_id.value || encoded.entry.previous.position == Position(0)) return true;
   }
   return chain.get_state().head.position == Position(0);
+}
+
+Task<Status> check_seeded(const LogStore& store, std::shared_ptr<const ClusterMap> map, ShardId shard) {
+  if (map->first_position == Position(0)) co_return Ok{};
+  const auto head = co_await store.read_head(0s);
+  if (!head || !*head || (*head)->point.position != map->first_position) co_return Ok{};
+  co_return make_error(
+      ErrorCode::kNotEnoughReplicas,
+      "no replica of shard {} holds the backup that the cluster was restored from; stop each node, run "
+      "wintrail cluster restore-node for it, and start it again",
+      shard);
 }
 
 std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "coordination/log_store.h"
 #include "replica/replica_host.h"
 #include "shard_state/restore_plan.h"
 
@@ -24,6 +25,9 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
 
 // True if `chain` has only StartEpoch entries since the bootstrap, which may have restored a backup.
 bool is_initial_log(const LogChain& chain, const ClusterMap& map);
+
+// For a shard without any local log. Fails if the store's log ends at the restore of a backup, which has all its lines.
+Task<Status> check_seeded(const LogStore& store, std::shared_ptr<const ClusterMap> map, ShardId shard);
 
 // Names the machines of `nodes`, and the command that gives them up.
 std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes);

@@ -35,6 +35,7 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   if (!contents) co_return contents.get_error();
   observer_ = &observer;
   abandoned_parts_ = std::move(contents->header.abandoned_parts);
+  std::ranges::move(contents->header.unproven_parts, std::back_inserter(abandoned_parts_));
   const Status replayed = capture_failure([&] {
     chain_ = LogChain(contents->header.checkpoint);
     observer.on_state_replaced(contents->header.superseded_parts);
@@ -53,6 +54,10 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   request_rewrite();
   tasks_.spawn_task(save_changes());
   co_return Ok{};
+}
+
+bool ShardLog::is_in_first_epoch() const {
+  return get_epoch().value == (context_.directory.get_map()->first_position.value / kPositionsPerEpoch) + 1;
 }
 
 Position ShardLog::get_unsaved_gc_position() const {
@@ -346,7 +351,10 @@ Task<Status> ShardLog::write_changes() {
   header_position_ = get_position();
   LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost(), observer_->list_superseded_parts()};
   header.provenance = provenance_;
-  header.abandoned_parts = abandoned_parts_;
+  for (const AbandonedPart& abandoned : abandoned_parts_) {
+    const bool is_unproven = abandoned.branch_point.is_lower_bound && is_in_first_epoch();
+    (is_unproven ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);
+  }
   for (const auto& [block, time] : block_times_) header.block_ages[block] = context_.get_time() - time;
   return run_work(context_.runtime, WorkClass::kDisk,
                   [file = file_, header = std::move(header)]() mutable { file->rewrite_file(std::move(header)); });

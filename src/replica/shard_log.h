@@ -39,6 +39,8 @@ class ShardLog {
   ShardId get_shard() const { return shard_; }
   const LogChain& get_chain() const { return chain_; }
   const ShardState& get_state() const { return chain_.get_state(); }
+  // True until restore-log rewrites the log, which is the only way to abandon an acknowledged block.
+  bool is_in_first_epoch() const;
   Position get_position() const { return get_state().head.position; }
   Epoch get_epoch() const { return chain_.get_epoch(); }
   Epoch get_fenced_epoch() const { return fenced_epoch_; }

@@ -242,8 +242,12 @@ Task<Status> StartVerifier::rebuild_log() {
     if (checkpoint && co_await install_checkpoint(std::move(*checkpoint))) co_return Ok{};
   }
   const Status status = co_await install_genesis();
-  problem_.clear();
-  if (!status && status.get_error().code == ErrorCode::kConflict && have_all_answered && peers.empty()) {
+  const bool are_logs_missing =
+      !status && status.get_error().code == ErrorCode::kConflict && have_all_answered && peers.empty();
+  Status seeded = Ok{};
+  if (are_logs_missing) seeded = co_await check_seeded(store_, context_.directory.get_map(), shard);
+  problem_ = seeded ? "" : seeded.get_error().message;
+  if (are_logs_missing && seeded) {
     problem_ = fmt::format(
         "no replica of shard {} has a local log that the store's continues; check that their disks are mounted, then "
         "run wintrail admin restore-log",
@@ -256,6 +260,9 @@ Task<Status> StartVerifier::rebuild_log() {
 Task<Status> StartVerifier::install_genesis() {
   auto genesis = co_await store_.read_genesis(context_.directory.get_map());
   if (!genesis) co_return genesis.get_error();
+  // A log that was restored from a backup has no genesis.
+  if (!*genesis && !co_await check_seeded(store_, context_.directory.get_map(), log_.get_shard()))
+    co_return make_error(ErrorCode::kConflict, "the store's log of shard {} starts at a backup", log_.get_shard());
   if (!*genesis) co_return follower_.record_store_mismatch("it is missing");
   // restore-log may have started an epoch before the shard's first start, from a log that has been lost since.
   const auto slice = co_await store_.read_entries_after(Position(0));

@@ -10,6 +10,8 @@ namespace wintrail {
 // cluster up` does not count as a failure.
 inline constexpr std::string_view kStartNotice = "starting as";
 inline constexpr std::string_view kRemovalNotice = "was removed from the cluster";
+// `wintrail cluster bootstrap --repeat` requires it in every node's answer to /ready.
+inline constexpr std::string_view kMissingMapNotice = "this node has no cluster map yet";
 
 // Waits for a map, adds `record` to it if its name is missing, and yields the node's id. Yields kConflict for a node
 // that was removed, unless it has a new data directory: a restart by a supervisor must not undo the removal.

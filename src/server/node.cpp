@@ -92,7 +92,8 @@ Task<bool> Node::acquire_discard_credit(size_t byte_count, bool has_started) {
 }
 
 Task<HttpResponse> Node::get_readiness() const {
-  if (!services_) co_return make_error_response({ErrorCode::kNoQuorum, "this node has no cluster map yet"});
+  if (!directory_.get_map()) co_return make_error_response({ErrorCode::kNoQuorum, std::string(kMissingMapNotice)});
+  if (!services_) co_return make_error_response({ErrorCode::kNoQuorum, "this node has not joined the cluster yet"});
   const Status status = services_->check_readiness();
   co_return status ? make_response("ready\n", "text/plain") : make_error_response(status.get_error());
 }

@@ -55,8 +55,8 @@ struct EpochStart {
   RoutingVersion fence_version;
   // The parts that no replica held, and whose loss the operator has accepted.
   std::vector<BlockRange> lost_ranges;
-  // No replica had a log, so the deletions of earlier epochs are unknown.
-  bool is_empty_restart = false;
+  // No log was kept, or one that may lack acknowledged entries, so an earlier epoch may have had further deletions.
+  bool has_unknown_deletions = false;
 
   // An earlier release drops the fields from `fence_version` on from the checkpoints that it sends.
   bool operator==(const EpochStart& other) const {

@@ -12,6 +12,10 @@ inline bool is_loss_accepted(const ShardState& state, BlockRange blocks) {
   });
 }
 
+inline bool is_inside_lost_part(const ShardState& state, BlockRange blocks) {
+  return std::ranges::any_of(state.lost_parts, [&](const LoggedPart& lost) { return lost.blocks.contains(blocks); });
+}
+
 // Returns the part with `block` that an empty one has replaced, or null.
 inline const LoggedPart* find_lost_part(const ShardState& state, BlockNumber block) {
   const auto part = std::ranges::find_if(state.lost_parts,

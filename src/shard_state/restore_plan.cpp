@@ -171,7 +171,8 @@ std::vector<LoggedPart> RestorePlan::list_key_parts() const {
 Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss) const {
   const LogChain& kept = get_kept_chain();
   Position last_valid_position = kept.get_state().head.position;
-  if (!list_missing_nodes().empty() || !check_log_count() || find_later_retirement()) {
+  const bool has_unknown_deletions = !check_log_count() || find_later_retirement();
+  if (!list_missing_nodes().empty() || has_unknown_deletions) {
     // An unseen log may hold another, acknowledged entry at any position that no two replicas are known to share.
     const auto agreed = find_agreed_point(kept.get_epoch());
     last_valid_position = agreed ? std::min(last_valid_position, agreed->position) : Position(0);
@@ -189,7 +190,8 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool 
     append_if_valid(chain, {.type = EntryType::kStartEpoch,
                             .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
                                              kept.get_state().routing.get_fence_version(),
-                                             allows_data_loss ? list_lost_ranges(kept) : std::vector<BlockRange>()}}});
+                                             allows_data_loss ? list_lost_ranges(kept) : std::vector<BlockRange>(),
+                                             has_unknown_deletions}}});
   }
   std::set<BatchKey> appended_keys;
   for (const Branch& branch : branches) {

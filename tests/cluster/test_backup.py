@@ -334,6 +334,50 @@ def test_restore_on_real_machines_and_backup_of_a_secured_cluster(cluster, tmp_p
         assert back_up(deployment, tmp_path / "second")["lines"] == back_up(cluster, tmp_path / "backup")["lines"]
 
 
+def restore_nodes(deployment, *names):
+    for name in names:
+        config_file = deployment.config_directory / name / "config.toml"
+        deployment.run_command("cluster", "restore-node", "--config", config_file)
+
+
+def test_bootstrap_is_repeated_if_the_store_is_lost_before_any_node_starts(cluster, tmp_path):
+    back_up(cluster, tmp_path / "backup")
+    with make_deployment(tmp_path / "deployment", DEPLOYMENT_BASE_PORT) as deployment:
+        def repeat_bootstrap():
+            return deployment.run_cluster_command("bootstrap", "--repeat", check=False)
+
+        deployment.initialize("--restore-from", tmp_path / "backup")
+        restore_nodes(deployment, *NODES)
+        deployment.start_processes(*COORDINATORS)
+        deployment.run_cluster_command("bootstrap")
+        deployment.kill_processes(*COORDINATORS)
+        for name in COORDINATORS:
+            shutil.rmtree(deployment.directory / "data" / name)
+        deployment.start_processes(*COORDINATORS, "node-0", "node-1")
+        wait_until(lambda: "node-2 does not answer" in repeat_bootstrap().stderr, "an absent node prevents it")
+        deployment.start_processes("node-2")
+        assert "--repeat" in deployment.run_cluster_command("bootstrap", check=False).stderr
+        wait_until(lambda: repeat_bootstrap().returncode == 0, "the bootstrap is repeated")
+        deployment.wait_until_settled()
+        assert export_lines(deployment) == export_lines(cluster)
+        assert "node-0 may have a cluster map" in repeat_bootstrap().stderr
+
+
+def test_status_and_restore_log_advise_restore_node_if_it_never_ran(cluster, tmp_path):
+    back_up(cluster, tmp_path / "backup")
+    with make_deployment(tmp_path / "deployment", DEPLOYMENT_BASE_PORT) as deployment:
+        deployment.initialize("--restore-from", tmp_path / "backup")
+        deployment.start_processes(*COORDINATORS, *NODES)
+        deployment.run_cluster_command("bootstrap")
+        wait_until(lambda: "restore-node" in json.dumps(deployment.get_status()), "the status advises restore-node")
+        assert b"restore-node" in deployment.run_command("admin", "restore-log", expected_exit_code=None).stderr
+        deployment.kill_processes(*NODES)
+        restore_nodes(deployment, *NODES)
+        deployment.start_processes(*NODES)
+        deployment.wait_until_settled()
+        assert export_lines(deployment) == export_lines(cluster)
+
+
 def test_s3_listing_has_several_pages_and_errors_name_their_cause(cluster, s3_server, tmp_path):
     # Foreign objects that sort before the backup's, and fill the first page.
     assert s3_server.send_request("PUT", "/logs/a%2Bb/c/parts/0-[1-1100]", "x")

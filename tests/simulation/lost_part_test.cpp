@@ -26,6 +26,10 @@ class LostPart : public Scenario {
     saved_path_ = find_part_path(kNodeC, 2);
     saved_bytes_ = read_whole_file(cluster->get_disk(kNodeC), saved_path_);
     for (const NodeId node : cluster->get_nodes()) damage(cluster->get_disk(node), find_part_path(node, 2));
+    wait_until_part_is_missing();
+  }
+
+  void wait_until_part_is_missing() {
     wait_until(
         [&] {
           return std::ranges::all_of(cluster->get_nodes(),
@@ -120,6 +124,44 @@ TEST_F(LostPart, FileThatReturnsToARunningNodeIsAppended) {
   EXPECT_EQ(list_part_paths(kNodeC).size(), get_status(kNodeC).target_part_count);
 }
 
+TEST_F(LostPart, SourceFileThatReturnsIsQuarantinedButAnotherOrphanIsDeleted) {
+  options.replica.merge_policy.fan_in = 2;
+  start_with_first_block();
+  MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+  std::map<std::string, std::string> saved_files;
+  const auto save_file = [&](uint64_t block) {
+    const std::string path = find_part_path(kNodeC, block);
+    saved_files[path.substr(path.rfind('/') + 1)] = read_whole_file(disk, path);
+  };
+  save_file(1);
+  const std::string source_bytes = saved_files.begin()->second;
+  insert_pieces(kNodeA, 2);
+  cluster->run_for(10s);
+  ASSERT_EQ(find_part_path(kNodeC, 1), find_part_path(kNodeC, 2));
+  for (const NodeId node : cluster->get_nodes()) cluster->get_disk(node).remove_path(find_part_path(node, 1));
+  wait_until_part_is_missing();
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+  cluster->run_for(10s);
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 1);
+  cluster->run_for(2s);
+  save_file(4);
+  set_merges_paused(false);
+  insert_pieces(kNodeA, 10);
+  cluster->run_for(10s);
+
+  for (const auto& [name, bytes] : saved_files) replace_file(disk, get_shard_directory({}), name, bytes);
+  cluster->run_for(70s);
+  ASSERT_EQ(list_part_paths(kNodeC).size(), get_status(kNodeC).target_part_count + 2);
+  insert_pieces(kNodeA, 100);
+  cluster->run_for(20s);
+  std::vector<std::string> paths = list_part_paths(kNodeC);
+  EXPECT_EQ(std::erase_if(paths, [](const std::string& path) { return path.starts_with(get_shard_directory({})); }),
+            get_status(kNodeC).target_part_count);
+  ASSERT_THAT(paths, testing::ElementsAre(testing::HasSubstr("/quarantine/")));
+  EXPECT_EQ(read_whole_file(disk, paths[0]), source_bytes);
+}
+
 TEST_F(LostPart, DamagedCopiesAreQuarantined) {
   damage_every_copy([](auto& disk, const std::string& path) { disk.flip_bit(path, 100); });
   accept_loss();
@@ -159,6 +201,18 @@ TEST_F(LostPart, HolderOfAMergedPartThatReturnsAfterATrimAppendsItsOtherBlocks) 
   cluster->start_node(kNodeA);
   expect_acknowledged_pieces();
   EXPECT_EQ(get_statistics(kNodeA).rebuild_count, 1);
+}
+
+TEST_F(LostPart, RecoveredSourceIsNotQuarantinedAfterARestart) {
+  options.replica.merge_policy.fan_in = 2;
+  stop_only_holder();
+  accept_loss();
+  cluster->start_node(kNodeA);
+  expect_acknowledged_pieces();
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  cluster->run_for(10s);
+  insert_pieces(kNodeA, 100);
+  expect_acknowledged_pieces();
 }
 
 TEST_F(LostPart, NewWriterAcceptsInsertsWithoutConsent) {

@@ -1,8 +1,10 @@
 // A replica returns after the kept history has trimmed every entry that the two logs share.
 #include <gmock/gmock.h>
 
+#include "replica/block_comparison.h"
 #include "replica/local_log.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -65,6 +67,23 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
     const auto pieces = read_pieces(kNodeB);
     ASSERT_TRUE(pieces) << pieces.get_error().message;
     EXPECT_THAT(*pieces, testing::ElementsAreArray(acknowledged_pieces[{}]));
+  }
+
+  void miss_deletion_and_key_expiry() {
+    cluster->disable_checks();
+    insert_pieces(kNodeA, 5);
+    const TestPiece piece = cluster->make_piece();
+    insert_piece(kNodeA, piece);
+    cluster->run_for(5s);
+    cluster->kill_node(kNodeC);
+    // One merged part then spans more than the key window.
+    cluster->run_for(61min);
+    insert_pieces(kNodeA, 4200);
+    cluster->run_for(30s);
+    ASSERT_EQ(find_part_path(kNodeA, 1), find_part_path(kNodeA, 3700));
+    delete_piece(piece);
+    start_returning_node(kNodeC);
+    expect_every_piece_once();
   }
 
  private:
@@ -145,23 +164,64 @@ TEST_P(TrimmedLog, PrefixIsDeletedWithTheLinesThatWereDeletedInItsAbsence) {
   EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
 }
 
-TEST_P(TrimmedLog, PrefixWithoutBatchKeysIsQuarantinedOnlyWhereNothingProvesIt) {
+TEST_P(TrimmedLog, DeletedPrefixWithoutBatchKeysIsNotQuarantined) {
+  start_cluster();
+  miss_deletion_and_key_expiry();
+  EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
+}
+
+TEST_P(TrimmedLog, DeletedPrefixWithoutBatchKeysIsNotQuarantinedInARestoredShard) {
+  start_cluster();
+  insert_pieces(kNodeA, 4);
+  cluster->roll_back_store({});
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));
+  expect_convergence();
+  miss_deletion_and_key_expiry();
+  const uint64_t quarantined_count = get_statistics(kNodeC).quarantined_block_count;
+  ASSERT_LE(quarantined_count, GetParam() ? 0 : 1);
+  if (GetParam()) return;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(quarantined_count, 0), "quarantined_count");
+}
+
+TEST_P(TrimmedLog, PrefixThatExpiredUnderAShorterRetentionIsNotQuarantined) {
   start_cluster();
   cluster->disable_checks();
-  insert_pieces(kNodeA, 5);
-  const TestPiece piece = cluster->make_piece();
-  insert_piece(kNodeA, piece);
+  insert_pieces(kNodeA, 6);
   cluster->run_for(5s);
   cluster->kill_node(kNodeC);
-  // One merged part then spans more than the key window.
-  cluster->run_for(61min);
-  insert_pieces(kNodeA, 4200);
-  cluster->run_for(30s);
-  ASSERT_EQ(find_part_path(kNodeA, 1), find_part_path(kNodeA, 3700));
-  delete_piece(piece);
+  insert_pieces(kNodeA, 60);
+  for (const Duration retention : {Duration(10s), Duration(24h)}) {
+    ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [retention](ClusterMap& map) {
+      map.retention = retention;
+      ++map.retention_version;
+    })));
+    cluster->run_for(1min);
+  }
+  acknowledged_pieces.clear();
   start_returning_node(kNodeC);
   expect_every_piece_once();
-  EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, GetParam() ? 0 : 1);
+  EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
+}
+
+TEST_P(TrimmedLog, EarlierReleaseFindsNoAbandonedPartInTheLogOfAPrefix) {
+  start_cluster();
+  insert_pieces(kNodeA, 6);
+  expect_convergence();
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 60);
+  drop_requests(MessageType::kCompareBlock, kNodeC);
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  start_returning_node(kNodeC);
+  cluster->run_for(20s);
+  cluster->kill_node(kNodeC);
+  const LogFileHeader header =
+      parse_log_file(read_whole_file(cluster->get_disk(kNodeC), get_shard_directory({}) + "/log")).header;
+  EXPECT_TRUE(header.abandoned_parts.empty());
+  EXPECT_EQ(header.unproven_parts.empty(), GetParam());
+  heal_faults();
+  expect_convergence();
+  EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
 }
 
 TEST_P(TrimmedLog, RebuildOnAFullDiskGetsTheSpaceOfExpiredParts) {
@@ -180,6 +240,33 @@ TEST_P(TrimmedLog, RebuildOnAFullDiskGetsTheSpaceOfExpiredParts) {
   wait_until([&] { return disk.get_used_bytes() < capacity / 2; });
   disk.set_capacity(std::nullopt);
   expect_convergence();
+}
+
+TEST_P(TrimmedLog, RebuildOnAFullDiskDoesNotWaitForPeersOfAnEarlierRelease) {
+  start_cluster();
+  // The checker's model has no replica that deletes its old copy to make room.
+  cluster->disable_checks();
+  insert_pieces(kNodeA, 3, 300'000);
+  expect_convergence();
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 1, 300'000);
+  insert_pieces(kNodeA, 60);
+  cluster->run_for(10s);
+  ASSERT_EQ(find_part_path(kNodeA, 1), find_part_path(kNodeA, 4));
+  for (const NodeId node : {kNodeA, kNodeB}) {
+    serve_requests<CompareBlockRequest>(*cluster->find_process(node)->network,
+                                        [](NodeId, auto) -> Task<Result<BlockDigests>> {
+                                          co_return make_error(ErrorCode::kUnsupported, "unknown message type");
+                                        });
+  }
+  MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+  disk.set_capacity(cluster->get_disk(kNodeA).get_used_bytes() + (disk.get_used_bytes() / 2) +
+                    options.replica.reserved_disk_bytes);
+  start_returning_node(kNodeC);
+  cluster->run_for(10s);
+  insert_pieces(kNodeA, 100);
+  wait_until([&] { return get_status(kNodeC).state == ReplicaState::kActive; });
+  expect_every_piece_once();
 }
 
 INSTANTIATE_TEST_SUITE_P(WriterSessions, TrimmedLog, testing::Bool());
