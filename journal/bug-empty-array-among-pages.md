@@ -8,7 +8,7 @@ An array without an object made the whole input text.
 
 ## Fix
 
-An empty array decides nothing. Among arrays of events its line is skipped.
+An empty array decides nothing. Among arrays of events its line is skipped. A second tester found that a last one without a newline was still stored; it is skipped too.
 
 ## Cost
 

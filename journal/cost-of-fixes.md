@@ -14,4 +14,15 @@
 The medians of the first row differ by 0.5%, and the old commit's own runs by 20%, so this shows no cost and could hide a small one. No run lost a line
 or gave a wrong answer. Each whole run, with the cluster's start and stop, took about 3 s longer.
 
+The same comparison of `1eb9553` with `d016c93`, on another VM of that kind:
+
+| | `1eb9553` | `d016c93` |
+|---|---|---|
+| Lines per server CPU-second | 193,249; 209,702; 214,409 | 205,283; 210,927; 222,371 |
+| Acknowledgement p99, ms | 1,204; 1,014; 1,102 | 1,019; 1,021; 1,024 |
+| Newest-N p99, ms | 28; 27; 28 | 28; 26; 25 |
+| Id lookup median, ms | 7.8; 6.5; 7.0 | 9.4; 8.7; 8.4 |
+
+Only the id lookup is slower in every run, by about a quarter. It now also looks for the id after escapes.
+
 **Not measured:** several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bug-*.md` names its own cost.

@@ -88,6 +88,8 @@ void JsonArraySplitter::finish_input(std::string& output) {
     }
   }
   flush_closed_array(output);
+  // A last empty array has no newline that would discard it.
+  if (is_confirmed_ && !is_opened_ && held_text_.find_first_not_of("[] \t\r") == std::string::npos) held_text_.clear();
   pass_held_text(output);
 }
 

@@ -183,6 +183,7 @@ def test_lines_in_brackets_that_contain_an_object_are_unchanged(cluster, line):
 
 def test_empty_array_is_skipped_among_arrays_and_kept_in_text(cluster):
     for service, body, expected in (("pages", b'[]\n[{"msg":"a"},{"msg":"b"}]\n[ ]\n[{"msg":"c"}]\n[]\n', list("abc")),
+                                    ("last-page", b'[{"msg":"a"}][{"msg":"b"}][]', list("ab")),
                                     ("no-pages", b"[]\n[] text\n", ["[]", "[] text"])):
         cluster.run_command("insert", "--service", service, stdin=body)
         cluster.send_request("POST", "/api/v1/insert", body, service=service)
@@ -428,6 +429,17 @@ def test_two_runs_with_one_key_store_a_pipe_without_a_final_newline_once(cluster
     insert_chunks_under_key(cluster, "unended", [body[:len(body) // 2], body[len(body) // 2:]], [6, 6])
     cluster.run_command("insert", "--idempotency-key", "unended", stdin=make_lines("unended", 8))
     assert list_values(cluster, "unended", "index") == list(range(8))
+
+
+@known_bug("a second run repeats the first one's cut within a line, although that batch was never stored")
+def test_second_run_stores_no_fragment_of_a_refused_pipe(cluster):
+    arguments = ["insert", "--service", "fragment", "--idempotency-key", "fragment"]
+    refusal = cluster.run_command(*arguments, stdin=b"first\npaid 10", expected_exit_code=None,
+                                  WINTRAIL_URL="http://127.0.0.1:16219")
+    assert b"was not stored" in refusal.stderr
+    cluster.run_command(*arguments, stdin=b"first\npaid 1000\n")
+    with expect_known_bug():
+        assert list_values(cluster, "fragment") == ["first", "paid 1000"]
 
 
 @known_bug("a second run under the user's own key on another machine does not know where a pause has cut the first")
