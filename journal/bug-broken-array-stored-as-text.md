@@ -17,10 +17,15 @@ Guessing the element's end from the next `},{"` was rejected, because a message 
 
 ## Cost
 
-A text whose first line is a broken array of objects, and that also meets either condition, is refused. If a pipe pauses at the
-end of a line within a broken array whose first line has the fault, it is still stored as text, since `tail -f` must not wait.
+A text whose first line is a broken array of objects, and that also meets either condition, is refused.
+
+## A pause within such an array
+
+A tester's lead was that a pause after the fault made the input text. The splitter now holds it if its last line ends in `},`, or if the array began
+on a line of its own and the last line starts like JSON. A text with that shape waits for its next other line. A pause after any other line still
+releases text: those bytes equal a log whose first line is a shortened array, and `tail -f` must not wait.
 
 ## Test
 
 `test_array_with_an_element_without_a_recognisable_end_is_refused` and `test_first_element_need_not_be_an_event` in
-`tests/cluster/test_insert_inputs.py`.
+`tests/cluster/test_insert_inputs.py`, and `PipeReaderTest.BrokenArrayIsRefusedAfterAPauseBetweenItsLines`.

@@ -20,6 +20,14 @@ bool ends_like_array(std::string_view text) {
   return text.substr(0, text.find_last_not_of(" \t\r\n,") + 1).ends_with('}');
 }
 
+// Tells by the last non-blank line of `text` whether more elements of an array may follow.
+bool may_continue_array(std::string_view text, bool starts_on_own_line) {
+  text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
+  const std::string_view line = text.substr(text.rfind('\n') + 1);
+  static const RE2 kJsonLine(R"(^\s*(?:[\[\]{}",]|(?:-?\d[-+.\deE]*|true|false|null),?$))");
+  return line.ends_with("},") || (starts_on_own_line && RE2::PartialMatch({line.data(), line.size()}, kJsonLine));
+}
+
 }  // namespace
 
 void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool is_at_end) {
@@ -106,7 +114,9 @@ void JsonArraySplitter::flush_held_input(std::string& buffer) {
   // Text pauses between its lines.
   const bool is_between_lines = held_text_.ends_with('\n');
   if (state_ == State::kAfterFault || (is_malformed_ && !starts_on_own_line_)) {
-    if (is_between_lines && !ends_like_array(held_text_)) pass_held_text(buffer);
+    if (is_between_lines && !ends_like_array(held_text_) && !may_continue_array(held_text_, starts_on_own_line_)) {
+      pass_held_text(buffer);
+    }
   } else if (!is_between_lines && !has_bare_text_ && held_lines_.find('\n') != std::string::npos) {
     confirm_array(buffer);
   }

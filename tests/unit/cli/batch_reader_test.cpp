@@ -271,6 +271,25 @@ TEST_F(PipeReaderTest, ShortenedArrayDoesNotHoldBackLaterLines) {
   EXPECT_THAT(read_until_pause(), testing::ElementsAre(text));
 }
 
+TEST_F(PipeReaderTest, BrokenArrayIsRefusedAfterAPauseBetweenItsLines) {
+  for (const std::string head : {"[\n  {\"a\": 1}\n  {\"a\": 2},\n", "[\n  {\"a\": 1}\n  {\n    \"a\": 2\n",
+                                 "[\r\n{\"a\":1}\r\n{\"a\":2}\r\n", "[{\"a\":1} {\"a\":2},\n"}) {
+    open_pipe(head);
+    EXPECT_THAT(read_until_pause(), testing::IsEmpty());
+    write_bytes(write_end, "{\"a\":3}]\n");
+    write_end = FileDescriptor();
+    EXPECT_THROW(read_all_batches(*reader), Failure) << head;
+  }
+}
+
+TEST_F(PipeReaderTest, TextOrAStopReleasesLinesThatResembleABrokenArray) {
+  const std::string head = "[{\"a\":1} {\"a\":2},\n";
+  open_pipe(head + "text\n");
+  EXPECT_THAT(read_until_pause(), testing::ElementsAre(head + "text\n"));
+  open_pipe(head).stop_reading();
+  EXPECT_EQ(read_all_batches(*reader), head);
+}
+
 TEST_F(PipeReaderTest, StopWithinAShortFirstLineFails) {
   open_pipe("half").stop_reading();
   EXPECT_THROW(reader->read_batch(1h), Failure);
