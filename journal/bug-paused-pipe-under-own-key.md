@@ -20,7 +20,7 @@ Rejected without being built:
 
 ## Cost
 
-About 60 bytes in `~/.local/state/wintrail` for each batch, for two hours. The log is not synced, so a power cut can lose its end.
+About 80 bytes in `~/.local/state/wintrail` for each batch, for two hours. The log is not synced, so a power cut can lose its end.
 Another input with the same key and first line waits until it has as many bytes as the recorded batch, or ends.
 
 ## Test

@@ -1,11 +1,15 @@
-# A second run stores a fragment of a refused pipe
+# A second run stored a fragment of a refused pipe
 
 **Found by** an independent tester (a model) of `662b8ba`, which caused it.
 
 **How it showed.** A pipe ended within a line, and no node answered. A second run under the same key, with the complete input, stored both the fragment and the line.
 
-**Cause.** `Uploader::record_cut` logs a batch that ends within a line, and `forget_last_cut` leaves a refused batch in the `BatchLog`.
+**Cause.** A batch that ends within a line stayed in the `BatchLog` after its refusal, so the next run repeated it.
 
-**Not fixed yet.** The batch should leave the log if this run logged it first and its refusal is certain. `662b8ba` stays, because up to 8 MiB was stored twice without it.
+**Fix.** Each record names its run, and a run cancels its own record of an input's last batch if the refusal is certain. The record of another run,
+which may have stored that batch, stays. So does that of an earlier batch, because a stored one may follow it. If the outcome is unknown, the next run
+still repeats the batch with its fragment, since the lines before the fragment would otherwise be stored twice.
 
-**Test.** `test_second_run_stores_no_fragment_of_a_refused_pipe` is expected to fail.
+**Cost.** About 20 more bytes for each record.
+
+**Test.** `test_second_run_stores_no_fragment_of_a_refused_pipe` and the test after it, in `tests/cluster/test_insert_inputs.py`.

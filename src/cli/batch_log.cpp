@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <map>
 #include <sstream>
 #include <vector>
 
@@ -39,28 +40,40 @@ uint64_t compute_first_line_checksum(std::string_view lines) {
   return compute_checksum(lines.substr(0, lines.find('\n')));
 }
 
-BatchLog::BatchLog(std::string_view name)
+LoggedBatch describe_batch(uint64_t start_offset, std::string_view body) {
+  return {start_offset, body.size(), compute_first_line_checksum(body), compute_checksum(body)};
+}
+
+BatchLog::BatchLog(std::string_view name, uint64_t run_id)
     : directory_(get_state_directory() / "wintrail/batches"),
-      file_prefix_(fmt::format("{:016x}-", compute_checksum(name))) {}
+      file_prefix_(fmt::format("{:016x}-", compute_checksum(name))),
+      run_id_(run_id) {}
 
 LoggedBatches BatchLog::read_batches() const {
   remove_expired_files();
-  LoggedBatches batches;
+  std::map<std::pair<LoggedBatch, uint64_t>, bool> is_refused_by_attempt;
   for (const fs::path& path : list_files(directory_)) {
     if (!path.filename().string().starts_with(file_prefix_)) continue;
     std::ifstream file(path);
     for (std::string line; std::getline(file, line);) {
       LoggedBatch batch;
+      uint64_t run_id = 0;
+      bool is_refused = false;
       std::istringstream fields(line);
-      if (fields >> batch.start_offset >> batch.byte_count >> batch.first_line_checksum >> batch.checksum) {
-        batches.insert(batch);
+      if (fields >> batch.start_offset >> batch.byte_count >> batch.first_line_checksum >> batch.checksum >> run_id >>
+          is_refused) {
+        is_refused_by_attempt[{batch, run_id}] |= is_refused;
       }
     }
+  }
+  LoggedBatches batches;
+  for (const auto& [attempt, is_refused] : is_refused_by_attempt) {
+    if (!is_refused) batches.insert(attempt.first);
   }
   return batches;
 }
 
-bool BatchLog::append_batch(uint64_t start_offset, std::string_view body) {
+bool BatchLog::append_record(const LoggedBatch& batch, bool is_refused) {
   const int64_t hour = std::chrono::system_clock::now().time_since_epoch() / 1h;
   if (std::exchange(last_hour_, hour) != hour) remove_expired_files();
   std::error_code error;
@@ -68,8 +81,8 @@ bool BatchLog::append_batch(uint64_t start_offset, std::string_view body) {
   // The checksum of a short line would reveal it.
   fs::permissions(directory_, fs::perms::owner_all, error);
   std::ofstream file(directory_ / fmt::format("{}{}", file_prefix_, hour), std::ios::app);
-  file << fmt::format("{} {} {} {}\n", start_offset, body.size(), compute_first_line_checksum(body),
-                      compute_checksum(body));
+  file << fmt::format("{} {} {} {} {} {:d}\n", batch.start_offset, batch.byte_count, batch.first_line_checksum,
+                      batch.checksum, run_id_, is_refused);
   return file.flush().good();
 }
 

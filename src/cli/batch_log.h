@@ -23,23 +23,29 @@ struct LoggedBatch {
 using LoggedBatches = std::set<LoggedBatch>;
 
 uint64_t compute_first_line_checksum(std::string_view lines);
+LoggedBatch describe_batch(uint64_t start_offset, std::string_view body);
 
 class BatchLog {
  public:
-  // `name` identifies the key, the input and the batch size.
-  explicit BatchLog(std::string_view name);
+  // `name` identifies the key, the input and the batch size. `run_id` differs in each run.
+  BatchLog(std::string_view name, uint64_t run_id);
 
+  // Returns the batches that any run may have stored.
   LoggedBatches read_batches() const;
   // Returns false if the directory cannot be written.
-  bool append_batch(uint64_t start_offset, std::string_view body);
+  bool append_batch(const LoggedBatch& batch) { return append_record(batch, /*is_refused=*/false); }
+  // Cancels this run's record of `batch`, but not that of another run.
+  void append_refusal(const LoggedBatch& batch) { append_record(batch, /*is_refused=*/true); }
   const std::filesystem::path& get_directory() const { return directory_; }
 
  private:
+  bool append_record(const LoggedBatch& batch, bool is_refused);
   void remove_expired_files() const;
 
   std::filesystem::path directory_;
   // Each hour has its own file, so that an endless pipe needs bounded space.
   std::string file_prefix_;
+  uint64_t run_id_;
   int64_t last_hour_ = 0;
 };
 

@@ -99,12 +99,11 @@ class Uploader {
         [&] { return std::make_shared<BatchReader>(options_.paths[input_index], options_.batch_bytes); });
     if (!opened) co_return record_error(opened.get_error());
     const std::shared_ptr<BatchReader> reader = reader_ = *opened;
-    batch_log_.reset();
     if (!options_.idempotency_key.empty()) {
       reader->make_cuts_repeatable(key_.end_offsets[input_index]);
-      BatchLog batch_log(fmt::format("{}/{}/{}", key_.base, input_index, options_.batch_bytes));
+      BatchLog batch_log(fmt::format("{}/{}/{}", key_.base, input_index, options_.batch_bytes), loop_.draw_random());
       reader->set_earlier_batches(batch_log.read_batches());
-      if (!reader->get_input().is_regular_file()) batch_log_ = std::move(batch_log);
+      if (!reader->get_input().is_regular_file()) batch_logs_.emplace(input_index, std::move(batch_log));
     }
     const uint64_t earlier_input_bytes = read_input_bytes_;
     const auto read_batch = [reader, timeout = options_.flush_interval] { return reader->read_batch(timeout); };
@@ -128,20 +127,29 @@ class Uploader {
       co_await limit_uploads(is_concurrent ? options_.concurrency - 1 : 0);
       if (error_) co_return;
       record_cut(input_index, **batch);
-      uploads_.spawn_task(upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), is_json));
+      const LoggedBatch logged_batch = log_batch(input_index, **batch);
+      uploads_.spawn_task(
+          upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), logged_batch, is_json));
     }
   }
 
-  void record_cut(size_t input_index, const LineBatch& batch) {
+  LoggedBatch log_batch(size_t input_index, const LineBatch& batch) {
+    const auto batch_log = batch_logs_.find(input_index);
+    if (batch_log == batch_logs_.end()) return {};
     // The body may start with a repeated part of a line.
     const auto input_bytes =
         std::string_view(batch.body).substr(batch.body.size() - (batch.end_offset - batch.start_offset));
-    if (batch_log_ && !batch_log_->append_batch(batch.start_offset, input_bytes)) {
+    const LoggedBatch logged_batch = describe_batch(batch.start_offset, input_bytes);
+    if (!batch_log->second.append_batch(logged_batch)) {
       print_diagnostic(
           fmt::format("warning: cannot write to {}, so only the key that a failure prints can resume this run",
-                      batch_log_->get_directory().string()));
-      batch_log_.reset();
+                      batch_log->second.get_directory().string()));
+      batch_logs_.erase(batch_log);
     }
+    return logged_batch;
+  }
+
+  void record_cut(size_t input_index, const LineBatch& batch) {
     if (batch.is_cut_by_time) ++timed_cut_count_;
     if (batch.has_split_array) key_.end_offsets[input_index].insert(BatchReader::kArrayMarker);
     if (timed_cut_count_ > kMaxResumableTimedCuts) return;
@@ -156,8 +164,9 @@ class Uploader {
     }
   }
 
-  // A resumed run need not repeat a batch that was refused, and that may end inside a line of a growing file.
-  void forget_last_cut(size_t input_index, const LineBatch& batch) {
+  // A resumed run need not repeat a batch that was refused, and that may end inside a line of a growing input.
+  void forget_last_cut(size_t input_index, const LineBatch& batch, const LoggedBatch& logged_batch) {
+    if (batch_logs_.contains(input_index)) batch_logs_.at(input_index).append_refusal(logged_batch);
     last_offsets_[input_index] = batch.start_offset;
     if (batch.start_offset == 0) last_offsets_.erase(input_index);
   }
@@ -181,7 +190,8 @@ class Uploader {
     return request;
   }
 
-  Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, bool is_json) {
+  Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, LoggedBatch logged_batch,
+                        bool is_json) {
     ++upload_count_;
     HttpRequest request = make_request(input_index, batch.first_line_number, is_json);
     const size_t byte_count = batch.body.size();
@@ -201,7 +211,7 @@ class Uploader {
       report_progress();
     } catch (const Failure& failure) {
       Error error = failure.get_error();
-      if (batch.is_last && !error.is_outcome_unknown) forget_last_cut(input_index, batch);
+      if (batch.is_last && !error.is_outcome_unknown) forget_last_cut(input_index, batch, logged_batch);
       error.message = fmt::format("the batch at {}:{} {}: {}", input_name, batch.first_line_number,
                                   error.is_outcome_unknown ? "may not be stored" : "was not stored", error.message);
       record_error(error);
@@ -281,8 +291,8 @@ class Uploader {
   InsertCommandOptions options_;
   ResumeKey key_;
   TimePoint start_time_;
-  std::shared_ptr<BatchReader> reader_;  // Of the current input.
-  std::optional<BatchLog> batch_log_;    // Likewise, if it is a pipe and the user has given a key.
+  std::shared_ptr<BatchReader> reader_;    // Of the current input.
+  std::map<size_t, BatchLog> batch_logs_;  // By the index of each pipe, if the user has given a key.
   uint64_t total_input_bytes_ = 0;
   uint64_t read_input_bytes_ = 0;
   uint64_t stored_byte_count_ = 0;

@@ -431,15 +431,27 @@ def test_two_runs_with_one_key_store_a_pipe_without_a_final_newline_once(cluster
     assert list_values(cluster, "unended", "index") == list(range(8))
 
 
-@known_bug("a second run repeats the first one's cut within a line, although that batch was never stored")
-def test_second_run_stores_no_fragment_of_a_refused_pipe(cluster):
-    arguments = ["insert", "--service", "fragment", "--idempotency-key", "fragment"]
-    refusal = cluster.run_command(*arguments, stdin=b"first\npaid 10", expected_exit_code=None,
+def insert_without_a_node(cluster, arguments, content):
+    refusal = cluster.run_command(*arguments, "--retry-timeout", "1ms", stdin=content, expected_exit_code=3,
                                   WINTRAIL_URL="http://127.0.0.1:16219")
     assert b"was not stored" in refusal.stderr
+
+
+def test_second_run_stores_no_fragment_of_a_refused_pipe(cluster):
+    arguments = ["insert", "--service", "fragment", "--idempotency-key", "fragment", "--flush-interval", "1h"]
+    insert_without_a_node(cluster, arguments, b"first\npaid 1")
+    # The refusal arrives when the next input is already open.
+    insert_without_a_node(cluster, [*arguments, "-", "/dev/null"], b"first\npaid 10")
     cluster.run_command(*arguments, stdin=b"first\npaid 1000\n")
-    with expect_known_bug():
-        assert list_values(cluster, "fragment") == ["first", "paid 1000"]
+    assert list_values(cluster, "fragment") == ["first", "paid 1000"]
+
+
+def test_refusal_does_not_cancel_the_cut_of_a_run_that_stored_the_batch(cluster):
+    arguments = ["insert", "--service", "uncancelled", "--idempotency-key", "uncancelled", "--flush-interval", "1h"]
+    cluster.run_command(*arguments, stdin=b"first\nsecond")
+    insert_without_a_node(cluster, arguments, b"first\nsecond")
+    cluster.run_command(*arguments, stdin=b"first\nsecond\nthird\n")
+    assert list_values(cluster, "uncancelled") == ["first", "second", "third"]
 
 
 @known_bug("a second run under the user's own key on another machine does not know where a pause has cut the first")
