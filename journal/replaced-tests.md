@@ -154,3 +154,12 @@ tests that were both added and changed in this range. The restored tests pass.
 
 Every fuzzer ran for 40 s on `003f353`. Only `client_text` failed: since `insert` reads long zstd windows, it allocates more than the fuzzer allows.
 That fuzzer now skips files with a window over 128 MiB, which the client used to refuse. **This change has had no independent reader.**
+
+## Restored after `b1e501e`
+
+| Test | What had changed | Now |
+|---|---|---|
+| Fuzzer `client_text` | It skipped files with a long zstd window. | It reads them. The limit of 256 MiB for one allocation rises only to the window that the file declares. |
+| `test_client_certificate_is_adopted_only_with_a_chain_to_its_authority` | `c273b86` dropped roots that have an authority key identifier. | It runs with both kinds. |
+| `LabelsThatRepeatOneValueAreCharged` | `01a0c77` lowered the memory limit. | A second test has the default limit and the old input. ThreadSanitizer skips it. |
+| `CoreGateTest` | No successor showed the share of queries on a busy machine. | `QueriesKeepTheirShareOfAMachineThatInsertsSaturate` computes it from the running items and their weights, and `BackgroundWorkHasALowerPriority` reads a query thread's nice value. |

@@ -43,6 +43,11 @@ class Totals:
                 else:
                     self.passed_count += 1
 
+    def add_known_bug_entries(self, path: Path) -> None:
+        """Counts the CTest entries that pass by showing a known issue."""
+        self.expected_failure_count += sum("_known_bug_" in case.get("name", "") and case.get("status") == "run"
+                                           for case in ElementTree.parse(path).iter("testcase"))
+
 
 def run_stage(title: str, command: list[str], environment: dict[str, str]) -> bool:
     print(f"== {title}", flush=True)
@@ -66,9 +71,13 @@ def run_suite(totals: Totals, title: str, command: list[str], environment: dict[
 
 def run_ctest(totals: Totals, build_directory: Path, job_count: int) -> None:
     reports = build_directory / "reports" / "ctest"
+    # Not *.xml, because most of its entries have reports of their own.
+    entries_path = reports / "entries.junit"
     command = ["ctest", "--test-dir", str(build_directory), "--parallel", str(job_count), "--output-on-failure",
-               "--no-tests=error", "--timeout", str(CTEST_TIMEOUT_SECONDS)]
+               "--no-tests=error", "--timeout", str(CTEST_TIMEOUT_SECONDS), "--output-junit", str(entries_path)]
     run_suite(totals, f"ctest ({build_directory.name})", command, {"GTEST_OUTPUT": f"xml:{reports}/"}, reports)
+    if entries_path.exists():
+        totals.add_known_bug_entries(entries_path)
 
 
 def run_pytest(totals: Totals, build_directory: Path, job_count: int, directories: list[str]) -> None:

@@ -2,6 +2,7 @@
 
 import ssl
 
+import pytest
 from local_cluster import LocalCluster, wait_until
 from test_certificates import LEAF_EXTENSIONS, connect_tls, issue_certificate, reload_process
 
@@ -9,13 +10,13 @@ BASE_PORT = 30060
 EXTENSIONS = [*LEAF_EXTENSIONS, "subjectAltName=IP:127.0.0.1"]
 
 
-def issue_authority(directory, name, issuer=None):
-    directory.mkdir(exist_ok=True)
-    extensions = [] if issuer else ["authorityKeyIdentifier=none"]
-    return issue_certificate(directory / f"{name}.pem", directory / f"{name}.key", issuer, extensions)
+@pytest.mark.parametrize("root_extensions", [[], ["authorityKeyIdentifier=none"]], ids=["key-id", "no-key-id"])
+def test_client_certificate_is_adopted_only_with_a_chain_to_its_authority(tmp_path, root_extensions):
+    def issue_authority(directory, name, issuer=None):
+        directory.mkdir(exist_ok=True)
+        extensions = [] if issuer else root_extensions
+        return issue_certificate(directory / f"{name}.pem", directory / f"{name}.key", issuer, extensions)
 
-
-def test_client_certificate_is_adopted_only_with_a_chain_to_its_authority(tmp_path):
     def read_serial_number():
         with connect_tls(cluster, "node-0", "listen", ssl.create_default_context(cafile=authority[0])) as connection:
             return connection.getpeercert()["serialNumber"]

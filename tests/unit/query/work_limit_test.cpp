@@ -154,11 +154,19 @@ TEST(TemplateLimitTest, ValuesAreCharged) {
 }
 
 TEST(StageLimitTest, LabelsThatRepeatOneValueAreCharged) {
-  // Under ThreadSanitizer, filling the default limit takes longer than a line's CPU limit.
   const QueryOptions options{.max_query_memory_bytes = 32 << 20};
   EXPECT_THAT(run_stages("| json " + join_numbered("a{}=`a`", 50, ","),
                          R"({"a":")" + repeat_text("x", 1'000'000) + "\"}", options),
               HasSubstr("memory limit"));
+}
+
+TEST(StageLimitTest, LabelsThatRepeatOneValueExceedTheDefaultMemoryLimit) {
+#if __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "under ThreadSanitizer, filling the default limit takes longer than a line's CPU limit";
+#endif
+  EXPECT_THAT(
+      run_stages("| json " + join_numbered("a{}=`a`", 400, ","), R"({"a":")" + repeat_text("x", 1'000'000) + "\"}"),
+      HasSubstr("memory limit"));
 }
 
 TEST(StageLimitTest, AParserStopsOnALineOfRepeatedKeys) {

@@ -94,7 +94,9 @@ TEST(EventLoopTest, BackgroundWorkHasALowerPriority) {
   const int loop_nice_value = get_nice_value();
   EXPECT_EQ(*loop.run_task(run_work(loop, WorkClass::kLargeMerge, get_nice_value)), std::min(19, loop_nice_value + 12));
   EXPECT_EQ(*loop.run_task(run_work(loop, WorkClass::kSeal, get_nice_value)), loop_nice_value);
+  EXPECT_EQ(*loop.run_task(run_work(loop, WorkClass::kQuery, get_nice_value)), std::min(19, loop_nice_value + 5));
   loop.set_machine_node_count(2);
+  EXPECT_EQ(*loop.run_task(run_work(loop, WorkClass::kQuery, get_nice_value)), std::min(19, loop_nice_value + 8));
   EXPECT_EQ(*loop.run_task(run_work(loop, WorkClass::kLargeMerge, get_nice_value)), std::min(19, loop_nice_value + 15));
   EXPECT_EQ(*loop.run_task(run_work(loop, WorkClass::kSeal, get_nice_value)), loop_nice_value);
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <fstream>
 #include <map>
 
@@ -93,6 +94,28 @@ TEST(WorkSchedulerTest, LowerPrioritiesOfAMachinesNodesTogetherWeighAsMuchAsOneN
     EXPECT_NEAR(node_count * get_cpu_weight(WorkPriority::kQuery, node_count), 335, 35);
   }
   EXPECT_GE(get_cpu_weight(WorkPriority::kQuery, 100), 3 * get_cpu_weight(WorkPriority::kBackground, 100));
+}
+
+// The share of a machine's CPU time that its running queries get by their weights, after each of many completions.
+TEST(WorkSchedulerTest, QueriesKeepTheirShareOfAMachineThatInsertsSaturate) {
+  for (const auto& [node_count, expected_share] : {std::pair(1, 0.14), {2, 0.077}, {4, 0.041}}) {
+    WorkScheduler scheduler(8);
+    add_items(scheduler, WorkClass::kDecode, 2000);
+    add_items(scheduler, WorkClass::kQuery, 2000);
+    std::deque<WorkTag> running_tags;
+    for (int index = 0; index < 1000; ++index) {
+      while (const auto started = scheduler.start_next_item()) running_tags.push_back(started->tag);
+      std::map<WorkClass, double> weights;
+      for (const WorkTag& tag : running_tags)
+        weights[tag.work_class] += get_cpu_weight(get_priority(tag.work_class), node_count);
+      ASSERT_NEAR(weights[WorkClass::kQuery] / (weights[WorkClass::kQuery] + weights[WorkClass::kDecode]),
+                  expected_share, 0.001);
+      // An overrun must not cost later queries their share.
+      scheduler.finish_item(running_tags.front(),
+                            running_tags.front().work_class == WorkClass::kQuery ? 60'000ms : 1ms);
+      running_tags.pop_front();
+    }
+  }
 }
 
 TEST(WorkSchedulerTest, OnlyAQueuedItemCanBeRemoved) {
