@@ -15,4 +15,6 @@ supervisor can act.
 **Cost.** Each comparison makes the three members read their databases. A diverged member still answers for some seconds, during
 which the replicas' hash chains are the defence.
 
+**Later** the term was raised after all, [before etcd starts](bug-diverged-member-acknowledges.md).
+
 **Test.** `test_member_with_other_values_at_equal_revisions_rejoins` in `tests/cluster/test_diverged_store.py`.

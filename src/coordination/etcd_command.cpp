@@ -44,6 +44,8 @@ std::vector<std::string> make_environment(const SupervisorOptions& options) {
 
 std::string get_etcd_directory(const SupervisorOptions& options) { return options.data_directory + "/etcd"; }
 
+std::string get_wal_directory(const SupervisorOptions& options) { return get_etcd_directory(options) + "/member/wal"; }
+
 ProcessOptions make_etcd_command(const SupervisorOptions& options, const InitialCluster& cluster) {
   std::vector<std::string> arguments = {
       options.etcd_program,

@@ -17,6 +17,7 @@ struct InitialCluster {
 };
 
 std::string get_etcd_directory(const SupervisorOptions& options);
+std::string get_wal_directory(const SupervisorOptions& options);
 ProcessOptions make_etcd_command(const SupervisorOptions& options, const InitialCluster& cluster);
 
 }  // namespace wintrail

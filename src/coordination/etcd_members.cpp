@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/json/value.hpp>
 
+#include "coordination/store_lease.h"
+
 namespace wintrail::etcd {
 namespace {
 
@@ -27,6 +29,11 @@ constexpr Duration kFailedMemberCheckInterval = 15s;
 // After the leader was too slow to answer, it is left alone for this long.
 constexpr Duration kLeaderAvoidanceTime = 10s;
 
+// The term of the last entry that the member has applied.
+Result<uint64_t> get_applied_term(const boost::json::object& response) {
+  return capture_failure([&] { return get_integer(get_object(response, "header"), "raft_term"); });
+}
+
 }  // namespace
 
 void ResendTimer::record_latency(Duration latency) {
@@ -41,6 +48,7 @@ Duration ResendTimer::get_delay() const {
 // One request and its attempts.
 struct MemberSet::Exchange {
   Call call;
+  bool is_write = false;
   ResendTimer& timer;
   std::function<bool()> is_abandoned;
   std::optional<Result<boost::json::object>> outcome;
@@ -58,7 +66,7 @@ MemberSet::MemberSet(Runtime& runtime, HttpClient& http_client, const std::vecto
 
 Task<Result<boost::json::object>> MemberSet::send_request(Call call, bool is_write, ResendTimer& timer,
                                                           std::function<bool()> is_abandoned) {
-  Exchange exchange{std::move(call), timer, std::move(is_abandoned)};
+  Exchange exchange{std::move(call), is_write, timer, std::move(is_abandoned)};
   Duration resend_delay = std::max(timer.get_delay(), is_write ? 0s : kMinReadResendDelay);
   while (true) {
     co_await wait_for_working_member(exchange, is_write ? kWriteProbeInterval : kReadProbeInterval);
@@ -93,6 +101,42 @@ Task<> MemberSet::wait_for_working_member(Exchange& exchange, Duration probe_int
   }
 }
 
+Task<Result<boost::json::object>> MemberSet::call_verified_member(size_t member_index, Call call, bool is_write,
+                                                                  Duration timeout) {
+  const TimePoint send_time = runtime_.get_time();
+  auto response = co_await call_member(http_client_, members_[member_index].endpoint, std::move(call), timeout);
+  if (!response) co_return response;
+  const Result<uint64_t> term = get_applied_term(*response);
+  if (!term) co_return term.get_error();
+  const bool has_skipped_terms = std::max(*term, verified_term_) - std::min(*term, verified_term_) >= kMinTermIncrement;
+  if (!is_write && (has_skipped_terms || runtime_.get_time() >= verification_time_ + kStoreLeaseTime)) {
+    ++request_count_;
+    auto probe = co_await call_verified_member(member_index, make_commit_probe(), /*is_write=*/true, timeout);
+    co_return std::move(probe ? response : probe);
+  }
+  if (is_write) members_[member_index].write_term = *term;
+  // Only a request that was sent after the last answer shows that the term has gone back.
+  if (*term > verified_term_ || send_time >= answer_time_) verified_term_ = *term;
+  answer_time_ = runtime_.get_time();
+  verification_time_ = std::max(verification_time_, send_time);
+  co_return response;
+}
+
+bool MemberSet::verify_members() {
+  const auto is_verified = [this](const Member& member) { return member.write_term == verified_term_; };
+  if (verifications_.get_task_count() == 0) {
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (!is_verified(members_[index])) verifications_.spawn_task(verify_member(index));
+    }
+  }
+  return std::ranges::all_of(members_, is_verified);
+}
+
+Task<> MemberSet::verify_member(size_t member_index) {
+  ++request_count_;
+  (void)co_await call_verified_member(member_index, make_commit_probe(), /*is_write=*/true, kStatusTimeout);
+}
+
 void MemberSet::start_attempt(Exchange& exchange) {
   ++request_count_;
   if (exchange.attempt_count++ > 0) ++resend_count_;
@@ -105,7 +149,7 @@ Task<> MemberSet::run_attempt(Exchange& exchange, size_t member_index) {
   const TimePoint start_time = runtime_.get_time();
   const uint64_t election_count = election_count_;
   Result<boost::json::object> response =
-      co_await call_member(http_client_, members_[member_index].endpoint, exchange.call, kAttemptTimeout);
+      co_await call_verified_member(member_index, exchange.call, exchange.is_write, kAttemptTimeout);
   if (exchange.outcome) co_return;
   if (response) {
     exchange.timer.record_latency(runtime_.get_time() - start_time);
@@ -138,7 +182,8 @@ Task<> MemberSet::run_probe(size_t member_index) {
   member.next_probe_time = kNoDeadline;
   const uint64_t election_count = election_count_;
   ++request_count_;
-  const auto response = co_await call_member(http_client_, member.endpoint, make_quorum_probe(), kProbeTimeout);
+  const auto response =
+      co_await call_verified_member(member_index, make_quorum_probe(), /*is_write=*/false, kProbeTimeout);
   member.next_probe_time = runtime_.get_time();
   if (response) {
     record_response(member_index, *response);

@@ -4,6 +4,9 @@
 // raft messages queue behind client requests in a member, so hundreds of nodes that resend during an election prevent
 // it. Therefore, once a request fails or is overdue, nothing but probes is sent until a member answers one. A probe is
 // a linearizable read, which a member holds until it has a leader. See journal/etcd-client.md.
+//
+// A member whose log has diverged in a rollback applies no write, but answers reads from the lost history. So a read
+// counts only in a term in which a write was applied, and only if the store has had no time for a rollback since.
 #pragma once
 
 #include <functional>
@@ -39,6 +42,10 @@ class MemberSet {
   // See KeyValueStore::get_connection_time. It also reconnects to restarted members, so that a rolling restart leaves
   // connections to a majority.
   TimePoint get_connection_time();
+  // See KeyValueStore::verify_members and KeyValueStore::get_raft_term.
+  bool verify_members();
+  uint64_t get_verified_term() const { return verified_term_; }
+  // Of the last response, which may be a late one.
   uint64_t get_raft_term() const { return raft_term_; }
   uint64_t get_revision() const { return revision_; }
   uint64_t get_request_count() const { return request_count_; }
@@ -52,9 +59,15 @@ class MemberSet {
     TimePoint next_probe_time = TimePoint::min();
     // HttpClient::get_connection_time at its last response.
     TimePoint connection_time;
+    // The term in which it last applied a write for this client.
+    uint64_t write_term = 0;
   };
   struct Exchange;
 
+  // Like call_member, but yields no response of a diverged member.
+  Task<Result<boost::json::object>> call_verified_member(size_t member_index, Call call, bool is_write,
+                                                         Duration timeout);
+  Task<> verify_member(size_t member_index);
   void start_attempt(Exchange& exchange);
   Task<> run_attempt(Exchange& exchange, size_t member_index);
   Task<> wait_for_working_member(Exchange& exchange, Duration probe_interval);
@@ -78,6 +91,10 @@ class MemberSet {
   std::optional<size_t> leader_index_;
   uint64_t raft_term_ = 0;
   uint64_t revision_ = 0;
+  // Of the responses that counted: the latest term, send time of a request, and arrival time.
+  uint64_t verified_term_ = 0;
+  TimePoint verification_time_ = TimePoint::min();
+  TimePoint answer_time_;
   TimePoint connection_time_;
   TimePoint next_reconnection_time_;
   uint64_t election_count_ = 0;
@@ -92,6 +109,7 @@ class MemberSet {
   // Notified when an attempt or a probe ends.
   Signal progressed_;
   Signal member_check_scheduled_;
+  TaskScope verifications_;
   TaskScope tasks_;
 };
 

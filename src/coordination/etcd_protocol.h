@@ -17,6 +17,9 @@ inline constexpr std::string_view kTransactionPath = "/v3/kv/txn";
 inline constexpr std::string_view kRangePath = "/v3/kv/range";
 inline constexpr std::string_view kStatusPath = "/v3/maintenance/status";
 
+// A member that starts without a quorum to check its disk first raises its raft term by at least this much.
+inline constexpr uint64_t kMinTermIncrement = 64;
+
 struct Call {
   std::string_view path;  // A constant.
   std::string body = "{}";

@@ -125,7 +125,7 @@ class EtcdStore::Implementation {
                     /*is_outcome_unknown=*/is_write};
   }
 
-  TimePoint get_connection_time() { return members_.get_connection_time(); }
+  etcd::MemberSet& get_members() { return members_; }
 
   EtcdStatistics get_statistics() const {
     return {transaction_count_,
@@ -156,7 +156,11 @@ Task<Result<TransactionResult>> EtcdStore::execute_transaction(Transaction trans
   return implementation_->execute_transaction(std::move(transaction), timeout);
 }
 
-TimePoint EtcdStore::get_connection_time() { return implementation_->get_connection_time(); }
+TimePoint EtcdStore::get_connection_time() { return implementation_->get_members().get_connection_time(); }
+
+uint64_t EtcdStore::get_raft_term() const { return implementation_->get_members().get_verified_term(); }
+
+bool EtcdStore::verify_members() { return implementation_->get_members().verify_members(); }
 
 EtcdStatistics EtcdStore::get_statistics() const { return implementation_->get_statistics(); }
 

@@ -45,6 +45,8 @@ class EtcdStore : public KeyValueStore {
 
   Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) override;
   TimePoint get_connection_time() override;
+  uint64_t get_raft_term() const override;
+  bool verify_members() override;
 
   EtcdStatistics get_statistics() const;
 

@@ -59,6 +59,10 @@ class KeyValueStore {
 
   // Open connections show that the store did not restart as a whole between this time and its last answer.
   virtual TimePoint get_connection_time() { return {}; }
+  // The raft term of the latest answers, or 0 if there is none.
+  virtual uint64_t get_raft_term() const { return 0; }
+  // True if every member has applied a write in that term, so that none has diverged. Asks the others meanwhile.
+  virtual bool verify_members() { return true; }
 };
 
 }  // namespace wintrail

@@ -62,7 +62,7 @@ MemberDisk::MemberDisk(HttpClient& http_client, const SupervisorOptions& options
 
 bool MemberDisk::has_write_ahead_log() const {
   try {
-    return std::ranges::any_of(file_system_->list_directory(get_etcd_directory(options_) + "/member/wal"),
+    return std::ranges::any_of(file_system_->list_directory(get_wal_directory(options_)),
                                [](const DirectoryEntry& entry) { return entry.name.ends_with(".wal"); });
   } catch (const Failure& failure) {
     if (failure.get_error().code != ErrorCode::kNotFound) throw;

@@ -80,17 +80,18 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
     if (writer == HeartbeatWriter::kNode && is_written_by_coordinator() && !is_stalled()) co_return;
     if (is_held()) {
       // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
-      while (is_held() && (is_challenged_ ||
+      while (is_held() && (is_challenged_ || (heartbeat_->raft_term != 0 && store_.verify_members()) ||
                            runtime_.get_time() - sequence_time_ >= (is_writer ? kHeartbeatInterval : kTakeoverDelay))) {
         Heartbeat next = *heartbeat_;
         ++next.sequence;
+        if (next.raft_term != 0 && store_.verify_members()) next.raft_term = 0;
         // Otherwise a holder would take another one's equal value for its own, and both would keep writing.
         next.challenge = runtime_.draw_random();
         has_written = co_await swap_heartbeat(next);
         if (!has_written) co_await sleep_for(runtime_, 10ms);
       }
     } else if (starts_incarnation || heartbeat_->incarnation == StoreIncarnation(0) || heartbeat_->writer != writer ||
-               is_stalled()) {
+               is_stalled() || has_term_ended()) {
       starts_incarnation = false;
       co_await start_incarnation(writer);
       has_written = is_held();
@@ -100,8 +101,12 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
   }
 }
 
+bool StoreLease::has_term_ended() const {
+  return heartbeat_ && heartbeat_->raft_term != 0 && heartbeat_->raft_term != store_.get_raft_term();
+}
+
 bool StoreLease::is_held_at(TimePoint time) const {
-  return time < expiry_time_ &&
+  return time < expiry_time_ && !has_term_ended() &&
          (is_written_by_coordinator() || store_.get_connection_time() <= expiry_time_ - kStoreLeaseTime);
 }
 
@@ -148,7 +153,9 @@ Task<> StoreLease::acquire_lease() {
 
 Task<> StoreLease::start_incarnation(HeartbeatWriter writer) {
   const TimePoint send_time = runtime_.get_time();
-  if (co_await swap_heartbeat({.incarnation = StoreIncarnation(runtime_.draw_random() | 1), .writer = writer})) {
+  if (co_await swap_heartbeat({.incarnation = StoreIncarnation(runtime_.draw_random() | 1),
+                               .writer = writer,
+                               .raft_term = writer == HeartbeatWriter::kCoordinator ? store_.get_raft_term() : 0})) {
     expiry_time_ = send_time + kStoreLeaseTime;
   }
 }

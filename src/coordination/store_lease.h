@@ -5,6 +5,9 @@
 // member first waits for kStoreLeaseTime. So every lease expires before a rollback becomes visible, and because leases
 // exist only in memory, that incarnation can never be held again. Nothing makes the members of an external etcd wait,
 // so there a lease also ends with the connection to the store.
+//
+// A member that has diverged in a rollback acknowledges entries without storing them, and still votes, so an election
+// can then lose a write. Until every member has applied one, a coordinators' incarnation ends with its raft term.
 #pragma once
 
 #include <optional>
@@ -60,8 +63,11 @@ class StoreLease {
     // Random. A write that compares it was sent after it was drawn, and so is not a delayed copy of an old write.
     uint64_t challenge = 0;
     HeartbeatWriter writer = HeartbeatWriter::kNode;
+    // Unless it is 0, the incarnation lasts only in this raft term.
+    uint64_t raft_term = 0;
   };
 
+  bool has_term_ended() const;
   bool is_held_at(TimePoint time) const;
   bool is_held() const { return is_held_at(runtime_.get_time()); }
   Task<bool> read_heartbeat();

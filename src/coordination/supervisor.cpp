@@ -11,6 +11,7 @@
 
 #include "coordination/etcd_membership.h"
 #include "coordination/etcd_store.h"
+#include "coordination/etcd_wal.h"
 #include "coordination/leader_monitor.h"
 #include "coordination/member_certificates.h"
 #include "coordination/member_watcher.h"
@@ -40,6 +41,8 @@ constexpr uintmax_t kProbeSpaceBytes = 65'000'000;
 constexpr size_t kProbeValueBytes = 1024;
 // Lets a leader hand over its leadership.
 constexpr Duration kStopTimeout = 2s;
+// Fewer than the microseconds of kStoreLeaseTime, so that a later start has the higher term.
+constexpr uint64_t kRandomTermCount = uint64_t{1} << 21;
 
 // Its coroutines throw Failure.
 class Supervisor {
@@ -139,11 +142,23 @@ class Supervisor {
       reporter_.report_state("starting: the disk is current");
     } else {
       reporter_.report_state("starting unchecked: the other members have no quorum");
+      skip_used_terms();
       co_await sleep_until(loop_, unchecked_start_time);
       is_start_unchecked_ = true;
     }
     origin_ = MemberOrigin::kKeptDisk;
     co_return InitialCluster{{fmt::format("{}={}", options_.name, options_.get_peer_url())}};
+  }
+
+  // The disk may be old, and another member may hold a history that continued from it. The clock puts the term beyond
+  // that history's, and the random part keeps the two apart even if a clock is wrong.
+  void skip_used_terms() {
+    const Status status = capture_failure([this] {
+      etcd::raise_raft_term(get_wal_directory(options_), loop_.get_unix_time_ns() / 1000,
+                            etcd::kMinTermIncrement + (loop_.draw_random() % kRandomTermCount));
+    });
+    // etcd exits on such a log, which makes the disk suspect.
+    if (!status) spdlog::warn("cannot raise the raft term: {}", status.get_error().message);
   }
 
   Task<InitialCluster> wait_with_empty_disk() {

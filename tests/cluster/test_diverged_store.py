@@ -1,5 +1,6 @@
 """Members whose raft logs have diverged from the quorum's."""
 
+import shutil
 import signal
 from base64 import b64encode
 
@@ -11,6 +12,7 @@ from local_cluster import wait_until
 from operated_cluster import COORDINATORS, call_etcd
 
 BASE_PORT = 8150
+LOST_KEY = b64encode(b"lost").decode()
 
 
 @pytest.fixture
@@ -19,13 +21,13 @@ def cluster(tmp_path):
         yield cluster
 
 
-def extend_raft_log(cluster, name, entry_count):
+def extend_raft_log(cluster, name, entry_count, key="eA=="):
     """Returns the raft term at the last entry."""
     responses = []
 
     def commit_entry():
         try:
-            responses.append(call_etcd(cluster.get_process(name)["url"], "/v3/kv/put", {"key": "eA=="}))
+            responses.append(call_etcd(cluster.get_process(name)["url"], "/v3/kv/put", {"key": key}))
         except OSError:
             return False
         return True
@@ -59,6 +61,28 @@ def test_running_member_with_a_diverged_log_rejoins(cluster):
     cluster.send_signal(signal.SIGCONT, "coordinator-0")
     wait_until(lambda: "discarding the disk" in cluster.read_log("coordinator-0"), "the divergence is found")
     wait_for_new_member(cluster, "coordinator-0", old_ids)
+    restore_log(cluster)
+
+
+def test_rolled_back_members_do_not_repeat_the_term_of_a_frozen_one(cluster):
+    *others, frozen = COORDINATORS
+    url = cluster.get_process(frozen)["url"]
+    cluster.kill_processes(*COORDINATORS)
+    for name in others:
+        shutil.copytree(cluster.directory / name, cluster.directory / f"{name}.copy")
+    cluster.run_cluster_command("start", *COORDINATORS)
+    lost_term = extend_raft_log(cluster, frozen, 1, key=LOST_KEY)
+    cluster.send_signal(signal.SIGSTOP, frozen)
+    cluster.kill_processes(*others)
+    for name in others:
+        restore_disk(cluster, name)
+    cluster.run_cluster_command("start", *others)
+    term = extend_raft_log(cluster, others[0], 100)
+    cluster.send_signal(signal.SIGCONT, frozen)
+    # Only a member that has rejoined with the quorum's data applies a write.
+    extend_raft_log(cluster, frozen, 1)
+    assert "kvs" not in call_etcd(url, "/v3/kv/range", {"key": LOST_KEY, "serializable": True})
+    assert term > lost_term
     restore_log(cluster)
 
 

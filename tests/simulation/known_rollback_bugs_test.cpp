@@ -66,8 +66,10 @@ TEST_F(UnnoticedRollback, ProcessThatWasRestoredWithItsMemoryDoesNotVouchForARea
   expect_known_stale_read(piece);
 }
 
-// The diverged member has an entry that no replica has applied, so the replicas verify the quorum's log.
+// The diverged member has an entry that no replica has applied, so the replicas verify the quorum's log. It applies
+// writes only in an external etcd, whose members repeat their raft terms after a rollback.
 TEST_F(UnnoticedRollback, EntryThatOnlyADivergedMemberHoldsIsNotAcknowledged) {
+  options.has_coordinators = false;
   start_without_checks();
   const StoreImage quorum_store = cluster->get_store().get_image();
   StoreImage member_store;

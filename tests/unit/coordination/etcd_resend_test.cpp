@@ -1,4 +1,5 @@
 // When EtcdStore sends its requests, against scripted members on virtual time.
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -6,6 +7,7 @@
 
 #include "coordination/etcd_protocol.h"
 #include "coordination/etcd_store.h"
+#include "coordination/store_lease.h"
 #include "support/simulated_runtime.h"
 
 namespace wintrail {
@@ -185,6 +187,88 @@ TEST_F(EtcdResend, DoesNotRepeatARequestThatCannotSucceed) {
   members.write_error = {.status = 429, .body = R"({"code":8,"message":"etcdserver: mvcc: database space exceeded"})"};
   EXPECT_THAT(execute_write().get_error().message, testing::HasSubstr("database space exceeded"));
   EXPECT_EQ(members.count_writes(), 1);
+}
+
+// After roll_back_quorum, member "0" answers reads with the value "lost" and its old term, and applies no write.
+class DivergingMembers : public HttpClient {
+ public:
+  explicit DivergingMembers(Runtime& runtime) : runtime_(runtime) {}
+
+  Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) override {
+    const bool is_diverged = base_url == "0" && term_ != kFirstTerm;
+    const bool is_write = request.path == etcd::make_commit_probe().path;
+    write_count += is_write;
+    if (is_diverged ? is_write : is_quorum_silent) {
+      co_await sleep_for(runtime_, timeout);
+      co_return make_error(ErrorCode::kTimeout, "no response");
+    }
+    co_await sleep_for(runtime_, 1ms);
+    co_return HttpResponse{
+        .body = fmt::format(R"({{"header":{{"member_id":"1","raft_term":"{}"}},)"
+                            R"("responses":[{{"response_range":{{"kvs":[{{"key":"aw==","value":"{}"}}]}}}}]}})",
+                            is_diverged ? kFirstTerm : term_, absl::Base64Escape(is_diverged ? "lost" : "kept"))};
+  }
+
+  void roll_back_quorum() { term_ += etcd::kMinTermIncrement; }
+
+  bool is_quorum_silent = false;
+  int write_count = 0;
+
+ private:
+  static constexpr uint64_t kFirstTerm = 2;
+  Runtime& runtime_;
+  uint64_t term_ = kFirstTerm;
+};
+
+class DivergedMember : public testing::Test {
+ protected:
+  std::string read_value() {
+    const auto result = runtime.run_task(store.execute_transaction({.reads = {{"k"}}}, 3s));
+    return result ? result->reads.at(0).at(0).value : "error";
+  }
+
+  SimulatedRuntime runtime;
+  DivergingMembers members{runtime};
+  EtcdStore store{runtime, members, {{"0", "1", "2"}, ""}};
+};
+
+TEST_F(DivergedMember, DoesNotAnswerANewClient) {
+  members.roll_back_quorum();
+  EXPECT_EQ(read_value(), "kept");
+}
+
+TEST_F(DivergedMember, DoesNotAnswerAClientThatPreferredItBeforeTheRollback) {
+  ASSERT_EQ(read_value(), "kept");
+  runtime.run_for(kStoreLeaseTime);
+  members.roll_back_quorum();
+  EXPECT_EQ(read_value(), "kept");
+}
+
+TEST_F(DivergedMember, DoesNotAnswerWhenTheOthersAreSilent) {
+  members.roll_back_quorum();
+  (void)read_value();
+  members.is_quorum_silent = true;
+  EXPECT_EQ(read_value(), "error");
+}
+
+TEST_F(DivergedMember, IsNeverVerified) {
+  const auto verify_members = [this] {
+    (void)read_value();
+    (void)store.verify_members();
+    runtime.run_for(kStoreLeaseTime);
+    return store.verify_members();
+  };
+  EXPECT_TRUE(verify_members());
+  members.roll_back_quorum();
+  EXPECT_FALSE(verify_members());
+}
+
+TEST_F(DivergedMember, RegularPollsOfAHealthyStoreCostOneWrite) {
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(read_value(), "kept");
+    runtime.run_for(1s);
+  }
+  EXPECT_EQ(members.write_count, 1);
 }
 
 }  // namespace

@@ -6,10 +6,13 @@
 
 #include <boost/json/value.hpp>
 #include <filesystem>
+#include <fstream>
 
 #include "coordination/etcd_command.h"
 #include "coordination/etcd_protocol.h"
+#include "coordination/etcd_wal.h"
 #include "coordination/store_recovery.h"
+#include "disk/posix_file_system.h"
 #include "http/http_client.h"
 #include "net/socket.h"
 #include "support/simulated_store.h"
@@ -31,7 +34,6 @@ std::string describe_result(const TransactionResult& result) {
 class RealEtcd : public testing::Test {
  protected:
   void SetUp() override {
-    SupervisorOptions options{.name = "member", .data_directory = directory};
     {
       const Listener client_listener(loop, "127.0.0.1:0");
       const Listener peer_listener(loop, "127.0.0.1:0");
@@ -40,6 +42,10 @@ class RealEtcd : public testing::Test {
           fmt::format("127.0.0.1:{}", peer_listener.get_port());
     }
     endpoint = options.advertised_url = options.make_url(options.listen_address);
+    start_member();
+  }
+
+  void start_member() {
     etcd.emplace(make_etcd_command(options, {{"member=" + options.get_peer_url()}, "test"}));
     ASSERT_TRUE(loop.run_task(ensure_store_exists(loop, *http_client, {endpoint})));
     store.emplace(loop, *http_client, EtcdStoreOptions{{endpoint}});
@@ -70,6 +76,7 @@ class RealEtcd : public testing::Test {
 
   EventLoop loop;
   std::string directory = fmt::format("{}/wintrail-etcd-{:x}", testing::TempDir(), loop.draw_random());
+  SupervisorOptions options{.name = "member", .data_directory = directory};
   std::string endpoint;
   std::optional<ChildProcess> etcd;
   std::unique_ptr<HttpClient> http_client = make_http_client(loop);
@@ -134,6 +141,8 @@ TEST_F(RealEtcd, SerializesTransactionsThatDependOnEachOther) {
 }
 
 TEST_F(RealEtcd, KeepsReadsOffTheRaftLog) {
+  // A client trusts no read before it has seen a write applied.
+  execute_concurrently({{.puts = {{"a", "1"}}}});
   const uint64_t raft_index = get_raft_index();
   const auto results = execute_concurrently(std::vector<Transaction>(200, {.comparisons = {{"x"}}, .reads = {{"y"}}}));
   EXPECT_EQ(describe_result(results.back()), "not applied |");
@@ -169,6 +178,62 @@ TEST_F(RealEtcd, SeparatesKeyPrefixes) {
   EtcdStore other_store(loop, *http_client, {{endpoint}, "/other/"});
   EXPECT_EQ(describe_result(*loop.run_task(other_store.execute_transaction({.reads = {{"", "\xff"}}}, kTimeout))),
             "not applied |");
+}
+
+class RaftTerm : public RealEtcd {
+ protected:
+  static constexpr uint64_t kMinTerm = uint64_t{1} << 51;
+
+  void SetUp() override {
+    RealEtcd::SetUp();
+    ASSERT_TRUE(loop.run_task(store->execute_transaction({.puts = {{"key", "stored value"}}}, kTimeout)));
+    etcd.reset();
+  }
+
+  std::string get_segment_path() const { return get_wal_directory(options) + "/0000000000000000-0000000000000000.wal"; }
+  std::string read_segment() const { return read_whole_file(*make_posix_file_system(), get_segment_path()); }
+  void overwrite_segment(size_t offset, const std::string& bytes) const {
+    std::fstream(get_segment_path()).seekp(static_cast<std::streamoff>(offset)) << bytes;
+  }
+
+  void expect_start_after_term(uint64_t term) {
+    start_member();
+    EXPECT_EQ(describe_result(execute_concurrently({{.reads = {{"key"}}}}).front()), "not applied | key=stored value");
+    EXPECT_GT(store->get_statistics().raft_term, term);
+  }
+};
+
+// The terms have different lengths, so that the records have different padding.
+TEST_F(RaftTerm, MemberStartsWithTheRaisedTermAndItsData) {
+  for (uint64_t term = 4; term <= kMinTerm; term <<= 7) etcd::raise_raft_term(get_wal_directory(options), term, 100);
+  etcd::raise_raft_term(get_wal_directory(options), 0, 100);
+  expect_start_after_term(kMinTerm + 200);
+}
+
+TEST_F(RaftTerm, ReplacesATornRecord) {
+  overwrite_segment(etcd::parse_wal_segment(read_segment()).end_offset,
+                    std::string("\0\x10\0\0\0\0\0\0", 8) + std::string(1000, 'x'));
+  etcd::raise_raft_term(get_wal_directory(options), kMinTerm, 100);
+  expect_start_after_term(kMinTerm + 100);
+}
+
+TEST_F(RaftTerm, LeavesADamagedLogUnchanged) {
+  overwrite_segment(read_segment().find("stored value"), "S");
+  const std::string bytes = read_segment();
+  EXPECT_THROW(etcd::raise_raft_term(get_wal_directory(options), kMinTerm, 100), Failure);
+  EXPECT_TRUE(read_segment() == bytes);
+}
+
+TEST_F(RaftTerm, ContinuesTheChecksumOfALaterSegment) {
+  start_member();
+  for (int count = 0; count < 65; ++count) {
+    // The comparison fails, so that only the log grows.
+    execute_concurrently({{.comparisons = {{"key", std::string(1'000'000, 'x')}}, .deletions = {{"key"}}}});
+  }
+  etcd.reset();
+  ASSERT_EQ(etcd::parse_wal_segment(read_segment()).end_offset, read_segment().size());
+  etcd::raise_raft_term(get_wal_directory(options), kMinTerm, 100);
+  expect_start_after_term(kMinTerm + 100);
 }
 
 }  // namespace

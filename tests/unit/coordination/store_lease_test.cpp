@@ -121,5 +121,51 @@ TEST_F(StoreLeaseTest, DelayedCopiesOfOldHeartbeatsProveNothing) {
   EXPECT_FALSE(prove_incarnation());
 }
 
+class RaftStore : public KeyValueStore {
+ public:
+  explicit RaftStore(SimulatedRuntime& clock) : store_(clock) {}
+
+  Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) override {
+    return store_.execute_transaction(std::move(transaction), timeout);
+  }
+  uint64_t get_raft_term() const override { return term; }
+  bool verify_members() override { return are_members_verified; }
+
+  uint64_t term = 2;
+  bool are_members_verified = false;
+
+ private:
+  SimulatedStore store_;
+};
+
+class UnverifiedMember : public testing::Test {
+ protected:
+  UnverifiedMember() {
+    writers.spawn_task(coordinator.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/true));
+    clock.run_for(10s);
+  }
+
+  bool does_lease_survive_election() {
+    const StoreIncarnation incarnation = *coordinator.get_incarnation();
+    EXPECT_TRUE(clock.run_task(reader.prove_incarnation(incarnation)));
+    ++store.term;
+    return clock.run_task(reader.prove_incarnation(incarnation));
+  }
+
+  SimulatedRuntime clock{1};
+  RaftStore store{clock};
+  StoreLease coordinator{clock, store};
+  StoreLease reader{clock, store};
+  TaskScope writers;
+};
+
+TEST_F(UnverifiedMember, ElectionEndsTheIncarnationUntilEveryMemberHasAppliedAWrite) {
+  EXPECT_FALSE(does_lease_survive_election());
+  clock.run_for(2s);
+  store.are_members_verified = true;
+  clock.run_for(2s);
+  EXPECT_TRUE(does_lease_survive_election());
+}
+
 }  // namespace
 }  // namespace wintrail
