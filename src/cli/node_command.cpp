@@ -1,8 +1,10 @@
 // The flags of `wintrail node`, in the order of docs/configuration.md and docs/limits.md.
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
+#include "cli/background_log.h"
 #include "cli/commands.h"
 #include "common/units.h"
 #include "part/key_window.h"
@@ -123,9 +125,12 @@ void add_process_options(CLI::App& command, NodeOptions& options) {
 }
 
 ExitCode run_node(const NodeOptions& options) {
+  start_background_log();
+  absl::Cleanup flush_log = flush_background_log;
   Node node(options);
   node.run_until_shutdown();
   spdlog::info("stopped");
+  std::move(flush_log).Invoke();
   // The data on disk is consistent at every instant, and destruction would wait for running merges.
   std::quick_exit(0);
 }

@@ -155,7 +155,7 @@ def test_certificate_that_clients_would_reject_is_not_adopted(cluster, tmp_path,
     reload_process(cluster, "node-0")
     wait_until(lambda: cluster.read_log("node-0").count("of the store link") > store_reload_count, "it has reloaded")
     cluster.run_text_command("cluster", "refresh-credentials", "--config-dir", config)
-    assert defect in cluster.read_log("node-0")
+    wait_until(lambda: defect in cluster.read_log("node-0"), "the defect is logged")
     assert list_served_certificates(cluster, ["node-0"]) == expected
 
 

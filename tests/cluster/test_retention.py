@@ -20,7 +20,7 @@ def test_only_a_confirmed_command_shortens_the_retention(tmp_path):
         cluster.run_cluster_command("start", "node-0")
         cluster.wait_until_healthy()
         time.sleep(3)
-        assert "--retention 1s is ignored" in cluster.read_log("node-0")
+        wait_until(lambda: "--retention 1s is ignored" in cluster.read_log("node-0"), "the warning is logged")
         assert "retention 90d" in cluster.run_text_command("status").stdout
 
         for answer in ["", "n\n"]:
@@ -39,4 +39,5 @@ def test_only_a_confirmed_command_shortens_the_retention(tmp_path):
         wait_until(lambda: sum(cluster.read_metric("wintrail_expired_lines_total", name) for name in NODES) == 80,
                    "every line is counted as expired")
         assert cluster.export_lines("operated") == []
-        assert any("older than the retention of 1s" in cluster.read_log(name) for name in NODES)
+        wait_until(lambda: any("older than the retention of 1s" in cluster.read_log(name) for name in NODES),
+                   "the expiry is logged")
