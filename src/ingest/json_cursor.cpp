@@ -197,6 +197,19 @@ void JsonCursor::append_value(std::string& output, TextArena& arena) {
   output += first == '[' ? ']' : '}';
 }
 
+std::string_view JsonCursor::read_unparsed_container() {
+  const char* begin = text_ + *token_;
+  if (!consume_character('{') && !consume_character('[')) set_error();
+  for (size_t depth = 1; !is_at_end();) {
+    const char* token = text_ + *token_++;
+    if (*token == '{' || *token == '[') ++depth;
+    if (*token == '}' || *token == ']') --depth;
+    if (depth == 0) return {begin, token + 1};
+  }
+  set_error();
+  return {};
+}
+
 void JsonCursor::skip_value(TextArena& arena) {
   switch (peek_character()) {
     case '{':

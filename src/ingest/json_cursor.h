@@ -145,8 +145,9 @@ class JsonCursor {
       if (consume_null()) return;
       if (key == header_name && !std::exchange(has_header, true)) return read_header();
       has_array |= peek_character() == '[';
-      is_list_skipped |= key == list_name && !has_header;
-      key == list_name && !is_list_skipped ? read_list() : skip_value(arena);
+      if (key != list_name) return skip_value(arena);
+      is_list_skipped |= !has_header;
+      is_list_skipped ? void(read_unparsed_container()) : read_list();
     });
     if (has_array && !is_list_started && !is_list_skipped) throw_missing_member(list_name);
     if (!is_list_skipped) return;
@@ -173,6 +174,8 @@ class JsonCursor {
     if (peek_character() == '"') return read_string(arena);
     return is_at_non_finite_number() ? read_non_finite_number() : read_json_text(arena);
   }
+  // Returns the text of an object or array of any depth. Checks only that it closes as many containers as it opens.
+  std::string_view read_unparsed_container();
   void skip_value(TextArena& arena);
   // Reads a null, if that is the next value.
   bool consume_null() { return peek_character() == 'n' && !is_at_non_finite_number() && !read_literal().empty(); }

@@ -183,6 +183,7 @@ class JsonDecoder {
   }
 
   AnyValue read_container(bool is_map, TextArena& arena) {
+    if (containers_.is_at_max_depth()) return {cursor_.read_unparsed_container(), FieldType::kString};
     containers_.start_container(is_map);
     cursor_.visit_member("values", arena, [&] {
       cursor_.visit_elements([&] {

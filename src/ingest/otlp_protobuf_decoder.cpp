@@ -21,6 +21,10 @@ AnyValue read_container(std::string_view message, bool is_map, TextArena& arena,
   return containers.finish_container(arena);
 }
 
+AnyValue convert_bytes(std::string_view bytes, TextArena& arena) {
+  return {arena.store_text(absl::Base64Escape({bytes.data(), bytes.size()})), FieldType::kString};
+}
+
 AnyValue convert_double(double value, TextArena& arena) {
   if (std::isfinite(value)) return {arena.store_text(fmt::format("{}", value))};
   return {std::isnan(value) ? "NaN" : value > 0 ? "Infinity" : "-Infinity", FieldType::kString};
@@ -38,13 +42,13 @@ AnyValue read_any_value(std::string_view message, TextArena& arena, ContainerBui
       case make_fixed64_tag(4):
         return convert_double(reader.get_double(), arena);
       case make_bytes_tag(5):
-        return read_container(read_bytes(reader), false, arena, containers);
-      case make_bytes_tag(6):
-        return read_container(read_bytes(reader), true, arena, containers);
-      case make_bytes_tag(7): {
-        const std::string_view bytes = read_bytes(reader);
-        return {arena.store_text(absl::Base64Escape({bytes.data(), bytes.size()})), FieldType::kString};
+      case make_bytes_tag(6): {
+        if (containers.is_at_max_depth()) return convert_bytes(message, arena);
+        const bool is_map = reader.tag() == 6;
+        return read_container(read_bytes(reader), is_map, arena, containers);
       }
+      case make_bytes_tag(7):
+        return convert_bytes(read_bytes(reader), arena);
       default:
         break;
     }

@@ -51,12 +51,7 @@ void add_id_field(FieldList& list, std::string_view path, std::string_view id) {
 
 }  // namespace
 
-void ContainerBuilder::start_container(bool is_map) {
-  if (open_containers_.size() == kMaxValueDepth) {
-    throw_failure(ErrorCode::kBadRequest, "a value is nested deeper than {} levels", kMaxValueDepth);
-  }
-  open_containers_.emplace_back(is_map ? "{" : "[");
-}
+void ContainerBuilder::start_container(bool is_map) { open_containers_.emplace_back(is_map ? "{" : "["); }
 
 // An escape takes up to six bytes for one, so the size is checked as the text grows.
 void ContainerBuilder::append_string(std::string& text, std::string_view content) const {

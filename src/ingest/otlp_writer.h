@@ -20,7 +20,9 @@ class ContainerBuilder {
   // `sink` limits the size of the text.
   explicit ContainerBuilder(const RowSink& sink) : sink_(sink) {}
 
-  // Throws Failure(kBadRequest) beyond the nesting limit, which is low because each level copies the text below it.
+  // The limit is low because each level copies the text below it. Decoders keep a deeper container as a string, in the
+  // request's encoding, because an exporter drops the whole batch after an error.
+  bool is_at_max_depth() const { return open_containers_.size() == kMaxValueDepth; }
   void start_container(bool is_map);
   // An array ignores `key`.
   void add_element(std::string_view key, const AnyValue& value);

@@ -11,7 +11,11 @@ function createRetryingExporter(OTLPLogExporter) {
     const exporter = new OTLPLogExporter({ url: `${url}/v1/logs`, headers: { "Idempotency-Key": key } });
     exporter.export(logs, (result) => {
       exporter.shutdown();
-      if (result.code === 0 || [400, 413].includes(result.error?.code)) done(result);
+      const isInvalid = [400, 413].includes(result.error?.code);
+      const half = logs.length >> 1;
+      if (isInvalid && half > 0) {
+        send(logs.slice(0, half), (first) => send(logs.slice(half), (second) => done(first.code ? first : second)));
+      } else if (isInvalid || result.code === 0) done(result);
       else setTimeout(send, 2000, logs, done, key);
     });
   }
@@ -47,6 +51,15 @@ async function createWinstonShipper(json) {
     writeLine: (message) => logger.warn(message),
     close: () => new Promise((resolve) => transport.batcher.close(resolve)),
   };
+}
+
+async function createWinstonPipeShipper() {
+  const { createLogger, format, transports } = (await import("winston")).default;
+  const logger = createLogger({
+    format: format.combine(format.timestamp(), format.json()),
+    transports: [new transports.Console()],
+  });
+  return { writeLine: (message) => logger.warn(message, { service }), close: async () => logger.end() };
 }
 
 async function createPinoShipper() {
@@ -90,6 +103,7 @@ const shipperFactories = {
   otlp_retrying: () => createOtelShipper("@opentelemetry/exporter-logs-otlp-proto", true),
   winston_protobuf: () => createWinstonShipper(false),
   winston_json: () => createWinstonShipper(true),
+  winston_pipe: createWinstonPipeShipper,
   pino: createPinoShipper,
   pino_pipe: createPinoPipeShipper,
   elasticsearch: createElasticsearchShipper,
@@ -101,4 +115,5 @@ for (let index = 0; index < Number(lineCount); ++index) {
   shipper.writeLine(`line ${index}`, index);
   await sleep(2);
 }
+console.error("every line is written");
 await shipper.close();

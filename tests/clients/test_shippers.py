@@ -386,11 +386,11 @@ def start_shipper(client, url, service, line_count, **options):
 
 
 def test_documented_settings_outlast_an_outage(cluster):
-    clients = ["otlp_retrying", "elasticsearch_retrying", "pino_pipe"]
+    clients = ["otlp_retrying", "elasticsearch_retrying", "pino_pipe", "winston_pipe"]
     url = cluster.get_process("node-0")["url"]
     with refuse_inserts(cluster):
         processes = [start_shipper(client, url, client, LINE_COUNT, stdout=subprocess.PIPE) for client in clients]
-        processes.append(cluster.start_command("insert", stdin=processes[-1].stdout))
+        processes += [cluster.start_command("insert", stdin=process.stdout) for process in processes[-2:]]
         time.sleep(25)  # With their defaults, the clients give up within 10 s.
     for process in processes:
         with process:
@@ -431,3 +431,27 @@ def test_pino_loki_loses_nothing_after_a_refusal(cluster):
         assert proxy.refusal_count == 0
     with expect_known_bug():
         assert count_stored_lines(cluster, "unrepeated") == Counter([0])
+
+
+def ship_oversized_backlog(client, directory):
+    """Returns how often each line is stored."""
+    with LocalCluster(directory / "cluster", TOKEN_CLUSTER_BASE_PORT, ["--shards", "1"],
+                      ["--max-request-size", "4KiB"]) as cluster:
+        with refuse_inserts(cluster):
+            process = start_shipper(client, cluster.get_process("node-0")["url"], "backlog", LINE_COUNT,
+                                    stderr=subprocess.PIPE)
+            assert b"every line is written\n" in iter(process.stderr.readline, b"")
+        process.communicate(timeout=2 * TIMEOUT_SECONDS)
+        assert 'status="413"' in cluster.send_request("GET", "/metrics").body.decode()
+        return count_stored_lines(cluster, "backlog")
+
+
+def test_opentelemetry_wrapper_divides_an_oversized_backlog(tmp_path):
+    assert ship_oversized_backlog("otlp_retrying", tmp_path) == Counter(range(LINE_COUNT))
+
+
+@known_bug("winston-loki never divides its backlog")
+def test_winston_loki_divides_an_oversized_backlog(tmp_path):
+    line_counts = ship_oversized_backlog("winston_json", tmp_path)
+    with expect_known_bug():
+        assert line_counts == Counter(range(LINE_COUNT))

@@ -1,5 +1,6 @@
 """Irregular input is stored as it was sent, or refused with its cause."""
 
+import base64
 import bz2
 import gzip
 import json
@@ -288,6 +289,39 @@ def test_otlp_json_value_may_nest_32_maps(cluster):
     body = json.dumps({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]})
     cluster.send_request("POST", "/v1/logs", body, {"Content-Type": "application/json"}, service="nested")
     assert list_values(cluster, "nested") == ["deep"]
+
+
+def encode_protobuf_field(number, content):
+    size, header = len(content), [number << 3 | 2]
+    while size > 127:
+        header.append(size & 127 | 128)
+        size >>= 7
+    return bytes([*header, size]) + content
+
+
+@pytest.mark.parametrize("encoding", ["json", "x-protobuf"])
+@pytest.mark.parametrize("depth", [33, 5000])
+def test_deeper_otlp_value_is_kept_as_a_string(cluster, encoding, depth):
+    def nest_arrays(count):
+        if encoding == "json":
+            return '{"arrayValue":{"values":[' * count + '{"stringValue":"a}\\n"}' + "]}}" * count
+        value = encode_protobuf_field(1, b"leaf")
+        for _ in range(count):
+            value = encode_protobuf_field(5, encode_protobuf_field(1, value))
+        return value
+
+    if encoding == "json":
+        body = '{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":%s},{"body":{"stringValue":"b\\tc"}}]}]}]}'
+        body %= nest_arrays(depth)
+        expected_text = nest_arrays(depth - 32).removeprefix('{"arrayValue":')[:-1]
+    else:
+        records = b"".join(encode_protobuf_field(2, encode_protobuf_field(5, value))
+                           for value in (nest_arrays(depth), encode_protobuf_field(1, b"b\tc")))
+        body = encode_protobuf_field(1, encode_protobuf_field(2, records))
+        expected_text = base64.b64encode(nest_arrays(depth - 32)).decode()
+    service = f"nested-{encoding}-{depth}"
+    cluster.send_request("POST", "/v1/logs", body, {"Content-Type": f"application/{encoding}"}, service=service)
+    assert list_values(cluster, service) == ["[" * 32 + json.dumps(expected_text) + "]" * 32, "b\tc"]
 
 
 def test_response_with_many_warnings_is_small(cluster):

@@ -148,7 +148,8 @@ TEST(OtlpDecoder, LimitsNestingAndExpansion) {
   };
   std::string value;
   for (int depth = 0; depth < 1000; ++depth) value = encode_bytes(5, encode_bytes(1, value));
-  EXPECT_THAT(get_decode_error(make_request(encode_pair(1, "a", value), "")).message, HasSubstr("nested"));
+  EXPECT_THAT(format_rows(decode_request(make_request(encode_pair(1, "a", value), encode_bytes(2, "")))),
+              ElementsAre(HasSubstr("|a=" + std::string(32, '[') + '"')));
   std::string records;
   for (int count = 0; count < 1000; ++count) records += encode_bytes(2, "");
   EXPECT_EQ(
