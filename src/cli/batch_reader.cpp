@@ -67,6 +67,13 @@ size_t find_object_end(std::string_view text, size_t newline) {
 
 }  // namespace
 
+// A shorter batch would store lines again that the earlier run has stored.
+void BatchReader::throw_shorter_input_error(std::string_view earlier_run) const {
+  if (error_) throw Failure(*error_);
+  if (is_stop_requested()) throw_failure(ErrorCode::kInternal, "interrupted");
+  throw_failure(ErrorCode::kBadRequest, "{} is shorter than in {}", input_.get_name(), earlier_run);
+}
+
 size_t BatchReader::find_batch_size() {
   const auto end_offset = end_offsets_.upper_bound(taken_byte_count_);
   if (end_offset == end_offsets_.end()) {
@@ -75,12 +82,7 @@ size_t BatchReader::find_batch_size() {
                : find_full_batch_size();
   }
   const size_t remaining_bytes = *end_offset - taken_byte_count_;
-  if (is_at_end_ && buffer_.size() < remaining_bytes) {
-    // A shorter batch would store lines again that the earlier run has stored.
-    if (error_) return 0;
-    if (is_stop_requested()) throw_failure(ErrorCode::kInternal, "interrupted");
-    throw_failure(ErrorCode::kBadRequest, "{} is shorter than in the run that printed this key", input_.get_name());
-  }
+  if (is_at_end_ && buffer_.size() < remaining_bytes) throw_shorter_input_error("the run that printed this key");
   if (remaining_bytes > batch_bytes_) return std::min(find_full_batch_size(), remaining_bytes);
   return buffer_.size() >= remaining_bytes ? remaining_bytes : 0;
 }
@@ -92,7 +94,12 @@ std::optional<size_t> BatchReader::find_earlier_batch_size() {
     const LoggedBatch& earlier = *earlier_batches_.begin();
     if (earlier.start_offset != taken_byte_count_ || buffer_.find('\n') == std::string::npos) break;
     if (compute_first_line_checksum(buffer_) != earlier.first_line_checksum) continue;
-    if (buffer_.size() < earlier.byte_count && !is_at_end_) return 0;
+    if (buffer_.size() < earlier.byte_count) {
+      if (!is_at_end_) return 0;
+      const std::vector<uint32_t> checksums = compute_line_checksums(buffer_);
+      if (std::ranges::mismatch(checksums, earlier.line_checksums).in1 != checksums.end()) continue;
+      throw_shorter_input_error("an earlier run with this key");
+    }
     if (compute_checksum(std::string_view(buffer_).substr(0, earlier.byte_count)) == earlier.checksum) {
       return earlier.byte_count;
     }
@@ -131,6 +138,28 @@ size_t BatchReader::find_timed_batch_size() {
   return byte_count;
 }
 
+// Returns std::nullopt if a concurrent run has just cut a batch at this offset, which must be considered first.
+std::optional<LineBatch> BatchReader::try_take_batch(size_t byte_count, bool is_cut_by_time, bool is_repeated) {
+  std::optional<LoggedBatch> logged_batch;
+  if (batch_log_ && byte_count > 0 && !input_.is_regular_file()) {
+    const FileDescriptor lock = batch_log_->acquire_lock();
+    LoggedBatches new_batches = batch_log_->read_new_batches();
+    const bool is_cut = std::ranges::count(new_batches, taken_byte_count_, &LoggedBatch::start_offset) > 0;
+    earlier_batches_.merge(new_batches);
+    if (is_cut) return std::nullopt;
+    logged_batch = describe_batch(taken_byte_count_, std::string_view(buffer_).substr(0, byte_count));
+    if (!batch_log_->append_batch(*logged_batch)) {
+      logged_batch.reset();
+      batch_log_.reset();
+    }
+  }
+  // The earlier input may have ended here, within a line.
+  if (is_repeated) end_offsets_.insert(taken_byte_count_ + byte_count);
+  LineBatch batch = take_batch(byte_count, is_cut_by_time);
+  batch.logged_batch = std::move(logged_batch);
+  return batch;
+}
+
 LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   LineBatch batch{buffer_.substr(0, byte_count), next_line_number_, is_cut_by_time};
   buffer_.erase(0, byte_count);
@@ -159,12 +188,11 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
     const bool has_end_offset = end_offsets_.upper_bound(taken_byte_count_) != end_offsets_.end();
     const std::optional<size_t> earlier_size = has_end_offset ? std::nullopt : find_earlier_batch_size();
     const size_t byte_count = find_batch_size();
-    if (earlier_size > 0U) {
-      // The earlier input may have ended here, within a line.
-      end_offsets_.insert(taken_byte_count_ + *earlier_size);
-      return take_batch(*earlier_size, /*is_cut_by_time=*/*earlier_size != byte_count);
+    const bool is_repeated = earlier_size > 0U;
+    if (const size_t size = is_repeated ? *earlier_size : byte_count; size > 0) {
+      if (auto batch = try_take_batch(size, /*is_cut_by_time=*/size != byte_count, is_repeated)) return batch;
+      continue;
     }
-    if (byte_count > 0) return take_batch(byte_count, false);
     if (error_) throw Failure(*error_);
     if (is_at_end_) return std::nullopt;
 
@@ -180,14 +208,15 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
       old_size = buffer_.size();
       // The released lines may fill a batch, which a resumed run cuts by size.
       if (buffer_.size() > unflushed_size) continue;
-      return take_batch(find_timed_batch_size(), true);
+      if (auto batch = try_take_batch(find_timed_batch_size(), /*is_cut_by_time=*/true)) return batch;
+      continue;
     }
     try {
       read_input(std::min(remaining_time, kStopCheckInterval));
     } catch (const Failure& failure) {
       is_at_end_ = true;
       error_ = failure.get_error();
-      buffer_.resize(find_complete_size(buffer_));
+      buffer_.resize(input_.is_corrupt() ? 0 : find_complete_size(buffer_));
       scanned_byte_count_ = 0;
     }
   }

@@ -25,6 +25,8 @@ struct LineBatch {
   // In the decompressed input, after arrays have been split.
   uint64_t start_offset = 0;
   uint64_t end_offset = 0;
+  // Its record, if it was appended to a BatchLog.
+  std::optional<LoggedBatch> logged_batch;
 };
 
 class BatchReader {
@@ -46,8 +48,11 @@ class BatchReader {
     end_offsets_ = std::move(end_offsets);
     if (!end_offsets_.empty()) array_splitter_.set_is_array(end_offsets_.contains(kArrayMarker));
   }
-  // After the last of `end_offsets`, repeats those of `batches` that this input contains too.
-  void set_earlier_batches(LoggedBatches batches) { earlier_batches_ = std::move(batches); }
+  // After the last of `end_offsets`, repeats the batches of `batch_log` that this input contains too. Appends those of
+  // a pipe to it.
+  void set_batch_log(BatchLog batch_log) {
+    earlier_batches_ = batch_log_.emplace(std::move(batch_log)).read_new_batches();
+  }
   // Makes read_batch, also one that is waiting on another thread, return the lines that reach the pipe within
   // `timeout`, then end. It fails instead of returning an incomplete line.
   void stop_reading(Duration timeout = {}) { stop_time_ = std::chrono::steady_clock::now() + timeout; }
@@ -56,10 +61,12 @@ class BatchReader {
  private:
   bool is_stop_requested() const { return stop_time_.load() != kNoDeadline; }
   void read_input(Duration timeout);
+  [[noreturn]] void throw_shorter_input_error(std::string_view earlier_run) const;
   size_t find_batch_size();
   std::optional<size_t> find_earlier_batch_size();
   size_t find_full_batch_size();
   size_t find_timed_batch_size();
+  std::optional<LineBatch> try_take_batch(size_t byte_count, bool is_cut_by_time, bool is_repeated = false);
   LineBatch take_batch(size_t byte_count, bool is_cut_by_time);
 
   InputStream input_;
@@ -72,6 +79,7 @@ class BatchReader {
   uint64_t taken_byte_count_ = 0;
   bool are_cuts_repeatable_ = false;
   std::set<uint64_t> end_offsets_;
+  std::optional<BatchLog> batch_log_;
   LoggedBatches earlier_batches_;
   // The start of the line or object inside which an earlier run's input ended. The next batch repeats it.
   std::string fragment_;

@@ -114,6 +114,11 @@ uint64_t InputStream::count_unread_bytes() const {
   return ioctl(descriptor_.get(), FIONREAD, &byte_count) == 0 ? static_cast<uint64_t>(std::max(byte_count, 0)) : 0;
 }
 
+bool InputStream::has_ended() const {
+  pollfd request{.fd = descriptor_.get(), .events = POLLRDHUP};
+  return is_at_end_ || (poll(&request, 1, 0) > 0 && count_unread_bytes() == 0);
+}
+
 // Returns false if it needs more input.
 bool InputStream::detect_format() {
   if (input_.starts_with("\xff\xfe") || input_.starts_with("\xfe\xff")) {
@@ -132,10 +137,33 @@ void InputStream::refuse_binary_format(std::string_view first_bytes) const {
   }
 }
 
+// The checksum follows the data. A truncated file passes, because its bytes are right as far as they go.
+void InputStream::verify_compressed_file() {
+  const std::string first_bytes = input_;
+  const off_t offset = lseek(descriptor_.get(), 0, SEEK_CUR);
+  const Status status = capture_failure([this] {
+    for (std::string output; append_decoded_bytes(output, 0s);) output.clear();
+  });
+  if (is_corrupt_) status.throw_if_error();
+  if (lseek(descriptor_.get(), offset, SEEK_SET) < 0) {
+    throw_failure(ErrorCode::kBadRequest, "cannot rewind {}: {}", name_, std::strerror(errno));
+  }
+  input_ = first_bytes;
+  read_byte_count_ = input_.size();
+  is_at_end_ = has_output_ = has_pending_output_ = false;
+  detect_format();
+}
+
 bool InputStream::append_bytes(std::string& output, Duration timeout) {
-  if (!is_format_known_ || (input_.empty() && !has_pending_output_)) read_input(timeout);
-  is_format_known_ = is_format_known_ || detect_format();
-  if (!is_format_known_) return true;
+  if (is_format_known_) return append_decoded_bytes(output, timeout);
+  read_input(timeout);
+  is_format_known_ = detect_format();
+  if (decompressor_ && is_regular_file_) verify_compressed_file();
+  return !is_format_known_ || append_decoded_bytes(output, 0s);
+}
+
+bool InputStream::append_decoded_bytes(std::string& output, Duration timeout) {
+  if (input_.empty() && !has_pending_output_) read_input(timeout);
   if (input_.empty() && !has_pending_output_) {
     if (is_at_end_ && decompressor_ && !decompressor_->is_between_frames()) {
       throw_failure(ErrorCode::kBadRequest, "{} is truncated: its compressed data ends early", name_);
@@ -152,7 +180,8 @@ bool InputStream::append_bytes(std::string& output, Duration timeout) {
   std::string_view remainder = input_;
   const Result<size_t> byte_count = decompressor_->decompress_bytes(remainder, std::span(output).subspan(old_size));
   output.resize(old_size + (byte_count ? *byte_count : 0));
-  if (!byte_count)
+  is_corrupt_ = !byte_count;
+  if (is_corrupt_)
     throw_failure(ErrorCode::kBadRequest, "cannot decompress {}: {}", name_, byte_count.get_error().message);
   if (*byte_count > 0 && !std::exchange(has_output_, true))
     refuse_binary_format(std::string_view(output).substr(old_size));

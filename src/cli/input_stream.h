@@ -20,7 +20,12 @@ class InputStream {
   ~InputStream();
 
   // Appends at most a few hundred kilobytes, or nothing if no input arrives within `timeout`. Returns false at the end.
+  // A compressed regular file is checked whole before its first byte is returned.
   bool append_bytes(std::string& output, Duration timeout);
+  // Decompression has failed, other than by a truncation, so the bytes that were returned may be wrong.
+  bool is_corrupt() const { return is_corrupt_; }
+  // True if nothing is left to read, and a pipe has no writer.
+  bool has_ended() const;
 
   // The bytes that a pipe holds, before decompression.
   uint64_t count_unread_bytes() const;
@@ -37,6 +42,8 @@ class InputStream {
  private:
   void read_input(Duration timeout);
   bool detect_format();
+  void verify_compressed_file();
+  bool append_decoded_bytes(std::string& output, Duration timeout);
   void refuse_binary_format(std::string_view first_bytes) const;
 
   std::string name_;
@@ -46,6 +53,7 @@ class InputStream {
   uint64_t read_byte_count_ = 0;
   bool is_at_end_ = false;
   bool is_format_known_ = false;
+  bool is_corrupt_ = false;
   bool has_output_ = false;  // Of the decompressor.
   // The decompressor filled its output, so it may hold more without further input.
   bool has_pending_output_ = false;

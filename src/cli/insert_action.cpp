@@ -102,7 +102,7 @@ class Uploader {
     if (!options_.idempotency_key.empty()) {
       reader->make_cuts_repeatable(key_.end_offsets[input_index]);
       BatchLog batch_log(fmt::format("{}/{}/{}", key_.base, input_index, options_.batch_bytes), loop_.draw_random());
-      reader->set_earlier_batches(batch_log.read_batches());
+      reader->set_batch_log(batch_log);
       if (!reader->get_input().is_regular_file()) batch_logs_.emplace(input_index, std::move(batch_log));
     }
     const uint64_t earlier_input_bytes = read_input_bytes_;
@@ -113,7 +113,7 @@ class Uploader {
       }
       Result<std::optional<LineBatch>> batch = co_await run_work(loop_, WorkClass::kDecode, read_batch);
       if (!batch) co_return record_error(batch.get_error());
-      if (!*batch) co_return;
+      if (!*batch) co_return co_await check_input_end(reader->get_input());
       read_input_bytes_ = earlier_input_bytes + reader->get_input().get_read_byte_count();
       if ((*batch)->body.empty()) continue;
 
@@ -125,31 +125,31 @@ class Uploader {
         is_concurrent = *co_await run_work(loop_, WorkClass::kDecode, check_timestamps);
       }
       co_await limit_uploads(is_concurrent ? options_.concurrency - 1 : 0);
-      if (error_) co_return;
+      if (error_) co_return cancel_logged_batch(input_index, **batch);
       record_cut(input_index, **batch);
-      const LoggedBatch logged_batch = log_batch(input_index, **batch);
-      uploads_.spawn_task(
-          upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), logged_batch, is_json));
+      uploads_.spawn_task(upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), is_json));
     }
   }
 
-  LoggedBatch log_batch(size_t input_index, const LineBatch& batch) {
-    const auto batch_log = batch_logs_.find(input_index);
-    if (batch_log == batch_logs_.end()) return {};
-    // The body may start with a repeated part of a line.
-    const auto input_bytes =
-        std::string_view(batch.body).substr(batch.body.size() - (batch.end_offset - batch.start_offset));
-    const LoggedBatch logged_batch = describe_batch(batch.start_offset, input_bytes);
-    if (!batch_log->second.append_batch(logged_batch)) {
+  // A pipe that is still open after --stop-timeout may have more lines.
+  Task<> check_input_end(const InputStream& input) {
+    if (input.has_ended()) co_return;
+    co_await limit_uploads(0);
+    record_error(make_error(ErrorCode::kInternal, "interrupted before the end of {}", input.get_name()));
+  }
+
+  // For a batch that was not stored. Only the last one can end within a line, and a stored batch may follow another.
+  void cancel_logged_batch(size_t input_index, const LineBatch& batch) {
+    if (batch.is_last && batch.logged_batch) batch_logs_.at(input_index).append_refusal(*batch.logged_batch);
+  }
+
+  void record_cut(size_t input_index, const LineBatch& batch) {
+    if (const auto batch_log = batch_logs_.find(input_index); batch_log != batch_logs_.end() && !batch.logged_batch) {
       print_diagnostic(
           fmt::format("warning: cannot write to {}, so only the key that a failure prints can resume this run",
                       batch_log->second.get_directory().string()));
       batch_logs_.erase(batch_log);
     }
-    return logged_batch;
-  }
-
-  void record_cut(size_t input_index, const LineBatch& batch) {
     if (batch.is_cut_by_time) ++timed_cut_count_;
     if (batch.has_split_array) key_.end_offsets[input_index].insert(BatchReader::kArrayMarker);
     if (timed_cut_count_ > kMaxResumableTimedCuts) return;
@@ -165,8 +165,8 @@ class Uploader {
   }
 
   // A resumed run need not repeat a batch that was refused, and that may end inside a line of a growing input.
-  void forget_last_cut(size_t input_index, const LineBatch& batch, const LoggedBatch& logged_batch) {
-    if (batch_logs_.contains(input_index)) batch_logs_.at(input_index).append_refusal(logged_batch);
+  void forget_last_cut(size_t input_index, const LineBatch& batch) {
+    cancel_logged_batch(input_index, batch);
     last_offsets_[input_index] = batch.start_offset;
     if (batch.start_offset == 0) last_offsets_.erase(input_index);
   }
@@ -190,8 +190,7 @@ class Uploader {
     return request;
   }
 
-  Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, LoggedBatch logged_batch,
-                        bool is_json) {
+  Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, bool is_json) {
     ++upload_count_;
     HttpRequest request = make_request(input_index, batch.first_line_number, is_json);
     const size_t byte_count = batch.body.size();
@@ -211,7 +210,7 @@ class Uploader {
       report_progress();
     } catch (const Failure& failure) {
       Error error = failure.get_error();
-      if (batch.is_last && !error.is_outcome_unknown) forget_last_cut(input_index, batch, logged_batch);
+      if (batch.is_last && !error.is_outcome_unknown) forget_last_cut(input_index, batch);
       error.message = fmt::format("the batch at {}:{} {}: {}", input_name, batch.first_line_number,
                                   error.is_outcome_unknown ? "may not be stored" : "was not stored", error.message);
       record_error(error);

@@ -84,7 +84,7 @@ struct BodyDecoder {
     sink.start_batch(router, request, arrival_time_ns, max_row_bytes);
     context.cursor.reset_non_finite_numbers(/*are_accepted=*/!sink.writes_version_1());
     context.may_repair = may_repair && !sink.writes_version_1();
-    context.has_repaired = false;
+    context.has_repaired = context.has_json_as_text = false;
     decode_body(body, request, context);
 
     DecodedBatch batch{.pieces = sink.finish_pieces(), .body_bytes = body.size()};
@@ -93,6 +93,7 @@ struct BodyDecoder {
     // Version 1 takes a line with NaN for text.
     if (context.cursor.has_read_non_finite_number()) key_context += "\xff";
     if (context.has_repaired) key_context += "\xfe";
+    if (context.has_json_as_text && !sink.writes_version_1()) key_context += "\xfd";
     batch.content_hash = compute_batch_key(key_context, body);
     batch.report = std::move(sink.get_report());
     batch.sampled_service_hashes = sink.take_sampled_service_hashes();

@@ -20,6 +20,8 @@ struct DecodeContext {
   // A repair reads events from an array or an indented object that earlier releases store as text.
   bool may_repair = true;
   bool has_repaired = false;
+  // The body is BodyFormat::kText, and may give other rows as kLines.
+  bool has_json_as_text = false;
 };
 
 void decode_lines(std::string_view body, const InsertRequest& request, DecodeContext& context);

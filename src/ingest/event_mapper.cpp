@@ -88,7 +88,6 @@ constexpr std::array<FieldAlias, 4> kCustomAliases = {
 // Under a name such as "time" or "date", a bare day or a time before March 1973 is other data. So is a number that is
 // not between 2000 and a year from now: 250000000 is far more often a duration in nanoseconds than a second in 1977.
 constexpr size_t kDateLength = 10;
-constexpr int64_t kMinPlausibleTimeNs = 100'000'000'000'000'000;
 constexpr int64_t kMinPlausibleEpochNs = 946'684'800'000'000'000;
 constexpr int64_t kYearNs = int64_t{366} * 86'400'000'000'000;
 

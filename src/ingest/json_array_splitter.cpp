@@ -12,6 +12,8 @@ namespace wintrail {
 namespace {
 
 constexpr size_t kMaxHeldBytes = size_t{1} << 20;
+// A longer line exceeds the limit of a request.
+constexpr size_t kMaxHeldLineBytes = size_t{64} << 20;
 
 bool ends_like_array(std::string_view text) {
   text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
@@ -31,15 +33,47 @@ bool may_continue_array(std::string_view text, bool starts_on_own_line) {
 }  // namespace
 
 void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool is_at_end) {
-  if (state_ == State::kPassing) return;
+  if (state_ == State::kPassing && !is_confirmed_) return;
   const std::string input = buffer.substr(offset);
   buffer.resize(offset);
+  const std::string_view rest = rewrite_arrays(input, is_at_end, buffer);
+  if (!is_confirmed_) {
+    buffer += rest;
+  } else if (state_ == State::kPassing) {
+    rewrite_lines(rest, is_at_end, buffer);
+  }
+}
+
+// More pages may follow another line, such as `null`. So may text, so only a whole line of objects is taken for one.
+void JsonArraySplitter::rewrite_lines(std::string_view input, bool is_at_end, std::string& output) {
+  const auto release_line = [&] {
+    JsonArraySplitter splitter;
+    std::string lines;
+    const auto rest = capture_failure([&] { return splitter.rewrite_arrays(held_text_, /*is_at_end=*/true, lines); });
+    const bool is_page = rest && rest->empty() && splitter.is_confirmed_ && splitter.are_elements_regular_;
+    output += is_page ? lines : held_text_;
+    held_text_.clear();
+  };
+  while (!input.empty()) {
+    const std::string_view part = input.substr(0, std::min(input.find('\n'), input.size()) + 1);
+    input.remove_prefix(part.size());
+    (!held_text_.empty() || (is_at_line_start_ && part.starts_with('[')) ? held_text_ : output) += part;
+    is_at_line_start_ = part.ends_with('\n');
+    if (held_text_.size() > kMaxHeldLineBytes) output += std::exchange(held_text_, {});
+    if (is_at_line_start_ && !held_text_.empty()) release_line();
+  }
+  if (is_at_end) release_line();
+}
+
+std::string_view JsonArraySplitter::rewrite_arrays(std::string_view input, bool is_at_end, std::string& buffer) {
   for (size_t index = 0; index < input.size(); ++index) {
-    if (state_ == State::kPassing) return void(buffer.append(input, index));
+    if (state_ == State::kPassing) return input.substr(index);
     const char character = input[index];
     if (!is_array_confirmed() || state_ == State::kBeforeArray) held_text_ += character;
     if (state_ == State::kBeforeArray) {
       match_array_start(character, buffer);
+    } else if (state_ == State::kInNullPage) {
+      continue_null_page(buffer);
     } else if (state_ == State::kAfterFault) {
       continue_after_fault(buffer);
     } else {
@@ -48,6 +82,7 @@ void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool 
     line_number_ += character == '\n' ? 1 : 0;
   }
   if (is_at_end && state_ != State::kPassing) finish_input(buffer);
+  return {};
 }
 
 void JsonArraySplitter::continue_array(char character, std::string& output) {
@@ -87,7 +122,18 @@ void JsonArraySplitter::continue_after_fault(std::string& output) {
   pass_held_text(output);
 }
 
+// Go encodes an empty page as null.
+void JsonArraySplitter::continue_null_page(std::string& output, bool is_at_end) {
+  const std::string line = held_text_.substr(held_text_.rfind("\nn") + 1);
+  if (line == "null\n" || line == "null\r" || (line == "null" && is_at_end)) {
+    confirm_array(output);
+    held_text_ = line;
+  }
+  if (is_at_end || !std::string_view("null").starts_with(line)) pass_held_text(output);
+}
+
 void JsonArraySplitter::finish_input(std::string& output) {
+  if (state_ == State::kInNullPage) return continue_null_page(output, /*is_at_end=*/true);
   if (state_ != State::kBeforeArray && has_object_) {
     const bool has_fault = is_malformed_ || state_ == State::kAfterFault;
     if (has_fault && (is_confirmed_ || ends_like_array(held_text_))) throw_syntax_error();
@@ -96,8 +142,9 @@ void JsonArraySplitter::finish_input(std::string& output) {
     }
   }
   flush_closed_array(output);
-  // A last empty array has no newline that would discard it.
-  if (is_confirmed_ && !is_opened_ && held_text_.find_first_not_of("[] \t\r") == std::string::npos) held_text_.clear();
+  // Only empty arrays and whitespace can be left then.
+  const bool is_between_arrays = state_ == State::kBeforeArray && !is_opened_;
+  if (is_between_arrays && (is_confirmed_ || held_text_.find(']') != std::string::npos)) confirm_array(output);
   pass_held_text(output);
 }
 
@@ -110,7 +157,7 @@ void JsonArraySplitter::throw_syntax_error() const {
 
 void JsonArraySplitter::flush_held_input(std::string& buffer) {
   if (state_ == State::kBeforeArray) return flush_closed_array(buffer);
-  if (state_ == State::kPassing || is_confirmed_ || !has_object_) return;
+  if (state_ == State::kPassing || state_ == State::kInNullPage || is_confirmed_ || !has_object_) return;
   // Text pauses between its lines.
   const bool is_between_lines = held_text_.ends_with('\n');
   if (state_ == State::kAfterFault || (is_malformed_ && !starts_on_own_line_)) {
@@ -138,12 +185,19 @@ void JsonArraySplitter::confirm_array(std::string& output) {
 }
 
 void JsonArraySplitter::pass_held_text(std::string& output) {
+  is_at_line_start_ = held_text_.ends_with('\n');
   output += std::exchange(held_text_, {});
   state_ = State::kPassing;
 }
 
 void JsonArraySplitter::match_array_start(char character, std::string& output) {
   starts_on_own_line_ |= character == '\n' && is_opened_;
+  // One line with an array may start a text. A second line of JSON shows that it is a page.
+  if (are_elements_regular_ && !is_opened_ && !held_lines_.empty()) {
+    if (held_text_.ends_with("\nn")) return void(state_ = State::kInNullPage);
+    has_page_line_ |= character == '\n';
+    if (held_text_.ends_with("\n{") || (character == '\n' && has_second_page_)) flush_closed_array(output);
+  }
   if (is_opened_ && character == ']') {
     is_opened_ = false;  // An empty array decides nothing.
   } else if (is_opened_ && !absl::ascii_isspace(character)) {
@@ -152,6 +206,7 @@ void JsonArraySplitter::match_array_start(char character, std::string& output) {
     continue_array(character, output);
   } else if (character == '[') {
     is_opened_ = true;
+    has_second_page_ = has_page_line_;
   } else if (!absl::ascii_isspace(character) && !kByteOrderMark.starts_with(held_text_)) {
     pass_held_text(output);
   } else if (character == '\n' && is_confirmed_ && !is_opened_) {
@@ -164,6 +219,7 @@ void JsonArraySplitter::match_array_start(char character, std::string& output) {
 
 void JsonArraySplitter::end_element(char separator) {
   held_lines_ += '\n';
+  are_elements_regular_ &= outer_bracket_ == '{' && !is_malformed_;
   has_bare_text_ &= outer_bracket_ == 0;
   is_after_value_ = is_malformed_ = false;
   outer_bracket_ = 0;

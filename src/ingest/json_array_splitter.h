@@ -24,11 +24,24 @@ class JsonArraySplitter {
 
  private:
   // kAfterFault follows a syntax error. The rest of the input tells whether it is text or a broken array.
-  enum class State : uint8_t { kBeforeArray, kInArray, kInLiteral, kInString, kInEscape, kAfterFault, kPassing };
+  enum class State : uint8_t {
+    kBeforeArray,
+    kInArray,
+    kInLiteral,
+    kInString,
+    kInEscape,
+    kInNullPage,
+    kAfterFault,
+    kPassing
+  };
 
   bool is_array_confirmed() const { return is_confirmed_ && has_object_; }
+  // Returns the rest of `input` from where the state is kPassing.
+  std::string_view rewrite_arrays(std::string_view input, bool is_at_end, std::string& buffer);
+  void rewrite_lines(std::string_view input, bool is_at_end, std::string& output);
   void continue_array(char character, std::string& output);
   void continue_after_fault(std::string& output);
+  void continue_null_page(std::string& output, bool is_at_end = false);
   void flush_closed_array(std::string& buffer);
   void finish_input(std::string& output);
   [[noreturn]] void throw_syntax_error() const;
@@ -66,6 +79,12 @@ class JsonArraySplitter {
   bool may_end_element_ = false;
   // Words have followed the last bracketed element, so that the input may be text.
   bool has_bare_text_ = false;
+  // Every finished element is a well-formed object, unlike in a shortened array such as [{"a":1},...].
+  bool are_elements_regular_ = true;
+  // A line has ended after a closed array, and another array has started since.
+  bool has_page_line_ = false;
+  bool has_second_page_ = false;
+  bool is_at_line_start_ = false;  // In kPassing.
   bool is_after_value_ = false;
   bool starts_on_own_line_ = false;
   bool spans_lines_ = false;

@@ -11,9 +11,8 @@ namespace {
 
 constexpr std::string_view kWhitespace = " \t\r\n";
 
-// Vector's and Fluent Bit's JSON encodings send one array of objects. Returns false, with no row added, for any other
-// body.
-bool decode_event_array(std::string_view body, EventMapper& mapper, DecodeContext& context) {
+// Vector's and Fluent Bit's JSON encodings send one array of objects. If `body` is one, the cursor is at its start.
+bool index_event_array(std::string_view body, DecodeContext& context) {
   if (body.starts_with(kByteOrderMark)) body.remove_prefix(kByteOrderMark.size());
   const size_t start = body.find_first_not_of(kWhitespace);
   if (start == std::string_view::npos || body[start] != '[') return false;
@@ -31,13 +30,16 @@ bool decode_event_array(std::string_view body, EventMapper& mapper, DecodeContex
   if (cursor.get_error() != JsonError::kNone || !cursor.is_at_end()) return false;
 
   cursor.restore_checkpoint(checkpoint);
+  return true;
+}
+
+void decode_event_array(EventMapper& mapper, JsonCursor& cursor, FieldList& event) {
   uint64_t event_number = 0;
   cursor.visit_elements([&] {
     event.clear_fields();
     event.read_event(cursor);
     mapper.add_event(event, ++event_number);
   });
-  return true;
 }
 
 // Returns padded lines, or std::nullopt if `body` is not an array of objects.
@@ -62,7 +64,12 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
   if (request.may_be_array) refuse_binary_body(body);
   const bool expects_json = request.format == BodyFormat::kLines;
   EventMapper mapper(request.parameters, context.sink);
-  if (expects_json && decode_event_array(body, mapper, context)) return;
+  if (index_event_array(body, context)) {
+    if (expects_json) return decode_event_array(mapper, context.cursor, context.row_fields);
+    context.has_json_as_text = true;
+  }
+  // Only a number that becomes a field may change the key.
+  if (!expects_json) context.cursor.reset_non_finite_numbers(/*are_accepted=*/!context.sink.writes_version_1());
   // An array with an irregular element is read as NDJSON, so that the other elements are not affected.
   const std::optional<std::string> array_lines =
       expects_json && request.may_be_array && context.may_repair ? split_array(body) : std::nullopt;
@@ -79,6 +86,7 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
       continue;
     }
     mapper.add_text(reader.get_line());
+    context.has_json_as_text |= !expects_json && reader.get_line() == "{";
     if (expects_json) reader.warn_about_text_line();
   }
   context.has_repaired |= reader.has_repaired_object();

@@ -85,7 +85,12 @@ bool LineReader::read_indexed_object(FieldList& event, std::string_view text) {
 }
 
 bool LineReader::read_multiline_object(FieldList& event, bool may_repair) {
-  if (line_ != "{" || line_.data() < multiline_search_end_) return false;
+  if (line_ != "{") return false;
+  // Of the objects that a failed search has passed, only the last can end where that search did.
+  const bool follows_truncated_object = line_.data() < multiline_search_end_;
+  if (follows_truncated_object && (!may_repair || line_.data() != last_searched_brace_)) {
+    return false;
+  }
   const std::string_view remainder(line_.begin(), end_);
   const size_t closing_offset = remainder.find("\n}");
   multiline_search_end_ = closing_offset == std::string_view::npos
@@ -97,7 +102,11 @@ bool LineReader::read_multiline_object(FieldList& event, bool may_repair) {
   if (!is_valid && !may_repair) return false;
   has_repaired_object_ |= !is_valid;
   if (!is_valid) repaired_line_ = repair_utf8(text, kBodyPadding);
-  if (!read_indexed_object(event, is_valid ? text : repaired_line_)) return false;
+  if (!read_indexed_object(event, is_valid ? text : repaired_line_)) {
+    last_searched_brace_ = text.data() + (text.rfind("\n{") + 1);
+    return false;
+  }
+  has_repaired_object_ |= follows_truncated_object;
   next_line_number_ += std::ranges::count(text, '\n');
   next_ = text.end() == end_ ? end_ : text.end() + 1;
   line_ = content_ = text;

@@ -36,7 +36,7 @@ class LineReader {
   bool read_object(FieldList& event);
   // The same for an indented object whose braces are on lines of their own. On success it is the current line.
   bool read_multiline_object(FieldList& event, bool may_repair);
-  // True once read_multiline_object has replaced invalid UTF-8.
+  // True once read_multiline_object has replaced invalid UTF-8, or has read the object after a truncated one.
   bool has_repaired_object() const { return has_repaired_object_; }
   // Reports why the last read_object failed.
   void warn_about_text_line() const;
@@ -53,8 +53,9 @@ class LineReader {
   char terminator_;
   const char* chunk_end_ = nullptr;
   bool is_chunk_valid_utf8_ = false;
-  // Multi-line objects that start before this address are not tried, so that no byte is searched twice.
+  // Multi-line objects that start before this address are not tried, except the last, so that the time is linear.
   const char* multiline_search_end_;
+  const char* last_searched_brace_ = nullptr;
   std::string_view line_;
   std::string_view content_;  // line_ from its first character that is not whitespace.
   uint64_t line_number_ = 0;

@@ -10,6 +10,9 @@
 
 namespace wintrail {
 
+// An earlier time, before March 1973, is more likely a duration, or from a clock that was never set.
+inline constexpr int64_t kMinPlausibleTimeNs = 100'000'000'000'000'000;
+
 class RetryEvidence {
  public:
   // Replicas of one scheduled job can log a few lines in the same milliseconds, but not this many.
@@ -17,6 +20,7 @@ class RetryEvidence {
 
   // For a row's own timestamp, not an arrival time.
   void add_timestamp(int64_t timestamp_ns) {
+    is_every_row_dated_ &= timestamp_ns >= kMinPlausibleTimeNs;
     if (!timestamps_.is_full() && timestamp_ns % 1'000'000'000 != 0) timestamps_.add_value(timestamp_ns);
   }
   // For a row that gets its arrival time.

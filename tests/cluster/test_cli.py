@@ -94,7 +94,7 @@ def test_slow_pipe_is_stored_before_it_ends_and_tail_follows_across_a_node_failu
                 cluster.kill_processes("node-0")
         wait_until(lambda: output_path.read_bytes().count(b"\n") >= 7, "tail prints every line")
         insert.send_signal(signal.SIGINT)
-        assert insert.wait(TIMEOUT_SECONDS) == 0
+        assert insert.wait(TIMEOUT_SECONDS) == 1  # The pipe is still open.
         assert [json.loads(line)["index"] for line in output_path.read_text().splitlines()] == list(range(7))
         assert list_indexes(cluster.export_lines("piped")) == list(range(7))
 
@@ -191,7 +191,7 @@ def test_signal_stores_the_lines_of_an_open_pipe_before_the_flush_interval(clust
             process.stdin.write(make_lines("signalled", 5000) + b"\n" * 2_000_000)
             process.stdin.flush()
             process.send_signal(signal.SIGTERM)
-            assert process.wait(TIMEOUT_SECONDS) == 0
+            assert process.wait(TIMEOUT_SECONDS) == 1  # The pipe is still open.
         finally:
             process.kill()
     assert list_indexes(cluster.export_lines("signalled")) == list(range(5000))

@@ -185,6 +185,7 @@ def test_lines_in_brackets_that_contain_an_object_are_unchanged(cluster, line):
 def test_empty_array_is_skipped_among_arrays_and_kept_in_text(cluster):
     for service, body, expected in (("pages", b'[]\n[{"msg":"a"},{"msg":"b"}]\n[ ]\n[{"msg":"c"}]\n[]\n', list("abc")),
                                     ("last-page", b'[{"msg":"a"}][{"msg":"b"}][]', list("ab")),
+                                    ("empty-page", b"[]", []), ("empty-pages", b"[]\r\n[\n]\n", []),
                                     ("no-pages", b"[]\n[] text\n", ["[]", "[] text"])):
         cluster.run_command("insert", "--service", service, stdin=body)
         cluster.send_request("POST", "/api/v1/insert", body, service=service)
@@ -363,6 +364,18 @@ def test_signal_fails_the_command_if_input_remains(cluster, tmp_path, service, s
     assert list_values(cluster, service) == ["first"]
 
 
+def test_signal_fails_the_command_if_its_pipe_stays_open(cluster):
+    with cluster.start_command("insert", "--service", "open-pipe", "--stop-timeout", "10ms", stdin=subprocess.PIPE,
+                               stderr=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(b"first\n")
+        wait_until(lambda: cluster.export_lines("open-pipe"), "the first line is stored")
+        process.send_signal(signal.SIGTERM)
+        assert process.wait(TIMEOUT_SECONDS) == 1
+        key = re.search(r"with --idempotency-key (.+)", process.stderr.read().decode())[1]
+    cluster.run_command("insert", "--service", "open-pipe", "--idempotency-key", key, stdin=b"first\nsecond\n")
+    assert list_values(cluster, "open-pipe") == ["first", "second"]
+
+
 def test_lines_that_a_producer_logs_after_the_signal_are_stored(cluster):
     with cluster.start_command("insert", "--service", "draining", "--stop-timeout", "1h", stdin=subprocess.PIPE,
                                bufsize=0) as process:
@@ -463,6 +476,29 @@ def test_two_runs_with_one_key_store_a_pipe_without_a_final_newline_once(cluster
     insert_chunks_under_key(cluster, "unended", [body[:len(body) // 2], body[len(body) // 2:]], [6, 6])
     cluster.run_command("insert", "--idempotency-key", "unended", stdin=make_lines("unended", 8))
     assert list_values(cluster, "unended", "index") == list(range(8))
+
+
+def test_second_run_with_a_prefix_of_the_pipe_stores_nothing(cluster):
+    arguments = ["insert", "--idempotency-key", "shorter", "--flush-interval", "1h"]
+    cluster.run_command(*arguments, stdin=make_lines("shorter", 100))
+    refusal = cluster.run_command(*arguments, stdin=make_lines("shorter", 40), expected_exit_code=2)
+    assert b"is shorter" in refusal.stderr
+    cluster.run_command(*arguments, stdin=make_lines("shorter", 100))
+    assert list_values(cluster, "shorter", "index") == list(range(100))
+    # This input only has the same first line.
+    cluster.run_command(*arguments, stdin=make_lines("shorter", 1) + make_lines("shorter", 1, 100))
+    assert sorted(list_values(cluster, "shorter", "index")) == [0, *range(101)]
+
+
+def test_overlapping_runs_with_one_key_store_a_pipe_once(cluster):
+    lines = make_lines("overlapping", 3).splitlines(keepends=True)
+    with cluster.start_command("insert", "--idempotency-key", "overlapping", stdin=subprocess.PIPE,
+                               bufsize=0) as process:
+        process.stdin.write(lines[0])
+        wait_until(lambda: cluster.export_lines("overlapping"), "the first line is stored")
+        cluster.run_command("insert", "--idempotency-key", "overlapping", stdin=b"".join(lines[:2]))
+        process.communicate(b"".join(lines[1:]), TIMEOUT_SECONDS)
+    assert (process.returncode, list_values(cluster, "overlapping", "index")) == (0, [0, 1, 2])
 
 
 def insert_without_a_node(cluster, arguments, content):

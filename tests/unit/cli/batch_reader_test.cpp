@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <zlib.h>
 #include <zstd.h>
 
@@ -200,6 +201,36 @@ TEST(BatchReaderTest, JsonArrayBecomesOneLineForEachObject) {
   for (const std::string text : {"[{main}] started, at last\n", "[", "\n[1, 2]\n[{\"a\":1}]\n"}) {
     EXPECT_THAT(read_batches(text, 1000), testing::ElementsAre(text));
   }
+}
+
+TEST(BatchReaderTest, PagesAreSplitAroundOtherLines) {
+  const std::string page = "[{\"a\":1},{\"a\":2}]\n";
+  const std::string lines = "{\"a\":1}\n{\"a\":2}\n";
+  for (const std::string other : {"null\n", "{\"error\":1}\n", "200\n", "[INFO] a, b\n", "[null]\n",
+                                  "a\n[{\"a\":1},...]\n[{\"a\":1},\n[{\"a\":1}] b\n\n"}) {
+    const auto surround = [&](const std::string& text) { return fmt::format("{0}{0}{1}{0}", text, other); };
+    EXPECT_THAT(read_batches(surround(page), 1000), testing::ElementsAre(surround(lines)));
+  }
+  for (const std::string json : {"null", "null\r\n", "{\"error\":1}"}) {
+    EXPECT_THAT(read_batches(page + json, 1000), testing::ElementsAre(lines + json));
+  }
+  for (const std::string text : {"nu", "n\n", "null pointer\n", "[INFO]\n"}) {
+    EXPECT_THAT(read_batches(page + text, 1000), testing::ElementsAre(page + text));
+  }
+}
+
+TEST(BatchReaderTest, GzipWithAWrongChecksumYieldsNoLine) {
+  const FileDescriptor file = make_file({std::string(1 << 20, '\n')}, Encoding::kGzip);
+  ASSERT_EQ(pwrite(file.get(), "crc!", 4, lseek(file.get(), 0, SEEK_END) - 8), 4);
+  EXPECT_THROW(BatchReader(get_descriptor_path(file), 1000).read_batch(1h), Failure);
+
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  off_t offset = 0;
+  ASSERT_GT(sendfile(write_end.get(), file.get(), &offset, 1 << 20), 0);
+  EXPECT_THROW(BatchReader(get_descriptor_path(read_end), 8 << 20).read_batch(1h), Failure);
 }
 
 TEST(BatchReaderTest, DoesNotCutAnIndentedObject) {

@@ -151,6 +151,7 @@ TEST(BatchKey, DiffersFromThatOfEachFormerDecoding) {
   for (const InsertRequest& request : std::vector<InsertRequest>{
            {.body = "[{\"service\":\"a\"},{\"service\":\"b\",\"msg\":\"\xe9\"}]", .idempotency_key = "1"},
            {.body = "{\n \"service\":\"a\",\"msg\":\"\xe9\"\n}\n", .idempotency_key = "1"},
+           {.body = "{\n \"cut\":\n{\n \"service\":\"a\"\n}\n", .idempotency_key = "1"},
            {.body = R"({"service":"a","loss":NaN})", .idempotency_key = "1", .may_repeat_version_1 = true}}) {
     const DecodedBatch batch = decode_request(request);
     const DecodedBatch old_batch = decode_request({.body = request.body, .idempotency_key = "1", .format_version = 1});
@@ -160,6 +161,21 @@ TEST(BatchKey, DiffersFromThatOfEachFormerDecoding) {
     EXPECT_EQ(batch.former_decodings[0].report.line_count, old_batch.report.line_count);
     EXPECT_THAT(format_rows(batch.former_decodings[0]), testing::Each(testing::StartsWith("arrival|unknown_service|")));
   }
+}
+
+TEST(BatchKey, DoesNotComeFromTimestampsThatAreDurations) {
+  EXPECT_FALSE(identifies_retry(R"({{"timestamp":{}.5}})", 20));
+  EXPECT_FALSE(identifies_retry(R"({{"timestamp":1,"trace_id":"00000000000000{}"}})", 20));
+}
+
+TEST(BatchKey, DependsOnTheContentTypeOnlyIfTheRowsDo) {
+  const auto has_one_key = [](const std::string& body) {
+    return decode_request({.body = body}).content_hash ==
+           decode_request({.format = BodyFormat::kText, .body = body}).content_hash;
+  };
+  EXPECT_FALSE(has_one_key(R"([{"service":"a"},{"service":"b"}])"));
+  EXPECT_FALSE(has_one_key("text\n{\r\n \"service\":\"a\"\r\n}\r\n"));
+  EXPECT_TRUE(has_one_key("[main] text\n{\"service\":\"a\"}"));
 }
 
 TEST(BatchKey, OfAnIndexWithASlashIsThatOfItsPrefixOnlyAtVersion1) {

@@ -171,6 +171,14 @@ TEST(LineDecoder, BoundsWarningsAndOmitsThemForText) {
   EXPECT_EQ(format_rows(text).back(), "arrival|unknown_service||  indented|#service_name='unknown_service'");
 }
 
+TEST(LineDecoder, IndentedObjectIsReadAfterTruncatedOnes) {
+  std::string body;
+  for (int index = 0; index < 100'000; ++index) body += "{\n";
+  const DecodedBatch batch = decode_request({.body = body + "  \"msg\": \"cut\n{\n  \"msg\": \"whole\"\n}\n"});
+  EXPECT_EQ(batch.report.line_count, 100'002U);
+  EXPECT_EQ(batch.report.warning_count, 100'001U);
+}
+
 TEST(LineDecoder, LongParentPathIsNotRepeatedForEachLeaf) {
   const std::string key(300, 'k');
   EXPECT_THAT(decode_rows(fmt::format(R"({{"{}":{{"a":1,"b":2}}}})", key)),
