@@ -5,9 +5,11 @@ The load was blamed at first. Run side by side, `1eb9553` passed the first scena
 
 **Cause.** The descriptor budget keeps about 1,000 files open at that limit, and `FilePool` opened each further file again for every read.
 
-**Fix.** The 16 most recent further files stay open. Both scenarios then passed beside `1eb9553`, in one run.
+**Fix.** Further files borrow half of the descriptors that client connections are not using, up to the quarter of the limit that `1eb9553`
+kept open. The HTTP server takes them back as it admits connections. Beyond those, the 16 most recent files stay open.
 
-**Cost that remains.** The serving node still took about 1.5 times the CPU samples of `1eb9553` in the first scenario, because each query opens most parts once.
-A higher file limit keeps more of them open.
+**Failed attempt.** With only those 16, each query still opened most parts once, and took 1.5 times the CPU of `1eb9553`.
 
-**Test.** `FilePoolTest`.
+**Cost.** Past about half of the connection limit, every second new connection closes a file on the event loop.
+
+**Tests.** `FilePoolTest`, and `test_connections_within_the_limit_leave_descriptors_for_queries` in `tests/cluster/test_descriptors.py`.

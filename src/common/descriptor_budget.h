@@ -26,8 +26,14 @@ class DescriptorBudget {
   // Leaves as many for logs, peers, merges and new parts.
   size_t get_cached_file_limit() const {
     const size_t client_count = connection_limit_ + get_reserve_count() + get_refusal_count();
-    return std::min(file_limit_ / 4, (file_limit_ - std::min(file_limit_, client_count)) / 2);
+    return std::min(get_open_part_limit(), (file_limit_ - std::min(file_limit_, client_count)) / 2);
   }
+  // Further files stay open on half of the descriptors that the connections are not using, up to the second limit.
+  size_t get_spare_count(size_t connection_count) const {
+    return std::min(get_open_part_limit() - get_cached_file_limit(),
+                    (connection_limit_ - std::min(connection_limit_, connection_count)) / 2);
+  }
+  size_t get_open_part_limit() const { return file_limit_ / 4; }
   // Connections to the peer port that have not identified themselves yet.
   size_t get_peer_handshake_limit() const { return std::max<size_t>(get_cached_file_limit() / 4, 8); }
 

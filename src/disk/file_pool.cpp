@@ -16,6 +16,7 @@ constexpr size_t kMaxRecentFileCount = 16;
 struct FilePool::State {
   FileSystem& file_system;
   size_t capacity = 0;
+  std::shared_ptr<SpareDescriptors> spare_descriptors;  // May be null.
   std::atomic<size_t> held_count = 0;
   std::mutex mutex;
   // The last files that were opened beyond `capacity`, oldest first.
@@ -36,6 +37,7 @@ class FilePool::PooledFile final : public ReadableFile {
     if (held_file_) --pool_->held_count;
     // A deleted file takes disk space for as long as it is open.
     if (const auto file = recent_file_.lock()) {
+      if (pool_->spare_descriptors) pool_->spare_descriptors->remove_file(file);
       const std::scoped_lock lock(pool_->mutex);
       std::erase(pool_->recent_files, file);
     }
@@ -69,6 +71,7 @@ class FilePool::PooledFile final : public ReadableFile {
 
   void add_recent_file(std::shared_ptr<ReadableFile> file) const {
     recent_file_ = file;
+    if (pool_->spare_descriptors && pool_->spare_descriptors->add_file(file)) return;
     // Closed after the lock is released.
     std::shared_ptr<ReadableFile> evicted_file;
     const std::scoped_lock lock(pool_->mutex);
@@ -85,7 +88,8 @@ class FilePool::PooledFile final : public ReadableFile {
   mutable std::weak_ptr<ReadableFile> recent_file_;
 };
 
-FilePool::FilePool(FileSystem& file_system, size_t capacity) : state_(std::make_shared<State>(file_system, capacity)) {}
+FilePool::FilePool(FileSystem& file_system, size_t capacity, std::shared_ptr<SpareDescriptors> spare_descriptors)
+    : state_(std::make_shared<State>(file_system, capacity, std::move(spare_descriptors))) {}
 
 std::unique_ptr<ReadableFile> FilePool::open_file(const std::string& path) const {
   return std::make_unique<PooledFile>(state_, path);

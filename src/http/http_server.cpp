@@ -15,6 +15,7 @@ class TcpHttpServer final : public HttpServer {
         port_(listener_->get_port()),
         descriptors_(options.limits.max_connection_count),
         session_ended_(loop) {
+    report_spare_descriptors();
     accept_scope_.spawn_task(listener_->accept_connections(
         [this](Socket socket) {
           const bool is_admitted = admit_connection(std::move(socket));
@@ -66,9 +67,16 @@ class TcpHttpServer final : public HttpServer {
     return true;
   }
 
+  void report_spare_descriptors() const {
+    if (const auto& set_count = context_.options.set_spare_descriptor_count)
+      set_count(descriptors_.get_spare_count(sessions_.size()));
+  }
+
   Task<> run_session(std::list<HttpSession>::iterator session) {
+    report_spare_descriptors();
     const absl::Cleanup remove_session = [this, session] {
       sessions_.erase(session);
+      report_spare_descriptors();
       session_ended_.notify_all();
     };
     co_await session->serve_requests();

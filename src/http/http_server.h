@@ -55,6 +55,8 @@ struct HttpServerOptions {
   // Optional. While it returns a time, older connections close after their next response, so that a load balancer can
   // move them. A client that comes back has no other server, and keeps its new connection.
   std::function<std::optional<TimePoint>()> get_drain_start_time;
+  // Optional. Gets DescriptorBudget::get_spare_count at the start, and whenever a connection opens or closes.
+  std::function<void(size_t)> set_spare_descriptor_count;
 };
 
 struct HttpServerStatistics {

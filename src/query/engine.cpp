@@ -21,9 +21,10 @@ QueryOptions scale_caches(QueryOptions options, const NodeEnvironment& environme
   options.count_cache_bytes *= replica_count;
   options.template_cache_bytes *= replica_count;
   options.max_open_large_part_count *= replica_count;
+  const DescriptorBudget descriptors(options.max_client_connection_count);
   options.max_open_part_count =
-      std::min<uint64_t>(options.max_open_part_count * replica_count,
-                         DescriptorBudget(options.max_client_connection_count).get_cached_file_limit());
+      std::min<uint64_t>(options.max_open_part_count * replica_count, descriptors.get_open_part_limit());
+  options.max_part_descriptor_count = descriptors.get_cached_file_limit();
   return options;
 }
 

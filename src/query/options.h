@@ -1,10 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "common/time.h"
 
 namespace wintrail {
+
+class SpareDescriptors;
 
 // The limits of docs/query.md. A query past one of them is refused with kLimitExceeded or kOverloaded.
 struct QueryOptions {
@@ -31,6 +34,9 @@ struct QueryOptions {
   uint64_t max_open_large_part_count = 128;
   // The open parts leave descriptors for these.
   uint64_t max_client_connection_count = 0;
+  // So only this many always have one. Further parts borrow those that no connection is using, unless this is null.
+  uint64_t max_part_descriptor_count = UINT64_MAX;
+  std::shared_ptr<SpareDescriptors> spare_descriptors;
   // The counts and the newest lines that queries have found, likewise for each replica; 0 turns the cache off.
   uint64_t count_cache_bytes = uint64_t{48} << 20;
   // Row counts by fragment of message template, likewise for each replica; 0 turns the cache off.

@@ -6,6 +6,7 @@
 
 #include "coordination/placement.h"
 #include "disk/posix_file_system.h"
+#include "disk/spare_descriptors.h"
 #include "http/http_client.h"
 #include "replica/block_quarantine.h"
 #include "server/allocator.h"
@@ -69,22 +70,23 @@ Routes Node::make_startup_routes() {
 }
 
 HttpServerOptions Node::make_server_options() {
-  return {.listen_address = options_.listen_address,
-          .tls = certificates_.get_client_context(),
-          .limits = options_.http,
-          .handle_request = std::bind_front(&RequestDispatcher::handle_request, &dispatcher_),
-          .inspect_headers = std::bind_front(&RequestDispatcher::inspect_headers, &dispatcher_),
-          .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_),
-          .acquire_body_credit =
-              [this](HttpRequest& request, BodyProgress progress) {
-                has_query_flood_ = server_->get_statistics().has_query_flood;
-                return acquire_upload_credit(services_ ? &services_->get_gateway() : nullptr, request, progress);
-              },
-          .acquire_discard_credit = std::bind_front(&Node::acquire_discard_credit, this),
-          .get_drain_start_time =
-              [this] {
-                return services_ ? services_->get_gateway().get_health().get_demotion_start_time() : std::nullopt;
-              }};
+  options_.query.spare_descriptors = std::make_shared<SpareDescriptors>();
+  return {
+      .listen_address = options_.listen_address,
+      .tls = certificates_.get_client_context(),
+      .limits = options_.http,
+      .handle_request = std::bind_front(&RequestDispatcher::handle_request, &dispatcher_),
+      .inspect_headers = std::bind_front(&RequestDispatcher::inspect_headers, &dispatcher_),
+      .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_),
+      .acquire_body_credit =
+          [this](HttpRequest& request, BodyProgress progress) {
+            has_query_flood_ = server_->get_statistics().has_query_flood;
+            return acquire_upload_credit(services_ ? &services_->get_gateway() : nullptr, request, progress);
+          },
+      .acquire_discard_credit = std::bind_front(&Node::acquire_discard_credit, this),
+      .get_drain_start_time =
+          [this] { return services_ ? services_->get_gateway().get_health().get_demotion_start_time() : std::nullopt; },
+      .set_spare_descriptor_count = std::bind_front(&SpareDescriptors::set_count, options_.query.spare_descriptors)};
 }
 
 Task<bool> Node::acquire_discard_credit(size_t byte_count, bool has_started) {

@@ -1,6 +1,8 @@
 """A node at its open file limit."""
 
+import itertools
 import json
+import os
 import resource
 import socket
 from contextlib import ExitStack
@@ -50,6 +52,11 @@ def test_connections_within_the_limit_leave_descriptors_for_queries(cluster):
     body = b"".join(make_lines(f"service-{index}", 1) for index in range(40))
     for batch in range(240):
         assert cluster.send_request("POST", "/api/v1/insert", body, {"Idempotency-Key": str(batch)}).status == 200
+    # Without connections, parts borrow their descriptors. A node has under 200 otherwise.
+    pids = [process["pid"] for process in cluster.list_processes("node")]
+    indexes = itertools.count(4)
+    wait_until(lambda: count_lines(cluster, next(indexes)) == 9600 and
+               max(len(os.listdir(f"/proc/{pid}/fd")) for pid in pids) > FILE_LIMIT // 4, "a node keeps its parts open")
     with ExitStack() as connections:
         for index in range(len(NODES)):
             for _ in range(FILE_LIMIT * 3 // 4 - 8):

@@ -9,6 +9,7 @@
 
 #include "disk/file_pool.h"
 #include "part/reader.h"
+#include "query/options.h"
 #include "replica/snapshot.h"
 
 namespace wintrail {
@@ -16,8 +17,12 @@ namespace wintrail {
 class OpenParts {
  public:
   // `cache` and `file_system` must outlive the readers.
-  OpenParts(PartCache& cache, FileSystem& file_system, size_t capacity, size_t large_capacity)
-      : cache_(cache), files_(file_system, capacity), capacity_(capacity), large_capacity_(large_capacity) {}
+  OpenParts(PartCache& cache, FileSystem& file_system, const QueryOptions& options)
+      : cache_(cache),
+        files_(file_system, std::min(options.max_open_part_count, options.max_part_descriptor_count),
+               options.spare_descriptors),
+        capacity_(options.max_open_part_count),
+        large_capacity_(options.max_open_large_part_count) {}
 
   // Beyond either capacity, the reader is not kept. The caller must hold `visible` while it reads.
   std::shared_ptr<const PartReader> open_part(const VisiblePart& visible);

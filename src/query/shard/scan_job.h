@@ -27,7 +27,7 @@ namespace wintrail {
 struct ScanCaches {
   ScanCaches(const QueryOptions& options, FileSystem& file_system)
       : indexes(options.index_cache_bytes),
-        open_parts(indexes, file_system, options.max_open_part_count, options.max_open_large_part_count),
+        open_parts(indexes, file_system, options),
         lines(options.count_cache_bytes / 4),
         counts(options.count_cache_bytes / 4),
         windows(options.count_cache_bytes / 2),

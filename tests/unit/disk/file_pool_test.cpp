@@ -40,5 +40,20 @@ TEST_F(FilePoolTest, BoundsItsDescriptorsAndClosesThemWithTheirFiles) {
   EXPECT_EQ(count_descriptors(), initial_count);
 }
 
+TEST_F(FilePoolTest, ReturnsSpareDescriptorsOnDemand) {
+  const auto spare_descriptors = std::make_shared<SpareDescriptors>();
+  spare_descriptors->set_count(100);
+  const FilePool pool(*file_system, 10, spare_descriptors);
+  const ptrdiff_t initial_count = count_descriptors();
+  std::vector<std::unique_ptr<ReadableFile>> files(200);
+  for (auto& file : files) file = pool.open_file(path);
+  EXPECT_EQ(count_descriptors(), initial_count + 10 + 100 + 16);
+  spare_descriptors->set_count(5);
+  EXPECT_EQ(count_descriptors(), initial_count + 10 + 5 + 16);
+  for (const auto& file : files) EXPECT_EQ(file->get_size(), 8U);
+  files.clear();
+  EXPECT_EQ(count_descriptors(), initial_count);
+}
+
 }  // namespace
 }  // namespace wintrail
