@@ -9,11 +9,10 @@
 
 **Fix.** It decodes every escape, and then each string's content again if that is JSON text. In the stored text, it decodes the escapes of
 non-ASCII characters, unless the expression names such an escape. An id is also looked up after the escapes of all ASCII
-punctuation, and of 15 non-ASCII quotes, dashes and separators (`AnIdAfterTheEscapeOfCommonPunctuationIsFound`).
+punctuation (`AnIdAfterTheEscapeOfCommonPunctuationIsFound`).
 
-**Cost.** An id search in any field makes 75 more index lookups in each part. One whose text has a non-ASCII character scans.
+**Cost.** An id search in any field makes about 50 more index lookups in each part. One whose text has a non-ASCII character scans.
 
-**Still open.** The index joins an id to the escape of any other character directly before it, and 65,000 lookups are too many. Another
-tokenizer would change the bytes of merges, and would not help stored parts. `AnIdAfterTheEscapeOfANonAsciiCharacterIsFound` is expected to fail.
+[Another fix](bug-id-after-non-ascii-escape.md) covers the escapes of other characters.
 
 **Test.** The cases from `unicode` to `nested` in `tests/cluster/test_word_search.py`.

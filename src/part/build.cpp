@@ -349,7 +349,9 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
   block.keys.reserve(batches.size());
   for (const KeyedRows& batch : batches) block.keys.push_back(batch.key);
   writer.begin_batch_keys().add_block(block);
-  const PartSummary summary = writer.finish(1, window_end_ns.value_or(insert_time_ns));
+  PartSummary summary = writer.finish(1, window_end_ns.value_or(insert_time_ns));
+  summary.may_have_id_after_escape =
+      std::ranges::any_of(batches, [](const KeyedRows& batch) { return has_id_after_escape(batch.rows.get_view()); });
   return {summary, share_bytes(writer.take_bytes())};
 }
 

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "common/bytes.h"
@@ -40,8 +41,16 @@ struct PartSummary {
   uint64_t salt = 0;  // Of the checksums of its sections; see PartInput.
   uint32_t format_version = 1;
   std::vector<TimeSegment> segments;  // Empty if there is only one; see list_time_segments.
+  // False only if no row has_id_after_escape. An earlier release drops this field, so it does not affect equality.
+  bool may_have_id_after_escape = true;
 
-  bool operator==(const PartSummary&) const = default;
+  bool operator==(const PartSummary& other) const {
+    const auto tie_fields = [](const PartSummary& part) {
+      return std::tie(part.checksum, part.byte_count, part.row_count, part.min_timestamp_ns, part.max_timestamp_ns,
+                      part.salt, part.format_version, part.segments);
+    };
+    return tie_fields(*this) == tie_fields(other);
+  }
 };
 
 inline std::vector<TimeSegment> list_time_segments(const PartSummary& part) {

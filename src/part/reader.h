@@ -74,6 +74,8 @@ struct Granule {
   // Whether a row's service label differs from its service: unknown until a query has read those labels. Atomic.
   enum class AliasState : uint8_t { kUnknown, kAbsent, kPresent };
   mutable AliasState alias_state = AliasState::kUnknown;
+  // Likewise, whether a row has_id_after_escape.
+  mutable AliasState escaped_id_state = AliasState::kUnknown;
 };
 
 // True if `granule` has lines of several tenants. Its indexes and summaries then tell of all of them.
@@ -87,6 +89,8 @@ struct GranuleMatch {
   std::shared_ptr<const Granule> granule;
   // The run of GranuleFilter::service; without one, all runs of the tenant, whatever their time range.
   std::span<const ServiceRun> runs;
+  // Set by a search: the id index rules out every row, unless one has_id_after_escape.
+  bool requires_id_after_escape = false;
 };
 
 // A row has a field or a stream label with this name and, if one is given, exactly this value.

@@ -112,6 +112,8 @@ LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, 
   LoggedPart merged = sources.front();
   merged.id = id;
   merged.summary = summary;
+  merged.summary.may_have_id_after_escape =
+      std::ranges::any_of(sources, [](const LoggedPart& source) { return source.summary.may_have_id_after_escape; });
   merged.blocks.last = sources.back().blocks.last;
   merged.omitted_row_count = 0;
   merged.mask.reset();

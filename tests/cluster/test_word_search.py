@@ -40,6 +40,7 @@ def find_values(cluster, service, word):
     ("escaped-letter", "José", ['{"a":"Jos\\u00e9"}', 'a="Jos\\u00E9"'], ['{"a":"Jos\\u00e9phine"}']),
     ("escaped-bracket", "bob", ['{"a":"\\u003cbob\\u003e"}', '{"a":"\\u201cbob"}'], ['{"a":"\\u00e9bob"}']),
     ("escaped-id", TRACE_ID, [f'{{"a":"\\u0026{TRACE_ID}"}}'], [f"u0026{TRACE_ID}"]),
+    ("han-id", TRACE_ID, [json.dumps({"a": f"订单号{TRACE_ID}"})], [json.dumps({"a": f"é{TRACE_ID}"})]),
     ("escaped-pair", f"id={TRACE_ID}", [f'{{"a":"id\\u003D{TRACE_ID}"}}'], ["id"]),
     ("stored-escape", "Jos\\u00e9e", ['{"a":"Jos\\u00e9e"}'], ["Josée"]),
     ("nested", "bob", [json.dumps({"a": '{"b":"c\\nbob"}'}), ['{"b":"c\\tbob"}']],

@@ -57,10 +57,8 @@ void clear_if_any_empty(IdTokenSets& alternatives) {
 
 // The ASCII punctuation for which the JSON encoders of Go, Java and .NET write \u escapes.
 constexpr std::string_view kEscapedPunctuation = "\"&'+<=>`";
-// The space, all ASCII punctuation, and the non-ASCII separators that often precede an id. Each costs index lookups.
-constexpr std::u16string_view kEscapedIdPrefixes =
-    u" !\"#$%&'()*+,-./:;<=>?@[\\]^`{|}~"
-    u"\u00a0\u00ab\u2013\u2014\u2018\u201c\u201e\u2026\u2192\u3001\u300c\u3010\uff08\uff0c\uff1a";
+// The space and all ASCII punctuation. Each costs index lookups; see has_id_after_escape for the other characters.
+constexpr std::u16string_view kEscapedIdPrefixes = u" !\"#$%&'()*+,-./:;<=>?@[\\]^`{|}~";
 
 bool may_have_unicode_escape(const RequiredLiteral& literal) {
   return std::ranges::any_of(literal.text, [](char character) {
@@ -105,7 +103,8 @@ void add_line_id_tokens(const RegexBranch& branch, IdTokenSets& sets) {
 }
 
 // Adds the token sets of `branch` for a search in JSON text, where an escape's letter is indexed with the next word.
-void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
+// Returns true if an escape may directly precede their token.
+bool add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
   std::erase_if(branch.literals, [](const RequiredLiteral& literal) {
     return has_escaped_character(literal) || !std::ranges::all_of(literal.text, absl::ascii_isprint);
   });
@@ -114,7 +113,7 @@ void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
   std::erase_if(branch.literals, may_have_unicode_escape);
   for (RequiredLiteral& literal : branch.literals) literal.starts_at_boundary = false;
   sets.push_back(find_branch_id_tokens(branch));
-  if (!sets.back().empty() || tokens.empty()) return;
+  if (!sets.back().empty() || tokens.empty()) return false;
   sets.back() = {tokens[0]};
   for (const uint16_t character : kEscapedIdPrefixes) {
     sets.push_back({fmt::format("u{:04x}{}", character, tokens[0])});
@@ -122,6 +121,7 @@ void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
     if (upper_case_token != sets.back()[0]) sets.push_back({std::move(upper_case_token)});
   }
   for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + tokens[0]});
+  return true;
 }
 
 // Returns the id token that `branch` has directly after a control sequence, if it requires no other.
@@ -310,7 +310,7 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
         // See add_line_id_tokens.
         if (!searches_fields_) id_token_sets_.push_back({*id});
       } else if (searches_fields_) {
-        add_escaped_id_tokens(branch, id_token_sets_);
+        may_id_follow_escape_ |= add_escaped_id_tokens(branch, id_token_sets_);
       } else {
         add_line_id_tokens(branch, id_token_sets_);
       }

@@ -127,9 +127,31 @@ bool GranuleScanner::has_built_in_match(const ScannedPart& part, TimeRange time_
 std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedPart& part, TimeRange time_range,
                                                                   std::optional<uint32_t> segment_index) {
   slice_.current_part = part.logged.id;
-  const std::string& tenant = slice_.context.tenant;
   std::span token_sets = part.logged.summary.format_version > 1 ? plan_.id_token_sets : plan_.value_id_token_sets;
   if (!token_sets.empty() && has_built_in_match(part, time_range, segment_index)) token_sets = {};
+  std::vector<GranuleMatch> indexed = look_up_granules(part, time_range, segment_index, token_sets);
+  const auto may_miss_id = [](const MessagePredicate& filter) {
+    return !filter.is_negated() && filter.may_id_follow_escape();
+  };
+  if (token_sets.empty() || !part.logged.summary.may_have_id_after_escape ||
+      std::ranges::none_of(plan_.message_filters, may_miss_id)) {
+    return indexed;
+  }
+  std::unordered_set<uint32_t> indexed_granules;
+  for (const GranuleMatch& match : indexed) indexed_granules.insert(match.granule->index);
+  std::vector<GranuleMatch> matches = look_up_granules(part, time_range, segment_index, {});
+  for (GranuleMatch& match : matches) match.requires_id_after_escape = !indexed_granules.contains(match.granule->index);
+  std::erase_if(matches, [](const GranuleMatch& match) {
+    return match.requires_id_after_escape &&
+           std::atomic_ref(match.granule->escaped_id_state) == Granule::AliasState::kAbsent;
+  });
+  return matches;
+}
+
+std::vector<GranuleMatch> GranuleScanner::look_up_granules(const ScannedPart& part, TimeRange time_range,
+                                                           std::optional<uint32_t> segment_index,
+                                                           std::span<const std::vector<std::string>> token_sets) {
+  const std::string& tenant = slice_.context.tenant;
   const size_t token_set_count = std::max<size_t>(token_sets.size(), 1);
   const bool looks_up_services = plan_.services && plan_.services->size() * token_set_count <= kMaxLookupCount;
   std::vector<GranuleMatch> matches;
@@ -201,6 +223,7 @@ bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& m
   granule_.open(
       part, match,
       runs_.empty() ? RowRange{} : RowRange{runs_[0]->first_row, runs_.back()->first_row + runs_.back()->row_count});
+  if (match.requires_id_after_escape && !runs_.empty() && !granule_.has_row_with_id_after_escape()) runs_.clear();
   return !runs_.empty();
 }
 

@@ -70,6 +70,9 @@ class GranuleScanner {
   bool verify_message(uint32_t row);
   void select_by_labels_and_time(RowRange range);
   bool has_built_in_match(const ScannedPart& part, TimeRange time_range, std::optional<uint32_t> segment_index);
+  std::vector<GranuleMatch> look_up_granules(const ScannedPart& part, TimeRange time_range,
+                                             std::optional<uint32_t> segment_index,
+                                             std::span<const std::vector<std::string>> token_sets);
   RowList find_built_in_rows(const MessagePredicate& predicate);
   void apply_message_filter(const MessagePredicate& predicate);
   void apply_text_filter(const MessagePredicate& predicate);

@@ -149,6 +149,24 @@ std::optional<NumberColumn> OpenGranule::read_number_column(const ColumnKey& key
   return number_column_;
 }
 
+bool OpenGranule::has_row_with_id_after_escape() {
+  const std::atomic_ref state(get_index().escaped_id_state);
+  if (state == Granule::AliasState::kUnknown) {
+    GranuleReader& reader = get_reader();
+    RowList rows;
+    std::ranges::copy(reader.find_message_rows("\\u", 0, get_index().row_count), std::back_inserter(rows));
+    std::ranges::copy(reader.find_field_rows("\\u"), std::back_inserter(rows));
+    slice_.add_cost((kDecodeRowCostNs * get_index().row_count) + (kLineCostNs * rows.size()));
+    const bool is_present = std::ranges::any_of(rows, [&](uint32_t index) {
+      slice_.context.check_cancellation();
+      const Row row = reader.read_row(index);
+      return has_id_after_escape(row.message) || std::ranges::any_of(row.fields, has_id_after_escape, &Field::value);
+    });
+    state = is_present ? Granule::AliasState::kPresent : Granule::AliasState::kAbsent;
+  }
+  return state == Granule::AliasState::kPresent;
+}
+
 void OpenGranule::begin_row_read() {
   slice_.context.check_cancellation();
   guard_.begin_step();

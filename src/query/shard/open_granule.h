@@ -119,6 +119,8 @@ class OpenGranule {
   // These two are valid until the next call of either.
   std::string_view read_message(uint32_t row);
   Row read_row(uint32_t row);
+  // Searches all rows once. The result stays with the granule's cached index page.
+  bool has_row_with_id_after_escape();
   // Restarts the WorkGuard's limits, which apply to each value of a column as to a line.
   void begin_value(std::string_view value) {
     guard_.begin_step();

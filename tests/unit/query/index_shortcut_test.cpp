@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "part/service_alias.h"
-#include "support/known_bug.h"
 #include "unit/query/test_shard.h"
 
 namespace wintrail {
@@ -54,12 +53,35 @@ TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfCommonPunctuationIsFound) {
 }
 
 TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfANonAsciiCharacterIsFound) {
+  for (const char* escape : {R"(\u53f7)", R"(\uD83D\uDE00)", R"(\u001F)", R"(\u007f)"}) {
+    for (const uint32_t format_version : {1U, kPartFormatVersion}) {
+      TestShard shard;
+      const std::string text = fmt::format(R"(["{}7c1e55aa90d3b2f4"])", escape);
+      shard.insert_rows({{1, "api", "", text}}, format_version);
+      shard.insert_rows({{2, "api", "", "m", {{"a", text, FieldType::kJson}}}}, format_version);
+      shard.insert_rows({{3, "api", "", "7c1e55aa90d3b2f4"}}, format_version);
+      for (const char* selector : {"{}", R"({service="api"})"})
+        expect_line_count(shard, fmt::format(R"({} |~ any_field(`\b7c1e55aa90d3b2f4\b`))", selector), 3);
+      shard.merge_parts(0, 2);
+      expect_line_count(shard, R"({} |~ any_field(`\b7c1e55aa90d3b2f4\b`) != "absent")", 3);
+    }
+  }
+}
+
+TEST(IdIndexShortcutTest, OnlyAPartThatMayHaveAnIdAfterAnEscapeIsSearchedAndOnlyOnce) {
   TestShard shard;
-  shard.insert_rows({{1, "api", "", R"({"a":"\u53f77c1e55aa90d3b2f4"})"}});
+  for (const int64_t time_ns : {1, 2})
+    shard.insert_rows({{time_ns, "api", "", R"(\u53f7 1234567890 \u003c1234567890)"}});
   const LogScan scan{.query = R"({} |~ any_field(`\b7c1e55aa90d3b2f4\b`))", .is_forward = true, .limit = 9};
-  ASSERT_EQ(shard.compute_expected(scan).size(), 1);
-  const size_t line_count = shard.read_all_pages(scan).size();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(line_count, 1), "line_count");
+  shard.run_scan(scan);
+  EXPECT_EQ(shard.decoded_row_count, 0);
+  // This summary says nothing about escapes, like one of an earlier release.
+  shard.merge_all_parts();
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    shard.run_scan(scan);
+    EXPECT_EQ(shard.decoded_row_count, 2);
+    EXPECT_EQ(shard.statistics.scanned_line_count, 0);
+  }
 }
 
 TEST(ServiceShortcutTest, ALabelThatIsTooLongForAnAliasRowCounts) {
