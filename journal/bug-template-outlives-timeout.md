@@ -29,11 +29,14 @@ Stages add a counter update for each label and each filter. A template function 
 `--query-memory`. A tail delivers a line on which a stage or a filter exceeds a limit, with `LimitExceededErr`, and so runs its filters again as it renders. At first a later filter could still discard
 such a line silently, which another tester (a model) found.
 
-## Still open
+## One match
 
-RE2's NFA, which finds capture groups, has no hook and cannot resume, so one match holds its worker for up to about 10 s after the client
-has had its answer. The only bound is a refusal beforehand, by the worst case, and a lower one would refuse ordinary expressions on lines
-of 200 kB. `ACancelledQueryStopsWithinAMatch` is expected to fail.
+RE2's NFA, which finds capture groups, has no hook and cannot resume, so one match held its worker for up to about 10 s after the time limit. A
+lower fixed limit would refuse ordinary expressions on lines of 200 kB. A match now starts only if its worst case, at 10 ns a step, ends within a
+second of the query's deadline. Later rounds of a query send the remaining time instead of the whole timeout.
+
+So a query with such a match can get the time limit's error up to 10 s early, and a `--query-timeout` under 11 s lowers the limit of steps. A match that has
+started still runs to its end if the client disconnects. `NoMatchStartsThatMayOutlastTheTimeLimit` shows the bound.
 
 ## Test
 

@@ -2,6 +2,7 @@
 
 #include "query/gateway/sized_work.h"
 #include "query/metric/metric_evaluator.h"
+#include "query/pipeline/regex_limits.h"
 
 namespace wintrail {
 
@@ -68,7 +69,9 @@ Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request,
   TaskGroup<Result<std::vector<Series>>> evaluation(context_.runtime);
   evaluation.spawn_task(run_sized_work(context_.runtime, work_bytes,
                                        [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(),
-                                        max_count = context_.options.max_series_count, is_cancelled] {
+                                        max_count = context_.options.max_series_count, is_cancelled,
+                                        &runtime = context_.runtime, deadline, timeout = context_.options.timeout] {
+                                         const MatchDeadline match_deadline(deadline - runtime.get_time(), timeout);
                                          memory->release_bytes(count_result_bytes(replies));  // The mergers count them.
                                          std::deque<CountMerger> results;
                                          for (size_t index = 0; index < plan->scans.size(); ++index) {
@@ -79,7 +82,8 @@ Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request,
                                          return evaluate_metric(*plan, results, max_count, *memory, *is_cancelled);
                                        }));
   std::optional<Result<std::vector<Series>>> outcome = co_await evaluation.wait_for_result(deadline);
-  if (!outcome) co_return make_time_limit_error(context_.options);
+  if (!outcome || (!*outcome && outcome->get_error().code == ErrorCode::kTimeout))
+    co_return make_time_limit_error(context_.options);
   Result<std::vector<Series>>& series = *outcome;
   if (!series) co_return series.get_error();
   co_return MetricResult{std::move(*series), (*plan)->expression.is_scalar(), shards.get_coverage(),

@@ -264,6 +264,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
       min_unread_times[shard] = scan->is_forward && scan->after ? scan->after->timestamp_ns : scan->time_range.min_ns;
     }
     request.rank = rank_;
+    request.timeout = deadline_ - context_.runtime.get_time();
     if (lease_) request.lease_id = lease_->add_shard(shard);
     calls.spawn_task(attach_shard(
         shard, client_.query_shard(std::move(request), options_, requests.size(), coverage_.positions.contains(shard),

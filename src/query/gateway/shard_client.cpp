@@ -73,7 +73,7 @@ bool ShardClient::take_hedge_credit(TimePoint request_time) {
 Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request, const ReadOptions& options,
                                                        size_t shard_count, bool is_continuation,
                                                        std::optional<SnapshotState> first_state) {
-  request.timeout = context_.options.timeout;
+  const TimePoint deadline = context_.runtime.get_time() + request.timeout;
   request.requirement.timeout = kSnapshotTimeout;
   if (options.is_local) {
     request.request_id = context_.runtime.draw_random();
@@ -96,6 +96,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
   while (true) {
     std::vector<Error> errors;
+    request.timeout = deadline - context_.runtime.get_time();
     if (auto result = co_await race_replicas(request, options, is_urgent, first_state, errors))
       co_return std::move(*result);
     if (request.requirement.purpose == ReadPurpose::kTail && !errors.empty() &&
@@ -137,6 +138,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
   std::list<Attempt> attempts;
   std::optional<Result<ShardQueryReply>> unleased_reply;
   const TimePoint start_time = context_.runtime.get_time();
+  const TimePoint deadline = start_time + request.timeout;
   // A scan also counts as slow once its replica has fallen behind the next one.
   const auto get_state = [&](const Attempt& attempt) {
     const ProgressMonitor::State state = attempt.watch->get_state();
@@ -192,7 +194,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       attempt.node = untried.front();
       untried.pop_front();
       request.request_id = context_.runtime.draw_random();
-      request.timeout = context_.options.timeout - (context_.runtime.get_time() - start_time);
+      request.timeout = deadline - context_.runtime.get_time();
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
       attempt.watch = std::make_unique<ProgressMonitor::Watch>(monitor_, attempt.node, request,
                                                                get_hedge_delay(attempt.node, is_urgent), changed);

@@ -25,9 +25,9 @@ class ShardClient {
   ShardClient(QueryContext& context, ClusterMapSource get_map)
       : context_(context), get_map_(std::move(get_map)), monitor_(context) {}
 
-  // Sets the request's id and timeouts. `options` must outlive the call. `shard_count` is that of the query.
-  // A continuation outwaits an overload, because its failure would break off a response that has begun.
-  // With a lease, a replica that has removed lines since `first_state` answers only if no other can.
+  // `request.timeout` is the query's remaining time. `options` must outlive the call. `shard_count` is that of the
+  // query. A continuation outwaits an overload, because its failure would break off a response that has begun. With a
+  // lease, a replica that has removed lines since `first_state` answers only if no other can.
   Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options, size_t shard_count,
                                             bool is_continuation, std::optional<SnapshotState> first_state);
 

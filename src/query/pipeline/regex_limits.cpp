@@ -18,34 +18,70 @@ constexpr uint64_t kUnicodeClassSize = 100;
 // The NFA may have a thread for each instruction, and each thread has its own groups.
 constexpr uint64_t kMaxCaptureSize = uint64_t{1} << 22;
 
-// Of the NFA, if every position of the expression matches at every byte. They take about 10 s.
+// Of the NFA, if every position of the expression matches at every byte.
 constexpr uint64_t kMaxStepCount = uint64_t{1} << 30;
+constexpr Duration kStepTime = 10ns;
+// These are allowed at any time.
+constexpr uint64_t kMinStepCount = 1s / kStepTime;
 constexpr uint64_t kGroupsPerStep = 32;
 constexpr uint64_t kStepsPerWorkUnit = 64;
 
-// Set during a match that only the DFA, which is linear in the text, may run.
-thread_local const size_t* guarded_text_size = nullptr;
+struct MatchSize {
+  uint64_t text_size = 0;
+  uint64_t steps_per_byte = 0;
 
-[[noreturn]] void throw_too_complex(const RE2& regex, size_t text_size) {
+  uint64_t get_step_count() const { return text_size * steps_per_byte; }
+};
+
+// Set during a match that only the DFA, which is linear in the text, may run.
+thread_local const MatchSize* guarded_match_size = nullptr;
+
+// Of the thread's MatchDeadline.
+thread_local std::optional<std::chrono::steady_clock::time_point> query_deadline;
+thread_local uint64_t max_step_count = kMaxStepCount;
+
+bool fits_step_limit(uint64_t step_count) {
+  if (step_count <= kMinStepCount) return true;
+  if (step_count > max_step_count) return false;
+  return !query_deadline ||
+         std::chrono::steady_clock::now() + (kStepTime * static_cast<int64_t>(step_count - kMinStepCount)) <=
+             *query_deadline;
+}
+
+[[noreturn]] void throw_too_complex(const RE2& regex, MatchSize size) {
+  if (size.get_step_count() <= max_step_count) {
+    throw_failure(ErrorCode::kTimeout, "a match of up to {} steps may end after the query's deadline",
+                  size.get_step_count());
+  }
   throw_failure(ErrorCode::kLimitExceeded,
                 "the regular expression `{:.100}` is too complex for a text of {} bytes: it may take more than the "
                 "limit of {} steps",
-                regex.pattern(), text_size, kMaxStepCount);
+                regex.pattern(), size.text_size, max_step_count);
 }
 
 // RE2 calls the first when its DFA keeps building states, and the second before it falls back to the NFA. It holds its
 // locks through destructors at both points.
 bool install_hooks() {
   re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset&) {
-    if (guarded_text_size != nullptr) WorkGuard::check_work();
+    if (guarded_match_size != nullptr) WorkGuard::check_work();
   });
   re2::hooks::SetDFASearchFailureHook([](const re2::hooks::DFASearchFailure&) {
-    if (guarded_text_size != nullptr) throw_too_complex(*re2::hooks::context, *guarded_text_size);
+    if (guarded_match_size != nullptr) throw_too_complex(*re2::hooks::context, *guarded_match_size);
   });
   return true;
 }
 
 }  // namespace
+
+MatchDeadline::MatchDeadline(Duration remaining_time, Duration timeout) {
+  query_deadline = std::chrono::steady_clock::now() + remaining_time;
+  max_step_count = std::clamp<uint64_t>(timeout / kStepTime, kMinStepCount, kMaxStepCount);
+}
+
+MatchDeadline::~MatchDeadline() {
+  query_deadline.reset();
+  max_step_count = kMaxStepCount;
+}
 
 void check_expression_size(const std::string& expression) {
   if (expression.size() > logql::kMaxQueryBytes) {
@@ -84,19 +120,21 @@ bool match_regex(const RE2& regex, std::string_view text, RE2::Anchor anchor, st
   uint64_t steps_per_byte = program_size * group_factor;
   WorkGuard::count_work((text_size + 1) * (1 + (steps_per_byte / kStepsPerWorkUnit)));
   if (groups.size() > 1) WorkGuard::reserve_bytes(groups.size() * program_size * sizeof(re2::StringPiece));
-  if (text_size * steps_per_byte > kMaxStepCount)
+  if (!fits_step_limit(text_size * steps_per_byte))
     steps_per_byte = std::min(program_size, estimate_steps_per_byte(regex.pattern())) * group_factor;
-  if (text_size * steps_per_byte <= kMaxStepCount) return match_groups(groups.size());
+  const MatchSize size{text_size, steps_per_byte};
+  if (fits_step_limit(size.get_step_count())) return match_groups(groups.size());
 
   // Without the reverse program, RE2 skips the DFA.
-  if (regex.ReverseProgramSize() < 0) throw_too_complex(regex, text_size);
+  if (regex.ReverseProgramSize() < 0) throw_too_complex(regex, size);
   [[maybe_unused]] static const bool kHasHooks = install_hooks();
-  guarded_text_size = &text_size;
-  const absl::Cleanup stop_guarding = [] { guarded_text_size = nullptr; };
+  guarded_match_size = &size;
+  const absl::Cleanup stop_guarding = [] { guarded_match_size = nullptr; };
   if (!match_groups(std::min<size_t>(groups.size(), 1))) return false;
   if (groups.size() <= 1) return true;
   // The NFA finds the groups, within the match.
-  if (groups[0].size() * steps_per_byte > kMaxStepCount) throw_too_complex(regex, groups[0].size());
+  const MatchSize match_size{groups[0].size(), steps_per_byte};
+  if (!fits_step_limit(match_size.get_step_count())) throw_too_complex(regex, match_size);
   return match_groups(groups.size());
 }
 

@@ -8,7 +8,19 @@
 #include <string>
 #include <string_view>
 
+#include "common/time.h"
+
 namespace wintrail {
+
+// While it exists, its thread starts no match that may end over a second after the query's deadline. A match that would
+// fit the whole `timeout` throws Failure(kTimeout) instead, because the text is not to blame.
+class MatchDeadline {
+ public:
+  MatchDeadline(Duration remaining_time, Duration timeout);
+  MatchDeadline(const MatchDeadline&) = delete;
+  MatchDeadline& operator=(const MatchDeadline&) = delete;
+  ~MatchDeadline();
+};
 
 void check_expression_size(const std::string& expression);
 

@@ -1,6 +1,7 @@
 #include "query/shard/shard_server.h"
 
 #include "common/units.h"
+#include "query/pipeline/regex_limits.h"
 #include "query/pipeline/rule_sets.h"
 #include "query/removed_lines.h"
 #include "query/shard/repetition_key.h"
@@ -41,15 +42,18 @@ struct ShardServer::SliceOutcome {
 class ShardServer::Execution {
  public:
   Execution(const QueryContext& node, std::shared_ptr<ScanCaches> caches, std::shared_ptr<const Snapshot> snapshot,
-            ShardQueryRequest request)
+            ShardQueryRequest request, TimePoint deadline)
       : context{std::move(snapshot), std::move(caches), node.options.max_series_count,
                 QueryMemory(node.options, node.memory_total), request.tenant},
         runtime_(node.runtime),
-        request_(std::move(request)) {}
+        request_(std::move(request)),
+        deadline_(deadline),
+        timeout_(node.options.timeout) {}
 
   // A slice that runs alone may also end phases and start jobs.
   SliceOutcome run_slice(Duration length, bool is_alone) {
     Slice slice{context, runtime_, length};
+    const MatchDeadline match_deadline(deadline_ - slice.start_time, timeout_);
     const Result<bool> has_more = capture_failure([&] { return is_alone ? run_jobs(slice) : job_->run_steps(slice); });
     const std::scoped_lock lock(context.statistics_mutex);
     context.statistics += slice.statistics;
@@ -84,6 +88,8 @@ class ShardServer::Execution {
 
   const Runtime& runtime_;
   ShardQueryRequest request_;
+  TimePoint deadline_;
+  Duration timeout_;
   std::unique_ptr<ScanJob> job_;
 };
 
@@ -154,7 +160,7 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                                                          const ShardQueryRequest& request, RunningRequest& progress,
                                                          TimePoint deadline, bool may_restart) {
   if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
-  const auto execution = std::make_shared<Execution>(context_, caches_, snapshot, request);
+  const auto execution = std::make_shared<Execution>(context_, caches_, snapshot, request, deadline);
   execution->context.may_restart = may_restart;
   const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
   if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
@@ -215,6 +221,7 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
       co_return make_error(ErrorCode::kDataUnavailable, "part {:016x} is unreadable: {}", *outcome.last_part,
                            outcome.error->message);
     }
+    if (outcome.error && outcome.error->code == ErrorCode::kTimeout) co_return make_time_limit_error(context_.options);
     if (outcome.error) co_return *outcome.error;
     if (!outcome.has_more_steps) continue;
     // No other slice is running yet. A short request never leads, because a wait would cost more than its work.

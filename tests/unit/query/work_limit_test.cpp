@@ -4,13 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <ctime>
-#include <future>
 
 #include "query/logql/parser.h"
 #include "query/pipeline/regex_limits.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/work_guard.h"
-#include "support/known_bug.h"
 #include "unit/query/test_shard.h"
 
 namespace wintrail {
@@ -223,24 +221,29 @@ TEST(WorkGuardTest, ACancelledQueryStopsWithinALine) {
   EXPECT_EQ(capture_failure([&] { plan.run_all_stages(line); }).get_error().code, ErrorCode::kCancelled);
 }
 
-TEST(WorkGuardTest, ACancelledQueryStopsWithinAMatch) {
-  const RE2 regex("(.*a.{60})");
-  const std::string text(1 << 20, 'a');
-  CancellationFlag is_cancelled = false;
-  const std::clock_t start_cpu_time = std::clock();
-  std::future<bool> match = std::async(std::launch::async, [&] {
-    QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
-    const WorkGuard guard(memory, is_cancelled);
-    std::array<re2::StringPiece, 2> groups;
-    const Result<bool> result = capture_failure([&] { return match_regex(regex, text, RE2::UNANCHORED, groups); });
-    return !result;
-  });
-  // By then the match has started, however the threads are scheduled.
-  while (std::clock() - start_cpu_time < CLOCKS_PER_SEC / 10 && match.wait_for(10ms) == std::future_status::timeout) {
+TEST(RegexLimitTest, NoMatchStartsThatMayOutlastTheTimeLimit) {
+  // The worst case of this match takes about 4 s. A simulated time limit does not pass while it runs.
+  const auto run_query = [](Duration timeout, Duration earlier_time, bool is_metric) {
+    TestCluster cluster(1, {.timeout = timeout});
+    const std::string text = repeat_text("b", 1 << 20) + repeat_text("a", 121);
+    cluster.insert_rows({{1, "a", "", "m", {{"value", text}}}, {1, "a", "", text}});
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+      TestNode& node = cluster.get_node(index);
+      node.refusal = ErrorCode::kReplicaStarting;
+      cluster.clock.schedule_timer(cluster.clock.get_time() + earlier_time, [&node] { node.refusal.reset(); });
+    }
+    const auto describe_result = [](const auto& result) { return result ? "answered" : result.get_error().message; };
+    QueryGateway& gateway = cluster.get_gateway();
+    const MetricRequest metric{"label_replace(sum by (value) (rate({}[1s])), `a`, `$1`, `value`, `(.*a.{120})`)", 1, 1};
+    const LogScan scan{.query = "{} | regexp `(?P<all>.*a.{120})`", .limit = 9};
+    return is_metric ? describe_result(cluster.run_query(gateway.query_metric(metric, {})))
+                     : describe_result(cluster.run_query(gateway.query_logs(scan, {})));
+  };
+  for (const bool is_metric : {false, true}) {
+    EXPECT_THAT(run_query(1s, 0s, is_metric), HasSubstr("too complex for a text of"));
+    EXPECT_THAT(run_query(5s, 3s, is_metric), HasSubstr("time limit"));
+    EXPECT_EQ(run_query(5s, 0s, is_metric), "answered");
   }
-  is_cancelled = true;
-  const bool is_interrupted = match.get();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_interrupted), "is_interrupted");
 }
 
 TEST(StageLimitTest, JsonParsesALargeEventWithoutAMessage) {
