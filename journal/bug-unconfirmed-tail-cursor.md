@@ -11,11 +11,10 @@ trimmed for a fork.
 the others. Accepting an unknown hash would skip lines after a real fork, and waiting longer for the confirmation cannot help
 while two replicas are away.
 
-**Cost.** Up to 2 MiB for each replica.
+The hashes are in memory, so the cursor was still refused after a trim and a restart of all three replicas. It now also names the writer session of its
+last block. Checkpoints keep the sessions, and a log that knows that one has the same blocks.
 
-**Still open.** The hashes are in memory, so such a cursor is refused if the log is trimmed and all three replicas restart
-before its next poll. The test's last check expects that failure. Saving only the hashes of issued cursors would
-still depend on one disk; a complete fix needs every replica to sync its hashes before it trims its log. A tail that withheld
-unconfirmed entries would need no hash, but would hide acknowledged lines on a last survivor, which must answer.
+**Cost.** Up to 2 MiB for each replica, and about 20 characters in a cursor for each unconfirmed shard. A replica of an earlier release knows no sessions, so its
+cursors still depend on the hashes.
 
 **Test.** `TailCursorOfAnUnconfirmedEntryOutlivesTheRecentEntries` in `tests/simulation/second_history_test.cpp`.

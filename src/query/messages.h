@@ -209,6 +209,7 @@ struct ShardQueryReply {
   Position tenant_mask_position;
   // The replica has read the `rules` of the scans. Earlier releases apply their own.
   bool has_requested_rules = false;
+  std::optional<WriterSession> unconfirmed_session;  // See Snapshot.
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.

@@ -115,7 +115,9 @@ struct TailCursor {
     BlockNumber first_block;
     // The last block at `position`.
     BlockNumber last_block;
-    std::optional<ChainHash> unconfirmed_hash;  // See Snapshot.
+    // See Snapshot.
+    std::optional<ChainHash> unconfirmed_hash;
+    std::optional<WriterSession> unconfirmed_session;
   };
 
   std::vector<Shard> shards;

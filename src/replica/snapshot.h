@@ -10,6 +10,7 @@
 #include "common/time.h"
 #include "shard_state/fence_horizon.h"
 #include "shard_state/log_entry.h"
+#include "shard_state/writer_session.h"
 
 namespace wintrail {
 
@@ -50,6 +51,8 @@ struct Snapshot {
   std::map<uint32_t, Position> tenant_mask_positions;
   // Empty unless two replicas have confirmed the log's head.
   std::vector<FenceHorizon> fence_horizons;
+  // Set with unconfirmed_hash. It identifies the blocks up to blocks.last after that entry has been trimmed.
+  std::optional<WriterSession> unconfirmed_session;
 
   // Leaves out leading parts whose rows all precede `min_timestamp_ns`, which are most of a long retention's.
   std::span<const VisiblePart> find_parts_since(int64_t min_timestamp_ns) const {
@@ -87,6 +90,8 @@ struct ReadRequirement {
   ReadPurpose purpose = ReadPurpose::kQuery;
   // A health check, which must not make the replica cache new parts for queries.
   bool is_probe = false;
+  // Snapshot::unconfirmed_session, with min_position_hash.
+  std::optional<WriterSession> min_position_session;
 };
 
 }  // namespace wintrail

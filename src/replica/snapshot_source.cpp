@@ -90,6 +90,9 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     if (const Status status = core_.masks.attach_current_masks(snapshot->parts); !status) return status.get_error();
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
+      const WriterSessions& sessions = core_.log.get_state().writer_sessions;
+      const auto session = std::ranges::lower_bound(sessions, snapshot->blocks.last, {}, &WriterSession::last_block);
+      snapshot->unconfirmed_session = {session == sessions.end() ? ChainHash() : session->id, snapshot->blocks.last};
     } else if (snapshot->position == core_.log.get_position()) {
       snapshot->fence_horizons = list_fence_horizons(core_.log.get_state());
     }
@@ -159,8 +162,15 @@ Status SnapshotSource::check_min_position(const ReadRequirement& requirement) co
   if (!requirement.min_position_hash || position > core_.log.get_position()) return Ok{};
   const ChainRelation relation = relate_point({position, *requirement.min_position_hash});
   if (relation == ChainRelation::kContained) return Ok{};
-  // Another replica may have run for longer.
   if (relation == ChainRelation::kTooOld) {
+    // A tail skips nothing if the blocks that its cursor names are this log's, or have expired.
+    const ShardState& state = core_.log.get_state();
+    if (const std::optional<WriterSession>& session = requirement.min_position_session;
+        session && (session->last_block < state.blocks.first ||
+                    find_last_shared_block({*session}, state.writer_sessions) == session->last_block)) {
+      return Ok{};
+    }
+    // Another replica may have run for longer.
     return make_error(kUnknownPointCode, "node {} no longer knows the entry at position {} of shard {}",
                       core_.context.node, position, core_.shard);
   }

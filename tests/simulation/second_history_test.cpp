@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -346,14 +345,17 @@ TEST_F(SecondHistory, TailCursorOfAnUnconfirmedEntryOutlivesTheRecentEntries) {
   cursor.min_position_hash = ChainHash(1);
   EXPECT_EQ(read_pieces(kNodeC, {}, cursor).get_error().code, ErrorCode::kBadRequest);
 
-  // A known issue, so the last check must fail: a restart loses the trimmed hashes.
+  // A restart loses the trimmed hashes.
+  cursor.min_position_session = snapshot->unconfirmed_session;
   cursor.min_position_hash = snapshot->unconfirmed_hash;
   insert_pieces(kNodeA, 60);
   restart_node(kNodeC);
   expect_convergence();
   const auto pieces = read_pieces(kNodeC, {}, cursor);
-  ASSERT_TRUE(pieces || pieces.get_error().code == kUnknownPointCode);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(pieces), "pieces");
+  ASSERT_TRUE(pieces);
+  EXPECT_EQ(pieces->size(), 91);
+  cursor.min_position_session->id = ChainHash(1);
+  EXPECT_EQ(read_pieces(kNodeC, {}, cursor).get_error().code, kUnknownPointCode);
 }
 
 }  // namespace

@@ -290,7 +290,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     coverage_.statistics += reply->statistics;
     locator_->record_horizons(shard, reply->fence_horizons);
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
-                               reply->unconfirmed_hash);
+                               reply->unconfirmed_hash, reply->unconfirmed_session);
     if (request_.log_scan) removed_lines_.add_reply(shard, min_unread_times[shard], *reply);
     // A later page of a log query reads the snapshots of the first.
     if (is_first_reply) follow_aliases(*reply);

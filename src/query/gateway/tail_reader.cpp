@@ -190,6 +190,7 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
     const TailCursor::Shard shard = find_shard_cursor(cursor, shard_request.shard);
     shard_request.requirement.min_position = shard.position;
     shard_request.requirement.min_position_hash = shard.unconfirmed_hash;
+    shard_request.requirement.min_position_session = shard.unconfirmed_session;
     shard_request.requirement.purpose = ReadPurpose::kTail;
     shard_request.log_scan->blocks.first = shard.first_block;
     shard_request.log_scan->blocks.last = get_last_block(cursor, shard);
@@ -207,7 +208,8 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
     const BlockNumber last_block = std::min(end.last_block, get_last_block(cursor, shard));
     if (last_block < end.last_block)
       result.cursor.max_block_count = cursor.max_block_count * (is_fast && !cursor.after && backlog == nullptr ? 2 : 1);
-    if (!cursor.after) shard = {shard_id, end.position, shard.first_block, last_block, end.unconfirmed_hash};
+    if (!cursor.after)
+      shard = {shard_id, end.position, shard.first_block, last_block, end.unconfirmed_hash, end.unconfirmed_session};
     if (!reader.has_more()) shard.first_block = shard.last_block + 1;
   }
   if (reader.has_more()) {

@@ -173,7 +173,8 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                         .unconfirmed_hash = snapshot->unconfirmed_hash,
                         .fence_version = snapshot->fence_version,
                         .fence_horizons = snapshot->fence_horizons,
-                        .has_requested_rules = true};
+                        .has_requested_rules = true,
+                        .unconfirmed_session = snapshot->unconfirmed_session};
   reply.alias_horizon_ns = execution->context.are_aliases_truncated
                                ? INT64_MAX
                                : find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns());
