@@ -15,7 +15,8 @@ So the cursor advances without a match. Splitting by time would not have divided
 
 **Cost.** Each reduction wastes one timeout, and its poll may be empty although lines are waiting. A scan of rows needs upgraded replicas. If
 it starts among tied lines of which some are delivered, it skips those by their contents. The first fix skipped them by count, and a third
-tester (a model) showed that any deletion then refused the cursor. That remains only after over 128 distinct tied lines.
+tester (a model) showed that any deletion then refused the cursor. After over 128 distinct tied lines they are still counted, unless their part
+has a later deletion. The replica then finds the key by its contents, as it does for any cursor (`TailOfSingleRowsOutlivesADeletionAfterManyTiedLines`).
 
 **Tests.** `test_tail_passes_a_backlog_that_exceeds_the_query_timeout` and `test_tail_passes_a_block_that_exceeds_the_query_timeout` in
 `tests/cluster/test_tail_completeness.py`.

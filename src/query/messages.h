@@ -28,6 +28,9 @@ struct TimeRange {
 
 // The total order of a query's lines. No merge or failover changes a line's key.
 struct LineKey {
+  // For the key of a scan with returns_discarded_rows: its tie_history locates it.
+  static constexpr uint64_t kUnknownOrdinal = UINT64_MAX;
+
   int64_t timestamp_ns = 0;
   ShardId shard;
   BlockNumber block;

@@ -138,7 +138,8 @@ struct TailCursor {
   // Unless it is 0, one block has exceeded a query limit, and a scan takes only this many rows. `after` is then a key
   // of LogScan::returns_discarded_rows.
   uint32_t max_row_count = 0;
-  // Such scans have passed this many of the delivered lines that tie with the last backlog's key.
+  // Such scans have passed this many of the delivered lines that tie with the last backlog's key. Without `after`,
+  // any count but 0 makes the replica find that key by its tie_history.
   uint64_t passed_tie_count = 0;
   std::vector<uint64_t> passed_line_counts;  // The same for each hash of that backlog's tie_history.
 };

@@ -58,14 +58,19 @@ void limit_rows(const TailCursor& cursor, LogScan& scan) {
   scan.returns_discarded_rows = true;
   scan.limit = std::min(scan.limit, cursor.max_row_count);
   if (cursor.after || !scan.after) return;
+  if (cursor.passed_tie_count > 0) {
+    scan.after->ordinal = LineKey::kUnknownOrdinal;
+    return;
+  }
   scan.after = LineKey{scan.after->timestamp_ns, scan.after->shard, scan.after->block, scan.after->service};
   scan.tie_history = {};
 }
 
-// Removes the rows of such a scan that the query has discarded, and those that `cursor` has delivered.
-Status keep_new_matches(std::vector<ResultLine>& rows, TailCursor& cursor) {
+// Removes the rows of such a scan that the query has discarded, and those that `cursor` has delivered. Returns false if
+// a deletion has made the count of those unknown.
+bool keep_new_matches(std::vector<ResultLine>& rows, TailCursor& cursor) {
   std::erase_if(rows, [](const ResultLine& row) { return row.text.empty(); });
-  if (cursor.backlogs.empty()) return Ok{};
+  if (cursor.backlogs.empty()) return true;
   const LineKey& last = cursor.backlogs.back().after;
   const TieHistory& history = cursor.backlogs.back().tie_history;
   const size_t hash_count = history.row_hashes.size();
@@ -81,15 +86,12 @@ Status keep_new_matches(std::vector<ResultLine>& rows, TailCursor& cursor) {
       const size_t index = std::ranges::find(history.row_hashes, key.row_hash) - history.row_hashes.begin();
       if (index == hash_count || cursor.passed_line_counts[index] == history.line_counts[index]) break;
       ++cursor.passed_line_counts[index];
-    } else if (last.mask_position && key.mask_position != last.mask_position) {
-      return make_error(ErrorCode::kBadRequest,
-                        "a deletion may have moved the cursor among the lines with timestamp {}; repeat the request "
-                        "without the cursor",
-                        last.timestamp_ns);
+    } else if (last.mask_position && key.mask_position > last.mask_position) {
+      return false;
     }
   }
   rows.erase(rows.begin(), row);
-  return Ok{};
+  return true;
 }
 
 void remove_finished_backlogs(TailCursor& cursor) {
@@ -217,7 +219,12 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
     result.cursor.tie_history = reader.get_tie_history();
   }
   if (scan.returns_discarded_rows) {
-    if (status = keep_new_matches(result.lines, cursor); !status) co_return status.get_error();
+    if (!keep_new_matches(result.lines, cursor)) {
+      cursor.after.reset();
+      cursor.tie_history = {};
+      cursor.passed_tie_count = cursor.backlogs.back().after.ordinal;
+      co_return TailResult{.cursor = std::move(cursor)};
+    }
     if (reader.has_more()) {
       result.cursor.max_block_count = 1;
       result.cursor.max_row_count = scan.limit * (is_fast ? 2 : 1);

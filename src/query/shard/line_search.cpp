@@ -139,7 +139,8 @@ bool LineSearch::start_after_cursor() {
   }
   int64_t& first_ns = scan_.is_forward ? scan_.time_range.min_ns : scan_.time_range.max_ns;
   first_ns = orient_value(std::max(orient_value(first_ns), first_time_rank));
-  may_cursor_have_moved_ = shard == cursor.shard && may_cursor_have_moved(context_, scan_);
+  may_cursor_have_moved_ =
+      shard == cursor.shard && (cursor.ordinal == LineKey::kUnknownOrdinal || may_cursor_have_moved(context_, scan_));
   // The row number may be from a replica that has already removed this part's masked rows.
   if (const LoggedPart* part = find_part_of_block(*context_.snapshot, cursor.block);
       may_cursor_have_moved_ || (part != nullptr && part->mask)) {
@@ -422,6 +423,9 @@ FoundLines LineSearch::take_lines(GranuleScanner& scanner) {
     key.mask_position = hit.may_tie_with_next || scan_.returns_discarded_rows
                             ? std::optional(context_.snapshot->get_mask_position())
                             : std::nullopt;
+    // The gateway compares this with the key of a backlog, which no deletion in another part has moved.
+    if (scan_.returns_discarded_rows && hit.granule && hit.granule->part->logged.get_deleted_row_count() == 0)
+      key.mask_position = Position(0);
     key.row_hash = hit.known_line != nullptr ? hit.known_line->key.row_hash : 0;
     found.lines.push_back({key, std::move(hit.granule), hit.row, hit.known_line});
   }

@@ -240,6 +240,46 @@ TEST_F(ChangingShardsTest, TailAnswerHasNoLinesFromBothSidesOfADeletion) {
   }
 }
 
+TEST_F(ChangingShardsTest, TailOfSingleRowsOutlivesADeletionAfterManyTiedLines) {
+  cluster.get_node(2).context.options.page_bytes = 4 << 20;
+  std::vector<TestRow> rows(600);
+  for (size_t index = 0; index < rows.size(); ++index)
+    rows[index] = {1000, "alias", "", fmt::format("{} {}", index % 2 == 0 ? "even" : "odd", index)};
+  cluster.insert_rows(rows);
+  TailRequest tail{.query = "{} |= `even`", .cursor = TailCursor(), .limit = 200, .wait = 0s};
+  TailCursor cursor = cluster.run_query(cluster.get_gateway().tail_logs(tail))->cursor;
+  // As after scans that have exceeded a limit.
+  cursor.backlogs = {
+      {*std::exchange(cursor.after, {}), std::exchange(cursor.tie_history, {}), {{kAliasShard, BlockNumber(1)}}}};
+  cursor.max_block_count = 1;
+  cursor.max_row_count = 64;
+  const auto read_remaining_lines = [&] {
+    std::vector<std::string> texts;
+    for (tail.cursor = cursor; !tail.cursor->backlogs.empty();) {
+      const TailResult result = *cluster.run_query(cluster.get_gateway().tail_logs(tail));
+      for (const ResultLine& line : result.lines) texts.emplace_back(line.text.get_view());
+      tail.cursor = result.cursor;
+    }
+    return texts;
+  };
+  const std::vector<std::string> expected = read_remaining_lines();
+  ASSERT_EQ(expected.size(), 100);
+  record_deletion();
+  EXPECT_EQ(read_remaining_lines(), expected);
+
+  // A rewrite of the part without 50 of the delivered lines.
+  rows.erase(rows.begin() + 300, rows.begin() + 400);
+  cluster.insert_rows(rows);
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+    Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
+    snapshot.parts.erase(snapshot.parts.begin());
+    snapshot.parts[0].part.blocks = snapshot.blocks = {BlockNumber(1), BlockNumber(1)};
+    snapshot.parts[0].part.omitted_row_count = 100;
+  }
+  record_deletion();
+  EXPECT_EQ(read_remaining_lines(), expected);
+}
+
 TEST_F(ChangingShardsTest, AnswerWithAnIntervalReflectsItsFirstPositions) {
   scan.is_forward = true;
   insert_lines(1000);
