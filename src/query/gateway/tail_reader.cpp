@@ -138,8 +138,16 @@ Task<Result<TailResult>> TailReader::start_tail(TailRequest request) {
   co_return co_await read_history(request, {.min_ns = start_ns}, request.history_limit);
 }
 
-// The history is returned oldest first, so all of it is held at once.
 Task<Result<TailResult>> TailReader::read_history(const TailRequest& request, TimeRange time_range, uint32_t limit) {
+  std::optional<Result<TailResult>> result =
+      co_await read_history_pages(request, time_range, limit, /*is_leased=*/false);
+  if (!result) result = co_await read_history_pages(request, time_range, limit, /*is_leased=*/true);
+  co_return *std::move(result);
+}
+
+// The history is returned oldest first, so all of it is held at once.
+Task<std::optional<Result<TailResult>>> TailReader::read_history_pages(const TailRequest& request, TimeRange time_range,
+                                                                       uint32_t limit, bool is_leased) {
   const LogScan scan{.query = request.query,
                      .time_range = time_range,
                      .limit = limit,
@@ -149,11 +157,13 @@ Task<Result<TailResult>> TailReader::read_history(const TailRequest& request, Ti
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   if (const Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true); !status)
     co_return status.get_error();
+  if (is_leased) shards.start_lease();
   LogReader reader(std::move(shards), scan, context_.options.page_bytes,
                    [](ShardQueryRequest& shard_request) { shard_request.requirement.purpose = ReadPurpose::kTail; });
   TailResult result{.memory = reader.get_shards().get_memory()};
   do {
     Result<std::vector<ResultLine>> page = co_await reader.read_page();
+    if (!page && !is_leased && reader.get_shards().get_removed_lines().has_deletion()) co_return std::nullopt;
     const Status status = capture_failure([&] {
       for (ResultLine& line : *page) {
         // The reader stops counting a page when it reads the next.

@@ -16,6 +16,9 @@ class TailReader {
  private:
   Task<Result<TailResult>> start_tail(TailRequest request);
   Task<Result<TailResult>> read_history(const TailRequest& request, TimeRange time_range, uint32_t limit);
+  // Yields std::nullopt if a deletion has come between two pages without a lease.
+  Task<std::optional<Result<TailResult>>> read_history_pages(const TailRequest& request, TimeRange time_range,
+                                                             uint32_t limit, bool is_leased);
   Task<Result<TailResult>> read_new_lines(const TailRequest& request, TailCursor cursor);
   Task<> wait_for_new_blocks(const TailCursor& cursor, TimePoint deadline);
 

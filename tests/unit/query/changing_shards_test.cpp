@@ -226,6 +226,17 @@ TEST_F(ChangingShardsTest, NoMomentOfADeletionFailsAnAnswer) {
   }
 }
 
+TEST_F(ChangingShardsTest, NoMomentOfADeletionFailsATailsHistory) {
+  insert_lines(1000);
+  for (Duration delay = 0s; delay < 10ms; delay += 100us) {
+    cluster.clock.schedule_timer(cluster.clock.get_time() + delay, [this] { record_deletion(); });
+    const auto result = cluster.run_query(cluster.get_gateway().tail_logs({.query = "{}", .history_limit = 1000}));
+    ASSERT_TRUE(result) << delay.count();
+    EXPECT_EQ(result->lines.size(), 100);
+    cluster.clock.run_for(1s);
+  }
+}
+
 TEST_F(ChangingShardsTest, TailAnswerHasNoLinesFromBothSidesOfADeletion) {
   cluster.get_node(2).context.options.page_bytes = 4 << 20;
   cluster.insert_rows(std::vector<TestRow>(1500, {1000, "alias", "", "tied"}));
