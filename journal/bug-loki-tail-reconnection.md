@@ -8,7 +8,9 @@
 newest `limit` lines since then.
 
 **Fix.** If a request from logcli has a `start` that is a matching line's timestamp, all later lines follow. Other clients
-keep the documented `limit` and inclusive `start`, since a first request looks the same as a reconnection.
+keep the documented `limit` and inclusive `start`, since a first request looks the same as a reconnection. Their gap was silent. If `limit`
+cuts the lines since `start`, the protocol's `dropped_entries` now names the newest omitted one, so the client knows which range to query
+(`test_loki_tail_names_the_newest_line_that_its_limit_leaves_out`).
 
 **Cost.** Lines that share that timestamp are repeated. A line that arrives during the gap with an earlier timestamp is still
 missed, and `limit` still applies if logcli had received no line.

@@ -167,6 +167,8 @@ struct TailResult {
   std::vector<ResultLine> lines;  // Oldest first.
   TailCursor cursor;
   ResultMemory memory;
+  // For Loki's tail: the newest line that the history's limit leaves out.
+  std::optional<ResultLine> last_omitted_line;
 };
 
 }  // namespace wintrail

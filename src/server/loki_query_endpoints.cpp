@@ -161,7 +161,13 @@ Task<Status> send_tail_message(WebSocket& socket, TailResult result, LineFormat 
   if (format == LineFormat::kLokiCategorized) fragments.add_literal(kEncodingFlags);
   fragments.add_literal(R"("streams":[)");
   add_stream_runs(fragments, result.lines);
-  fragments.add_literal(R"(],"dropped_entries":null})");
+  if (const std::optional<ResultLine>& line = result.last_omitted_line) {
+    fragments.add_literal(R"(],"dropped_entries":[{"labels":)");
+    fragments.add_fragment(line->stream);
+    fragments.add_fragment(SharedBytes(fmt::format(R"(,"timestamp":"{}"}}]}})", line->key.timestamp_ns)));
+  } else {
+    fragments.add_literal(R"(],"dropped_entries":null})");
+  }
   Status status = Ok{};
   while (status && !fragments.empty()) {
     std::string chunk;
@@ -230,9 +236,16 @@ Task<HttpResponse> serve_tail(ReconnectionDetector& detector, QueryGateway& gate
                    .tenant = request.tenant};
   tail.is_reconnection =
       tail.resumes_by_timestamp && detector.is_reconnection(tail, gateway.get_runtime().get_unix_time_ns());
+  // A client that sends `start` may be reconnecting. logcli always sends it, and would print a warning.
+  const bool reports_omission = parameters.find_text("start") && !tail.resumes_by_timestamp && tail.history_limit > 0;
+  if (reports_omission) ++tail.history_limit;
   // Before the upgrade, so that a bad query gets an HTTP error, and so that the client misses no line inserted after
   // it.
   TailResult history = *co_await gateway.tail_logs(tail);
+  if (reports_omission && history.lines.size() == tail.history_limit) {
+    history.last_omitted_line = std::move(history.lines.front());
+    history.lines.erase(history.lines.begin());
+  }
   co_return HttpResponse{.run_web_socket = [&detector, &gateway, tail = std::move(tail),
                                             history = std::move(history)](WebSocket& socket) mutable {
     return stream_tail(detector, gateway, tail, std::move(history), socket);

@@ -139,6 +139,20 @@ def test_second_logcli_connection_gets_every_line_from_its_start(cluster, user_a
     assert read_loki_tail(service, user_agent, start_ns + 9 * 10**6) == list(range(first_index, 100))
 
 
+def test_loki_tail_names_the_newest_line_that_its_limit_leaves_out(cluster):
+    start_ns = (int(time.time()) - 60) * 10**9
+    insert_events(cluster, "gap", ({"timestamp": start_ns + index, "message": str(index)} for index in range(10)))
+    messages = []
+    for limit in (4, 10):
+        with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", {}, query='{service="gap"}', start=start_ns,
+                             limit=limit) as tail:
+            messages.append(json.loads(tail.read_non_ping_message()[1]))
+    [stream] = messages[0]["streams"]
+    assert [value[1] for value in stream["values"]] == ["6", "7", "8", "9"]
+    assert messages[0]["dropped_entries"] == [{"labels": stream["stream"], "timestamp": str(start_ns + 5)}]
+    assert messages[1]["dropped_entries"] is None
+
+
 def test_logcli_reconnection_after_an_interruption_gets_only_later_lines(cluster):
     start_ns, user_agent = (int(time.time()) - 60) * 10**9, "loki-logcli/3.0"
     # More than the socket buffers take, so the first connection ends within its first message.
