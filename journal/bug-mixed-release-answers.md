@@ -10,7 +10,8 @@ parsers, templates and non-ASCII names.
 
 **Fix.** A scan names a rule set, and an upgraded replica reproduces the results of that release. It infers the set for an older
 gateway. At format version 1, an upgraded gateway asks for the rules of 0.1.0. At version 2 it asks for its own, and starts again with
-those of `1eb9553` if a replica of that release answers. An answer that has begun skips such a replica.
+those of `1eb9553` if a replica of that release answers. An answer that has begun skips such a replica. The gateway's own `without` follows
+the same rule set.
 
 Most differences are one condition each. The `json` and `logfmt` parsers of 0.1.0 are kept whole, since they accept other malformed
 lines. A comparison of 3,000 random queries on 400 irregular lines, on each release and then with three of four nodes upgraded,
@@ -23,6 +24,8 @@ queries got 503 whenever neither release had a replica of every shard, and the f
 runs its first round twice.
 
 **What remains.** A replica of `1eb9553` keeps the faults that depend on its parts and indexes: it can miss an id after an escape or a
-very long service label, and orders tied samples arbitrarily. Refusing its replies would fail queries during the upgrade.
+very long service label, and orders tied samples arbitrarily. Refusing its replies would fail queries during the upgrade, and so would
+refusing only the affected ones: any id that starts with `b`, `f`, `n`, `r` or `t` may follow an escape. A gateway of that release asks it anyway.
+`ReplicaOfTheFirstVersion2FindsAnIdAfterAnEscapeOrIsRefused` is expected to fail.
 
 **Test.** `tests/unit/query/mixed_release_test.cpp`, and the fault scenario `upgrade`.

@@ -67,20 +67,20 @@ Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request,
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel_evaluation = [is_cancelled] { *is_cancelled = true; };
   TaskGroup<Result<std::vector<Series>>> evaluation(context_.runtime);
-  evaluation.spawn_task(run_sized_work(context_.runtime, work_bytes,
-                                       [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(),
-                                        max_count = context_.options.max_series_count, is_cancelled,
-                                        &runtime = context_.runtime, deadline, timeout = context_.options.timeout] {
-                                         const MatchDeadline match_deadline(deadline - runtime.get_time(), timeout);
-                                         memory->release_bytes(count_result_bytes(replies));  // The mergers count them.
-                                         std::deque<CountMerger> results;
-                                         for (size_t index = 0; index < plan->scans.size(); ++index) {
-                                           results.emplace_back(plan->scans[index], *memory, *is_cancelled);
-                                           for (const auto& [shard, reply] : replies)
-                                             results.back().add_result(reply.results.at(index));
-                                         }
-                                         return evaluate_metric(*plan, results, max_count, *memory, *is_cancelled);
-                                       }));
+  evaluation.spawn_task(
+      run_sized_work(context_.runtime, work_bytes,
+                     [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(),
+                      max_count = context_.options.max_series_count, is_cancelled, &runtime = context_.runtime,
+                      deadline, timeout = context_.options.timeout, rules = shards.get_rules()] {
+                       const MatchDeadline match_deadline(deadline - runtime.get_time(), timeout);
+                       memory->release_bytes(count_result_bytes(replies));  // The mergers count them.
+                       std::deque<CountMerger> results;
+                       for (size_t index = 0; index < plan->scans.size(); ++index) {
+                         results.emplace_back(plan->scans[index], *memory, *is_cancelled);
+                         for (const auto& [shard, reply] : replies) results.back().add_result(reply.results.at(index));
+                       }
+                       return evaluate_metric(*plan, results, max_count, *memory, *is_cancelled, rules);
+                     }));
   std::optional<Result<std::vector<Series>>> outcome = co_await evaluation.wait_for_result(deadline);
   if (!outcome || (!*outcome && outcome->get_error().code == ErrorCode::kTimeout))
     co_return make_time_limit_error(context_.options);

@@ -124,7 +124,7 @@ class VectorMatcher {
 
  private:
   const std::string& make_signature(std::string_view key) {
-    project_key(key, grouping_, context_.dialect, signature_);
+    project_key(key, grouping_, context_, signature_);
     remove_alias_marks(signature_);
     return signature_;
   }
@@ -134,7 +134,7 @@ class VectorMatcher {
     if (!expression_.matching) {
       // Unlike the signature, it keeps the alias marks, which only one operand may have.
       const bool is_marked = key.find(kAliasMark) != std::string_view::npos;
-      project_key(is_marked ? key : partner.key, grouping_, context_.dialect, result);
+      project_key(is_marked ? key : partner.key, grouping_, context_, result);
       return result;
     }
     for (const std::string& name : expression_.matching->included_names) {

@@ -55,9 +55,10 @@ std::string set_key_label(std::string_view key, std::string_view name, std::stri
   return result;
 }
 
-void project_key(std::string_view key, const logql::Grouping& grouping, logql::Dialect dialect, std::string& output) {
+void project_key(std::string_view key, const logql::Grouping& grouping, const EvaluationContext& context,
+                 std::string& output) {
   output.clear();
-  const bool has_aliases = dialect == logql::Dialect::kNative;
+  const bool has_aliases = context.dialect == logql::Dialect::kNative;
   if (!grouping.is_without) {
     for (const std::string& name : grouping.names)
       append_key_label(output, name, find_label_value(key, name, has_aliases && !grouping.has_resolved_names));
@@ -66,7 +67,8 @@ void project_key(std::string_view key, const logql::Grouping& grouping, logql::D
   visit_key_labels(key, [&](std::string_view name, std::string_view value) {
     WorkGuard::count_work(grouping.names.size() * name.size());
     const auto is_excluded_by = [&](const std::string& listed) {
-      return is_label_named(name, listed) || is_alias(name, listed, has_aliases);
+      return (context.rules == logql::RuleSet::kCurrent ? is_label_named(name, listed) : name == listed) ||
+             is_alias(name, listed, has_aliases);
     };
     if (std::ranges::none_of(grouping.names, is_excluded_by)) append_key_label(output, name, value);
   });

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "query/logql/ast.h"
+#include "query/metric/series_stream.h"
 
 namespace wintrail {
 
@@ -15,7 +16,8 @@ std::string_view get_key_label(std::string_view key, std::string_view name, logq
 std::string set_key_label(std::string_view key, std::string_view name, std::string_view value);
 
 // Replaces `output` with the labels of `key` that `grouping` selects.
-void project_key(std::string_view key, const logql::Grouping& grouping, logql::Dialect dialect, std::string& output);
+void project_key(std::string_view key, const logql::Grouping& grouping, const EvaluationContext& context,
+                 std::string& output);
 
 void remove_alias_marks(std::string& key);
 

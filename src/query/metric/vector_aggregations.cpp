@@ -65,7 +65,7 @@ class GroupStates {
 
  private:
   std::vector<Point>& find_group(std::string_view key) {
-    project_key(key, grouping_, context_.dialect, key_);
+    project_key(key, grouping_, context_, key_);
     const uint32_t old_count = points_.size();
     const uint32_t group = points_.insert_key(key_);
     if (group == old_count) charge_.add_bytes(points_.get_entry_byte_count(key_));

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "part/service_alias.h"
+#include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -157,6 +158,25 @@ TEST_F(MixedReleaseTest, FieldReplacesTheServiceBesideAReplicaOfTheFirstVersion2
   EXPECT_EQ(count_series("count_over_time({service_raw=`payments`}[1s])"), 1);
   downgrade_shard(ShardId((cluster.get_rows().back().shard.value + 1) % TestCluster::kShardCount));
   EXPECT_EQ(count_series(query), 1);
+}
+
+TEST_F(MixedReleaseTest, GatewayGroupsByTheRulesOfItsShards) {
+  cluster.insert_rows({{1, "api", "", "text", {{"名前", "a"}}}, {1, "api", "", "text", {{"名前", "b"}}}});
+  const std::string query = "max without (__) (count_over_time({} |= `text` [1s]))";
+  EXPECT_EQ(count_series(query), 1);
+  downgrade_shard(ShardId((cluster.get_rows().back().shard.value + 1) % TestCluster::kShardCount));
+  EXPECT_EQ(count_series(query), 2);
+}
+
+// The id index of 1eb9553 rules this line out, so its replica reports no line, as the one here does.
+TEST_F(MixedReleaseTest, ReplicaOfTheFirstVersion2FindsAnIdAfterAnEscapeOrIsRefused) {
+  cluster.insert_rows({{1, "api", "", "", {{"error", "failed:\norder_48213"}}}});
+  const LogScan scan{.query = R"({} |~ `\bnorder_48213\b`)", .limit = 100};
+  ASSERT_EQ(count_lines(scan.query), 1);
+  downgrade_shard(cluster.get_rows().back().shard);
+  const auto result = cluster.run_query(cluster.get_gateway().query_logs(scan, {}));
+  const bool is_line_missed = result && result->lines.empty();
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_line_missed), "is_line_missed");
 }
 
 TEST_F(MixedReleaseTest, AnswerThatHasBegunSkipsAReplicaWithOtherRules) {
