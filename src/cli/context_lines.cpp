@@ -8,6 +8,7 @@
 
 #include "common/json_text.h"
 #include "common/timestamp.h"
+#include "query/logql/parser.h"
 
 namespace wintrail {
 namespace {
@@ -108,10 +109,61 @@ int rate_similarity(const ParsedResultLine& match, const ParsedResultLine& line)
   return similarity;
 }
 
+// Each line with its index within its group.
+using LinesByMessage = std::multimap<std::string, std::pair<size_t, ParsedResultLine>>;
+
+LinesByMessage list_other_lines(const GroupMatches& located, std::span<const std::string> group) {
+  LinesByMessage lines;
+  for (size_t index = 0; index < group.size(); ++index) {
+    const ParsedResultLine line = parse_result_line(group[index]);
+    if (!located.contains(index)) lines.emplace(line.message, std::pair(index, line));
+  }
+  return lines;
+}
+
+// What the stages of a query may do to the labels of a stored line.
+enum class LabelChange : uint8_t { kAddition, kRemoval, kReplacement };
+
+LabelChange find_label_change(const std::string& query) {
+  LabelChange change = LabelChange::kAddition;
+  for (const logql::Stage& stage : logql::parse_log_query(query).stages) {
+    if (std::holds_alternative<logql::LabelFormatStage>(stage)) return LabelChange::kReplacement;
+    if (std::holds_alternative<logql::ProjectionStage>(stage)) change = LabelChange::kRemoval;
+  }
+  return change;
+}
+
+bool have_conflicting_labels(const ParsedResultLine& match, const ParsedResultLine& line) {
+  const auto has_other_value = [&](const auto& field) {
+    return std::ranges::count(line.fields, field) == 0 &&
+           std::ranges::any_of(line.fields, [&](const auto& other) { return other.first == field.first; });
+  };
+  return (!match.level.empty() && !line.level.empty() && match.level != line.level) ||
+         std::ranges::any_of(match.fields, has_other_value);
+}
+
+// Throws if another line of `group` may have become one of the matches.
+void check_unambiguous(const GroupMatches& located, std::span<const std::string> group, LabelChange change) {
+  if (change == LabelChange::kAddition) return;
+  const LinesByMessage other_lines = list_other_lines(located, group);
+  for (const auto& [index, text] : located) {
+    const ParsedResultLine match = parse_result_line(text);
+    for (auto [other, end] = other_lines.equal_range(match.message); other != end; ++other) {
+      const auto& [other_index, line] = other->second;
+      if (group[other_index] == group[index] ||
+          (change == LabelChange::kRemoval && have_conflicting_labels(match, line)))
+        continue;
+      throw_failure(ErrorCode::kBadRequest,
+                    "context lines need a query without drop, keep and label_format, because several lines at {} have "
+                    "the same message",
+                    match.timestamp);
+    }
+  }
+}
+
 GroupMatches locate_matches(const std::vector<std::string>& matches, std::span<const std::string> group) {
   GroupMatches located;
   std::multimap<std::string_view, size_t> indexes_by_text;
-  std::multimap<std::string, std::pair<size_t, ParsedResultLine>> lines_by_message;
   std::vector<std::string> changed_matches;
   for (size_t index = 0; index < group.size(); ++index) indexes_by_text.emplace(group[index], index);
   for (const std::string& match : matches) {
@@ -122,10 +174,8 @@ GroupMatches locate_matches(const std::vector<std::string>& matches, std::span<c
       located.emplace(indexes_by_text.extract(entry).mapped(), match);
     }
   }
-  for (size_t index = 0; index < group.size() && !changed_matches.empty(); ++index) {
-    const ParsedResultLine line = parse_result_line(group[index]);
-    if (!located.contains(index)) lines_by_message.emplace(line.message, std::pair(index, line));
-  }
+  if (changed_matches.empty()) return located;
+  LinesByMessage lines_by_message = list_other_lines(located, group);
   for (const std::string& text : changed_matches) {
     const ParsedResultLine match = parse_result_line(text);
     const auto [first, end] = lines_by_message.equal_range(match.message);
@@ -144,7 +194,8 @@ struct WindowLine {
 };
 
 std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, const std::string& service,
-                                       const std::map<GroupKey, std::vector<std::string>>& matches_by_group) {
+                                       const std::map<GroupKey, std::vector<std::string>>& matches_by_group,
+                                       LabelChange change) {
   std::map<int64_t, std::vector<std::string>> groups;
   for (const std::string& line : lines) groups[parse_line_time(parse_result_line(line))].push_back(line);
   std::vector<WindowLine> window;
@@ -153,6 +204,7 @@ std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, co
     const auto matches = matches_by_group.find(key);
     const GroupMatches located =
         matches == matches_by_group.end() ? GroupMatches() : locate_matches(matches->second, group);
+    check_unambiguous(located, group, change);
     for (size_t index = 0; index < group.size(); ++index) {
       const bool is_match = located.contains(index);
       window.push_back({{key, index}, is_match ? located.at(index) : group[index], is_match});
@@ -164,7 +216,8 @@ std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, co
 }  // namespace
 
 Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, const std::vector<std::string>& matches,
-                                NameValuePairs parameters, ContextSize size) {
+                                const LogSearch& search, ContextSize size) {
+  const LabelChange change = find_label_change(search.logql);
   std::map<GroupKey, std::vector<std::string>> matches_by_group;
   for (const std::string& match : matches) {
     const ParsedResultLine line = parse_result_line(match);
@@ -175,7 +228,8 @@ Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, c
   for (const auto& [key, group] : matches_by_group) {
     const auto& [time_ns, service] = key;
     const std::vector<WindowLine> window =
-        identify_lines(co_await read_window(client, time_ns, service, parameters, size), service, matches_by_group);
+        identify_lines(co_await read_window(client, time_ns, service, search.other_parameters, size), service,
+                       matches_by_group, change);
     std::set<size_t> indexes;
     for (size_t index = 0; index < window.size(); ++index) {
       if (!window[index].is_match || window[index].id.first != key) continue;

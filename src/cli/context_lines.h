@@ -11,8 +11,8 @@ struct ContextSize {
 };
 
 // Prints `matches`, which are oldest first, each among its neighbours from the same service, as grep -B and -A do.
-// `parameters` are those of the query that found them.
+// `search` has found them.
 Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, const std::vector<std::string>& matches,
-                                NameValuePairs parameters, ContextSize size);
+                                const LogSearch& search, ContextSize size);
 
 }  // namespace wintrail

@@ -123,8 +123,8 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
     loop.run_task(print_metric_query(client, printer, options, search));
   } else if (options.before_count > 0 || options.after_count > 0) {
     const LineRange matches = loop.run_task(read_lines(client, search));
-    loop.run_task(print_lines_with_context(client, printer, matches.lines, search.other_parameters,
-                                           {options.before_count, options.after_count}));
+    loop.run_task(
+        print_lines_with_context(client, printer, matches.lines, search, {options.before_count, options.after_count}));
     if (matches.has_more) print_limit_notice(search);
   } else {
     loop.run_task(print_log_query(client, printer, search));

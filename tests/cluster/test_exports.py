@@ -94,6 +94,17 @@ def test_context_tells_a_parsed_match_from_a_line_with_its_message(cluster):
     assert actual == [("code=2", "b", True), ("code=2", "c", False), ("code=2", "d", True)]
 
 
+@pytest.mark.parametrize("stage", ["drop host", "keep service", 'label_format host="a"'])
+def test_context_is_refused_if_a_stage_makes_a_match_equal_to_another_line(cluster, stage):
+    service = stage.split()[0]
+    events = [(0, {"message": "same", "host": host, "zone": "z"}) for host in "abcde"]
+    actual = query_context(cluster, service, events, '| host = "c" | drop zone')
+    assert actual == [("same", "b", True), ("same", "c", False), ("same", "d", True)]
+    result = cluster.run_command("query", f'{{service="{service}"}} | host = "c" | {stage}', "-C", 1,
+                                 expected_exit_code=None)
+    assert result.returncode != 0 and b"have the same message" in result.stderr and not result.stdout
+
+
 def test_context_prints_each_line_once_if_a_match_has_a_second_service(cluster):
     events = [(0, {"message": "a"}), (1, {"message": "hit 1"}),
               (2, {"message": "hit 2", "service_name": "second", "service": ["x", "y"]}), (3, {"message": "b"})]
