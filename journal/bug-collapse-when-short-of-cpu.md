@@ -58,7 +58,19 @@ were no longer the cause. Clients left a gateway whose probe was late, and each 
 for its load. After one pause of 5 s, or with a load balancer's TCP checks, the pacer cut its goodput to 3 to 20%, and with TLS it did not recover. Its timers were late whatever it
 admitted, and the pacer's own waiters kept the limit. A next attempt needs evidence that the delay falls with the rate.
 
-**What remains:** if accepting and refusing the retries alone fills the cores, goodput stays low. `floor` itself was not run again.
+**What remains:** if accepting and refusing the retries alone fills the cores, goodput stays low.
+
+## At full size
+
+On `3982851`, one run each, on 32 cores of which other work took about half:
+
+| Scenario | Data on tmpfs, as documented | Data of all nodes and coordinators on one virtual disk |
+|---|---|---|
+| `floor` | 2,000,000 lines/s; longest acknowledgement 3.75 s, in the first 10 s | Under 500,000 lines/s for 60 s, and then up to 2,900,000 |
+| `many-nodes` | Passed, as did `1eb9553` | No line was acknowledged |
+
+On the disk, staging took up to 1.7 s and etcd lost its leader. Refused clients moved on to other gateways, until nearly every node was connecting to every other, which
+filled the cores. Neither [logging on another thread](bug-blocked-log-stops-node.md) nor keeping silent plain connections open, as with TLS, ended that. The latter was not kept.
 
 ## Failed attempts
 
