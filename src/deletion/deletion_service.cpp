@@ -23,7 +23,8 @@ constexpr Duration kScopeTimeout = 5s;
 
 // Every replica would fail in the same way, after the same work.
 bool is_final_error(const Error& error) {
-  return error.code == ErrorCode::kLimitExceeded || error.code == ErrorCode::kBadRequest;
+  return error.code == ErrorCode::kLimitExceeded || error.code == ErrorCode::kBadRequest ||
+         error.code == ErrorCode::kConflict;
 }
 
 template <class Request>
@@ -103,6 +104,7 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
                          "lines can be deleted once every node is upgraded; see `wintrail status`");
   }
   DeletionRequest& deletion = request.deletion;
+  const bool has_given_scope = scope.has_value();
   if (!scope) {
     auto current_scope = co_await read_scope(map);
     if (!current_scope) co_return current_scope.get_error();
@@ -132,7 +134,10 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
   const auto counts = co_await call_all_shards(environment_, std::move(requests), kDeleteOptions);
   if (!counts && request.is_dry_run) co_return counts.get_error();
   if (!counts) {
-    co_return make_error(counts.get_error().code, "only some of the lines may be deleted, so repeat the request: {}",
+    // Without a given scope, the same request reads a new one.
+    const bool is_transient = counts.get_error().code == ErrorCode::kConflict && !has_given_scope;
+    co_return make_error(is_transient ? ErrorCode::kReplicaBehind : counts.get_error().code,
+                         "only some of the lines may be deleted, so repeat the request: {}",
                          counts.get_error().message);
   }
   const uint64_t line_count = std::reduce(counts->begin(), counts->end());
@@ -198,7 +203,10 @@ Task<Result<uint64_t>> DeletionService::serve_deletion(DeleteLinesRequest reques
       co_return status.get_error();
   }
   const RowSelector select_rows = make_filter_selector(environment_.runtime, environment_.file_system, request);
-  if (!request.is_dry_run) co_return co_await replicas_.mask_rows(request.shard, request.deletion, select_rows);
+  if (!request.is_dry_run) {
+    co_return co_await replicas_.mask_rows(request.shard, request.deletion, select_rows,
+                                           request.bound ? std::optional(request.bound->last_block) : std::nullopt);
+  }
   const auto snapshot = co_await replicas_.acquire_snapshot(request.shard, {.is_probe = true});
   if (!snapshot) co_return snapshot.get_error();
   uint64_t line_count = 0;

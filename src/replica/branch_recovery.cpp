@@ -392,7 +392,8 @@ Task<Status> BranchRecovery::append_proposal(Proposal& proposal, TimePoint deadl
   LoggedPart part = proposal.part;
   part.blocks = {state.blocks.last + 1, state.blocks.last + 1};
   part.min_insert_time_ns = part.max_insert_time_ns = proposal.get_insert_time_ns(core_.context.get_time());
-  const auto is_appended = co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part});
+  const auto is_appended =
+      co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part, .is_recovered = true});
   if (!is_appended) co_return is_appended.get_error();
   if (*is_appended) {
     spdlog::info("shard {}: recovered {} lines of an abandoned branch as block {}", core_.shard, part.summary.row_count,

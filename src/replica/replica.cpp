@@ -127,9 +127,12 @@ Task<Status> Replica::serve_request(NodeId sender, VerifyDeletionRequest request
   return deletion_verifier_.serve_verify(sender, std::move(request));
 }
 
-Task<Result<uint64_t>> Replica::mask_rows(DeletionRequest request, RowSelector select_rows) {
+Task<Result<uint64_t>> Replica::mask_rows(DeletionRequest request, RowSelector select_rows,
+                                          std::optional<BlockNumber> last_selected_block) {
   if (!open_status_) co_return open_status_.get_error();
-  co_return co_await RowMasker(core_, quorum_, snapshots_, std::move(request), std::move(select_rows)).mask_rows();
+  co_return co_await RowMasker(core_, quorum_, snapshots_, std::move(request), std::move(select_rows),
+                               last_selected_block)
+      .mask_rows();
 }
 
 ReplicaStatus Replica::get_status(StatusDetail detail) {

@@ -39,7 +39,8 @@ class Replica {
   Task<Result<SharedBytes>> serve_request(NodeId sender, ReadMaskFileRequest request);
   Task<Status> serve_request(NodeId sender, VerifyDeletionRequest request);
 
-  Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows);
+  Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows,
+                                   std::optional<BlockNumber> last_selected_block);
   const DeletionVerifier& get_deletion_verifier() const { return deletion_verifier_; }
 
   ReplicaStatus get_status(StatusDetail detail);

@@ -87,10 +87,11 @@ void ReplicaHost::report_suspect_part(ShardId shard, PartId part) {
   if (const auto replica = registry_->find_replica(shard)) (*replica)->get_core().verifier.report_suspect_part(part);
 }
 
-Task<Result<uint64_t>> ReplicaHost::mask_rows(ShardId shard, DeletionRequest request, RowSelector select_rows) {
+Task<Result<uint64_t>> ReplicaHost::mask_rows(ShardId shard, DeletionRequest request, RowSelector select_rows,
+                                              std::optional<BlockNumber> last_selected_block) {
   const auto replica = registry_->find_replica(shard);
   if (!replica) co_return replica.get_error();
-  co_return co_await (*replica)->mask_rows(std::move(request), std::move(select_rows));
+  co_return co_await (*replica)->mask_rows(std::move(request), std::move(select_rows), last_selected_block);
 }
 
 Task<Result<ShardDeletions>> ReplicaHost::list_deletions(ShardId shard) {

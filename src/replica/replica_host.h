@@ -49,7 +49,8 @@ class ReplicaHost {
   void report_suspect_part(ShardId shard, PartId part);
 
   // Deletes rows; see RowMasker::mask_rows.
-  Task<Result<uint64_t>> mask_rows(ShardId shard, DeletionRequest request, RowSelector select_rows);
+  Task<Result<uint64_t>> mask_rows(ShardId shard, DeletionRequest request, RowSelector select_rows,
+                                   std::optional<BlockNumber> last_selected_block = std::nullopt);
   // Reflects every deletion that was acknowledged before the call.
   Task<Result<ShardDeletions>> list_deletions(ShardId shard);
 

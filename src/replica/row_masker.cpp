@@ -130,7 +130,7 @@ Task<Result<BlockNumber>> RowMasker::commit_batch(MaskBatch batch) {
     const auto lock = co_await core_.follower.lock_appends();
     remove_invalid_changes();
     if (batch.changes.empty() || !quorum_.is_staged(*proposal) || generation_ != core_.log.get_generation() ||
-        !core_.log.get_state().previous_replicas.empty()) {
+        !core_.log.get_state().previous_replicas.empty() || !check_recovered_blocks()) {
       continue;
     }
     const auto is_appended = co_await core_.follower.append_entry(
@@ -165,8 +165,23 @@ Task<Status> RowMasker::wait_until_appendable(TimePoint deadline) {
   if (generation_ != core_.log.get_generation()) {
     co_return make_error(ErrorCode::kReplicaLost, "shard {} lost its log during a deletion", core_.shard);
   }
+  if (const Status status = check_recovered_blocks(); !status) co_return status;
   if (core_.context.get_time() < deadline) co_return core_.check_proposal();
   co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} could not append in time", core_.shard);
+}
+
+// From the deletion's first entry on, BranchRecovery appends no block that it may cover.
+Status RowMasker::check_recovered_blocks() const {
+  const ShardState& state = core_.log.get_state();
+  if (!last_selected_block_ || state.last_recovered_block <= *last_selected_block_ ||
+      std::ranges::any_of(state.deletion_log.deletions,
+                          [this](const LoggedDeletion& deletion) { return deletion.request.id == request_.id; })) {
+    return Ok{};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "shard {} has recovered earlier lines of a returning machine, which the deletion's scope omits; "
+                    "start with a new dry run",
+                    core_.shard);
 }
 
 }  // namespace wintrail

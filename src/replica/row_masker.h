@@ -10,13 +10,15 @@ namespace wintrail {
 // Serves one request.
 class RowMasker {
  public:
+  // `select_rows` skips the blocks after `last_selected_block`. If one is a recovered block, calls fail with kConflict.
   RowMasker(ShardCore& core, Quorum& quorum, SnapshotSource& snapshots, DeletionRequest request,
-            RowSelector select_rows)
+            RowSelector select_rows, std::optional<BlockNumber> last_selected_block = std::nullopt)
       : core_(core),
         quorum_(quorum),
         snapshots_(snapshots),
         request_(std::move(request)),
-        select_rows_(std::move(select_rows)) {}
+        select_rows_(std::move(select_rows)),
+        last_selected_block_(last_selected_block) {}
 
   // Covers every insert that was acknowledged before the call. Yields the number of rows that the request has masked in
   // the shard, once no fresh read can return them. After a failure some may be masked, and the call may be repeated.
@@ -37,12 +39,14 @@ class RowMasker {
   Task<Result<BlockNumber>> commit_batch(MaskBatch batch);
   Task<Status> confirm_deletion();
   Task<Status> wait_until_appendable(TimePoint deadline);
+  Status check_recovered_blocks() const;
 
   ShardCore& core_;
   Quorum& quorum_;
   SnapshotSource& snapshots_;
   DeletionRequest request_;
   RowSelector select_rows_;
+  std::optional<BlockNumber> last_selected_block_;
   const uint64_t generation_ = core_.log.get_generation();
 };
 

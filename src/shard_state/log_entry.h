@@ -88,6 +88,8 @@ struct LogEntry {
   std::optional<RetentionSetting> retention;
   // kCreatePart: the WriterSession that it continues. Without one, it starts a session.
   std::optional<ChainHash> session_id;
+  // kCreatePart: its lines are from an abandoned branch or a lost part, and so were acknowledged earlier.
+  bool is_recovered = false;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

@@ -148,6 +148,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
     case EntryType::kCreatePart:
       state.parts.push_back(entry.part);
       state.blocks.last = entry.part.blocks.last;
+      if (entry.is_recovered) state.last_recovered_block = state.blocks.last;
       record_session(state.writer_sessions, {entry.session_id.value_or(encoded.point.hash), state.blocks.last},
                      state.blocks.first);
       break;

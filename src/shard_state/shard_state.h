@@ -28,6 +28,8 @@ struct ShardState {
   WriterSessions writer_sessions;
   // The unexpired parts that a ReplaceLostPart has removed from `parts`.
   std::vector<LoggedPart> lost_parts;
+  // The last block whose entry has is_recovered.
+  BlockNumber last_recovered_block;
 
   bool operator==(const ShardState&) const = default;
 };

@@ -9,20 +9,25 @@ from operated_cluster import COORDINATORS, NODES, OperatedCluster
 BASE_PORT = 14500
 
 
+def give_up_only_copy(cluster, line_counts_by_tenant):
+    """Leaves node-0 stopped and given up, with the only copy of a block of the service "secret" for each tenant."""
+    cluster.insert_lines(1)
+    wait_until(lambda: list(cluster.directory.glob("node-2/shards/**/*.part")), "node-2 holds the first part")
+    cluster.wait_until_settled()
+    cluster.kill_processes("node-2")
+    for tenant, line_count in line_counts_by_tenant.items():
+        cluster.run_command("insert", "--tenant", tenant, stdin=make_lines("secret", line_count))
+    cluster.kill_processes(*COORDINATORS, "node-0", "node-1")
+    cluster.erase_disks(*COORDINATORS, "node-1")
+    cluster.start_processes(*COORDINATORS, "node-1", "node-2")
+    wait_until(lambda: cluster.run_command("admin", "restore-log", "--give-up", "node-0",
+                                           expected_exit_code=None).returncode == 0, "the log is restored")
+
+
 @pytest.mark.parametrize(("deleted_tenant", "kept_tenant"), [("default", "other"), ("other", "default")])
 def test_returning_block_that_a_deletion_covers_is_quarantined(tmp_path, deleted_tenant, kept_tenant):
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1], ["--part-interval", "10ms"]) as cluster:
-        cluster.insert_lines(1)
-        wait_until(lambda: list(cluster.directory.glob("node-2/shards/**/*.part")), "node-2 holds the first part")
-        cluster.wait_until_settled()
-        cluster.kill_processes("node-2")
-        cluster.run_command("insert", "--tenant", deleted_tenant, stdin=make_lines("secret", 3))
-        cluster.run_command("insert", "--tenant", kept_tenant, stdin=make_lines("secret", 2))
-        cluster.kill_processes(*COORDINATORS, "node-0", "node-1")
-        cluster.erase_disks(*COORDINATORS, "node-1")
-        cluster.start_processes(*COORDINATORS, "node-1", "node-2")
-        wait_until(lambda: cluster.run_command("admin", "restore-log", "--give-up", "node-0",
-                                               expected_exit_code=None).returncode == 0, "the log is restored")
+        give_up_only_copy(cluster, {deleted_tenant: 3, kept_tenant: 2})
         cluster.run_command("admin", "delete", '{service="secret"}', "--tenant", deleted_tenant, "--yes")
 
         def list_indexes(tenant):
@@ -74,4 +79,21 @@ def test_deleted_lines_stay_deleted_after_an_empty_restart(tmp_path):
 
         wait_until(is_recovery_complete, "node-2 has quarantined every other line")
         cluster.run_command("insert", stdin=make_lines("later", 1))
+        assert cluster.export_lines("secret") == []
+
+
+def test_scope_from_before_a_recovery_is_refused(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1], ["--part-interval", "10ms"]) as cluster:
+        def delete_lines(**parameters):
+            return cluster.send_request("POST", "/api/v1/admin/delete", name="node-2", query='{service="secret"}',
+                                        **parameters)
+
+        give_up_only_copy(cluster, {"default": 3})
+        wait_until(lambda: delete_lines(dry_run="true").status == 200, "the shard answers")
+        scope = delete_lines(dry_run="true").parse_json()["scope"]
+        cluster.start_processes("node-0")
+        wait_until(lambda: cluster.export_lines("secret"), "the block is appended")
+        response = delete_lines(scope=scope)
+        assert response.status == 409 and b"new dry run" in response.body
+        cluster.run_command("admin", "delete", '{service="secret"}', "--yes")
         assert cluster.export_lines("secret") == []
