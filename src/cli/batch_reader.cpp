@@ -67,6 +67,15 @@ size_t find_object_end(std::string_view text, size_t newline) {
 
 }  // namespace
 
+BatchReader::BatchReader(const std::string& path, size_t batch_bytes) : input_(path), batch_bytes_(batch_bytes) {
+  array_splitter_.set_former_ends([this](size_t buffer_size) {
+    const uint64_t offset = taken_byte_count_ + buffer_size;
+    return end_offsets_.contains(offset) ||
+           std::any_of(earlier_batches_.begin(), earlier_batches_.lower_bound({.start_offset = offset}),
+                       [&](const LoggedBatch& batch) { return batch.start_offset + batch.byte_count == offset; });
+  });
+}
+
 // A shorter batch would store lines again that the earlier run has stored.
 void BatchReader::throw_shorter_input_error(std::string_view earlier_run) const {
   if (error_) throw Failure(*error_);

@@ -36,7 +36,7 @@ class BatchReader {
   static constexpr uint64_t kArrayMarker = 0;
 
   // A batch is at most `batch_bytes` long, unless it is a single line.
-  BatchReader(const std::string& path, size_t batch_bytes) : input_(path), batch_bytes_(batch_bytes) {}
+  BatchReader(const std::string& path, size_t batch_bytes);
 
   // Returns std::nullopt at the end. From a pipe, it returns after about `timeout` with the complete lines so
   // far, which may be none. Throws Failure(kBadRequest), after it has returned the lines before the fault.

@@ -12,6 +12,7 @@ namespace wintrail {
 namespace {
 
 constexpr size_t kMaxHeldBytes = size_t{1} << 20;
+constexpr size_t kMaxTrailingBytes = 4096;
 // A longer line exceeds the limit of a request.
 constexpr size_t kMaxHeldLineBytes = size_t{64} << 20;
 
@@ -145,6 +146,9 @@ void JsonArraySplitter::finish_input(std::string& output) {
   // Only empty arrays and whitespace can be left then.
   const bool is_between_arrays = state_ == State::kBeforeArray && !is_opened_;
   if (is_between_arrays && (is_confirmed_ || held_text_.find(']') != std::string::npos)) confirm_array(output);
+  // Up to its last newline, so that the input does not seem to end within a line.
+  if (is_between_arrays && trailing_whitespace_)
+    output += trailing_whitespace_->substr(0, trailing_whitespace_->rfind('\n') + 1);
   pass_held_text(output);
 }
 
@@ -190,7 +194,18 @@ void JsonArraySplitter::pass_held_text(std::string& output) {
   state_ = State::kPassing;
 }
 
+void JsonArraySplitter::track_trailing_whitespace(char character, std::string& output) {
+  if (!trailing_whitespace_) return;
+  std::string& whitespace = *trailing_whitespace_;
+  if (absl::ascii_isspace(character) && whitespace.size() < kMaxTrailingBytes) return whitespace.push_back(character);
+  while (!whitespace.empty() && !is_former_end_(output.size() + held_lines_.size() + whitespace.size()))
+    whitespace.pop_back();
+  (held_lines_.empty() ? output : held_lines_) += whitespace;
+  trailing_whitespace_.reset();
+}
+
 void JsonArraySplitter::match_array_start(char character, std::string& output) {
+  track_trailing_whitespace(character, output);
   starts_on_own_line_ |= character == '\n' && is_opened_;
   // One line with an array may start a text. A second line of JSON shows that it is a page.
   if (are_elements_regular_ && !is_opened_ && !held_lines_.empty()) {
@@ -224,6 +239,7 @@ void JsonArraySplitter::end_element(char separator) {
   is_after_value_ = is_malformed_ = false;
   outer_bracket_ = 0;
   depth_ = outer_depth_ = string_outer_depth_ = 0;
+  if (separator == ']' && is_former_end_) trailing_whitespace_.emplace();
   state_ = separator == ']' ? State::kBeforeArray : State::kInArray;
 }
 

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <string>
 
 namespace wintrail {
@@ -20,6 +22,10 @@ class JsonArraySplitter {
     is_confirmed_ = is_array;
     if (!is_array) state_ = State::kPassing;
   }
+  // The whitespace after an array is output only at the end of the input, as by earlier releases, whose batch keys
+  // cover it. So an input that has grown must repeat it wherever `is_former_end` is true for the resulting size of
+  // `buffer`.
+  void set_former_ends(std::function<bool(size_t)> is_former_end) { is_former_end_ = std::move(is_former_end); }
   bool has_split_array() const { return is_confirmed_; }
 
  private:
@@ -49,6 +55,7 @@ class JsonArraySplitter {
   // Both return false if the array cannot continue with `character`. A malformed element becomes a line of its own.
   bool rewrite_character(char character);
   bool copy_malformed_character(char character);
+  void track_trailing_whitespace(char character, std::string& output);
   void end_element(char separator);
   int64_t get_outer_depth_change(char character) const;
   void confirm_array(std::string& output);
@@ -58,6 +65,9 @@ class JsonArraySplitter {
   // The input that has produced no output yet, and its rewritten form.
   std::string held_text_;
   std::string held_lines_;
+  // Set while only whitespace has followed an array of events.
+  std::optional<std::string> trailing_whitespace_;
+  std::function<bool(size_t)> is_former_end_;
   // The size of held_text_ after the last character of an array of events.
   size_t held_array_size_ = 0;
   // The input is taken for JSON, so it can no longer pass as text from within an array.

@@ -219,8 +219,22 @@ TEST(BatchReaderTest, PagesAreSplitAroundOtherLines) {
   }
 }
 
+TEST(BatchReaderTest, WhitespaceAfterTheLastArrayIsSentAsByEarlierReleasesAndRepeatedAfterGrowth) {
+  const std::string page = "[{\"a\":1}]\r\n";
+  const std::string body = "{\"a\":1}\n\r\n";
+  EXPECT_THAT(read_batches(page, 1000), testing::ElementsAre(body));
+  EXPECT_THAT(read_batches(page + page, 1000), testing::ElementsAre("{\"a\":1}\n" + body));
+  for (const auto& [suffix, expected] : {std::pair(page, body), {'\n' + page, body}, {"text\n", "text\n"}}) {
+    const FileDescriptor file = make_file({page, suffix}, Encoding::kPlain);
+    BatchReader reader(get_descriptor_path(file), 1000);
+    reader.make_cuts_repeatable({BatchReader::kArrayMarker, body.size()});
+    EXPECT_EQ(reader.read_batch(1s)->body, body);
+    EXPECT_EQ(read_all_batches(reader), expected);
+  }
+}
+
 TEST(BatchReaderTest, GzipWithAWrongChecksumYieldsNoLine) {
-  const FileDescriptor file = make_file({std::string(1 << 20, '\n')}, Encoding::kGzip);
+  const FileDescriptor file = make_file({'a' + std::string(1 << 20, '\n')}, Encoding::kGzip);
   ASSERT_EQ(pwrite(file.get(), "crc!", 4, lseek(file.get(), 0, SEEK_END) - 8), 4);
   EXPECT_THROW(BatchReader(get_descriptor_path(file), 1000).read_batch(1h), Failure);
 
@@ -281,8 +295,8 @@ TEST_F(PipeReaderTest, ObjectWithBlankOrUnindentedLinesIsNotCut) {
 }
 
 TEST_F(PipeReaderTest, FlushedArrayIsCutBySizeLikeAFile) {
-  const std::string array = "[{\"a\":1},{\"a\":2},{\"a\":3}]\n";
-  open_pipe(array, 16);
+  const std::string array = "[{\"a\":1},{\"a\":2},{\"a\":3}]";
+  open_pipe(array + '\n', 16);
   EXPECT_EQ(read_until_pause(), read_batches(array, 16));
 }
 
