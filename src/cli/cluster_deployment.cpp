@@ -300,7 +300,8 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration, boo
   ClusterMap map = make_initial_map(configuration);
   const std::unique_ptr<HttpClient> http_client = make_store_client(loop, configuration);
   const std::vector<std::string> endpoints = configuration.list_store_endpoints();
-  loop.run_task(ensure_store_exists(loop, *http_client, endpoints, FormationRule::kBootstrap)).throw_if_error();
+  const FormationRule rule = settings.is_bootstrapped ? FormationRule::kRestore : FormationRule::kBootstrap;
+  loop.run_task(ensure_store_exists(loop, *http_client, endpoints, rule)).throw_if_error();
   EtcdStore store(loop, *http_client,
                   {endpoints, configuration.read_process(settings.node_names.front()).store_prefix});
   const bool is_store_external = settings.coordinator_names.empty();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 
 #include "cli/background_log.h"
 #include "cli/commands.h"
@@ -63,7 +64,8 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
   add_size_option(command, "--spread-threshold", replica.spread_bytes_per_second,
                   "Per second and shard, below which no service widens");
   add_size_option(command, "--insert-buffer", replica.insert_buffer_bytes, "Unacknowledged rows in this node's shards");
-  add_size_option(command, "--reserved-disk", replica.reserved_disk_bytes, "Free space that parts must leave");
+  add_size_option(command, "--reserved-disk", replica.reserved_disk_bytes, "Free space that parts must leave")
+      ->default_str("1% of the disk, 16 to 256MiB");
   add_duration_option(command, "--deduplication-time", replica.deduplication_time, "How long retries are recognised")
       ->check([](const std::string& text) -> std::string {
         if (try_parse_duration(text).value_or(0s) <= kKeyWindowTime) return "";
@@ -124,6 +126,13 @@ void add_process_options(CLI::App& command, NodeOptions& options) {
       ->default_str("info");
 }
 
+// `directory` need not exist yet.
+uint64_t get_disk_capacity(const std::string& directory) {
+  std::filesystem::path path = std::filesystem::absolute(directory);
+  while (!std::filesystem::exists(path)) path = path.parent_path();
+  return std::filesystem::space(path).capacity;
+}
+
 ExitCode run_node(const NodeOptions& options) {
   start_background_log();
   absl::Cleanup flush_log = flush_background_log;
@@ -148,7 +157,10 @@ void register_node_command(CLI::App& parent) {
   add_replica_options(command, *options);
   add_limit_options(command, *options);
   add_process_options(command, *options);
-  set_command_action(command, [options] {
+  set_command_action(command, [options, &command] {
+    if (command.count("--reserved-disk") == 0) {
+      options->replica.reserved_disk_bytes = get_default_reserved_bytes(get_disk_capacity(options->data_directory));
+    }
     options->query.max_client_connection_count = options->http.max_connection_count;
     return run_node(*options);
   });

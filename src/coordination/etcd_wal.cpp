@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
+#include <filesystem>
 #include <protozero/pbf_reader.hpp>
 #include <protozero/pbf_writer.hpp>
 #include <ranges>
@@ -24,6 +25,8 @@ constexpr int kSizeBits = 56;
 constexpr uint64_t kPaddingFlag = 0x80;
 constexpr size_t kSectorBytes = 512;
 constexpr size_t kSegmentBytes = 64'000'000;
+// For the member's database and marker.
+constexpr size_t kMinFreeBytes = size_t{8} << 20;
 
 // Of walpb.Record and raftpb.HardState.
 enum RecordField : uint8_t { kType = 1, kChecksum = 2, kData = 3 };
@@ -138,6 +141,20 @@ void raise_raft_term(const std::string& wal_directory, uint64_t min_term, uint64
                         encode_state_frame(state, last_segment->checksum));
   }
   throw_failure(ErrorCode::kCorrupt, "etcd's write-ahead log in {} has no raft term", wal_directory);
+}
+
+void reserve_spare_segment(const std::string& wal_directory, bool blocks_allocation) {
+  const std::string path = wal_directory + "/0.tmp";
+  std::error_code error;
+  // etcd alternates between two names, and a killed one leaves either.
+  std::filesystem::remove(path, error);
+  std::filesystem::remove(wal_directory + "/1.tmp", error);
+  if (std::filesystem::space(wal_directory, error).available >= kSegmentBytes + kMinFreeBytes) {
+    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    if (!file || fallocate(file.get(), 0, 0, kSegmentBytes) == 0 || errno != ENOSPC) return;
+    std::filesystem::remove(path, error);
+  }
+  if (blocks_allocation) std::filesystem::create_directory(path, error);
 }
 
 }  // namespace wintrail::etcd

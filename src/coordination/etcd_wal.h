@@ -1,4 +1,4 @@
-// Raises the raft term in the write-ahead log of a stopped etcd member.
+// Prepares the write-ahead log of a stopped etcd member: its raft term, and the space for its next segment.
 //
 // Raft takes two entries with the same index and term for equal. Members that were rolled back would use their terms a
 // second time, so a member with the lost history would follow them with other data. etcd has no setting for the term,
@@ -31,5 +31,11 @@ WalSegment parse_wal_segment(std::string_view bytes);
 // Durably sets the term to `increment` more than the higher of itself and `min_term`. A higher term is always safe in
 // raft. Blocks, and throws Failure; with kCorrupt, no file has changed.
 void raise_raft_term(const std::string& wal_directory, uint64_t min_term, uint64_t increment);
+
+// etcd preallocates its next segment at each start, and frees it at its end. On a full disk a node would take that
+// space in between, and on ext4 a preallocation that fails keeps every free byte. So this allocates the file for a
+// stopped member. If it does not fit and `blocks_allocation` is set, a directory takes its name, and etcd runs without
+// it until its current segment is full. Best effort.
+void reserve_spare_segment(const std::string& wal_directory, bool blocks_allocation);
 
 }  // namespace wintrail::etcd

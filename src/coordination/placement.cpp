@@ -131,6 +131,7 @@ void start_rebalance(ClusterMap& map) { map.is_rebalancing = true; }
 std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& policy) {
   PlacementPlanner planner(map, policy);
   for (const NodeId node : policy.failed_nodes) planner.plan_evacuation(node);
+  planner.plan_redirections();
   for (NodeId node; node.value < map.nodes.size(); node = node + 1) {
     if (map.nodes[node.value].state == NodeState::kDraining) planner.plan_evacuation(node);
   }
@@ -154,7 +155,7 @@ void advance_moves(ClusterMap& map, const MovePolicy& policy) {
   for (const ReplicaMove& move : plan_moves(map, policy)) start_move(map, move);
   if (!map.is_rebalancing || std::ranges::any_of(map.shards, is_moving)) return;
   // A failed node without replicas is not waited for.
-  MovePolicy healthy_policy{.failed_nodes = policy.failed_nodes};
+  MovePolicy healthy_policy{.failed_nodes = policy.failed_nodes, .unwritable_nodes = policy.abandoned_targets};
   for (const ShardPlacement& shard : map.shards) {
     for (const NodeId node : shard.replicas) healthy_policy.failed_nodes.erase(node);
   }

@@ -36,7 +36,8 @@ PlacementPlanner::PlacementPlanner(ClusterMap map, MovePolicy policy)
         NodeLoad{.machine = machine_indexes.try_emplace(record.machine, machine_indexes.size()).first->second,
                  .site = site_indexes.try_emplace(record.site, site_indexes.size()).first->second,
                  .is_usable = record.state == NodeState::kActive && !record.is_gateway_only && !has_failed,
-                 .is_reachable = !has_failed && !policy_.unreachable_nodes.contains(id)});
+                 .is_reachable = !has_failed && !policy_.unreachable_nodes.contains(id),
+                 .is_writable = !policy_.unwritable_nodes.contains(id)});
     machines_.resize(machine_indexes.size());
     if (!node.is_usable) continue;
     ++machines_[node.machine].usable_node_count;
@@ -209,7 +210,9 @@ bool PlacementPlanner::has_possible_target(ShardId shard, NodeId source) const {
 
 std::optional<NodeId> PlacementPlanner::select_evacuation_target(const ShardPlacement& shard, NodeId source) const {
   const ReplicaSet peers = list_peers(shard, source);
-  const auto is_ready = [&](NodeId node) { return nodes_[node.value].is_reachable && !is_throttled(node); };
+  const auto is_ready = [&](NodeId node) {
+    return nodes_[node.value].is_reachable && nodes_[node.value].is_writable && !is_throttled(node);
+  };
   if (const auto successor = map_.nodes[source.value].successor; successor && can_take(shard, peers, *successor)) {
     return is_ready(*successor) ? successor : std::nullopt;
   }
@@ -217,12 +220,22 @@ std::optional<NodeId> PlacementPlanner::select_evacuation_target(const ShardPlac
                      [&](NodeId node) { return is_ready(node) && can_take(shard, peers, node); });
 }
 
+void PlacementPlanner::evacuate_replica(ShardId shard, NodeId source) {
+  if (!can_start_move(shard, source)) return;
+  if (const auto target = select_evacuation_target(map_.shards[shard.value], source)) {
+    plan_move({shard, source, *target});
+  }
+}
+
 void PlacementPlanner::plan_evacuation(NodeId source) {
-  for (ShardId shard; shard.value < map_.shards.size(); shard = shard + 1) {
-    if (!can_start_move(shard, source)) continue;
-    if (const auto target = select_evacuation_target(map_.shards[shard.value], source)) {
-      plan_move({shard, source, *target});
-    }
+  for (ShardId shard; shard.value < map_.shards.size(); shard = shard + 1) evacuate_replica(shard, source);
+}
+
+void PlacementPlanner::plan_redirections() {
+  for (const auto& [node, id] : policy_.incomplete_replicas) {
+    if (!policy_.abandoned_targets.contains(node) || id.value >= map_.shards.size()) continue;
+    const ShardPlacement& shard = map_.shards[id.value];
+    if (!shard.retiring_replicas.empty() && shard.incoming_replica == node) evacuate_replica(id, node);
   }
 }
 
@@ -240,7 +253,7 @@ bool PlacementPlanner::plan_rebalancing_move(NodeId source) {
     const auto target = select_node(peers, is_writer, [&](NodeId node) {
       const NodeLoad& load = nodes_[node.value];
       const bool is_lighter = load.replica_count + 2 <= source_load.replica_count;
-      if ((!is_lighter && site_count >= required_site_count_) || !load.is_reachable) return false;
+      if ((!is_lighter && site_count >= required_site_count_) || !load.is_reachable || !load.is_writable) return false;
       return can_take(shard, peers, node) && count_sites(peers, node) >= site_count + (is_lighter ? 0 : 1);
     });
     // Waiting for the best target is cheaper than moving the replica twice.

@@ -23,6 +23,8 @@ class PlacementPlanner {
   std::vector<ShardPlacement> place_shards(uint32_t shard_count);
   // Plans the moves off `source` that may start now.
   void plan_evacuation(NodeId source);
+  // See MovePolicy::abandoned_targets.
+  void plan_redirections();
   void plan_rebalance();
   const std::vector<ReplicaMove>& get_moves() const { return moves_; }
   // Whether any node could take the replica, now or after other moves.
@@ -34,6 +36,7 @@ class PlacementPlanner {
     size_t site = 0;
     bool is_usable = false;  // Active, and not failed.
     bool is_reachable = true;
+    bool is_writable = true;
     int replica_count = 0;
     int writer_count = 0;
   };
@@ -52,6 +55,7 @@ class PlacementPlanner {
   template <class Predicate>
   std::optional<NodeId> select_node(const ReplicaSet& peers, bool is_writer, Predicate is_eligible) const;
   std::optional<NodeId> select_evacuation_target(const ShardPlacement& shard, NodeId source) const;
+  void evacuate_replica(ShardId shard, NodeId source);
   bool plan_rebalancing_move(NodeId source);
   void plan_move(const ReplicaMove& move);
   bool shift_writer(NodeId source);

@@ -30,6 +30,7 @@ struct ProbeReply {
   std::set<NodeId> unreachable_nodes;
   // Earlier releases do not report them.
   std::optional<std::set<ShardId>> active_shards;
+  bool has_disk_problem = false;
 };
 
 // The receiver answers for itself, and probes `nodes` in turn.
@@ -71,12 +72,12 @@ bool is_mass_outage(const ClusterMap& map, const std::set<NodeId>& unreachable_n
 class SelfRepair::Implementation {
  public:
   Implementation(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
-                 SelfRepairOptions options, ShardLister list_active_shards)
+                 SelfRepairOptions options, HealthReader read_health)
       : local_node_(local_node),
         runtime_(runtime),
         network_(network),
         directory_(directory),
-        list_active_shards_(std::move(list_active_shards)),
+        read_health_(std::move(read_health)),
         repair_after_(options.repair_after),
         idle_interval_(repair_after_ == 0s ? kMaxIdleInterval
                                            : std::clamp(repair_after_ / 10, kMinIdleInterval, kMaxIdleInterval)) {
@@ -91,6 +92,7 @@ class SelfRepair::Implementation {
     MovePolicy policy;
     for (const auto& [node, reply] : replies) {
       if (!reply) policy.unreachable_nodes.insert(node);
+      if (reply && reply->has_disk_problem) policy.unwritable_nodes.insert(node);
     }
     for (ShardId shard; shard.value < map->shards.size(); shard = shard + 1) {
       for (const NodeId node : map->shards[shard.value].replicas) {
@@ -128,9 +130,9 @@ class SelfRepair::Implementation {
 
   Task<Result<ProbeReply>> answer_probe(ProbeRequest request) {
     std::set<NodeId> unreachable_nodes = co_await find_unreachable_nodes(std::move(request.nodes));
-    ProbeReply reply{directory_.has_quorum(), std::move(unreachable_nodes)};
-    if (list_active_shards_) reply.active_shards = list_active_shards_();
-    co_return reply;
+    LocalHealth health = read_health_();
+    co_return ProbeReply{directory_.has_quorum(), std::move(unreachable_nodes), std::move(health.active_shards),
+                         health.has_disk_problem};
   }
 
   // Probes the earlier nodes from the nearest, in batches that double.
@@ -194,12 +196,25 @@ class SelfRepair::Implementation {
     co_return co_await confirm_failures(std::move(suspects), std::move(unreachable_nodes));
   }
 
+  std::set<NodeId> find_abandoned_targets(const std::set<NodeId>& unwritable_nodes) {
+    std::erase_if(disk_problem_start_times_,
+                  [&](const auto& entry) { return !unwritable_nodes.contains(entry.first); });
+    const TimePoint time = runtime_.get_time();
+    std::set<NodeId> nodes;
+    for (const NodeId node : unwritable_nodes) {
+      const TimePoint start_time = disk_problem_start_times_.try_emplace(node, time).first->second;
+      if (repair_after_ != 0s && time - start_time >= repair_after_) nodes.insert(node);
+    }
+    return nodes;
+  }
+
   // Yields true if it started a move.
   Task<bool> observe_cluster() {
     MovePolicy policy = co_await survey_nodes();
     policy.failed_nodes = co_await find_failed_nodes(policy.unreachable_nodes);
+    policy.abandoned_targets = find_abandoned_targets(policy.unwritable_nodes);
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
-    if (policy.failed_nodes.empty() && !has_requested_moves(*map)) co_return false;
+    if (policy.failed_nodes.empty() && policy.abandoned_targets.empty() && !has_requested_moves(*map)) co_return false;
     ClusterMap planned_map = *map;
     advance_moves(planned_map, policy);
     if (planned_map == *map) co_return false;
@@ -226,7 +241,10 @@ class SelfRepair::Implementation {
       });
       const bool is_active =
           (repair_after_ != 0s || has_requested_moves(*directory_.get_map())) && co_await is_observer();
-      if (!is_active) absence_start_times_.clear();
+      if (!is_active) {
+        absence_start_times_.clear();
+        disk_problem_start_times_.clear();
+      }
       const bool has_moved = is_active && co_await observe_cluster();
       const bool is_busy = has_moved || (is_active && has_requested_moves(*directory_.get_map()));
       round_time = runtime_.get_time() + (is_busy ? std::min(kBusyInterval, idle_interval_) : idle_interval_);
@@ -237,19 +255,20 @@ class SelfRepair::Implementation {
   Runtime& runtime_;
   Network& network_;
   ClusterDirectory& directory_;
-  ShardLister list_active_shards_;
+  HealthReader read_health_;
   Duration repair_after_;
   Duration idle_interval_;
   // On the observer only.
   std::map<NodeId, TimePoint> absence_start_times_;
+  std::map<NodeId, TimePoint> disk_problem_start_times_;
   TimePoint last_survey_time_;
   TaskScope tasks_;
 };
 
 SelfRepair::SelfRepair(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
-                       SelfRepairOptions options, ShardLister list_active_shards)
-    : implementation_(std::make_unique<Implementation>(local_node, runtime, network, directory, options,
-                                                       std::move(list_active_shards))) {}
+                       SelfRepairOptions options, HealthReader read_health)
+    : implementation_(
+          std::make_unique<Implementation>(local_node, runtime, network, directory, options, std::move(read_health))) {}
 
 Task<MovePolicy> SelfRepair::survey_nodes() { return implementation_->survey_nodes(); }
 

@@ -18,12 +18,16 @@ struct SelfRepairOptions {
 
 class SelfRepair {
  public:
-  // The shards whose local replica serves queries. Without one, all count as active.
-  using ShardLister = std::function<std::set<ShardId>()>;
+  struct LocalHealth {
+    // The shards whose local replica serves queries. Without a value, all count as active.
+    std::optional<std::set<ShardId>> active_shards;
+    bool has_disk_problem = false;
+  };
+  using HealthReader = std::function<LocalHealth()>;
 
   // Starts at once. `directory` must have a map. The referenced objects outlive this one.
   SelfRepair(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
-             SelfRepairOptions options, ShardLister list_active_shards = {});
+             SelfRepairOptions options, HealthReader read_health);
   ~SelfRepair();
 
   // Probes every node, and yields which nodes and replicas a move cannot rely on now.

@@ -18,6 +18,7 @@ constexpr CallOptions kListOptions{.timeout = 5s};
 // A second round outlasts an election or a failover.
 constexpr int kRoundCount = 2;
 constexpr Duration kRoundDelay = 1s;
+constexpr Duration kDiskCheckInterval = 1s;
 // Outlasts the failover from a frozen replica. After a longer time, the client may have left a proxy.
 constexpr Duration kScopeTimeout = 5s;
 
@@ -71,8 +72,8 @@ Task<Result<std::vector<Reply>>> call_all_shards(NodeEnvironment environment, st
 
 }  // namespace
 
-DeletionService::DeletionService(NodeEnvironment environment, ReplicaHost& replicas)
-    : environment_(environment), replicas_(replicas) {
+DeletionService::DeletionService(NodeEnvironment environment, ReplicaHost& replicas, DiskCheck find_disk_problem)
+    : environment_(environment), replicas_(replicas), find_disk_problem_(std::move(find_disk_problem)) {
   serve_requests<DeleteLinesRequest>(environment.network,
                                      [this](NodeId, auto request) { return serve_deletion(std::move(request)); });
   serve_requests<DeleteBoundedLinesRequest>(
@@ -197,7 +198,20 @@ Task<Status> DeletionService::check_bound(ShardId shard, DeletionBound bound) {
       bound.position);
 }
 
+// Heartbeats continue while the disk is stalled, so only this node can send the gateway on to another replica.
 Task<Result<uint64_t>> DeletionService::serve_deletion(DeleteLinesRequest request) {
+  Runtime& runtime = environment_.runtime;
+  TaskGroup<Result<uint64_t>> deletion(runtime);
+  deletion.spawn_task(run_deletion(std::move(request)));
+  while (true) {
+    if (auto result = co_await deletion.wait_for_result(runtime.get_time() + kDiskCheckInterval))
+      co_return std::move(*result);
+    if (const auto problem = find_disk_problem_(); problem && problem->code == ErrorCode::kDiskFailure)
+      co_return *problem;
+  }
+}
+
+Task<Result<uint64_t>> DeletionService::run_deletion(DeleteLinesRequest request) {
   if (request.bound) {
     if (const Status status = co_await check_bound(request.shard, *request.bound); !status)
       co_return status.get_error();

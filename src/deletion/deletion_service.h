@@ -14,8 +14,11 @@ struct DeletionResult {
 
 class DeletionService {
  public:
+  using DiskCheck = std::function<std::optional<Error>()>;
+
   // `replicas` must outlive the service, and the service every request to it.
-  DeletionService(NodeEnvironment environment, ReplicaHost& replicas);
+  DeletionService(
+      NodeEnvironment environment, ReplicaHost& replicas, DiskCheck find_disk_problem = [] { return std::nullopt; });
 
   // Describes a new request.
   DeletionRequest make_request(std::string tenant, TimeRange time_range) const;
@@ -30,9 +33,11 @@ class DeletionService {
   Task<Result<DeletionBound>> read_bound(ShardId shard);
   Task<Status> check_bound(ShardId shard, DeletionBound bound);
   Task<Result<uint64_t>> serve_deletion(DeleteLinesRequest request);
+  Task<Result<uint64_t>> run_deletion(DeleteLinesRequest request);
 
   NodeEnvironment environment_;
   ReplicaHost& replicas_;
+  DiskCheck find_disk_problem_;
 };
 
 }  // namespace wintrail

@@ -36,14 +36,14 @@ Task<Status> send_change(NodeEnvironment environment, ChangeRoutingRequest reque
   }
 }
 
-Task<Status> create_shards(NodeEnvironment environment, uint32_t shard_count, StoreIncarnation incarnation) {
-  std::set<NodeId> unreachable_nodes;
+Task<Status> create_shards(NodeEnvironment environment, uint32_t shard_count, StoreIncarnation incarnation,
+                           std::set<NodeId> avoided_nodes) {
   for (const NodeId node : list_present_nodes(*environment.directory.get_map())) {
-    if (!environment.network.is_responsive(node)) unreachable_nodes.insert(node);
+    if (!environment.network.is_responsive(node)) avoided_nodes.insert(node);
   }
   const auto add_some_shards = [&](ClusterMap& map) {
     const size_t count = std::min<size_t>(shard_count, map.shards.size() + ClusterDirectory::kMaxAddedShardCount);
-    if (count > map.shards.size()) append_shards(map, static_cast<uint32_t>(count), unreachable_nodes);
+    if (count > map.shards.size()) append_shards(map, static_cast<uint32_t>(count), avoided_nodes);
   };
   Status status = Ok{};
   while (status && environment.directory.get_map()->shards.size() < shard_count) {
@@ -116,7 +116,8 @@ Task<Status> change_routing(NodeEnvironment environment, RoutingVersion base_ver
   co_return Ok{};
 }
 
-Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::optional<uint32_t> shards_per_group) {
+Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::optional<uint32_t> shards_per_group,
+                        std::set<NodeId> avoided_nodes) {
   ClusterDirectory& directory = environment.directory;
   Status status = co_await directory.refresh_map();
   if (status) status = check_growth(*directory.get_map(), shard_count, shards_per_group.value_or(1));
@@ -126,7 +127,7 @@ Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::
   const StoreIncarnation incarnation = directory.get_store_lease().get_incarnation().value_or(StoreIncarnation());
   co_await collect_cluster_maps(environment);
   status = co_await confirm_routing(environment, kChangeTimeout);
-  if (status) status = co_await create_shards(environment, shard_count, incarnation);
+  if (status) status = co_await create_shards(environment, shard_count, incarnation, std::move(avoided_nodes));
   if (status) co_await collect_cluster_maps(environment);
   while (status) {
     const ShardRouter router(*directory.get_map());

@@ -15,6 +15,8 @@ Task<Status> change_routing(NodeEnvironment environment, RoutingVersion base_ver
 
 // Adds shards until there are `shard_count`, waits until they accept inserts, and routes new lines over all shards.
 // Without `shards_per_group`, that stays as it is. Safe to repeat, which also completes an interrupted call.
-Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::optional<uint32_t> shards_per_group);
+// `avoided_nodes` get a replica only where no other node is eligible.
+Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::optional<uint32_t> shards_per_group,
+                        std::set<NodeId> avoided_nodes = {});
 
 }  // namespace wintrail

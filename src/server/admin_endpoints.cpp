@@ -93,6 +93,10 @@ Task<HttpResponse> start_replacement(NodeEnvironment environment, SelfRepair& re
     const NodeId new_node = find_node_parameter(map, parameters, "new");
     const bool is_repetition = map.nodes[old_node.value].successor == new_node;
     replace_node(map, old_node, new_node, policy);
+    if (!is_repetition && policy.unwritable_nodes.contains(new_node)) {
+      throw_failure(ErrorCode::kConflict, "the disk of {} is full or failing, so it cannot take replicas",
+                    map.nodes[new_node.value].name);
+    }
     if (is_repetition || !policy.unreachable_nodes.contains(new_node)) return;
     throw_failure(ErrorCode::kUnreachable, "{} does not answer, so it cannot take replicas; start it first",
                   map.nodes[new_node.value].name);
@@ -105,10 +109,12 @@ std::optional<uint32_t> find_count_parameter(const HttpRequest& request, std::st
   return text ? std::optional(static_cast<uint32_t>(parse_unsigned(name, *text, kMaxShardCount))) : std::nullopt;
 }
 
-Task<HttpResponse> grow_cluster(NodeEnvironment environment, HttpRequest request) {
+Task<HttpResponse> grow_cluster(NodeEnvironment environment, SelfRepair& repair, HttpRequest request) {
   const std::optional<uint32_t> total = find_count_parameter(request, "total");
   if (!total) throw_failure(ErrorCode::kBadRequest, "missing parameter \"total\": the new number of shards");
-  (co_await add_shards(environment, *total, find_count_parameter(request, "shards_per_group"))).throw_if_error();
+  const MovePolicy policy = co_await repair.survey_nodes();
+  (co_await add_shards(environment, *total, find_count_parameter(request, "shards_per_group"), policy.unwritable_nodes))
+      .throw_if_error();
   const ShardRouter router(*environment.directory.get_map());
   co_return make_json_response({{"routed_shards", router.get_shard_count()},
                                 {"shards_per_group", router.get_shards_per_group()},
@@ -186,7 +192,7 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, SelfRepair& r
   routes.push_back(
       {{"GET"}, "/api/v1/admin/precondition", Right::kAdmin, std::bind_front(get_precondition, environment)});
   add_route("set-retention", std::bind_front(set_retention, environment));
-  add_route("add-shards", std::bind_front(grow_cluster, environment));
+  add_route("add-shards", std::bind_front(grow_cluster, environment, std::ref(repair)));
   add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });
   add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; });
   add_edit("rebalance", [](ClusterMap& map, const HttpRequest&) { start_rebalance(map); });

@@ -16,6 +16,10 @@ constexpr uint64_t kMinUsableBytes = uint64_t{1} << 20;
 
 }  // namespace
 
+uint64_t get_default_reserved_bytes(uint64_t capacity_bytes) {
+  return std::clamp(capacity_bytes / 100, uint64_t{16} << 20, uint64_t{256} << 20);
+}
+
 DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes)
     : runtime_(runtime),
       file_system_(file_system),
@@ -26,13 +30,13 @@ DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string 
 }
 
 std::optional<Error> DiskMonitor::find_problem() const {
-  if (free_bytes_ < reserved_bytes_ + kMinUsableBytes) {
-    return make_error(ErrorCode::kDiskFull, "{} has {} free, and --reserved-disk is {}", data_directory_,
-                      format_byte_count(free_bytes_), format_byte_count(reserved_bytes_));
-  }
   if (runtime_.get_time() >= stall_time_) {
     return make_error(ErrorCode::kDiskFailure, "a write to {} has taken over {}", data_directory_,
                       format_duration(kStallTimeout));
+  }
+  if (free_bytes_ < reserved_bytes_ + kMinUsableBytes) {
+    return make_error(ErrorCode::kDiskFull, "{} has {} free, and --reserved-disk is {}", data_directory_,
+                      format_byte_count(free_bytes_), format_byte_count(reserved_bytes_));
   }
   return last_error_;
 }

@@ -10,6 +10,9 @@
 
 namespace wintrail {
 
+// Leaves room for a coordinator on the same disk, whose log grows in segments of 64 MB.
+uint64_t get_default_reserved_bytes(uint64_t capacity_bytes);
+
 class DiskMonitor {
  public:
   DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes);

@@ -58,8 +58,10 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       replicas_(environment_, options.replica, options.data_directory),
       gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
-      deletions_(environment_, replicas_),
-      self_repair_(node, loop, *network_, directory, options.repair, [this] { return list_active_shards(); }),
+      deletions_(environment_, replicas_, [this] { return disk_monitor_.find_problem(); }),
+      self_repair_(
+          node, loop, *network_, directory, options.repair,
+          [this] { return SelfRepair::LocalHealth{list_active_shards(), disk_monitor_.find_problem().has_value()}; }),
       settings_negotiator_(
           node, loop, *network_, directory, options.replica.retention,
           [&file_system, path = options.data_directory] { raise_directory_format(file_system, path); }),

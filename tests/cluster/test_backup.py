@@ -340,7 +340,8 @@ def restore_nodes(deployment, *names):
         deployment.run_command("cluster", "restore-node", "--config", config_file)
 
 
-def test_bootstrap_is_repeated_if_the_store_is_lost_before_any_node_starts(cluster, tmp_path):
+@pytest.mark.parametrize("lost_disk_count", [2, 3])
+def test_bootstrap_is_repeated_if_the_store_is_lost_before_any_node_starts(cluster, tmp_path, lost_disk_count):
     back_up(cluster, tmp_path / "backup")
     with make_deployment(tmp_path / "deployment", DEPLOYMENT_BASE_PORT) as deployment:
         def repeat_bootstrap():
@@ -351,7 +352,7 @@ def test_bootstrap_is_repeated_if_the_store_is_lost_before_any_node_starts(clust
         deployment.start_processes(*COORDINATORS)
         deployment.run_cluster_command("bootstrap")
         deployment.kill_processes(*COORDINATORS)
-        for name in COORDINATORS:
+        for name in COORDINATORS[:lost_disk_count]:
             shutil.rmtree(deployment.directory / "data" / name)
         deployment.start_processes(*COORDINATORS, "node-0", "node-1")
         wait_until(lambda: "node-2 does not answer" in repeat_bootstrap().stderr, "an absent node prevents it")

@@ -77,6 +77,21 @@ def test_damaged_member_rejoins_on_a_nearly_full_disk(tmp_path):
             cluster.kill_processes(VICTIM)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_stopped_member_keeps_the_space_of_its_next_segment_or_starts_without_it(tmp_path):
+    with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
+        old_ids = get_voter_ids(cluster)
+        cluster.run_cluster_command("stop", VICTIM)
+        spare_segment = cluster.directory / VICTIM / "etcd/member/wal/0.tmp"
+        assert spare_segment.stat().st_blocks * 512 >= 64_000_000
+        spare_segment.unlink()
+        with limit_free_space(cluster, tmp_path, 16_000_000):
+            cluster.run_cluster_command("start", VICTIM)
+            wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
+            assert spare_segment.is_dir()
+            cluster.kill_processes(VICTIM)
+
+
 def test_flag_that_moves_the_files_of_etcd_is_refused(tmp_path):
     result = LocalCluster(tmp_path, BASE_PORT).run_command(
         "coordinator", "--name", "a", "--cluster-id", "1", "--data-dir", tmp_path,

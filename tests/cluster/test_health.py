@@ -2,7 +2,10 @@
 
 import base64
 import os
+import shutil
 import signal
+import subprocess
+from contextlib import suppress
 
 import pytest
 
@@ -45,6 +48,56 @@ def test_full_disks_are_reported_before_any_insert_and_named_in_its_error(tmp_pa
                 for shard in status["shards"]} == {(False, "disk_full", True)}
         assert send_insert(cluster).get_error_code() == "disk_full"
         cluster.check_lines()
+
+
+def test_full_disk_gets_no_new_replica(tmp_path):
+    with make_cluster(tmp_path, "--nodes", 7, "--machines", 7, "--set", "node-6.reserved_disk=900TB") as cluster:
+        def count_replicas():
+            return sum(replica["node"] == "node-6" for shard in cluster.get_status()["shards"]
+                       for replica in shard["replicas"])
+
+        replica_count = count_replicas()
+        result = cluster.run_command("admin", "replace-node", "node-0", "node-6", expected_exit_code=1)
+        assert b"the disk of node-6 is full" in result.stderr
+        cluster.run_command("admin", "add-shards", "--total", 4)
+        assert count_replicas() == replica_count
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_default_reserve_grows_with_the_disk(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.run_cluster_command("stop", "node-1")
+        directory = cluster.directory / "node-1"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2500m", "tmpfs", directory], check=True)
+        try:
+            cluster.run_cluster_command("start", "node-1")
+            cluster.wait_until_healthy()
+            subprocess.run(["fallocate", "-l", "2476MiB", directory / "padding"], check=True)
+            wait_until(lambda: cluster.read_metric("wintrail_disk_problem", "node-1") == 1, "the disk counts as full")
+            assert shutil.disk_usage(directory).free > 18 << 20
+        finally:
+            subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def break_disk_probe(path):
+    path.unlink(missing_ok=True)
+    with suppress(FileExistsError):
+        path.mkdir()
+    return path.is_dir()
+
+
+def test_deletion_passes_a_stalled_disk(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        assert send_insert(cluster).status == 200
+        cluster.wait_until_healthy()
+        # Opening a FIFO blocks.
+        directory = cluster.directory / "node-0"
+        wait_until(lambda: list(directory.rglob("*.part")), "node-0 has the part")
+        wait_until(lambda: break_disk_probe(directory / "disk_probe"), "the disk counts as failed")
+        for path in directory.rglob("*.part"):
+            os.mkfifo(tmp_path / "fifo")
+            os.replace(tmp_path / "fifo", path)
+        assert b"hidden 1 lines" in cluster.run_command("admin", "delete", "{}", "-w", "line", "--yes").stdout
 
 
 def test_space_alarm_is_named_and_cleared(tmp_path):

@@ -23,13 +23,14 @@ struct RepairingNode {
     file_system->create_directories("/data");
     directory.adopt_map(map);
     directory.start_polling();
-    repair.emplace(node, clock, *network, directory, SelfRepairOptions());
+    repair.emplace(node, clock, *network, directory, SelfRepairOptions(), [this] { return health; });
   }
 
   std::shared_ptr<MemoryFileSystem> file_system = std::make_shared<MemoryFileSystem>();
   std::unique_ptr<Network> network;
   std::unique_ptr<KeyValueStore> store;
   ClusterDirectory directory;
+  SelfRepair::LocalHealth health;
   std::optional<SelfRepair> repair;
 };
 
@@ -82,6 +83,27 @@ TEST_F(SelfRepairTest, RepairsTheObserversMachineAfterThirtyMinutes) {
   EXPECT_EQ(std::erase(counts, 0), 2U);
   EXPECT_EQ(count_replicas(get_map())[0] + count_replicas(get_map())[kMachineCount], 0);
   EXPECT_LE(get_spread(counts), 2);
+}
+
+TEST_F(SelfRepairTest, MovesNoReplicaToAnUnwritableDisk) {
+  for (const uint32_t node : {1, 2, 7, 8}) nodes[node]->health.has_disk_problem = true;
+  stop_machine(0);
+  clock.run_for(32min);
+  complete_moves_repeatedly();
+  const std::vector<int> counts = count_replicas(get_map());
+  EXPECT_EQ(counts[0] + counts[kMachineCount], 0);
+  for (const uint32_t node : {1, 2, 7, 8}) EXPECT_EQ(counts[node], count_replicas(initial_map)[node]);
+}
+
+TEST_F(SelfRepairTest, RedirectsAMoveWhoseTargetStaysUnwritable) {
+  const NodeId source = initial_map.shards[0].replicas[0];
+  const NodeId target((source.value + kMachineCount) % kNodeCount);
+  update_map([&](ClusterMap& map) { start_move(map, {ShardId(0), source, target}); });
+  nodes[target.value]->health = {.active_shards = std::set<ShardId>(), .has_disk_problem = true};
+  clock.run_for(29min);
+  EXPECT_TRUE(contains_node(get_map().shards[0].replicas, target));
+  clock.run_for(3min);
+  EXPECT_FALSE(contains_node(get_map().shards[0].replicas, target));
 }
 
 TEST_F(SelfRepairTest, IgnoresRepeatedTwentyMinuteAbsences) {

@@ -1,0 +1,11 @@
+# A node that filled a shared disk took its coordinator down
+
+Found by an independent tester (a model) of the operator's tools. After a restart the coordinator had no free byte, and never started again.
+
+**Cause.** etcd frees its preallocated segment of 64 MB when it stops, and the node took that space, down to its reserve of 16 MiB. At the next start the preallocation failed,
+and on ext4 kept every free byte.
+
+**Fix.** The default reserve is 1% of the disk, up to 256 MiB. The supervisor allocates the segment when etcd has stopped, and keeps etcd from trying where it does not fit.
+On a full shared disk of under about 14 GB, etcd still exits once its current segment is full.
+
+**Test.** `test_stopped_member_keeps_the_space_of_its_next_segment_or_starts_without_it` and `test_default_reserve_grows_with_the_disk`.
