@@ -15,6 +15,10 @@ An independent tester (a model) showed that the restart of one member of three t
 keep the lease too, and its holder reconnects to a restarted member at once. The same tester showed that the first connection to the leader ended the lease, so a
 member's first response now counts as continuous while an earlier member stays connected (`EtcdResend.*ConnectionTime*`).
 
+**Third fix.** A tester (a model) suspected that an open connection to the answering member was too weak. That member may have been frozen, and have
+missed a write that the other two then lost. The lease now needs open connections to half of the members, whichever one answers
+(`EtcdResend.RestartOfAMajorityBesideTheAnsweringMemberAdvancesTheConnectionTime`). A node that reaches only one of three members therefore holds no lease.
+
 **Cost.** A restart of a majority of an external etcd starts a new incarnation, however short it is. Two current replicas verify that within
 seconds, but a lone one answers no fresh read until a peer returns.
 

@@ -104,7 +104,7 @@ Task<> MemberSet::wait_for_working_member(Exchange& exchange, Duration probe_int
 Task<Result<boost::json::object>> MemberSet::call_verified_member(size_t member_index, Call call, bool is_write,
                                                                   Duration timeout) {
   const TimePoint send_time = runtime_.get_time();
-  auto response = co_await call_member(http_client_, members_[member_index].endpoint, std::move(call), timeout);
+  auto response = co_await contact_member(member_index, std::move(call), timeout);
   if (!response) co_return response;
   const Result<uint64_t> term = get_applied_term(*response);
   if (!term) co_return term.get_error();
@@ -197,7 +197,6 @@ Task<> MemberSet::run_probe(size_t member_index) {
 
 void MemberSet::record_response(size_t member_index, const boost::json::object& response) {
   members_[member_index].last_error.clear();
-  update_connection_time(members_[member_index]);
   const Result<uint64_t> term = capture_failure([&] {
     const boost::json::object& header = get_object(response, "header");
     revision_ = get_integer(header, "revision");
@@ -215,32 +214,26 @@ void MemberSet::record_response(size_t member_index, const boost::json::object& 
   end_stall(member_index);
 }
 
-void MemberSet::update_connection_time(Member& member) {
+TimePoint MemberSet::get_disconnection_time(const Member& member) {
+  if (!member.first_contact_time) return {};
+  if (!http_client_.has_open_connection(member.endpoint)) return runtime_.get_time();
   const TimePoint time = http_client_.get_connection_time(member.endpoint);
-  const TimePoint previous_time = std::exchange(member.connection_time, time);
-  const auto has_kept_connection = [&](const Member& other) {
-    return &other != &member && http_client_.has_open_connection(other.endpoint) &&
-           http_client_.get_connection_time(other.endpoint) == other.connection_time;
-  };
-  // A member's first response is no sign of a restart while a member that answered earlier stays connected.
-  if (previous_time == time || (previous_time == TimePoint() && std::ranges::any_of(members_, has_kept_connection)))
-    return;
-  std::vector<TimePoint> times;
-  for (const Member& other : members_) {
-    if (http_client_.has_open_connection(other.endpoint))
-      times.push_back(http_client_.get_connection_time(other.endpoint));
-  }
-  std::ranges::sort(times);
-  const size_t majority_index = members_.size() / 2;
-  const TimePoint majority_time = majority_index < times.size() ? times[majority_index] : kNoDeadline;
-  connection_time_ = std::max(connection_time_, std::min(time, majority_time));
+  // The first connection is no sign of a restart.
+  return time <= *member.first_contact_time ? TimePoint() : time;
 }
 
 TimePoint MemberSet::get_connection_time() {
+  std::vector<TimePoint> times;
+  times.reserve(members_.size());
+  for (const Member& member : members_) times.push_back(get_disconnection_time(member));
+  // Every quorum includes one of any half of the members. The answering member alone may have missed a write.
+  std::ranges::sort(times);
+  connection_time_ = std::max(connection_time_, times[(times.size() - 1) / 2]);
   if (!is_stalled_ && runtime_.get_time() >= next_reconnection_time_) {
     next_reconnection_time_ = runtime_.get_time() + kReconnectionInterval;
     for (size_t index = 0; index < members_.size(); ++index) {
-      if (!http_client_.has_open_connection(members_[index].endpoint)) tasks_.spawn_task(reconnect_member(index));
+      if (!members_[index].first_contact_time || !http_client_.has_open_connection(members_[index].endpoint))
+        tasks_.spawn_task(reconnect_member(index));
     }
   }
   return connection_time_;
@@ -248,7 +241,14 @@ TimePoint MemberSet::get_connection_time() {
 
 Task<> MemberSet::reconnect_member(size_t member_index) {
   ++request_count_;
-  (void)co_await call_member(http_client_, members_[member_index].endpoint, {kStatusPath}, kStatusTimeout);
+  (void)co_await contact_member(member_index, {kStatusPath}, kStatusTimeout);
+}
+
+Task<Result<boost::json::object>> MemberSet::contact_member(size_t member_index, Call call, Duration timeout) {
+  Member& member = members_[member_index];
+  auto response = co_await call_member(http_client_, member.endpoint, std::move(call), timeout);
+  if (!member.first_contact_time) member.first_contact_time = runtime_.get_time();
+  co_return response;
 }
 
 void MemberSet::record_error(size_t member_index, const Error& error, uint64_t election_count_at_start) {
@@ -301,8 +301,7 @@ Task<> MemberSet::check_members() {
 // Prefers the member if it leads. Yields true if it answered.
 Task<bool> MemberSet::check_member(size_t member_index) {
   ++request_count_;
-  const auto status =
-      co_await call_member(http_client_, members_[member_index].endpoint, {kStatusPath}, kStatusTimeout);
+  const auto status = co_await contact_member(member_index, {kStatusPath}, kStatusTimeout);
   const Result<bool> is_leader = capture_failure([&] {
     return get_integer(*status, "leader") == get_integer(get_object(*status, "header"), "member_id") &&
            get_integer(*status, "raftTerm") >= raft_term_;

@@ -57,14 +57,15 @@ class MemberSet {
     std::string last_error;
     // kNoDeadline while a probe is in flight.
     TimePoint next_probe_time = TimePoint::min();
-    // HttpClient::get_connection_time at its last response.
-    TimePoint connection_time;
+    // When the first request to it ended, even with an error.
+    std::optional<TimePoint> first_contact_time;
     // The term in which it last applied a write for this client.
     uint64_t write_term = 0;
   };
   struct Exchange;
 
-  // Like call_member, but yields no response of a diverged member.
+  Task<Result<boost::json::object>> contact_member(size_t member_index, Call call, Duration timeout);
+  // The same, but it yields no response of a diverged member.
   Task<Result<boost::json::object>> call_verified_member(size_t member_index, Call call, bool is_write,
                                                          Duration timeout);
   Task<> verify_member(size_t member_index);
@@ -74,7 +75,8 @@ class MemberSet {
   void start_probe();
   Task<> run_probe(size_t member_index);
   void record_response(size_t member_index, const boost::json::object& response);
-  void update_connection_time(Member& member);
+  // The last time at which the member may have restarted.
+  TimePoint get_disconnection_time(const Member& member);
   Task<> reconnect_member(size_t member_index);
   void record_error(size_t member_index, const Error& error, uint64_t election_count_at_start);
   void select_member_after_election(size_t responding_index);

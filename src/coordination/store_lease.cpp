@@ -132,6 +132,8 @@ Task<bool> StoreLease::swap_heartbeat(Heartbeat heartbeat) {
 Task<> StoreLease::acquire_lease() {
   const TimePoint start_time = runtime_.get_time();
   const StoreIncarnation incarnation = heartbeat_->incarnation;
+  // Only a connection that is open when the lease begins can show a restart.
+  if (!is_written_by_coordinator()) (void)store_.get_connection_time();
   const auto may_continue = [&] {
     return get_incarnation() == incarnation && runtime_.get_time() < start_time + kAcquisitionTimeout;
   };

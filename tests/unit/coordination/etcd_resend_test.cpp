@@ -153,6 +153,17 @@ TEST_F(EtcdResend, ConnectionTimeAdvancesOnlyIfAMajorityRestartsTogether) {
   EXPECT_GT(store.get_connection_time(), start_time + 6s);
 }
 
+// The member that stays connected may have been frozen, and have missed the writes that the others have lost.
+TEST_F(EtcdResend, RestartOfAMajorityBesideTheAnsweringMemberAdvancesTheConnectionTime) {
+  measure_write();
+  const TimePoint restart_time = runtime.get_time();
+  ASSERT_LT(store.get_connection_time(), restart_time);
+  runtime.run_for(1s);
+  members.is_connected = {false, true, false};
+  measure_write();
+  EXPECT_GT(store.get_connection_time(), restart_time);
+}
+
 TEST_F(EtcdResend, FirstConnectionToTheLeaderKeepsTheConnectionTime) {
   const TimePoint connection_time = store.get_connection_time();
   measure_write();
