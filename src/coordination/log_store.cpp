@@ -114,6 +114,14 @@ ShardState make_genesis_state(const ClusterMap& map, ShardId shard, const Replic
   return {.head = make_genesis_point(map.cluster_id, shard, is_added ? replicas : ReplicaSet()), .replicas = replicas};
 }
 
+// 1eb9553 set no first_position when it restored a backup, but it raised the epoch without counting a restore-log. Its
+// nodes can start an added shard only in epoch 1. Another cluster that matches merely skips positions.
+Position select_first_position(const ClusterMap& map, ShardId shard) {
+  const bool may_be_restored = map.first_position == Position(0) && map.epoch.value > map.restore_count + 1;
+  return may_be_restored && shard.value >= map.get_initial_shard_count() ? Position(kPositionsPerEpoch / 2)
+                                                                         : map.first_position;
+}
+
 // Runs `transaction` and converts its result with `parse`, which may throw Failure.
 template <class Parse>
 auto execute_and_parse(KeyValueStore& store, Transaction transaction, Parse parse)
@@ -169,10 +177,11 @@ Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::option
 }
 
 void LogStore::add_log_reset(Transaction& transaction, const ClusterMap& map, Epoch epoch, bool skips_positions) const {
-  epoch = std::max(epoch, Epoch((map.first_position.value / kPositionsPerEpoch) + 1));
+  const Position first_position = select_first_position(map, shard_);
+  epoch = std::max(epoch, Epoch((first_position.value / kPositionsPerEpoch) + 1));
   StoreHead head = add_genesis(transaction, map, epoch);
-  if (skips_positions || map.first_position > Position(0)) {
-    const Position position(((epoch.value - 1) * kPositionsPerEpoch) + (map.first_position.value % kPositionsPerEpoch));
+  if (skips_positions || first_position > Position(0)) {
+    const Position position(((epoch.value - 1) * kPositionsPerEpoch) + (first_position.value % kPositionsPerEpoch));
     // The cluster's id marks a log that has never had another entry; see is_initial_log.
     const EncodedEntry entry =
         encode_entry({.previous = head.point,

@@ -19,10 +19,10 @@ Error make_fork_error(ShardId shard, NodeId peer) {
 }
 
 // True if `log` is empty, and the cluster map places its added shard on this node with other replicas than `log` names.
-// A log at position 0 has confirmed no entry, so its replacement loses no acknowledged line.
+// Its replacement loses no acknowledged line.
 bool has_obsolete_genesis(const NodeContext& context, const ShardLog& log) {
   const ReplicaSet& replicas = context.get_placement(log.get_shard()).replicas;
-  return log.get_position() == Position(0) && !context.directory.is_store_behind() &&
+  return log.is_empty() && !context.directory.is_store_behind() &&
          log.get_shard().value >= context.directory.get_map()->get_initial_shard_count() &&
          contains_node(replicas, context.node) && replicas != log.get_state().replicas;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replica/restore_log.h"
 #include "shard_state/deletion_fold.h"
 
 namespace wintrail {
@@ -58,6 +59,10 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
 
 bool ShardLog::is_in_first_epoch() const {
   return get_epoch().value == (context_.directory.get_map()->first_position.value / kPositionsPerEpoch) + 1;
+}
+
+bool ShardLog::is_empty() const {
+  return get_state().blocks.last == BlockNumber(0) && is_initial_log(chain_, *context_.directory.get_map());
 }
 
 Position ShardLog::get_unsaved_gc_position() const {

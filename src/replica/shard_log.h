@@ -41,6 +41,8 @@ class ShardLog {
   const ShardState& get_state() const { return chain_.get_state(); }
   // True until restore-log rewrites the log, which is the only way to abandon an acknowledged block.
   bool is_in_first_epoch() const;
+  // True while the log has had no entry but StartEpoch, and no block, so that it has confirmed nothing.
+  bool is_empty() const;
   Position get_position() const { return get_state().head.position; }
   Epoch get_epoch() const { return chain_.get_epoch(); }
   Epoch get_fenced_epoch() const { return fenced_epoch_; }

@@ -373,8 +373,30 @@ TEST_F(Routing, RestoreCreatesAnUnroutedShardWhoseReplicasAreFencedButHaveNoLog)
   expect_one_copy_of_each(batch);
 }
 
-TEST_F(Routing, ReplicaReplacesItsEmptyLogWhenTheShardIsAddedAgainOnOtherNodes) {
-  start_with_two_shards();
+// The parameter is true for a cluster that 1eb9553 has restored from a backup, which raised only the map's epoch.
+class AddedShard : public Routing, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_with_two_shards();
+    ASSERT_TRUE(
+        cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { map.epoch = Epoch(GetParam() ? 2 : 1); })));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsRestored, AddedShard, testing::Bool());
+
+TEST_P(AddedShard, RefusesTheFirstPositionsOnlyInARestoredCluster) {
+  ASSERT_TRUE(add_shards(3));
+  const auto batch = client->make_batch(services);
+  ASSERT_TRUE(insert_batch(kNodeB, batch));
+  expect_one_copy_of_each(batch);
+  const NodeId node = cluster->find_process(kNodeB)->directory->get_map()->shards[2].replicas[0];
+  const auto pieces = read_pieces(node, ShardId(2), {.min_position = Position(1)});
+  ASSERT_EQ(!pieces, GetParam());
+  if (!pieces) EXPECT_EQ(pieces.get_error().code, ErrorCode::kLogDiverged);
+}
+
+TEST_P(AddedShard, ReplicaReplacesItsEmptyLogWhenTheShardIsAddedAgainOnOtherNodes) {
   const StoreImage old_store = cluster->get_store().get_image();
   const auto add_unrouted_shard = [this](const ReplicaSet& replicas) {
     return cluster->run_call(cluster->update_map(kNodeB, [replicas](ClusterMap& map) {
