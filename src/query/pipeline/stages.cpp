@@ -8,12 +8,22 @@
 #include "common/result.h"
 #include "query/logql/literals.h"
 #include "query/pipeline/capture_matcher.h"
+#include "query/pipeline/regex_limits.h"
 #include "query/pipeline/version_1_rules.h"
 #include "query/template/line_template.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
+
+const RE2& get_control_sequence_regex(logql::RuleSet rules) {
+  static const re2::LazyRE2 kVersion1 = {R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~])"};
+  static const RE2 kFirstVersion2(kVersion1->pattern() + R"(|\x1b\][^\x07]*\x07|\x1b[()][0-9A-Z])");
+  // An operating system command, such as a hyperlink, ends with BEL or with ESC and a backslash.
+  static const RE2 kCurrent(kVersion1->pattern() + R"(|\x1b\][^\x07\x1b]*(?:\x07|\x1b\\)|\x1b[()][0-9A-Z])");
+  if (rules == logql::RuleSet::kCurrent) return kCurrent;
+  return rules == logql::RuleSet::kVersion1 ? *kVersion1 : kFirstVersion2;
+}
 
 constexpr std::string_view kTemplateError = "TemplateFormatErr";
 
@@ -157,15 +167,18 @@ struct StageCompiler {
 
   LineStage operator()(const logql::DecolorizeStage&) const {
     return [](LogLine& line) {
-      static const re2::LazyRE2 kControlSequence = {
-          R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07]*\x07|\x1b[()][0-9A-Z])"};
-      static const re2::LazyRE2 kVersion1Sequence = {R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~])"};
-      const RE2& sequence = line.get_rules() == logql::RuleSet::kVersion1 ? *kVersion1Sequence : *kControlSequence;
       if (line.get_message().find_first_of("\x1b\x9b") == std::string_view::npos) return true;
-      // This copy, and the result as it grows.
-      WorkGuard::reserve_bytes(3 * line.get_message().size());
-      std::string message(line.get_message());
-      if (RE2::GlobalReplace(&message, sequence, "") > 0) line.set_message(line.store_text(message));
+      const std::string_view text = line.get_message();
+      WorkGuard::reserve_bytes(2 * text.size());
+      std::string message;
+      message.reserve(text.size());
+      const RE2& sequence = get_control_sequence_regex(line.get_rules());
+      size_t offset = 0;
+      for (re2::StringPiece match; match_regex(sequence, text, RE2::UNANCHORED, {&match, 1}, offset);
+           offset = match.end() - text.data()) {
+        message.append(text.data() + offset, match.begin());
+      }
+      if (offset > 0) line.set_message(line.store_text(message.append(text.substr(offset))));
       return true;
     };
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <forward_list>
+#include <unordered_set>
 
 #include "common/json_text.h"
 #include "common/timestamp.h"
@@ -93,12 +94,15 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     }
     fields.push_back(field);
   }
+  std::unordered_set<std::string_view> paths;  // Of the first `listed_count` fields.
+  size_t listed_count = 0;
   // An empty field under an alias of a built-in name is no label.
   for (const Label& label : line.get_empty_built_in_fields()) {
     if (!returns_alias_fields || label.origin == Origin::kStream || resolve_label_alias(label.name) == label.name)
       continue;
     const Field& field = *label.field;
-    const bool is_displaced = std::ranges::count(fields, field.path, &Field::path) > 0;
+    while (listed_count < fields.size()) paths.insert(fields[listed_count++].path);
+    const bool is_displaced = paths.contains(field.path);
     fields.push_back(is_displaced ? Field{texts.emplace_front(std::string(field.path).append(kConflictSuffix))}
                                   : field);
   }

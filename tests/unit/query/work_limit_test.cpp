@@ -181,6 +181,22 @@ TEST(StageLimitTest, AChainOfNameConflictsIsResolvedOnce) {
   EXPECT_EQ(run_stages("| keep none", std::move(row)), "1 lines");
 }
 
+TEST(StageLimitTest, DecolorizeRemovesHyperlinksInLinearTime) {
+  const std::string link = "\x1b]8;;http://a\x1b\\\x1b[1mlink\x1b]8;;\x1b\\ ";
+  ASSERT_EQ(run_stages("| decolorize |~ `^link end\\a$`", link + "end\a"), "1 lines");
+  EXPECT_EQ(run_stages("| decolorize |~ `^(link )+$`", repeat_text(link, 10'000)), "1 lines");
+}
+
+TEST(StageLimitTest, EmptyAliasFieldsAreRenderedInLinearTime) {
+  const auto measure_cpu_time = [](const std::string& value) {
+    TestRow row{1, "a", "", "m", std::vector<TestField>(100'000, {"detected_level", value})};
+    const std::clock_t start_time = std::clock();
+    EXPECT_EQ(run_stages("", std::move(row)), "1 lines");
+    return std::clock() - start_time;
+  };
+  EXPECT_LT(measure_cpu_time(""), CLOCKS_PER_SEC + (20 * measure_cpu_time("x")));
+}
+
 TEST(StageLimitTest, ATailKeepsALineThatIsPastALimit) {
   TestShard shard({.max_query_memory_bytes = 8 << 20});
   shard.insert_rows({{1, "a", "", repeat_text("a", 300'000)}, {2, "a", "", repeat_text("b", 2'000'000)}});
