@@ -7,7 +7,6 @@
 #include <map>
 #include <set>
 
-#include "common/json_text.h"
 #include "common/units.h"
 #include "query/gateway/sized_work.h"
 #include "query/logql/literals.h"
@@ -31,9 +30,11 @@ constexpr uint32_t kFieldSampleSize = 500;
 constexpr size_t kMaxSampledLineBytes = size_t{1} << 20;
 constexpr size_t kMaxSelectorCount = 32;
 
+void append_string(JsonFragments& output, std::string_view text) { output.add_string(text); }
+
 // Lists the distinct keys of `result` in order.
 Task<HttpResponse> make_key_response(Runtime& runtime, LabelCountResult result,
-                                     void (*append_key)(std::string&, std::string_view)) {
+                                     void (*append_key)(JsonFragments&, std::string_view)) {
   const size_t work_bytes = 100 * result.counts.size();
   result.counts = *co_await run_sized_work(runtime, work_bytes, [counts = std::move(result.counts)]() mutable {
     std::ranges::sort(counts, {}, &LabelCount::key);
@@ -45,7 +46,7 @@ Task<HttpResponse> make_key_response(Runtime& runtime, LabelCountResult result,
   if (result.is_truncated && coverage.missing_shards.empty()) {
     body.suffix = R"(,"warnings":["the list may be incomplete; narrow the selector or time range"]})";
   }
-  body.append_element = [result = std::move(result), append_key](std::string& output, size_t index) {
+  body.append_element = [result = std::move(result), append_key](JsonFragments& output, size_t index) {
     append_key(output, result.counts[index].key);
   };
   co_return co_await make_loki_list_response(std::move(body), std::move(coverage));
@@ -66,14 +67,14 @@ Task<HttpResponse> serve_labels(QueryGateway& gateway, HttpRequest request) {
   if (std::ranges::count(result.counts, kServiceLabel, &LabelCount::key) > 0) {
     result.counts.push_back({std::string(kServiceAliasLabel)});
   }
-  co_return co_await make_key_response(gateway.get_runtime(), std::move(result), append_json_string);
+  co_return co_await make_key_response(gateway.get_runtime(), std::move(result), append_string);
 }
 
 Task<HttpResponse> serve_label_values(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   LabelCountResult result =
       *co_await count_label_values(gateway, parameters, parameters.get_path_label_name(), kMaxValueCount);
-  co_return co_await make_key_response(gateway.get_runtime(), std::move(result), append_json_string);
+  co_return co_await make_key_response(gateway.get_runtime(), std::move(result), append_string);
 }
 
 Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
@@ -284,9 +285,37 @@ DetectedFields collect_fields(const LogResult& sample, size_t limit, const std::
   return fields;
 }
 
-// Responds with the object that `describe_sample` makes of the newest lines, on a worker.
+// The array of a response about detected labels, fields or values.
+struct DetectedList {
+  struct Element {
+    std::string text;
+    // The members that follow "label", or none if the element is only its text.
+    std::string members;
+  };
+
+  std::string_view name;
+  std::string suffix = "}";
+  std::vector<Element> elements;
+};
+
+// `memory` has been charged for the texts of `list`, and stays so until they are sent.
+Task<HttpResponse> make_detected_response(DetectedList list, Coverage coverage, ResultMemory memory) {
+  JsonList body{
+      .prefix = fmt::format(R"({{"{}":)", list.name), .element_count = list.elements.size(), .suffix = list.suffix};
+  body.append_element = [elements = std::move(list.elements), memory = std::move(memory)](JsonFragments& output,
+                                                                                          size_t index) {
+    const auto& [text, members] = elements[index];
+    if (members.empty()) return output.add_string(text);
+    output.get_buffer() += R"({"label":)";
+    output.add_string(text);
+    output.get_buffer() += fmt::format(",{}}}", members);
+  };
+  return make_loki_list_response(std::move(body), std::move(coverage));
+}
+
+// Responds with the list that `describe_sample` makes of the newest lines, on a worker.
 Task<HttpResponse> make_sample_response(QueryGateway& gateway, const QueryParameters& parameters,
-                                        std::function<json::object(const LogResult&)> describe_sample) {
+                                        std::function<DetectedList(const LogResult&)> describe_sample) {
   // The line break ends a trailing comment.
   LogResult sample = *co_await gateway.query_logs({.query = parameters.get_optional_query() + "\n| json | logfmt",
                                                    .time_range = parameters.get_time_range(),
@@ -296,9 +325,12 @@ Task<HttpResponse> make_sample_response(QueryGateway& gateway, const QueryParame
                                                   parameters.get_read_options());
   size_t work_bytes = 0;
   for (const ResultLine& line : sample.lines) work_bytes += 8 * line.text.size();
-  co_return *co_await run_sized_work(gateway.get_runtime(), work_bytes, [sample = std::move(sample), describe_sample] {
-    return make_loki_response(json::serialize(describe_sample(sample)), sample.coverage);
-  });
+  Coverage coverage = sample.coverage;
+  ResultMemory memory = sample.memory;
+  DetectedList list =
+      *co_await run_sized_work(gateway.get_runtime(), work_bytes,
+                               [sample = std::move(sample), describe_sample] { return describe_sample(sample); });
+  co_return co_await make_detected_response(std::move(list), std::move(coverage), std::move(memory));
 }
 
 std::string_view detect_type(const std::set<std::string>& values) {
@@ -319,16 +351,15 @@ Task<HttpResponse> serve_detected_fields(QueryGateway& gateway, HttpRequest requ
   const QueryParameters parameters(request, gateway);
   const uint32_t limit = parameters.get_limit("limit", kDefaultFieldLimit);
   co_return co_await make_sample_response(gateway, parameters, [limit](const LogResult& sample) {
-    json::array fields;
+    DetectedList list{"fields", fmt::format(R"(,"limit":{}}})", limit)};
     for (const auto& [name, field] : collect_fields(sample, limit, std::nullopt)) {
       json::value parsers;
       if (!field.parsers.empty()) parsers = json::array(field.parsers.begin(), field.parsers.end());
-      fields.push_back({{"label", name},
-                        {"type", detect_type(field.values)},
-                        {"cardinality", field.values.size()},
-                        {"parsers", parsers}});
+      list.elements.push_back(
+          {name, fmt::format(R"("type":"{}","cardinality":{},"parsers":{})", detect_type(field.values),
+                             field.values.size(), json::serialize(parsers))});
     }
-    return json::object{{"fields", fields}, {"limit", limit}};
+    return list;
   });
 }
 
@@ -337,16 +368,16 @@ Task<HttpResponse> serve_detected_field_values(QueryGateway& gateway, HttpReques
   const uint32_t limit = parameters.get_limit("limit", kDefaultFieldLimit);
   const auto describe_values = [limit, name = parameters.get_path_label_name()](const LogResult& sample) {
     DetectedFields fields = collect_fields(sample, 1, name);
-    json::array values;
+    DetectedList list{"values", fmt::format(R"(,"limit":{}}})", limit)};
     for (const std::string& value : fields[name].values) {
-      if (values.size() < limit) values.emplace_back(value);
+      if (list.elements.size() < limit) list.elements.push_back({value});
     }
-    return json::object{{"values", values}, {"limit", limit}};
+    return list;
   };
   co_return co_await make_sample_response(gateway, parameters, describe_values);
 }
 
-HttpResponse describe_stream_labels(const LabelCountResult& streams) {
+DetectedList describe_stream_labels(const LabelCountResult& streams) {
   constexpr uint64_t kNameBytes = 256;
   constexpr uint64_t kValueBytes = 48;
   std::map<std::string_view, std::set<std::string_view>> values;
@@ -356,10 +387,10 @@ HttpResponse describe_stream_labels(const LabelCountResult& streams) {
       if (known.insert(value).second) streams.memory->add_bytes(known.size() == 1 ? kNameBytes : kValueBytes);
     });
   }
-  json::array labels;
+  DetectedList list{"detectedLabels"};
   for (const auto& [name, label_values] : values)
-    labels.push_back({{"label", name}, {"cardinality", label_values.size()}});
-  return make_loki_response(json::serialize(json::object{{"detectedLabels", labels}}), streams.coverage);
+    list.elements.push_back({std::string(name), fmt::format(R"("cardinality":{})", label_values.size())});
+  return list;
 }
 
 Task<HttpResponse> serve_detected_labels(QueryGateway& gateway, HttpRequest request) {
@@ -367,8 +398,11 @@ Task<HttpResponse> serve_detected_labels(QueryGateway& gateway, HttpRequest requ
   LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_optional_query());
   size_t work_bytes = 0;
   for (const LabelCount& stream : streams.counts) work_bytes += 8 * stream.key.size();
-  co_return *co_await run_sized_work(gateway.get_runtime(), work_bytes,
-                                     [streams = std::move(streams)] { return describe_stream_labels(streams); });
+  Coverage coverage = streams.coverage;
+  ResultMemory memory = streams.memory;
+  DetectedList list = *co_await run_sized_work(
+      gateway.get_runtime(), work_bytes, [streams = std::move(streams)] { return describe_stream_labels(streams); });
+  co_return co_await make_detected_response(std::move(list), std::move(coverage), std::move(memory));
 }
 
 Task<HttpResponse> refuse_patterns(QueryGateway&, HttpRequest) {

@@ -79,8 +79,10 @@ void append_sample(std::string& output, const MetricRequest& request, const Samp
   output += std::isfinite(value) ? fmt::format(R"(,"{}"])", value) : fmt::format(R"(,"{}"])", special_text);
 }
 
-void append_series(std::string& output, const Series& series, const MetricRequest& request, bool is_instant) {
-  append_labels_json(output.append(R"({"metric":)"), series.key);
+void append_series(JsonFragments& fragments, const Series& series, const MetricRequest& request, bool is_instant) {
+  std::string& output = fragments.get_buffer();
+  output.append(R"({"metric":)");
+  append_labels_json(fragments, series.key);
   output.append(is_instant ? R"(,"value":)" : R"(,"values":[)");
   for (const Sample& sample : series.samples) {
     append_sample(output, request, sample);
@@ -274,7 +276,7 @@ Task<HttpResponse> make_loki_metric_response(MetricResult result, MetricRequest 
   JsonList body{.prefix = start_result(is_instant ? "vector" : "matrix"),
                 .element_count = result.series.size(),
                 .suffix = std::move(suffix)};
-  body.append_element = [result = std::move(result), request, is_instant](std::string& output, size_t index) {
+  body.append_element = [result = std::move(result), request, is_instant](JsonFragments& output, size_t index) {
     append_series(output, result.series[index], request, is_instant);
   };
   co_return co_await make_loki_list_response(std::move(body), std::move(coverage));

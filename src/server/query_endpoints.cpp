@@ -47,8 +47,10 @@ void add_lines(JsonFragments& output, const std::vector<ResultLine>& lines) {
   }
 }
 
-void append_series(std::string& output, const Series& series, const MetricRequest& request) {
-  append_labels_json(output.append(R"({"labels":)"), series.key);
+void append_series(JsonFragments& fragments, const Series& series, const MetricRequest& request) {
+  std::string& output = fragments.get_buffer();
+  output.append(R"({"labels":)");
+  append_labels_json(fragments, series.key);
   output.append(R"(,"values":[)");
   for (const Sample& sample : series.samples) {
     append_point_time(output.append("["), request, sample);
@@ -123,7 +125,7 @@ Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest reque
   JsonList body{.prefix = R"({"series":)",
                 .element_count = result.series.size(),
                 .suffix = format_statistics(coverage) + format_coverage(coverage, options.allows_partial)};
-  body.append_element = [result = std::move(result), request](std::string& output, size_t index) {
+  body.append_element = [result = std::move(result), request](JsonFragments& output, size_t index) {
     append_series(output, result.series[index], request);
   };
   co_return attach_positions(co_await make_list_response(std::move(body)), coverage.positions);
@@ -162,7 +164,7 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
 }
 
 Task<HttpResponse> make_label_response(std::string_view member_name, LabelCountResult result, bool allows_partial,
-                                       void (*append_count)(std::string&, const LabelCount&)) {
+                                       void (*append_count)(JsonFragments&, const LabelCount&)) {
   const Coverage coverage = std::move(result.coverage);
   JsonList body{
       .prefix = fmt::format(R"({{"{}":)", member_name),
@@ -171,7 +173,7 @@ Task<HttpResponse> make_label_response(std::string_view member_name, LabelCountR
   if (result.are_counts_complete) {
     body.suffix.insert(0, fmt::format(R"(,"counts_complete":{})", *result.are_counts_complete));
   }
-  body.append_element = [result = std::move(result), append_count](std::string& output, size_t index) {
+  body.append_element = [result = std::move(result), append_count](JsonFragments& output, size_t index) {
     append_count(output, result.counts[index]);
   };
   co_return attach_positions(co_await make_list_response(std::move(body)), coverage.positions);
@@ -181,7 +183,7 @@ Task<HttpResponse> serve_fields(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   co_return co_await make_label_response(
       "fields", *co_await list_label_names(gateway, parameters), parameters.get_read_options().allows_partial,
-      [](std::string& output, const LabelCount& name) { append_json_string(output, name.key); });
+      [](JsonFragments& output, const LabelCount& name) { output.add_string(name.key); });
 }
 
 Task<HttpResponse> serve_field_values(QueryGateway& gateway, HttpRequest request) {
@@ -189,9 +191,10 @@ Task<HttpResponse> serve_field_values(QueryGateway& gateway, HttpRequest request
   LabelCountResult result = *co_await count_label_values(gateway, parameters, parameters.get_path_label_name(),
                                                          parameters.get_limit("limit", kDefaultValueLimit));
   co_return co_await make_label_response("values", std::move(result), parameters.get_read_options().allows_partial,
-                                         [](std::string& output, const LabelCount& value) {
-                                           append_json_string(output.append(R"({"value":)"), value.key);
-                                           output += fmt::format(R"(,"count":{}}})", value.line_count);
+                                         [](JsonFragments& output, const LabelCount& value) {
+                                           output.get_buffer() += R"({"value":)";
+                                           output.add_string(value.key);
+                                           output.get_buffer() += fmt::format(R"(,"count":{}}})", value.line_count);
                                          });
 }
 

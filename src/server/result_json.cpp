@@ -1,6 +1,5 @@
 #include "server/result_json.h"
 
-#include "common/json_text.h"
 #include "query/series_key.h"
 #include "server/positions.h"
 
@@ -11,15 +10,16 @@ void close_json_list(std::string& output, char bracket) {
   output.push_back(bracket);
 }
 
-void append_labels_json(std::string& output, std::string_view series_key) {
-  output.push_back('{');
+void append_labels_json(JsonFragments& output, std::string_view series_key) {
+  std::string& buffer = output.get_buffer();
+  buffer.push_back('{');
   visit_key_labels(series_key, [&](std::string_view name, std::string_view value) {
-    append_json_string(output, name);
-    output.push_back(':');
-    append_json_string(output, value);
-    output.push_back(',');
+    output.add_string(name);
+    buffer.push_back(':');
+    output.add_string(value);
+    buffer.push_back(',');
   });
-  close_json_list(output, '}');
+  close_json_list(buffer, '}');
 }
 
 void append_point_time(std::string& output, const MetricRequest& request, const Sample& sample) {

@@ -31,16 +31,18 @@ class ListProducer final : public JsonProducer {
 
   Task<Result<std::string>> produce_chunk() override {
     std::string chunk = std::exchange(list_.prefix, {});
-    for (; next_index_ < list_.element_count && chunk.size() < kChunkBytes; ++next_index_) {
+    for (fragments_.fill_chunk(chunk); next_index_ < list_.element_count && chunk.size() < kChunkBytes; ++next_index_) {
       if (next_index_ > 0) chunk.push_back(',');
-      list_.append_element(chunk, next_index_);
+      list_.append_element(fragments_, next_index_);
+      fragments_.fill_chunk(chunk);
     }
-    if (next_index_ == list_.element_count && !is_complete()) finish_body(chunk, list_.suffix);
+    if (next_index_ == list_.element_count && fragments_.empty() && !is_complete()) finish_body(chunk, list_.suffix);
     co_return chunk;
   }
 
  private:
   JsonList list_;
+  JsonFragments fragments_;
   size_t next_index_ = 0;
 };
 
@@ -102,18 +104,42 @@ void append_escaping_controls(std::string& output, std::string_view text) {
   output.append(text);
 }
 
+void JsonFragments::flush_buffer() {
+  if (!buffer_.empty()) fragments_.push_back({SharedBytes(std::exchange(buffer_, {}))});
+}
+
+void JsonFragments::add_fragment(SharedBytes fragment) {
+  flush_buffer();
+  fragments_.push_back({std::move(fragment)});
+}
+
+void JsonFragments::add_string(std::string_view text) {
+  // A shorter text takes less memory with its escapes than as a fragment.
+  constexpr size_t kMinFragmentBytes = 32;
+  if (text.size() < kMinFragmentBytes || (fragments_.empty() && buffer_.size() + text.size() < kChunkBytes / 4))
+    return append_json_string(buffer_, text);
+  buffer_.push_back('"');
+  flush_buffer();
+  fragments_.push_back({.text = {nullptr, text}, .is_string_content = true});
+  buffer_.push_back('"');
+}
+
 void JsonFragments::fill_chunk(std::string& output) {
+  if (buffer_.size() > kChunkBytes) flush_buffer();
   while (!fragments_.empty() && output.size() < kChunkBytes) {
-    SharedBytes& fragment = fragments_.front();
+    auto& [fragment, is_string_content] = fragments_.front();
     const std::string_view text = fragment.get_view();
     const size_t length = std::min(text.size(), kChunkBytes / 4);
-    append_escaping_controls(output, text.substr(0, length));
+    (is_string_content ? append_json_escaped : append_escaping_controls)(output, text.substr(0, length));
     if (length == text.size()) {
       fragments_.pop_front();
     } else {
       fragment = fragment.make_slice(text.substr(length));
     }
   }
+  if (!fragments_.empty()) return;
+  output += buffer_;
+  buffer_.clear();
 }
 
 Task<HttpResponse> make_list_response(JsonList list) {

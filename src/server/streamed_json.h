@@ -17,15 +17,27 @@ void append_escaping_controls(std::string& output, std::string_view text);
 // A queue of such text.
 class JsonFragments {
  public:
-  void add_fragment(SharedBytes fragment) { fragments_.push_back(std::move(fragment)); }
+  void add_fragment(SharedBytes fragment);
   // `text` must be a literal.
-  void add_literal(std::string_view text) { fragments_.emplace_back(nullptr, text); }
-  bool empty() const { return fragments_.empty(); }
+  void add_literal(std::string_view text) { add_fragment({nullptr, text}); }
+  // Adds `text` as a JSON string. A long one is escaped only as it is sent, so it must outlive the queue.
+  void add_string(std::string_view text);
+  // The end of the queue, to which JSON text may be appended.
+  std::string& get_buffer() { return buffer_; }
+  bool empty() const { return fragments_.empty() && buffer_.empty(); }
   // Moves text to `output` until that has the size of a chunk.
   void fill_chunk(std::string& output);
 
  private:
-  std::deque<SharedBytes> fragments_;
+  struct Fragment {
+    SharedBytes text;
+    bool is_string_content = false;  // So its quotes and backslashes need escapes too.
+  };
+
+  void flush_buffer();
+
+  std::deque<Fragment> fragments_;
+  std::string buffer_;
 };
 
 // The text around a JSON array and a way to format its elements.
@@ -33,7 +45,7 @@ struct JsonList {
   std::string prefix;
   size_t element_count = 0;
   // Should own the result and its memory reservation.
-  absl::AnyInvocable<void(std::string& output, size_t index)> append_element;
+  absl::AnyInvocable<void(JsonFragments& output, size_t index)> append_element;
   std::string suffix;
 };
 

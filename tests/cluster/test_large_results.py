@@ -38,6 +38,27 @@ def test_slow_clients_hold_a_page_each(cluster):
     assert answer["next_cursor"] is None
 
 
+@pytest.mark.parametrize(("service", "path", "line_count"), [
+    ("values", "/api/v1/fields/body/values", 1), ("detected", "/loki/api/v1/detected_field/body/values", 50)])
+def test_unread_values_take_no_more_memory_than_their_charge(cluster, service, path, line_count):
+    values = [f'{index:02}"\\' + "\0" * (5_000_000 // line_count) for index in range(line_count)]
+    body = "\n".join(json.dumps({"message": "text", "body": value}) for value in values)
+    assert cluster.send_request("POST", "/api/v1/insert", body, service=service).status == 200
+    initial_bytes = cluster.read_metric("wintrail_memory_live_bytes")
+    with contextlib.ExitStack() as stack:
+        responses = []
+        for _ in range(30):
+            connection = stack.enter_context(contextlib.closing(cluster.open_connection()))
+            connection.request("GET", f"{path}?query={{service=%22{service}%22}}")
+            responses.append(connection.getresponse())
+        assert {response.status for response in responses} == {200}
+        # The answers together have 150 MB, and 900 MB with their escapes.
+        assert cluster.read_metric("wintrail_memory_live_bytes") - initial_bytes < 700 * MEBIBYTE
+        answer = json.loads(responses[-1].read())["values"]
+    is_equal = [value["value"] if service == "values" else value for value in answer] == values
+    assert is_equal
+
+
 def test_loki_result_of_several_pages_is_complete(cluster):
     data = cluster.send_request("GET", "/loki/api/v1/query_range", query='{service="wide"} |= "xxx" | drop index',
                                 limit=20_000).parse_json()["data"]
