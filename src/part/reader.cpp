@@ -204,6 +204,8 @@ struct GranuleReader::State {
 GranuleReader::GranuleReader() : state_(std::make_unique<State>()) {}
 GranuleReader::~GranuleReader() = default;
 
+void GranuleReader::free_buffers() { state_ = std::make_unique<State>(); }
+
 void GranuleReader::open_granule(const PartReader& part, std::shared_ptr<const Granule> granule) {
   // A reader that is reused must not keep the buffers of an exceptionally large row.
   if (state_->granule != nullptr && state_->granule->location->weight > 4 * kFullGranuleWeight) *state_ = {};

@@ -173,6 +173,8 @@ class GranuleReader {
 
   // Reads nothing. `part` must outlive the calls that follow.
   void open_granule(const PartReader& part, std::shared_ptr<const Granule> granule);
+  // Also closes the granule.
+  void free_buffers();
 
   // Each has one element for each row. A row's service is that of its run.
   std::span<const int64_t> read_timestamps();

@@ -24,9 +24,7 @@ constexpr std::string_view kPackedLineKey = "_entry";
 std::string_view read_text(const JsonValue& value, LogLine& line) {
   if (value.type == Type::kNull) return {};
   if (!value.has_escape) return value.text;
-  WorkGuard::reserve_bytes(value.text.size());
-  thread_local std::string buffer;
-  return unescape_json_string(value.text, buffer) ? line.store_text(buffer) : "";
+  return line.store_unescaped_text(value.text).value_or("");
 }
 
 std::string_view read_trimmed_key(const JsonScanner& scanner, LogLine& line) {

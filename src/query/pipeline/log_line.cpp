@@ -12,6 +12,7 @@
 #include "part/service_key.h"
 #include "query/logql/literals.h"
 #include "query/pipeline/field_json.h"
+#include "query/pipeline/json_scanner.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
@@ -283,6 +284,12 @@ void LogLine::check_growth(size_t byte_count) const {
     throw_failure(ErrorCode::kLimitExceeded, "the pipeline adds more than {} bytes plus {} times its message to a line",
                   kBaseGrowthBytes, kGrowthFactor);
   }
+}
+
+std::optional<std::string_view> LogLine::store_unescaped_text(std::string_view content) {
+  WorkGuard::reserve_bytes(content.size());
+  if (!unescape_json_string(content, unescaped_text_)) return std::nullopt;
+  return store_text(unescaped_text_);
 }
 
 std::string_view LogLine::store_text(std::string_view text) {

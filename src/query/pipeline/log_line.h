@@ -123,6 +123,8 @@ class LogLine {
   // Keeps a copy of `text` until the next load_row. Throws Failure(kLimitExceeded) if stages inflate the line without
   // bound.
   std::string_view store_text(std::string_view text);
+  // The same for the content of a JSON string. Returns std::nullopt if it has an invalid escape.
+  std::optional<std::string_view> store_unescaped_text(std::string_view content);
   // Throws as store_text would for a text of `byte_count` bytes.
   void check_growth(size_t byte_count) const;
 
@@ -175,6 +177,7 @@ class LogLine {
   bool are_line_labels_hidden_ = false;  // The built-in `message` and `timestamp`.
 
   mutable std::string derived_text_;  // Empty until it is first read.
+  std::string unescaped_text_;
   std::string name_buffer_;
   std::unique_ptr<TextStorage> storage_ = std::make_unique_for_overwrite<TextStorage>();
   size_t remaining_bytes_ = 0;

@@ -70,9 +70,8 @@ class LogfmtScanner {
     if (position_ == text_.end()) return "unterminated quoted value";
     value_ = {start, position_++};
     if (!has_escape) return {};
-    thread_local std::string buffer;
-    if (unescape_json_string(value_, buffer)) {
-      value_ = line_.store_text(buffer);
+    if (const std::optional<std::string_view> text = line_.store_unescaped_text(value_)) {
+      value_ = *text;
     } else if (!is_native()) {
       return "invalid quoted value";
     } else if (const Result<std::string> unescaped = unescape_go_string(value_)) {

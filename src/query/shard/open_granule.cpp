@@ -63,6 +63,7 @@ bool has_service_alias(const PartReader& part, const std::shared_ptr<const Granu
       for (const ColumnKey& key : reader.find_columns(ColumnSource::kFields, compute_name_code(name)))
         has_alias = has_alias || has_alias_value(part, reader, *granule, key);
     }
+    if (is_large_granule(*granule)) reader.free_buffers();
     state = has_alias ? Granule::AliasState::kPresent : Granule::AliasState::kAbsent;
   }
   return state == Granule::AliasState::kPresent;
@@ -91,6 +92,7 @@ bool ScannedPart::is_filter_in_index(const ColumnFilter& filter, const GranuleMa
 
 void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRange rows) {
   reader_ = nullptr;
+  charge_.reset();
   part_ = &part;
   match_ = &match;
   rows_ = rows;
@@ -104,6 +106,7 @@ void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRa
 }
 
 void OpenGranule::keep_decoded_columns() {
+  if (charge_ && charge_->is_large()) return;
   if (ThreadReaders& readers = get_thread_readers(); reader_ == readers.current.get()) {
     std::swap(readers.current, readers.kept);
     slice_.kept_part = part_->reader;
@@ -119,6 +122,7 @@ GranuleReader& OpenGranule::get_reader() {
   const ThreadReaders& readers = get_thread_readers();
   if (slice_.kept_part == part_->reader && slice_.kept_granule == match_->granule.get())
     return *(reader_ = readers.kept.get());
+  charge_.emplace(slice_.context, get_index(), *readers.current);
   readers.current->open_granule(*part_->reader, match_->granule);
   return *(reader_ = readers.current.get());
 }

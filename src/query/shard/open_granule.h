@@ -10,6 +10,7 @@
 #include "part/codec/simd.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/shard/alias_fields.h"
+#include "query/shard/granule_charge.h"
 #include "query/shard/scan_job.h"
 #include "query/work_guard.h"
 
@@ -217,6 +218,7 @@ class OpenGranule {
   const GranuleMatch* match_ = nullptr;
   RowRange rows_;
   GranuleReader* reader_ = nullptr;  // Null until the granule is first read.
+  std::optional<GranuleCharge> charge_;
   std::span<const int64_t> timestamps_;
   std::span<const uint32_t> block_indexes_;
   std::optional<std::pair<ColumnSource, uint32_t>> number_key_;

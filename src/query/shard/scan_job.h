@@ -54,6 +54,8 @@ struct ScanContext {
   std::string tenant;
   bool may_restart = false;  // A job may fail with kRestartCode.
   std::atomic<bool> is_cancelled = false;
+  // Its slices then run one at a time. See GranuleCharge.
+  std::atomic<bool> has_large_granule = false;
   // For the reply. Only a slice that runs alone changes them.
   std::set<std::string> aliased_services;
   bool are_aliases_truncated = false;

@@ -281,6 +281,22 @@ TEST(StageLimitTest, DecodedDistributionsAreCharged) {
   EXPECT_THAT(cells ? "" : cells.get_error().message, HasSubstr("memory limit"));
 }
 
+TEST(GranuleLimitTest, ALongLineCountsAgainstTheNodesMemoryButIsReadableAlone) {
+  TestCluster cluster(1, {.max_query_memory_bytes = 4 << 20, .max_total_memory_bytes = 8 << 20});
+  for (int64_t time_ns = 0; time_ns < 3; ++time_ns)
+    cluster.insert_rows({{time_ns, "a", "", repeat_text("word ", 2'000'000)}});
+  const auto run_search = [&] {
+    return cluster.run_query(
+        cluster.get_gateway().query_logs({.query = "{} |~ `word.1$`", .is_forward = true, .limit = 9}, {}));
+  };
+  EXPECT_TRUE(run_search());
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+    EXPECT_EQ(cluster.get_node(index).context.memory_total->exchange(6 << 20), 0);
+  const Result<LogResult> result = run_search();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+}
+
 TEST(EvaluationLimitTest, ReplacedLabelsAreCharged) {
   TestCluster cluster(1, {.max_query_memory_bytes = 32 << 20});
   const auto run_query = [&](size_t copy_count) {
