@@ -19,7 +19,7 @@ inline constexpr size_t kMinIdTokenLength = 8;
 std::vector<std::string_view> find_id_tokens(std::string_view text);
 
 // True if `text` has an id token directly after a \u escape of other than a printable ASCII character. The index joins
-// the two, and a search cannot look up every such escape.
+// the two, and a search cannot look up every such escape. Also true for the escape of `_`, which divides an id.
 bool has_id_after_escape(std::string_view text);
 
 }  // namespace wintrail

@@ -55,15 +55,11 @@ void clear_if_any_empty(IdTokenSets& alternatives) {
   if (std::ranges::any_of(alternatives, &std::vector<std::string>::empty)) alternatives.clear();
 }
 
-// The ASCII punctuation for which the JSON encoders of Go, Java and .NET write \u escapes.
-constexpr std::string_view kEscapedPunctuation = "\"&'+<=>`";
 // The space and all ASCII punctuation. Each costs index lookups; see has_id_after_escape for the other characters.
 constexpr std::u16string_view kEscapedIdPrefixes = u" !\"#$%&'()*+,-./:;<=>?@[\\]^`{|}~";
 
 bool may_have_unicode_escape(const RequiredLiteral& literal) {
-  return std::ranges::any_of(literal.text, [](char character) {
-    return !absl::ascii_isprint(character) || kEscapedPunctuation.find(character) != std::string_view::npos;
-  });
+  return !std::ranges::all_of(literal.text, absl::ascii_isalnum);
 }
 
 bool has_escaped_character(const RequiredLiteral& literal) {
@@ -103,25 +99,28 @@ void add_line_id_tokens(const RegexBranch& branch, IdTokenSets& sets) {
 }
 
 // Adds the token sets of `branch` for a search in JSON text, where an escape's letter is indexed with the next word.
-// Returns true if an escape may directly precede their token.
+// Returns true if a row that has_id_after_escape may match without them.
 bool add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
   std::erase_if(branch.literals, [](const RequiredLiteral& literal) {
     return has_escaped_character(literal) || !std::ranges::all_of(literal.text, absl::ascii_isprint);
   });
   const std::vector<std::string> tokens = find_branch_id_tokens(branch);
+  const std::string token = tokens.empty() ? "" : std::ranges::max(tokens, {}, &std::string::size);
+  const bool is_first_word = std::ranges::any_of(
+      branch.literals, [&](const RequiredLiteral& literal) { return literal.text.starts_with(token); });
   // An escape within such a literal may join any of its tokens.
   std::erase_if(branch.literals, may_have_unicode_escape);
   for (RequiredLiteral& literal : branch.literals) literal.starts_at_boundary = false;
   sets.push_back(find_branch_id_tokens(branch));
   if (!sets.back().empty() || tokens.empty()) return false;
-  sets.back() = {tokens[0]};
+  sets.back() = {token};
   for (const uint16_t character : kEscapedIdPrefixes) {
-    sets.push_back({fmt::format("u{:04x}{}", character, tokens[0])});
-    std::string upper_case_token = fmt::format("u{:04X}{}", character, tokens[0]);
+    sets.push_back({fmt::format("u{:04x}{}", character, token)});
+    std::string upper_case_token = fmt::format("u{:04X}{}", character, token);
     if (upper_case_token != sets.back()[0]) sets.push_back({std::move(upper_case_token)});
   }
-  for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + tokens[0]});
-  return true;
+  for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + token});
+  return is_first_word || token.find('_') != std::string::npos;
 }
 
 // Returns the id token that `branch` has directly after a control sequence, if it requires no other.

@@ -52,6 +52,19 @@ TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfCommonPunctuationIsFound) {
   }
 }
 
+TEST(IdIndexShortcutTest, AWordWithTheEscapeOfAnyPunctuationIsFound) {
+  for (const char character : std::string_view(" !#%,-./:;@[_{|~")) {
+    for (const auto& [first, last] :
+         {std::pair("alice", "example"), std::pair("7c1e55aa", "90d3b2f47c1e"), std::pair("order48213", "1")}) {
+      TestShard shard;
+      shard.insert_rows({{1, "api", "", fmt::format(R"({{"a":"{}\u{:04X}{}"}})", first, int{character}, last)}});
+      const std::string_view backslash = character == '_' || character == ' ' ? "" : "\\";
+      expect_line_count(shard, fmt::format(R"({{}} |~ any_field(`\b{}{}{}{}\b`))", first, backslash, character, last),
+                        1);
+    }
+  }
+}
+
 TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfANonAsciiCharacterIsFound) {
   for (const char* escape : {R"(\u53f7)", R"(\uD83D\uDE00)", R"(\u001F)", R"(\u007f)"}) {
     for (const uint32_t format_version : {1U, kPartFormatVersion}) {
