@@ -12,11 +12,13 @@ Keeping alias rows longer would have kept the other lines of their parts too, be
 
 **Cost.** A service's query that reaches back to the retention needs every shard, as a query of all services does.
 
-**Still open.** Once its retention has passed, a line can still be missed if its timestamp is later than its insert by more than
-that eighth. One of the tests expects this failure.
+**Lines ahead of their insert** by more than that eighth were still missed. A piece with alias rows now carries its batch's latest timestamp. If that is
+ahead of the writer's clock, the part's entry records it under one of 256 hashes of each alias. The shard's state keeps it for one more retention after the
+part expires, and it extends the horizon of only those aliases. So one line dated far ahead makes its alias's selector read every shard for that
+long. Batches that an earlier release has routed, written or merged lack the bound.
 
-**Failed attempt.** With an unbounded horizon that test passed, but after a shard's first expiry every selector read every shard. One
-unavailable shard would then fail the queries of all services. A narrower horizon needs the timestamps of expired aliased lines, which neither
-alias rows nor the replicated state hold.
+**Failed attempt.** With an unbounded horizon, every selector read every shard after a shard's first expiry. One
+unavailable shard would then fail the queries of all services.
 
-**Tests.** `tests/unit/query/changing_shards_test.cpp`.
+**Tests.** `tests/unit/query/changing_shards_test.cpp`, and `test_selector_asks_every_shard_for_a_future_line_whose_alias_row_has_expired` in
+`tests/cluster/test_retention.py`.

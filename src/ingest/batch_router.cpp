@@ -127,7 +127,7 @@ std::vector<InsertPieceRequest> BatchRouter::make_requests(const RoutedBatch& ba
     const ShardGroup& group = batch.router.get_group(piece.group);
     const ShardId shard = group.select_shard(batch.key);
     requests.push_back({.shard = shard,
-                        .batch = {group.make_piece_key(batch.key), piece.rows},
+                        .batch = {group.make_piece_key(batch.key), piece.rows, piece.max_aliased_timestamp_ns},
                         .service_hash = piece.service_hash,
                         .is_sender_waiting = batch.is_sender_waiting,
                         .piece_class = batch.classify_piece(piece),

@@ -93,6 +93,7 @@ std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, con
   new_pieces.reserve(builders.size());
   for (auto& [group, builder] : builders) {
     builder.piece.group = group;
+    builder.piece.max_aliased_timestamp_ns = pieces.front().max_aliased_timestamp_ns;
     if (builder.piece.rows.empty()) builder.piece.rows = builder.rows.finish();
     new_pieces.push_back(std::move(builder.piece));
   }

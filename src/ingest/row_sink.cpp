@@ -26,7 +26,7 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
   alias_keys_.clear();
   last_alias_service_.clear();
   writes_version_1_ = request.format_version == 1;
-  arrival_time_ns_ = next_assigned_time_ns_ = arrival_time_ns;
+  arrival_time_ns_ = next_assigned_time_ns_ = max_own_timestamp_ns_ = arrival_time_ns;
   max_encoded_bytes_ = max_encoded_bytes;
   encoded_bytes_ = path_bytes_ = 0;
   // A pseudo-random start, so that small batches are sampled in proportion too.
@@ -45,6 +45,7 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
     return next_assigned_time_ns_++;
   }
   evidence_.add_timestamp(*own_timestamp_ns);
+  max_own_timestamp_ns_ = std::max(max_own_timestamp_ns_, *own_timestamp_ns);
   return *own_timestamp_ns;
 }
 
@@ -161,6 +162,8 @@ std::vector<DecodedPiece> RowSink::finish_pieces() {
     const bool is_single_service = group.row_count > 0 && 8 * group.lead_bytes >= 7 * group.byte_count;
     pieces.push_back(
         {index, std::move(batches[index]), group.row_count, group.leading_service_hash, is_single_service});
+    if (!alias_keys_.empty())
+      pieces.back().max_aliased_timestamp_ns = std::max(max_own_timestamp_ns_, next_assigned_time_ns_);
   }
   return pieces;
 }

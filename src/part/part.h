@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -41,8 +42,12 @@ struct PartSummary {
   uint64_t salt = 0;  // Of the checksums of its sections; see PartInput.
   uint32_t format_version = 1;
   std::vector<TimeSegment> segments;  // Empty if there is only one; see list_time_segments.
-  // False only if no row has_id_after_escape. An earlier release drops this field, so it does not affect equality.
+
+  // An earlier release drops the remaining fields, so they do not affect equality.
+  // False only if no row has_id_after_escape.
   bool may_have_id_after_escape = true;
+  // By get_alias_slot: a bound on the timestamps of the lines of its alias rows, if that is ahead of their insert.
+  std::map<uint32_t, int64_t> future_alias_times;
 
   bool operator==(const PartSummary& other) const {
     const auto tie_fields = [](const PartSummary& part) {
@@ -62,6 +67,8 @@ inline std::vector<TimeSegment> list_time_segments(const PartSummary& part) {
 struct KeyedRows {
   BatchKey key;
   SharedBytes rows;
+  // If the batch has alias rows: no line that they stand for is later.
+  std::optional<int64_t> max_aliased_timestamp_ns;
 };
 
 struct BuiltPart {

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "common/checksum.h"
 #include "part/service_key.h"
 
 namespace wintrail {
@@ -24,6 +25,9 @@ inline std::string make_alias_prefix(std::string_view tenant, std::string_view a
 inline std::string make_alias_key(std::string_view tenant, std::string_view alias, std::string_view stored_service) {
   return make_alias_prefix(tenant, alias).append(stored_service);
 }
+
+// Bounds what a log keeps about aliases. Takes the service key of one.
+inline uint32_t get_alias_slot(std::string_view service_key) { return compute_checksum(service_key) % 256; }
 
 inline bool is_alias_key(std::string_view key) { return key.starts_with("\xff\xfe"); }
 

@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "common/time.h"
+#include "shard_state/expired_aliases.h"
 #include "shard_state/fence_horizon.h"
 #include "shard_state/log_entry.h"
 #include "shard_state/writer_session.h"
@@ -53,6 +54,7 @@ struct Snapshot {
   std::vector<FenceHorizon> fence_horizons;
   // Set with unconfirmed_hash. It identifies the blocks up to blocks.last after that entry has been trimmed.
   std::optional<WriterSession> unconfirmed_session;
+  ExpiredAliases expired_aliases;
 
   // Leaves out leading parts whose rows all precede `min_timestamp_ns`, which are most of a long retention's.
   std::span<const VisiblePart> find_parts_since(int64_t min_timestamp_ns) const {

@@ -119,6 +119,10 @@ LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, 
   merged.mask.reset();
   for (const LoggedPart& source : sources) {
     merged.omitted_row_count += source.get_deleted_row_count();
+    for (const auto& [slot, time_ns] : source.summary.future_alias_times) {
+      int64_t& max_ns = merged.summary.future_alias_times[slot];
+      max_ns = std::max(max_ns, time_ns);
+    }
     if (sources.size() > 1) merged.level = std::max(merged.level, source.level + 1);
     merged.min_insert_time_ns = std::min(merged.min_insert_time_ns, source.min_insert_time_ns);
     merged.max_insert_time_ns = std::max(merged.max_insert_time_ns, source.max_insert_time_ns);
@@ -156,6 +160,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       state.parts.insert(erase_target_parts(state, entry.part.blocks), entry.part);
       break;
     case EntryType::kDropRange:
+      record_expired_aliases(state.expired_aliases, find_target_parts(state, entry.part.blocks), state.blocks.last);
       if (!entry.part.blocks.empty()) erase_target_parts(state, entry.part.blocks);
       state.blocks.first = entry.part.blocks.last + 1;
       std::erase_if(state.lost_parts, [&](const LoggedPart& lost) { return lost.blocks.last < state.blocks.first; });

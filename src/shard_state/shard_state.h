@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "shard_state/expired_aliases.h"
 #include "shard_state/log_entry.h"
 #include "shard_state/writer_session.h"
 
@@ -30,6 +31,8 @@ struct ShardState {
   std::vector<LoggedPart> lost_parts;
   // The last block whose entry has is_recovered.
   BlockNumber last_recovered_block;
+  // An earlier release drops these from its checkpoints.
+  ExpiredAliases expired_aliases;
 
   bool operator==(const ShardState&) const = default;
 };

@@ -1,5 +1,6 @@
 """The retention belongs to the cluster: no node's configuration shortens it."""
 
+import json
 import time
 
 from local_cluster import wait_until
@@ -41,3 +42,18 @@ def test_only_a_confirmed_command_shortens_the_retention(tmp_path):
         assert cluster.export_lines("operated") == []
         wait_until(lambda: any("older than the retention of 1s" in cluster.read_log(name) for name in NODES),
                    "the expiry is logged")
+
+
+def test_selector_asks_every_shard_for_a_future_line_whose_alias_row_has_expired(tmp_path):
+    options = ["--shards", 12, "--set", "node.retention=1s"]
+    start = int(time.time()) + DAY_SECONDS
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, options) as cluster:
+        def count_read_shards(alias):
+            response = cluster.send_request("GET", "/api/v1/query", query=f'{{service_name="{alias}"}}', start=start,
+                                            end=start + 2)
+            return len(response.require_success().parse_json()["positions"])
+
+        line = json.dumps({"service": "stored", "service_name": "alias", "timestamp": start + 1})
+        cluster.send_request("POST", "/api/v1/insert", line).require_success()
+        wait_until(lambda: count_read_shards("alias") == 12, "the selector reads every shard")
+        assert count_read_shards("other") < 12

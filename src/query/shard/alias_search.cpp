@@ -80,7 +80,13 @@ AliasedServices find_aliased_services(Slice& slice, std::span<const std::string>
     known = read_alias_pairs(slice, key_prefixes);
   }
   AliasedServices found{.is_truncated = known.is_truncated};
+  if (known.is_truncated) found.horizon_ns = INT64_MAX;
+  const ExpiredAliases& expired = slice.context.snapshot->expired_aliases;
   for (const std::string& alias : aliases) {
+    if (const auto entry = expired.find(get_alias_slot(make_service_key(slice.context.tenant, alias)));
+        entry != expired.end()) {
+      found.horizon_ns = std::max(found.horizon_ns, std::optional(entry->second.max_timestamp_ns));
+    }
     const std::string prefix = alias + kTenantSeparator;
     for (auto pair = known.pairs->lower_bound(prefix); pair != known.pairs->end() && pair->starts_with(prefix);
          ++pair) {

@@ -9,8 +9,8 @@ PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query
   plan_bytes_ = plan->regex_bytes;
   charge_.add_bytes(plan_bytes_);
   if (plan->services) {
-    auto [services, is_truncated] = find_aliased_services(slice, *plan->services);
-    slice.context.are_aliases_truncated |= is_truncated;
+    auto [services, is_truncated, horizon_ns] = find_aliased_services(slice, *plan->services);
+    slice.context.alias_horizon_ns = std::max(slice.context.alias_horizon_ns, horizon_ns);
     slice.context.aliased_services.insert(services.begin(), services.end());
     services.insert(plan->services->begin(), plan->services->end());
     if (!is_truncated) services_.emplace(services.begin(), services.end());

@@ -58,7 +58,7 @@ struct ScanContext {
   std::atomic<bool> has_large_granule = false;
   // For the reply. Only a slice that runs alone changes them.
   std::set<std::string> aliased_services;
-  bool are_aliases_truncated = false;
+  std::optional<int64_t> alias_horizon_ns;
   std::mutex statistics_mutex;
   ScanStatistics statistics;
   // Set by a job that may scan a granule once on each side of a cached result. It has the granules that `statistics`

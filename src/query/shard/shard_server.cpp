@@ -175,9 +175,8 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                         .fence_horizons = snapshot->fence_horizons,
                         .has_requested_rules = true,
                         .unconfirmed_session = snapshot->unconfirmed_session};
-  reply.alias_horizon_ns = execution->context.are_aliases_truncated
-                               ? INT64_MAX
-                               : find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns());
+  reply.alias_horizon_ns =
+      std::max(execution->context.alias_horizon_ns, find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns()));
   if (request.log_scan) describe_removable_lines(*snapshot, request.tenant, reply);
   co_return reply;
 }

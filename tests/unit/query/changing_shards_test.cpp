@@ -1,7 +1,6 @@
 // Queries whose shards gain aliases, or lose parts, before or while they are read.
 
 #include <gtest/gtest.h>
-#include "support/known_bug.h"
 
 #include "part/service_alias.h"
 #include "unit/query/test_cluster.h"
@@ -49,6 +48,7 @@ class ChangingShardsTest : public testing::Test {
   void expire_first_part() {
     for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
       Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
+      record_expired_aliases(snapshot.expired_aliases, {&snapshot.parts.front().part, 1}, snapshot.blocks.last);
       snapshot.blocks.first = snapshot.parts.front().part.blocks.last + 1;
       snapshot.parts.erase(snapshot.parts.begin());
       snapshot.position = snapshot.position + 1;
@@ -107,13 +107,16 @@ TEST_F(ChangingShardsTest, LineIsFoundAfterItsAliasRowHasExpired) {
   EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
 }
 
-TEST_F(ChangingShardsTest, LineFarAheadOfItsInsertIsMissedAfterItsAliasRowHasExpired) {
+TEST_F(ChangingShardsTest, LineFarAheadOfItsInsertIsFoundAfterItsAliasRowHasExpired) {
   scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1h).count();
   insert_aliased_line(scan.time_range.min_ns);
   ASSERT_EQ(query_logs(scan)->lines.size(), 1);
   expire_first_part();
-  const size_t line_count = query_logs(scan)->lines.size();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(line_count, 1), "line_count");
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  // A whole retention later, the selector needs only its own shard again.
+  insert_lines(2000);
+  expire_first_part();
+  EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
 }
 
 TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {

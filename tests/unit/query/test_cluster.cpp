@@ -96,12 +96,14 @@ void TestCluster::freeze_node(uint32_t index) {
 void TestCluster::insert_rows(std::vector<TestRow> rows) {
   const ShardRouter router(*map_);
   const BatchKey key{.middle = static_cast<uint32_t>(random.draw_bits())};
+  int64_t max_ns = INT64_MIN;
+  for (const TestRow& row : rows) max_ns = std::max(max_ns, row.timestamp_ns);
   std::map<ShardId, std::vector<TestRow>> pieces;
   for (TestRow& row : rows)
     pieces[router.get_group(router.select_group(row.routing_key.empty() ? row.service : row.routing_key))
                .select_shard(key)]
         .push_back(std::move(row));
-  for (auto& [shard, piece] : pieces) add_block(shard, std::move(piece));
+  for (auto& [shard, piece] : pieces) add_block(shard, std::move(piece), max_ns);
 }
 
 void TestCluster::change_routing(const RoutingChange& change) {
@@ -122,7 +124,7 @@ void TestCluster::change_routing(const RoutingChange& change) {
   }
 }
 
-void TestCluster::add_block(ShardId shard, std::vector<TestRow> rows) {
+void TestCluster::add_block(ShardId shard, std::vector<TestRow> rows, int64_t max_batch_timestamp_ns) {
   const BlockNumber block = nodes_[0]->snapshots[shard.value].blocks.last + 1;
   RowBatchBuilder builder;
   for (TestRow& row : rows) {
@@ -130,8 +132,8 @@ void TestCluster::add_block(ShardId shard, std::vector<TestRow> rows) {
     std::tie(row.shard, row.block, row.input_index) = std::tuple(shard, block, rows_.size());
     rows_.push_back(std::move(row));
   }
-  const KeyedRows batch{{}, builder.finish()};
-  const BuiltPart part = build_part({&batch, 1}, 0, std::nullopt, part_format_version);
+  const KeyedRows batch{{}, builder.finish(), max_batch_timestamp_ns};
+  const BuiltPart part = build_part({&batch, 1}, clock.get_unix_time_ns(), std::nullopt, part_format_version);
   const PartId id(++last_part_id_);
   const VisiblePart visible{{id, part.summary, {block, block}}, make_part_file(id)};
   for (const auto& node : nodes_) {

@@ -98,7 +98,7 @@ class TestCluster {
   uint32_t part_format_version = kPartFormatVersion;
 
  private:
-  void add_block(ShardId shard, std::vector<TestRow> rows);
+  void add_block(ShardId shard, std::vector<TestRow> rows, int64_t max_batch_timestamp_ns);
   void merge_on_node(TestNode& node, Snapshot& snapshot);
 
   SimulatedNetwork network_{clock};

@@ -1,0 +1,33 @@
+// Shards expire independently, so a line can outlive its alias row. See part/service_alias.h.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "shard_state/logged_part.h"
+
+namespace wintrail {
+
+struct ExpiredAlias {
+  int64_t max_timestamp_ns = INT64_MIN;
+  // The first block after the alias row's expiry. Once it has expired too, the line is a whole retention overdue.
+  BlockNumber next_block;
+
+  bool operator==(const ExpiredAlias&) const = default;
+};
+
+// The PartSummary::future_alias_times of expired parts.
+using ExpiredAliases = std::map<uint32_t, ExpiredAlias>;
+
+// `last_block` is the newest block of the shard.
+inline void record_expired_aliases(ExpiredAliases& aliases, std::span<const LoggedPart> expired_parts,
+                                   BlockNumber last_block) {
+  for (const LoggedPart& part : expired_parts) {
+    std::erase_if(aliases, [&](const auto& entry) { return entry.second.next_block <= part.blocks.last; });
+    for (const auto& [slot, time_ns] : part.summary.future_alias_times) {
+      aliases[slot] = {std::max(aliases[slot].max_timestamp_ns, time_ns), last_block + 1};
+    }
+  }
+}
+
+}  // namespace wintrail
