@@ -18,7 +18,7 @@ error is now transient (`ReplicaThatLacksACursorsDeletionGivesATransientError`).
 
 **Still open.** The cursor is refused if it has passed over 128 contents and all the remembered ones are deleted, or the last
 survivor is a repeated content whose count was lost. Any exact answer needs a record for each line: either in the cursor, which
-must fit a URL, or in the part. Rows that record the removed ordinals would change the row count of a rewrite, which nodes of
+must fit a URL, or in the part. A deletion may leave any one line, so the cursor would need a bit for each, and a block can have millions. Rows that record the removed ordinals would change the row count of a rewrite, which nodes of
 the previous release verify. A Bloom filter in the cursor would have been a guess.
 
 **Tests.** `test_deletion_between_two_reads_skips_and_repeats_no_line` in `tests/cluster/test_tail_completeness.py`, and

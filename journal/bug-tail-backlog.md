@@ -13,6 +13,9 @@ had been delivered was not reduced. The cursor now keeps that range and its key,
 If one block still exceeds a limit, a scan takes 64 rows of the selected services, or 8 or 1, and returns the discarded ones without a text.
 So the cursor advances without a match. Splitting by time would not have divided rows with one timestamp.
 
+A busy replica refuses a long scan with 503 just before its time limit, so such a backlog was never reduced. That refusal now counts too. A scan of
+one row that reaches the time limit gets 503 instead of a final 400 (`StalledTailTest`).
+
 **Cost.** Each reduction wastes one timeout, and its poll may be empty although lines are waiting. A scan of rows needs upgraded replicas. If
 it starts among tied lines of which some are delivered, it skips those by their contents. The first fix skipped them by count, and a third
 tester (a model) showed that any deletion then refused the cursor. After over 128 distinct tied lines they are still counted, unless their part

@@ -124,7 +124,7 @@ tests that were both added and changed in this range. The restored tests pass.
 | `test_gateway_that_cannot_reach_the_replicas_degrades_the_status` | It accepted `unavailable`. | It also waits for `degraded`. |
 | `test_returning_block_that_a_deletion_covers_is_quarantined` | Its tenants were swapped. | Both orders, with exact lines |
 | logcli's reconnection | No test required that a reconnection repeats no line. | One does, after an interrupted message. After a clean close the line now repeats, which the README lists. |
-| `test_tail_passes_a_block_that_exceeds_the_query_timeout` | It lost a case, and accepted any error. | Both cases, and the control must hit the time limit. A poll may still get 503 or that limit, as a loaded machine causes. |
+| `test_tail_passes_a_block_that_exceeds_the_query_timeout` | It lost a case, and accepted any error. | Both cases, and the control must hit the time limit. Every poll must get 200. |
 
 ### Accepted
 

@@ -265,24 +265,20 @@ def test_tail_passes_a_block_that_exceeds_the_query_timeout(tmp_path, first_limi
         parameters, indexes = {"query": query, "wait": "1s"}, []
 
         def poll_tail(limit):
-            # On a loaded machine, any request can exceed this timeout.
-            response = cluster.send_request("GET", TAIL_PATH, limit=limit, **parameters)
-            assert response.status in (200, 503) or b"time limit" in response.body, response.body
-            if response.status == 200:
-                parameters["cursor"] = response.parse_json()["next_cursor"]
-                indexes.extend(line["index"] for line in response.parse_json()["lines"])
-            return response.status == 200
+            parameters["limit"] = limit
+            indexes.extend(read_page(cluster, TAIL_PATH, parameters))
+            return indexes
 
-        wait_until(lambda: poll_tail(1), "the tail has a cursor")
+        poll_tail(1)
         expected, timestamp = [*range(6), 300, 799], int(time.time())
         insert_events(cluster, "api", ({"timestamp": timestamp, "index": index,
                                         "message": "needle" if index in expected else f"{'abcd ' * 400}{index}"}
                                        for index in range(800)))
         wait_until(lambda: b"time limit" in cluster.send_request("GET", "/api/v1/query", query=query).body,
                    "a query of the block exceeds the timeout")
-        wait_until(lambda: poll_tail(first_limit) and indexes, "the tail has lines")
+        wait_until(lambda: poll_tail(first_limit), "the tail has lines")
         if has_deletion:
             cluster.run_command("admin", "delete", '{index="0"}', "--yes")
         for index in expected[6:]:
-            wait_until(lambda: poll_tail(1000) and index in indexes, f"the tail has reached line {index}")
+            wait_until(lambda: index in poll_tail(1000), f"the tail has reached line {index}")
         assert indexes == expected

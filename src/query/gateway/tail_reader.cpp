@@ -208,13 +208,20 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
     shard_request.log_scan->blocks.last = get_last_block(cursor, shard);
   });
   Result<std::vector<ResultLine>> lines = co_await reader.read_page();
-  if (!lines && lines.get_error().code == ErrorCode::kLimitExceeded && reduce_scan(cursor)) {
-    co_return TailResult{.cursor = std::move(cursor)};
+  const Duration scan_time = context_.runtime.get_time() - start_time;
+  if (!lines) {
+    const Error& error = lines.get_error();
+    // A busy replica refuses a long scan just before the time limit.
+    const bool is_too_large = error.code == ErrorCode::kLimitExceeded ||
+                              (error.code == ErrorCode::kOverloaded && scan_time >= context_.options.timeout / 2);
+    if (is_too_large && reduce_scan(cursor)) co_return TailResult{.cursor = std::move(cursor)};
+    // One row takes this long only during a stall, which must not end the tail.
+    co_return is_too_large&& scan_time >= context_.options.timeout ? Error{ErrorCode::kOverloaded, error.message}
+                                                                   : error;
   }
-  if (!lines) co_return lines.get_error();
 
   TailResult result{.lines = std::move(*lines), .memory = reader.get_shards().get_memory()};
-  const bool is_fast = context_.runtime.get_time() - start_time < context_.options.timeout / 8;
+  const bool is_fast = scan_time < context_.options.timeout / 8;
   for (const auto& [shard_id, end] : reader.get_shards().get_snapshot_ends()) {
     TailCursor::Shard& shard = result.cursor.shards.emplace_back(find_shard_cursor(cursor, shard_id));
     const BlockNumber last_block = std::min(end.last_block, get_last_block(cursor, shard));
