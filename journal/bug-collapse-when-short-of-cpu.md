@@ -56,7 +56,19 @@ were no longer the cause. Clients left a gateway whose probe was late, and each 
 
 **It was removed, because it caused a worse collapse.** An independent tester (a model) ran a gateway for 9 ms in every 59, as under a CPU quota, which sufficed
 for its load. After one pause of 5 s, or with a load balancer's TCP checks, the pacer cut its goodput to 3 to 20%, and with TLS it did not recover. Its timers were late whatever it
-admitted, and the pacer's own waiters kept the limit. A next attempt needs evidence that the delay falls with the rate.
+admitted, and the pacer's own waiters kept the limit.
+
+Instead, a handshake that starts while a `CommitWindow` is limited has the background priority. Before, it took the CPU time that the window had freed, so the window shrank further.
+A priority leaves no core idle, and the tester's two cases against the pacer pass. With TLS, 12 nodes on one core and 4,000 senders, handshakes fell from 38% of the CPU time to 18 to 22%.
+Thousands of lines a second, over each 3 s from 6 to 30 s, at a load average of 70 to 150:
+
+| Clients | Before; two runs | After; one run |
+|---|--:|--:|
+| 1,200,000 lines/s; they leave a gateway whose probe is late | 0 to 41; 2 to 43 | 16 to 126 |
+| 800,000 lines/s; they leave after 3 s | 0 to 22; 0 to 4 | 32 to 82 |
+
+The test is `TlsHandshakesHaveTheBackgroundPriorityOnlyWhileShortOfCpu`. The cost is that new connections wait longer at such a gateway. If each request needs a handshake, its cost still
+bounds the goodput: `load_simulation_known_bug_small-gateways` falls from 0.25 to 0.06 (0.02 before), and is expected to fail.
 
 **What remains:** if accepting and refusing the retries alone fills the cores, goodput stays low.
 

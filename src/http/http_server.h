@@ -55,6 +55,9 @@ struct HttpServerOptions {
   // Optional. While it returns a time, older connections close after their next response, so that a load balancer can
   // move them. A client that comes back has no other server, and keeps its new connection.
   std::function<std::optional<TimePoint>()> get_drain_start_time;
+  // Optional. While it returns true, new TLS handshakes have the background priority. A client whose response is late
+  // opens another connection, so its handshake would otherwise make the next responses later still.
+  std::function<bool()> is_short_of_cpu;
   // Optional. Gets DescriptorBudget::get_spare_count at the start, and whenever a connection opens or closes.
   std::function<void(size_t)> set_spare_descriptor_count;
 };

@@ -139,8 +139,10 @@ Task<bool> HttpSession::accept_tls(TimePoint deadline) {
   if (!co_await connection_.get_stream().wait_until_readable(deadline)) co_return false;
   ++server_.handshake_count;
   const absl::Cleanup end_handshake = [this] { --server_.handshake_count; };
+  const bool is_deferred = server_.options.is_short_of_cpu && server_.options.is_short_of_cpu();
   try {
-    co_await connection_.get_stream().accept_tls(*server_.options.tls, deadline, WorkClass::kClientHandshake);
+    co_await connection_.get_stream().accept_tls(
+        *server_.options.tls, deadline, is_deferred ? WorkClass::kDeferredHandshake : WorkClass::kClientHandshake);
   } catch (const Failure&) {
     co_return false;  // OpenSSL has sent the client an alert.
   }

@@ -94,6 +94,10 @@ void ClientCredits::serve_waiters() {
   for (SizeClass& size_class : size_classes_) size_class.queue.serve_waiters();
 }
 
+bool ClientCredits::is_short_of_cpu() {
+  return std::ranges::any_of(size_classes_, &CommitWindow::is_limited, &SizeClass::window);
+}
+
 uint64_t ClientCredits::get_held_bytes() const {
   uint64_t byte_count = 0;
   for (const SizeClass& size_class : size_classes_) byte_count += size_class.account.held_bytes;

@@ -45,6 +45,7 @@ class ClientCredits {
 
   // True while requests of this size are limited by their CommitWindow.
   bool is_short_of_cpu(uint64_t byte_count) { return size_classes_[select_size_class(byte_count)].window.is_limited(); }
+  bool is_short_of_cpu();  // For any size.
   uint64_t get_held_bytes() const;
 
  private:

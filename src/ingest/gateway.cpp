@@ -166,6 +166,8 @@ class IngestGateway::Pipeline {
     co_return result;
   }
 
+  bool is_short_of_cpu() { return credits_.is_short_of_cpu(); }
+
   IngestStatistics get_statistics() const {
     IngestStatistics statistics = statistics_;
     statistics.piece_count = batch_router_.get_piece_count();
@@ -344,6 +346,8 @@ Task<Result<InsertResult>> IngestGateway::insert_batch(InsertRequest request) {
 Task<Status> IngestGateway::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
   return pipeline_->wait_for_upload_credit(request, progress);
 }
+
+bool IngestGateway::is_short_of_cpu() { return pipeline_->is_short_of_cpu(); }
 
 IngestStatistics IngestGateway::get_statistics() const { return pipeline_->get_statistics(); }
 

@@ -19,16 +19,17 @@ using WorkId = uint64_t;
 
 // Each class has a fixed priority and a limit on its threads; see work_scheduler.h.
 enum class WorkClass : uint8_t {
-  kHandshake,        // TLS handshakes, other than those of incoming HTTP connections.
-  kClientHandshake,  // Those, which arrive in thousands after a restart.
-  kSocket,           // Socket calls and TLS records for which the event loop has no time.
-  kDecode,           // Parsing of insert requests.
-  kSeal,             // Encoding of inserted parts, and loading of batch keys.
-  kDisk,             // Writes and fsyncs that an acknowledgement waits for.
-  kQuery,            // The first slices of each query.
-  kSmallMerge,       // Apart from large merges, so that those cannot let small parts pile up.
-  kTransfer,         // File reads and writes of fetches and clones; file deletion; the scrub.
-  kLongQuery,        // Later slices of expensive queries.
+  kHandshake,          // TLS handshakes, other than those of incoming HTTP connections.
+  kClientHandshake,    // Those, which arrive in thousands after a restart.
+  kSocket,             // Socket calls and TLS records for which the event loop has no time.
+  kDecode,             // Parsing of insert requests.
+  kSeal,               // Encoding of inserted parts, and loading of batch keys.
+  kDisk,               // Writes and fsyncs that an acknowledgement waits for.
+  kQuery,              // The first slices of each query.
+  kSmallMerge,         // Apart from large merges, so that those cannot let small parts pile up.
+  kTransfer,           // File reads and writes of fetches and clones; file deletion; the scrub.
+  kLongQuery,          // Later slices of expensive queries.
+  kDeferredHandshake,  // A kClientHandshake that starts while inserts are short of CPU.
   kLargeMerge,
 };
 inline constexpr size_t kWorkClassCount = static_cast<size_t>(WorkClass::kLargeMerge) + 1;

@@ -51,6 +51,8 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
       return make_blocking_policy("transfer", WorkPriority::kQuery, std::max<size_t>(8, core_count));
     case WorkClass::kLongQuery:
       return {"long-query", WorkPriority::kBackground, core_count};
+    case WorkClass::kDeferredHandshake:
+      return {"tls-deferred", WorkPriority::kBackground, core_count / 2};
     case WorkClass::kLargeMerge:
       return {"large-merge", WorkPriority::kBackground, (core_count + 1) / 2};
   }

@@ -86,6 +86,7 @@ HttpServerOptions Node::make_server_options() {
       .acquire_discard_credit = std::bind_front(&Node::acquire_discard_credit, this),
       .get_drain_start_time =
           [this] { return services_ ? services_->get_gateway().get_health().get_demotion_start_time() : std::nullopt; },
+      .is_short_of_cpu = [this] { return services_ && services_->get_gateway().is_short_of_cpu(); },
       .set_spare_descriptor_count = std::bind_front(&SpareDescriptors::set_count, options_.query.spare_descriptors)};
 }
 

@@ -24,3 +24,6 @@ set_tests_properties(load_simulation_known_bug_saturated-processors
 add_test(NAME load_simulation_known_bug_saturated-links
          COMMAND wintrail-load-simulator burst-and-storm --shrink 5 --gateways 5)
 set_tests_properties(load_simulation_known_bug_saturated-links PROPERTIES PASS_REGULAR_EXPRESSION "overload[^\n]*FAILED")
+add_test(NAME load_simulation_known_bug_small-gateways
+         COMMAND wintrail-load-simulator small-gateways --shrink 5 --dedicated-gateways)
+set_tests_properties(load_simulation_known_bug_small-gateways PROPERTIES PASS_REGULAR_EXPRESSION "continued[^\n]*FAILED")

@@ -143,6 +143,16 @@ void run_slow_gateways(LoadScenario& scenario) {
   scenario.run_phase("stolen CPU", 4s, {.insert_maximum = 2500ms});
 }
 
+// The same for so long that the clients time out, and their handshakes alone would exceed the gateways' CPU time.
+void run_small_gateways(LoadScenario& scenario) {
+  for (size_t index = 0; index < scenario.get_options().cluster.gateway_count; ++index) {
+    scenario.get_cluster().get_gateway(index).runtime.get_machine().stolen_fraction = 0.97;
+  }
+  scenario.run_phase("stolen CPU", 5s, {});
+  // Over open connections, they reach a goodput of 0.25.
+  for (int index = 0; index < 3; ++index) scenario.run_phase("  continued", 5s, {.min_goodput = 0.2});
+}
+
 // A gateway is left with less CPU than its clients need. Nothing checks its health, so only it can make them move.
 void run_slow_gateway(LoadScenario& scenario) {
   ModeledMachine& machine = scenario.get_cluster().get_gateway(0).runtime.get_machine();
@@ -171,12 +181,13 @@ class VirtualTimeFormatter final : public spdlog::formatter {
 
 int run_load_simulator(int argument_count, char** arguments) {
   const std::map<std::string, void (*)(LoadScenario&)> scenarios = {
-      {"stalled-links", run_stalled_links}, {"slow-gateways", run_slow_gateways},
-      {"steady", run_steady_load},          {"burst", run_burst},
-      {"new-agents", run_new_agents},       {"storm", run_storm},
-      {"query-flood", run_query_flood},     {"slow-store", run_slow_store},
-      {"slow-gateway", run_slow_gateway},   {"bad-machines", run_bad_machines},
-      {"slow-network", run_slow_network},   {"burst-and-storm", run_burst_and_storm}};
+      {"stalled-links", run_stalled_links},  {"slow-gateways", run_slow_gateways},
+      {"steady", run_steady_load},           {"burst", run_burst},
+      {"new-agents", run_new_agents},        {"storm", run_storm},
+      {"query-flood", run_query_flood},      {"slow-store", run_slow_store},
+      {"slow-gateway", run_slow_gateway},    {"bad-machines", run_bad_machines},
+      {"slow-network", run_slow_network},    {"burst-and-storm", run_burst_and_storm},
+      {"small-gateways", run_small_gateways}};
   std::string name;
   LoadOptions options;
   uint32_t divisor = 1;

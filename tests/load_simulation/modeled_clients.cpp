@@ -139,8 +139,8 @@ Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
   co_await sleep_for(runtime, 0s);
   if (is_new_connection) {
     // As in Stream::accept_tls. Queries come from the host of a dashboard server, and each agent from its own.
-    const WorkTag tag(WorkClass::kClientHandshake, options_.batch_bytes == 0 ? 0 : request_id,
-                      (kNoDeadline - clock_.get_time()).count());
+    const WorkTag tag(node.gateway->is_short_of_cpu() ? WorkClass::kDeferredHandshake : WorkClass::kClientHandshake,
+                      options_.batch_bytes == 0 ? 0 : request_id, (kNoDeadline - clock_.get_time()).count());
     (void)co_await run_cancellable_work(runtime, tag, kNoDeadline,
                                         [&runtime, &costs] { runtime.charge_cpu_time(costs.handshake_cost); });
   }

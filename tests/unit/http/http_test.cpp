@@ -3,6 +3,7 @@
 #include "http/http_client.h"
 #include "http/http_server.h"
 #include "http/url.h"
+#include "runtime/work_scheduler.h"
 #include "support/loopback_support.h"
 
 namespace wintrail {
@@ -430,6 +431,24 @@ TEST_F(HttpTest, AbandonedTlsHandshakeIsNotStarted) {
   raw.send_bytes(hello);
   raw.shut_down_output();
   EXPECT_EQ(raw.read_until_closed(), "");
+}
+
+TEST_F(HttpTest, TlsHandshakesHaveTheBackgroundPriorityOnlyWhileShortOfCpu) {
+  bool is_short_of_cpu = true;
+  options.is_short_of_cpu = [&] { return is_short_of_cpu; };
+  const TlsOptions tls = create_certificate(directory, "server");
+  start_tls_server(tls);
+  const auto get_urgent_cpu_time = [&] {
+    return loop.get_work_statistics()[static_cast<size_t>(WorkClass::kClientHandshake)].cpu_time;
+  };
+  use_tls_client({.ca_file = tls.ca_file});
+  ASSERT_TRUE(post_body("/"));
+  EXPECT_EQ(get_urgent_cpu_time(), 0s);
+  EXPECT_EQ(get_priority(WorkClass::kDeferredHandshake), WorkPriority::kBackground);
+  is_short_of_cpu = false;
+  use_tls_client({.ca_file = tls.ca_file});
+  ASSERT_TRUE(post_body("/"));
+  EXPECT_GT(get_urgent_cpu_time(), 0s);
 }
 
 TEST_F(HttpTest, NewConnectionIsShedOnlyIfItsHostMostlyQueries) {
