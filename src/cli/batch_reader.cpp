@@ -213,7 +213,7 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
     const Duration remaining_time = cuts_by_time ? deadline - std::chrono::steady_clock::now() : kStopCheckInterval;
     if (remaining_time < 1ms) {
       const size_t unflushed_size = buffer_.size();
-      array_splitter_.flush_held_input(buffer_);
+      flush_held_array();
       old_size = buffer_.size();
       // The released lines may fill a batch, which a resumed run cuts by size.
       if (buffer_.size() > unflushed_size) continue;
@@ -231,17 +231,40 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
   }
 }
 
+bool BatchReader::starts_earlier_input(std::string_view lines) const {
+  if (array_splitter_.has_split_array() || lines.find('\n') == std::string_view::npos) return false;
+  return std::ranges::count(earlier_batches_.begin(), earlier_batches_.lower_bound({.start_offset = 1}),
+                            compute_first_line_checksum(lines), &LoggedBatch::first_line_checksum) > 0;
+}
+
+// A pause can decide whether the first line is an array or text, so the decision of an earlier run takes precedence.
+void BatchReader::flush_held_array() {
+  if (!starts_earlier_input(array_splitter_.get_held_text())) array_splitter_.flush_held_input(buffer_);
+}
+
+void BatchReader::split_arrays(std::string_view bytes) {
+  const auto append_bytes = [this](std::string_view part, bool is_at_end) {
+    buffer_ += part;
+    array_splitter_.rewrite_suffix(buffer_, buffer_.size() - part.size(), is_at_end);
+  };
+  if (const size_t newline = bytes.find('\n');
+      newline != std::string_view::npos && !std::exchange(has_first_line_ended_, true)) {
+    append_bytes(bytes.substr(0, newline), /*is_at_end=*/false);
+    bytes.remove_prefix(newline);
+    if (starts_earlier_input(array_splitter_.get_held_lines())) array_splitter_.flush_held_input(buffer_);
+  }
+  append_bytes(bytes, is_at_end_);
+}
+
 void BatchReader::read_input(Duration timeout) {
   if (std::chrono::steady_clock::now() >= stop_time_.load() && !stop_offset_)
     stop_offset_ = input_.get_read_byte_count() + input_.count_unread_bytes();
   bool is_stopped = stop_offset_ && input_.get_read_byte_count() >= *stop_offset_ && !input_.has_buffered_bytes();
   std::string bytes;
   is_at_end_ = is_stopped || !input_.append_bytes(bytes, timeout);
-  if (is_stopped) array_splitter_.flush_held_input(buffer_);
-  const size_t old_size = buffer_.size();
-  buffer_ += bytes;
+  if (is_stopped) flush_held_array();
   try {
-    array_splitter_.rewrite_suffix(buffer_, old_size, is_at_end_);
+    split_arrays(bytes);
   } catch (const Failure& failure) {
     throw_failure(ErrorCode::kBadRequest, "{}: {}", input_.get_name(), failure.get_error().message);
   }

@@ -62,6 +62,9 @@ class BatchReader {
   bool is_stop_requested() const { return stop_time_.load() != kNoDeadline; }
   void read_input(Duration timeout);
   [[noreturn]] void throw_shorter_input_error(std::string_view earlier_run) const;
+  bool starts_earlier_input(std::string_view lines) const;
+  void split_arrays(std::string_view bytes);
+  void flush_held_array();
   size_t find_batch_size();
   std::optional<size_t> find_earlier_batch_size();
   size_t find_full_batch_size();
@@ -83,6 +86,7 @@ class BatchReader {
   LoggedBatches earlier_batches_;
   // The start of the line or object inside which an earlier run's input ended. The next batch repeats it.
   std::string fragment_;
+  bool has_first_line_ended_ = false;
   bool is_at_end_ = false;
   std::atomic<TimePoint> stop_time_ = kNoDeadline;
   // After stop_reading: the input ends here, before decompression.

@@ -1,3 +1,4 @@
+#include <re2/re2.h>
 #include <zstd.h>
 
 #include <boost/json/parse.hpp>
@@ -9,6 +10,7 @@
 #include "cli/client_actions.h"
 #include "cli/resume_key.h"
 #include "common/units.h"
+#include "common/utf8.h"
 #include "ingest/batch_decoder.h"
 #include "runtime/async.h"
 #include "server/positions.h"
@@ -26,6 +28,16 @@ constexpr uint64_t kMaxResumableTimedCuts = 100;
 bool contains_json_line(std::string_view body) {
   const size_t first = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
   return (first != std::string_view::npos && body[first] == '{') || body.find("\n{") != std::string_view::npos;
+}
+
+// Returns the index of the first line with which a gzip, zstd, xz or bzip2 file starts, as after `cat app.log*`.
+std::optional<uint64_t> find_compressed_line(std::string_view body) {
+  static const RE2 kHeader(
+      R"((?m)^(\x1f\x8b\x08[\x00-\x1f]|\x28\xb5\x2f\xfd|\xfd7zXZ\x00|BZh[1-9]1AY&SY(?s:.{4})[\x00-\x06]))",
+      RE2::Latin1);
+  re2::StringPiece header;
+  if (is_valid_utf8(body) || !RE2::PartialMatch({body.data(), body.size()}, kHeader, &header)) return std::nullopt;
+  return std::ranges::count(body.substr(0, header.data() - body.data()), '\n');
 }
 
 // Decodes `body` as a node will. A body that a node will refuse counts as having no timestamps.
@@ -71,6 +83,7 @@ class Uploader {
     print_progress("");
     if (error_) throw Failure(explain_error(*error_));
     print_summary();
+    if (binary_input_error_) throw Failure(*binary_input_error_);
   }
 
   // The first signal ends the input, so that `tail -f FILE | wintrail insert` loses nothing that it has read. A
@@ -116,6 +129,7 @@ class Uploader {
       if (!*batch) co_return co_await check_input_end(reader->get_input());
       read_input_bytes_ = earlier_input_bytes + reader->get_input().get_read_byte_count();
       if ((*batch)->body.empty()) continue;
+      check_for_compressed_data(reader->get_input().get_name(), **batch);
 
       // Lines without a timestamp are ordered by their arrival time, so their batches must not overtake each other.
       const bool is_json = contains_json_line((*batch)->body);
@@ -129,6 +143,16 @@ class Uploader {
       record_cut(input_index, **batch);
       uploads_.spawn_task(upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), is_json));
     }
+  }
+
+  // The run fails only at its end, because a log may quote such bytes, and its later lines must still be stored.
+  void check_for_compressed_data(const std::string& input_name, const LineBatch& batch) {
+    const std::optional<uint64_t> line_index = binary_input_error_ ? std::nullopt : find_compressed_line(batch.body);
+    if (!line_index) return;
+    binary_input_error_ = make_error(
+        ErrorCode::kBadRequest,
+        "{}:{}: compressed data follows text, and was stored as text; pass each compressed file as an argument",
+        input_name, batch.first_line_number + *line_index);
   }
 
   // A pipe that is still open after --stop-timeout may have more lines.
@@ -305,6 +329,7 @@ class Uploader {
   std::map<size_t, uint64_t> last_offsets_;
   bool is_interrupted_ = false;
   std::optional<Error> error_;
+  std::optional<Error> binary_input_error_;
   // Uploads whose results have not been taken from uploads_.
   size_t upload_count_ = 0;
   TaskGroup<Ok> uploads_;

@@ -16,6 +16,7 @@ void BatchKeyPool::release_key(BatchKey content_hash, BatchKey key, uint64_t bod
   expire_keys();
   current_.keys.emplace(content_hash, key);
   current_.content_hashes.emplace(body_checksum, content_hash);
+  if (tasks_.get_task_count() == 0) tasks_.spawn_task(count_running_time());
 }
 
 void BatchKeyPool::renew_keys(uint64_t body_checksum) {
@@ -28,13 +29,18 @@ void BatchKeyPool::renew_keys(uint64_t body_checksum) {
 }
 
 void BatchKeyPool::expire_keys() {
-  const TimePoint now = runtime_.get_time();
-  const int64_t generation_count = (now - generation_start_) / kGenerationDuration;
   const size_t entry_count = std::max(current_.keys.size(), current_.content_hashes.size());
-  if (generation_count == 0 && entry_count < kMaxGenerationKeyCount) return;
-  if (generation_count > 1) current_ = {};
+  if (generation_age_ < kGenerationDuration && entry_count < kMaxGenerationKeyCount) return;
   previous_ = std::exchange(current_, {});
-  generation_start_ += generation_count * kGenerationDuration;
+  generation_age_ = 0s;
+}
+
+Task<> BatchKeyPool::count_running_time() {
+  while (!current_.content_hashes.empty() || !previous_.content_hashes.empty()) {
+    co_await sleep_for(runtime_, 1s);
+    generation_age_ += 1s;
+    expire_keys();
+  }
 }
 
 }  // namespace wintrail

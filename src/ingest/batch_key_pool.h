@@ -10,7 +10,7 @@
 #include <set>
 
 #include "common/ids.h"
-#include "runtime/runtime.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 
@@ -35,11 +35,14 @@ class BatchKeyPool {
   };
 
   void expire_keys();
+  Task<> count_running_time();
 
   Runtime& runtime_;
   Generation current_;
   Generation previous_;
-  TimePoint generation_start_;
+  // Of current_. It excludes pauses of the process, in which no retry could renew a key.
+  Duration generation_age_{};
+  TaskScope tasks_;
 };
 
 // The key of one request: `content_hash` itself if `identifies_retry`, or else a key from `pool`, which must outlive

@@ -46,15 +46,23 @@ BulkAction read_action(LineReader& reader, std::string_view default_index, Field
   return action;
 }
 
+// A field of the document keeps its name.
+void add_action_field(FieldList& event, std::string_view name, std::string_view value) {
+  const auto field =
+      std::ranges::find_if(event.fields, [&](const Field& own) { return has_first_key(own.path, name); });
+  if (field == event.fields.end()) return event.add_field(name, value);
+  if (field->path != name || field->value != value) event.add_field(event.arena.store_text(name, "_raw"), value);
+}
+
 // `text` is stored if the reader's line is no object.
 void add_document(LineReader& reader, std::string_view text, const BulkAction& action, EventMapper& mapper,
                   DecodeContext& context) {
   FieldList& event = context.row_fields;
   const bool is_object = reader.read_object(event);
   if (!is_object) event.clear_fields();
-  if (!action.index.empty()) event.add_field("_index", action.index);
+  if (!action.index.empty()) add_action_field(event, "_index", action.index);
   if (!action.id.empty()) {
-    event.add_field("_id", action.id);
+    add_action_field(event, "_id", action.id);
     // The id of an `index` action names an entity, whose state can return to an earlier one.
     if (action.item == BulkItem::kCreated) context.sink.count_identified_row();
   }

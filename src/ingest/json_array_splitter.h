@@ -26,6 +26,9 @@ class JsonArraySplitter {
   // cover it. So an input that has grown must repeat it wherever `is_former_end` is true for the resulting size of
   // `buffer`.
   void set_former_ends(std::function<bool(size_t)> is_former_end) { is_former_end_ = std::move(is_former_end); }
+  // The input that is still undecided, as text and as elements.
+  std::string_view get_held_text() const { return held_text_; }
+  std::string_view get_held_lines() const { return held_lines_; }
   bool has_split_array() const { return is_confirmed_; }
 
  private:

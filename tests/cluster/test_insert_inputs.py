@@ -56,6 +56,22 @@ def test_padded_gzip_and_long_zstd_windows_are_read(cluster, service, content):
     assert list_values(cluster, service) == ["x^2", "x^2"]
 
 
+@pytest.mark.parametrize("module", [gzip, lzma, bz2])
+def test_compressed_data_after_text_fails_the_command(cluster, module):
+    content = b"first\n" + module.compress(b"rotated\n") + b"\nlast\n"
+    result = cluster.run_command("insert", "--service", module.__name__, stdin=content, expected_exit_code=2)
+    assert b"standard input:2: compressed data" in result.stderr
+    assert {"first", "last"} < set(list_values(cluster, module.__name__))
+
+
+def test_document_keeps_its_own_id_beside_that_of_its_action(cluster):
+    body = "".join(f'{{"create":{{"_id":"action"}}}}\n{{"_id":{value}}}\n'
+                   for value in ('"own"', '"action"', '{"a":1}'))
+    cluster.send_request("POST", "/own-id/_bulk", body)
+    assert list_values(cluster, "own-id", "_id") == ["own", "action", {"a": 1}]
+    assert list_values(cluster, "own-id", "_id_raw") == ["action", None, "action"]
+
+
 def test_document_keeps_its_line_breaks(cluster):
     for body in ('{\r\n "message": "a\r\nb \\"c\\"\n"\n}\n', "a\r\nb\n"):
         cluster.send_request("POST", "/breaks/_doc", body)
@@ -476,6 +492,23 @@ def test_two_runs_with_one_key_store_a_pipe_without_a_final_newline_once(cluster
     insert_chunks_under_key(cluster, "unended", [body[:len(body) // 2], body[len(body) // 2:]], [6, 6])
     cluster.run_command("insert", "--idempotency-key", "unended", stdin=make_lines("unended", 8))
     assert list_values(cluster, "unended", "index") == list(range(8))
+
+
+@pytest.mark.parametrize("is_first_run_paused", [True, False])
+def test_two_runs_with_one_key_agree_whether_the_first_line_is_an_array(cluster, is_first_run_paused):
+    service = f"undecided-{is_first_run_paused}"
+    arguments = ["insert", "--service", service, "--idempotency-key", service]
+    array = '[{"msg":"a"},{"msg":"b"}]'
+    for is_paused in (is_first_run_paused, not is_first_run_paused):
+        with cluster.start_command(*arguments, "--flush-interval", "10ms" if is_paused else "1h",
+                                   stdin=subprocess.PIPE, bufsize=0) as process:
+            process.stdin.write(f"{array}\n".encode())
+            if is_paused:
+                wait_until(lambda: cluster.export_lines(service), "the first line is stored")
+                time.sleep(0.5)
+            process.communicate(b"text\n", TIMEOUT_SECONDS)
+        assert process.returncode == 0
+    assert list_values(cluster, service) == (["a", "b", "text"] if is_first_run_paused else [array, "text"])
 
 
 def test_second_run_with_a_prefix_of_the_pipe_stores_nothing(cluster):

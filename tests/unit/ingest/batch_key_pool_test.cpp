@@ -34,6 +34,18 @@ TEST_F(BatchKeyPoolTest, ReusesAKeyForOneRequestAtATimeUntilItIsAcknowledged) {
   EXPECT_NE(run_failed_request(), key);
 }
 
+TEST(PausedBatchKeyPoolTest, KeepsAKeyThroughAPauseOfTheProcess) {
+  struct PausableRuntime : SimulatedRuntime {
+    TimePoint get_time() const override { return SimulatedRuntime::get_time() + paused_time; }
+    Duration paused_time{};
+  } runtime;
+  BatchKeyPool pool(runtime);
+  const BatchKey key = BatchKeyLease(pool, {1, 2, 3}, false).get_key();
+  runtime.paused_time = 10min;
+  runtime.run_for(1s);
+  EXPECT_EQ(pool.acquire_key({1, 2, 3}), key);
+}
+
 TEST_F(BatchKeyPoolTest, ExpiresAKeyThatIsNotRetried) {
   const BatchKey key = run_failed_request();
   for (int retry_count = 0; retry_count < 5; ++retry_count) {
