@@ -21,3 +21,8 @@ None.
 
 `ResumedRunSplitsAnArrayThatAPauseHasFlushed` and `ObjectThatAnOffsetDividesIsRepeatedUnlessItLackedOnlyItsNewline` in
 `tests/unit/cli/batch_reader_test.cpp`.
+
+## A second cut in that object
+
+A later tester's fuzzer found that a pause or the batch size could cut the repeated object again, because its opening brace was no longer in the buffer. Cuts now consider
+the repeated part too. The test is `ObjectWithinWhichAnEarlierRunEndedIsNotCutAgain`.

@@ -18,6 +18,17 @@ asks the shards for those keys. If one has a piece, it completes that attempt in
 A retry can still be stored twice, but not lost, if it goes from a new node to one of the previous release at format version 2,
 or if it crosses the raise within the moment for which the gateways' maps differ. The old node cannot be taught the new key.
 
+A later tester found that a block of text in braces with an invalid byte also got the key of a repair, although its rows do not change. It keeps its former key now
+(`BatchKey.IsThatOfEarlierReleasesForATextBlockWithInvalidUtf8`).
+
+## What remains
+
+| Case | Why |
+|---|---|
+| A retry from a new node to an old one | Repairs would have to wait until no old node is left. That stores events as text for the whole upgrade, and for as long as any node is down. |
+| An index with `%2F` | `1eb9553` stores equal rows under one key for `a` and `a%2Fb`. Nothing tells which it was, so a lookup would drop a distinct request. |
+| The lookup needs the shard of the text rows, even in a new cluster (`test_irregular_array_needs_only_the_shards_of_its_events`) | No record says when an old node last ran, and skipping the lookup would store retries twice. Such a record in the cluster map was not tried. |
+
 ## Cost
 
 Such a batch is decoded twice, waits for one lookup, and needs the shard of its text rows to be available. For `NaN`, that lasts

@@ -19,3 +19,8 @@ Up to 1 MiB is held back.
 ## Test
 
 `test_text_that_starts_like_an_array_is_unchanged` in `tests/cluster/test_insert_inputs.py`.
+
+## Beyond 1 MiB
+
+A later tester found that a longer text was refused if its array was shortened outside a string: the malformed element took in every later line until the size confirmed
+the array. Such an input is now text, unless its second half MiB has `},{"`. The test is `LongTextThatStartsWithAShortenedArrayIsUnchanged`.

@@ -54,6 +54,12 @@ size_t find_complete_size(std::string_view text) {
   return may_be_json_object(lines.substr(offset)) ? offset : lines.size();
 }
 
+// Applies `find_offset` to `text` together with the `prefix` that precedes it. Returns 0 for an offset within `prefix`.
+size_t find_after_prefix(size_t (*find_offset)(std::string_view), const std::string& prefix, std::string_view text) {
+  if (prefix.empty() || text.empty()) return find_offset(text);
+  return std::max(find_offset(std::string(prefix).append(text)), prefix.size()) - prefix.size();
+}
+
 // Returns the newline that ends the first line after `newline` that is not inside an object, or npos.
 size_t find_object_end(std::string_view text, size_t newline) {
   while (true) {
@@ -121,9 +127,10 @@ size_t BatchReader::find_full_batch_size() {
   if (buffer_.size() <= batch_bytes_) return is_at_end_ ? buffer_.size() : 0;
   size_t newline = scanned_byte_count_ > 0 ? std::string::npos : buffer_.rfind('\n', batch_bytes_ - 1);
   if (newline != std::string::npos) {
-    const size_t byte_count = find_unfinished_object({buffer_.data(), newline + 1});
+    const size_t byte_count = find_after_prefix(find_unfinished_object, fragment_, {buffer_.data(), newline + 1});
     if (byte_count > 0) return byte_count;
-    if (may_be_json_object(buffer_) && buffer_.size() < kMaxLineBytes) {
+    if (may_be_json_object(fragment_.empty() ? std::string_view(buffer_) : std::string_view(fragment_ + buffer_)) &&
+        buffer_.size() < kMaxLineBytes) {
       newline = find_object_end(buffer_, newline);
       return newline != std::string::npos ? newline + 1 : is_at_end_ ? buffer_.size() : 0;
     }
@@ -141,8 +148,9 @@ size_t BatchReader::find_full_batch_size() {
 // An unfinished JSON object waits for its end. Other text in braces waits for one more cut.
 size_t BatchReader::find_timed_batch_size() {
   const std::string_view lines(buffer_.data(), buffer_.rfind('\n') + 1);
-  size_t byte_count = find_unfinished_object(lines);
-  if (byte_count == 0 && is_object_held_ && !may_be_json_object(lines)) byte_count = lines.size();
+  size_t byte_count = find_after_prefix(find_unfinished_object, fragment_, lines);
+  if (byte_count == 0 && is_object_held_ && !may_be_json_object(std::string(fragment_).append(lines)))
+    byte_count = lines.size();
   is_object_held_ = byte_count < lines.size();
   return byte_count;
 }
@@ -225,7 +233,7 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
     } catch (const Failure& failure) {
       is_at_end_ = true;
       error_ = failure.get_error();
-      buffer_.resize(input_.is_corrupt() ? 0 : find_complete_size(buffer_));
+      buffer_.resize(input_.is_corrupt() ? 0 : find_after_prefix(find_complete_size, fragment_, buffer_));
       scanned_byte_count_ = 0;
     }
   }
@@ -269,7 +277,8 @@ void BatchReader::read_input(Duration timeout) {
     throw_failure(ErrorCode::kBadRequest, "{}: {}", input_.get_name(), failure.get_error().message);
   }
   if (!is_at_end_ || input_.is_regular_file()) return;
-  if (find_complete_size(buffer_) == buffer_.size() && !input_.has_undetected_bytes()) return;
+  if (find_after_prefix(find_complete_size, fragment_, buffer_) == buffer_.size() && !input_.has_undetected_bytes())
+    return;
   if (!is_stopped) {
     // Ctrl-C also ends the pipe's producer, and that end can be read before the signal is handled.
     std::this_thread::sleep_for(kStopCheckInterval);

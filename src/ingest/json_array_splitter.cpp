@@ -23,6 +23,11 @@ bool ends_like_array(std::string_view text) {
   return text.substr(0, text.find_last_not_of(" \t\r\n,") + 1).ends_with('}');
 }
 
+// `text` is longer than kMaxHeldBytes.
+bool has_late_element(const std::string& text) {
+  return RE2::PartialMatch(text.substr(kMaxHeldBytes / 2), R"(\}\s*,\s*\{\s*")");
+}
+
 // Tells by the last non-blank line of `text` whether more elements of an array may follow.
 bool may_continue_array(std::string_view text, bool starts_on_own_line) {
   text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
@@ -103,6 +108,8 @@ void JsonArraySplitter::continue_array(char character, std::string& output) {
     if (!can_continue || is_text_line || state_ == State::kBeforeArray || held_text_.size() > kMaxHeldBytes) {
       pass_held_text(output);
     }
+  } else if (is_malformed_ && !is_confirmed_ && held_text_.size() > kMaxHeldBytes && !has_late_element(held_text_)) {
+    pass_held_text(output);  // The lines after a shortened array were taken for its last element.
   } else if (can_continue) {
     held_array_size_ = held_text_.size();
     const bool continues_on_later_line = spans_lines_ && !has_bare_text_ && held_lines_.ends_with('\n');
@@ -119,7 +126,7 @@ void JsonArraySplitter::continue_array(char character, std::string& output) {
 
 void JsonArraySplitter::continue_after_fault(std::string& output) {
   if (held_text_.size() <= kMaxHeldBytes) return;
-  if (RE2::PartialMatch(held_text_.substr(kMaxHeldBytes / 2), R"(\}\s*,\s*\{\s*")")) throw_syntax_error();
+  if (has_late_element(held_text_)) throw_syntax_error();
   pass_held_text(output);
 }
 

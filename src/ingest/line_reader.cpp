@@ -100,13 +100,12 @@ bool LineReader::read_multiline_object(FieldList& event, bool may_repair) {
   const std::string_view text(line_.begin(), multiline_search_end_);
   const bool is_valid = is_valid_utf8(text);
   if (!is_valid && !may_repair) return false;
-  has_repaired_object_ |= !is_valid;
   if (!is_valid) repaired_line_ = repair_utf8(text, kBodyPadding);
   if (!read_indexed_object(event, is_valid ? text : repaired_line_)) {
     last_searched_brace_ = text.data() + (text.rfind("\n{") + 1);
     return false;
   }
-  has_repaired_object_ |= follows_truncated_object;
+  has_repaired_object_ |= !is_valid || follows_truncated_object;
   next_line_number_ += std::ranges::count(text, '\n');
   next_ = text.end() == end_ ? end_ : text.end() + 1;
   line_ = content_ = text;

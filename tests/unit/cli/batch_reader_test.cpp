@@ -335,6 +335,26 @@ TEST_F(PipeReaderTest, TextOrAStopReleasesLinesThatResembleABrokenArray) {
   EXPECT_EQ(read_all_batches(*reader), head);
 }
 
+TEST(BatchReaderTest, LongTextThatStartsWithAShortenedArrayIsUnchanged) {
+  std::string text = "[{\"id\":1},{\"id\":2...\n";
+  while (text.size() < (2 << 20)) text += "a line, of text\n";
+  EXPECT_TRUE(read_batches(text, 4 << 20) == std::vector{text});
+}
+
+TEST_F(PipeReaderTest, ObjectWithinWhichAnEarlierRunEndedIsNotCutAgain) {
+  const std::string head = "{\n  \"a\": 1,\n  \"b\": 2,\n  \"c\": 3\n";
+  for (const size_t batch_bytes : {14, 1000}) {
+    for (const size_t offset : {1, 2, 5, 12}) {
+      open_pipe(head, batch_bytes).make_cuts_repeatable({offset});
+      EXPECT_THAT(read_until_pause(), testing::ElementsAre(head.substr(0, offset)));
+      EXPECT_THAT(read_until_pause(), testing::IsEmpty());
+      write_bytes(write_end, "}\n");
+      write_end = FileDescriptor();
+      EXPECT_EQ(reader->read_batch(1h)->body, head + "}\n");
+    }
+  }
+}
+
 TEST_F(PipeReaderTest, StopWithinAShortFirstLineFails) {
   open_pipe("half").stop_reading();
   EXPECT_THROW(reader->read_batch(1h), Failure);

@@ -163,6 +163,12 @@ TEST(BatchKey, DiffersFromThatOfEachFormerDecoding) {
   }
 }
 
+TEST(BatchKey, IsThatOfEarlierReleasesForATextBlockWithInvalidUtf8) {
+  const std::string body = "{\n  name: 'caf\xe9'\n}\n";
+  EXPECT_EQ(decode_request({.body = body}).content_hash,
+            decode_request({.body = body, .format_version = 1}).content_hash);
+}
+
 TEST(BatchKey, DoesNotComeFromTimestampsThatAreDurations) {
   EXPECT_FALSE(identifies_retry(R"({{"timestamp":{}.5}})", 20));
   EXPECT_FALSE(identifies_retry(R"({{"timestamp":1,"trace_id":"00000000000000{}"}})", 20));
