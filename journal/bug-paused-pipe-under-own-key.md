@@ -16,6 +16,7 @@ Rejected without being built:
 
 - Asking the shards for the keys of all prefixes of a batch. That fails when the second run pauses earlier than the first, since it
   cannot compute the key of lines that it has not read.
+- Keeping the cuts in the cluster. A shard records a key only with rows, so this needs a new kind of record, and an endpoint that reads it with the right to insert.
 - Keys without the body. Another input under the same key would be acknowledged and dropped.
 
 ## Cost

@@ -292,6 +292,14 @@ def test_batch_of_a_text_file_may_start_like_an_array(cluster):
     assert list_values(cluster, "dump") == lines
 
 
+@known_bug("an indented object is read only if its outer braces are on lines of their own")
+def test_indented_objects_need_no_newline_between_them(cluster):
+    text = "".join(json.dumps({"message": message}, indent=2) for message in "ab")
+    cluster.run_command("insert", "--service", "concatenated", stdin=text.encode())
+    with expect_known_bug():
+        assert list_values(cluster, "concatenated") == ["a", "b"]
+
+
 def test_indented_object_may_exceed_the_batch_size(cluster):
     text = json.dumps({"service": "wide", "message": "whole", "items": list(range(50))}, indent=2) + "\n"
     cluster.run_command("insert", "--batch-size", "100", stdin=2 * text.encode())

@@ -1,0 +1,11 @@
+# A retry after the deduplication window is stored twice
+
+`insert --retry-timeout 24h` loses a response, and reaches the cluster again only after the batch's key has left the window. **It is not fixed.**
+
+**Why.** The window is an hour and 3,600 blocks, so the shard has taken other inserts all that time. It then has no record that tells a stored batch from one that never
+arrived. Its rows cannot tell either, because equal lines may be distinct events. So the client must risk either a duplicate or a loss, unless keys are kept as long as lines.
+
+**Rejected without being built.** Ending the retries an hour after an unknown outcome loses the batch in the usual case, in which a partition dropped the request, and it
+ends the pipe of a running application. It would do so even after an outage of the whole cluster, which adds no block and so keeps every key.
+
+**Test.** `test_retry_after_the_deduplication_window_is_stored_once` is expected to fail.
