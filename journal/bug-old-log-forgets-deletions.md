@@ -17,6 +17,8 @@ retired after the kept one ends. Earlier blocks are then quarantined.
 | Design, rejected on reading | Why it fails |
 |---|---|
 | Mark every give-up | A rolled-back disk looks like a restarted one, so no returning block would ever be appended. |
-| Let a returning holder repeat its deletions | Filters are never stored, and its masks are gone once it has rewritten the parts. |
 
-**Test.** `tests/simulation/forgotten_deletion_test.cpp`. Its last two tests are expected to fail.
+A holder that returns [now repeats its deletions](bug-returning-holder-forgets-deletion.md). Without one no fix exists: every surviving byte equals
+that of a history without the deletion.
+
+**Test.** `tests/simulation/forgotten_deletion_test.cpp`. `ReturningBlockStaysDeletedAfterARestoreFromARolledBackDisk` is expected to fail.

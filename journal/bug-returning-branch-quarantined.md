@@ -14,10 +14,14 @@ A fork before the deduplication window was quarantined too. A merge drops keys o
 3,600 blocks, so the holder now searches the parts for its keys, and sends the block again. Searching only the hour after the fork was
 rejected, because an operator who has given lines up may send them again much later.
 
+A fence after the fork quarantined every block, although a widening moves only some services. A block is now appended under the last fence if none of
+its services or aliases has changed its group: a retry then has the same pieces, keys and shard
+(`Routing.ReturningBlockIsAppendedUnlessOneOfItsServicesHasMoved`). That costs a read of the map for each such block.
+
 The other causes of a quarantine have no exact fix in the stored format. A part does not say which rows belong to which
 key. Subtracting the rows of the kept block fails, because a line without a timestamp gets another one at each attempt, and
 equal lines of different batches would cancel. Once the kept history has dropped its keys, nothing tells whether it stored
-a retry. Across a fence, the block's services may belong to shards that never saw its keys. `tests/cluster/test_known_restore_bugs.py`
+a retry. A moved service belongs to shards that never saw the block's keys. `tests/cluster/test_known_restore_bugs.py`
 expects that case to fail, and `tests/simulation/known_recovery_bugs_test.cpp` the others. Appending only the rows that no deletion may cover
 fails as well: with the block's keys, a retry would be acknowledged without the other rows, and without them it would be stored twice.
 

@@ -13,5 +13,9 @@ starts, and A and the store are lost. In another, D starts, acknowledges lines w
 same. Only making D's first start wait for B would tell them apart, and a shard must accept inserts with one replica down while a second rebuilds.
 `UnstartedReplica.RestoreNeedsNoConsentAfterTheLossOfTheStoreAndOneDisk` is expected to fail.
 
+A saved map that predates the move would tell an unstarted D from an erased one, but not from one whose disk was rolled back. Trusting it would turn
+that refusal into a silent loss, so it was rejected (`RestoreIsRefusedIfTheReplicaRanAndItsDiskWasRolledBack`). For a move, the simulator's operator
+consents only after this very refusal, and the checker still excuses no loss.
+
 **Test.** `SupersededReplicas.LogOfARetiringNodeDoesNotExcuseTwoEmptyLogs` failed before the fix and passes after it.
 One assertion of `RestorePlan.NeedsEveryReplicaAndAtMostOneIncompleteLog` demanded the bug, and was inverted.

@@ -1,7 +1,7 @@
 #include "replica/block_comparison.h"
 
 #include "common/checksum.h"
-#include "part/reader.h"
+#include "replica/row_checksums.h"
 #include "replica/shard_core.h"
 #include "shard_state/lost_parts.h"
 
@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kProbeTimeout = 5s;
 // The receiver may read every row of a part of the largest size.
 constexpr Duration kComparisonTimeout = 30min;
-constexpr uint64_t kCacheBytes = uint64_t{1} << 20;
 constexpr uint64_t kPageKeyCount = 1 << 16;
 
 void add_key_digests(FileSystem& file_system, const VisiblePart& held, BlockRange blocks, BlockDigests& digests) {
@@ -29,41 +28,12 @@ void add_key_digests(FileSystem& file_system, const VisiblePart& held, BlockRang
   }
 }
 
-uint64_t compute_row_checksum(const Row& row, std::string& buffer) {
-  buffer.clear();
-  const auto append_text = [&](std::string_view text) {
-    encoding::append_varint(buffer, text.size());
-    buffer += text;
-  };
-  encoding::append_varint(buffer, row.timestamp_ns);
-  for (const std::string_view text : {row.service, row.level, row.message}) append_text(text);
-  for (const Field& field : row.fields) {
-    append_text(field.path);
-    append_text(field.value);
-  }
-  return compute_checksum(buffer);
-}
-
 void add_row_digests(FileSystem& file_system, const VisiblePart& held, const CompareBlockRequest& request,
                      BlockDigests& digests) {
   const auto [min_time_ns, max_time_ns] = *request.row_time_range_ns;
-  PartCache cache(kCacheBytes);
-  const PartReader part(cache, held.part.id, held.make_input(file_system));
-  GranuleReader reader;
-  std::string buffer;
-  for (const auto& match : part.find_granules({.min_timestamp_ns = min_time_ns, .max_timestamp_ns = max_time_ns})) {
-    reader.open_granule(part, match.granule);
-    const auto block_indexes = reader.read_block_indexes();
-    const auto masked_rows = held.mask ? held.mask->list_rows(match.granule->index) : std::vector<uint32_t>();
-    for (uint32_t index = 0; index < block_indexes.size(); ++index) {
-      const BlockNumber block = held.part.blocks.first + block_indexes[index];
-      if (!request.blocks.contains({block, block}) || std::ranges::binary_search(masked_rows, index)) continue;
-      const Row row = reader.read_row(index);
-      // A sum, because a merge may reorder a block's rows.
-      if (row.timestamp_ns >= min_time_ns && row.timestamp_ns <= max_time_ns)
-        digests.values[block] += compute_row_checksum(row, buffer);
-    }
-  }
+  // A sum, because a merge may reorder a block's rows.
+  visit_row_checksums(file_system, held, {request.blocks, min_time_ns, max_time_ns},
+                      [&](const RowChecksum& row) { digests.values[row.block] += row.value; });
 }
 
 BlockNumber find_last_proven_block(const ShardState& own, const ShardState& kept) {
@@ -108,12 +78,7 @@ Task<Result<BlockMatches>> BlockComparison::compare_blocks(VisiblePart held, Blo
   }
   blocks.last = std::min(blocks.last, state.blocks.last);
   if (blocks.empty()) co_return expired;
-  Comparison comparison{std::move(held),
-                        {core_.shard, core_.log.get_epoch(), state.head, blocks},
-                        core_.list_other_holders(),
-                        kComparisonTimeout};
-  comparison.nodes.insert(comparison.nodes.begin(), core_.context.node);
-  auto matches = co_await run_comparison(std::move(comparison));
+  auto matches = co_await run_comparison(make_comparison(std::move(held), blocks));
   // Peers of an earlier release compare nothing, and this replica cannot before the old files have made room.
   if (!matches && core_.log.is_in_first_epoch() && core_.parts.lacks_space()) {
     matches = BlockMatches{};
@@ -124,6 +89,32 @@ Task<Result<BlockMatches>> BlockComparison::compare_blocks(VisiblePart held, Blo
   std::erase_if(matches->common_blocks, [&](BlockNumber block) { return find_lost_part(state, block) != nullptr; });
   matches->common_blocks.merge(expired.common_blocks);
   co_return matches;
+}
+
+Task<Result<std::set<BlockNumber>>> BlockComparison::list_shared_blocks(VisiblePart held,
+                                                                        BlockNumber last_common_block) {
+  const BlockRange kept = core_.log.get_state().blocks;
+  const BlockRange range{std::max(held.part.blocks.first, kept.first), std::min(held.part.blocks.last, kept.last)};
+  std::set<BlockNumber> blocks;
+  if (range.empty()) co_return blocks;
+  const auto digests = co_await read_digests(make_comparison(std::move(held), range));
+  if (!digests) co_return digests.get_error();
+  const auto& [own_keys, kept_keys] = *digests;
+  for (BlockNumber block = range.first; block <= range.last; block = block + 1) {
+    const bool has_keys = own_keys.values.contains(block) && kept_keys.values.contains(block);
+    if (has_keys ? own_keys.values.at(block) == kept_keys.values.at(block) : block <= last_common_block)
+      blocks.insert(block);
+  }
+  co_return blocks;
+}
+
+BlockComparison::Comparison BlockComparison::make_comparison(VisiblePart held, BlockRange blocks) const {
+  ReplicaSet nodes = core_.list_other_holders();
+  nodes.insert(nodes.begin(), core_.context.node);
+  return {std::move(held),
+          {core_.shard, core_.log.get_epoch(), core_.log.get_state().head, blocks},
+          std::move(nodes),
+          kComparisonTimeout};
 }
 
 // Batch keys come first, because they are cheap to read and no deletion changes them.

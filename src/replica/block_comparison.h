@@ -46,6 +46,9 @@ class BlockComparison {
   Task<std::optional<BranchPoint>> locate_branch(const LogChain& kept);
   // Compares `blocks` of an abandoned part with this log's. Fails unless this replica or a peer holds those.
   Task<Result<BlockMatches>> compare_blocks(VisiblePart held, BlockRange blocks);
+  // The blocks of `held` that were inserted with the same rows as this log's: by their insert time and batch keys, or
+  // without those, up to `last_common_block`. Fails as compare_blocks does.
+  Task<Result<std::set<BlockNumber>>> list_shared_blocks(VisiblePart held, BlockNumber last_common_block);
   Task<Result<BlockDigests>> serve_comparison(CompareBlockRequest request);
 
  private:
@@ -56,6 +59,7 @@ class BlockComparison {
     Duration timeout{};
   };
 
+  Comparison make_comparison(VisiblePart held, BlockRange blocks) const;
   Task<Result<BlockMatches>> run_comparison(Comparison comparison);
   // Yields the digests of `comparison.held`, and those of the first node that has any.
   Task<Result<std::pair<BlockDigests, BlockDigests>>> read_digests(Comparison comparison);

@@ -4,7 +4,7 @@
 
 #include "part/file/footer.h"
 #include "part/row_batch.h"
-#include "part/service_key.h"
+#include "part/service_alias.h"
 #include "shard_state/lost_parts.h"
 
 namespace wintrail {
@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kAppendTimeout = 10s;
 constexpr Duration kRetryDelay = 1s;
+// A file that an operator is copying counts as truncated once it has not grown for this long.
+constexpr Duration kCopyTimeout = 5min;
 // A merged part is read once for each group of blocks, which is held in memory.
 constexpr uint64_t kRowsPerPass = 200'000;
 
@@ -95,6 +97,25 @@ bool has_covered_row(const SharedBytes& rows, const std::vector<DeletionRequest>
   return is_covered;
 }
 
+// True if a routing change after `version` has given another group to a service or an alias in `rows`.
+bool has_moved_row(const SharedBytes& rows, const ShardRouter& router, RoutingVersion version) {
+  const auto has_moved = [&](std::string_view service) {
+    return std::ranges::any_of(router.list_former_groups_of_service(compute_checksum(service)),
+                               [&](const FormerGroup& former) { return former.end_version > version; });
+  };
+  bool is_found = false;
+  visit_batch_rows_while(rows, [&](const Row& row) {
+    if (is_alias_key(row.service)) {
+      const auto [alias_key, stored_key] = split_alias_key(row.service);
+      is_found = has_moved(alias_key) || has_moved(stored_key);
+    } else {
+      is_found = has_moved(row.service);
+    }
+    return !is_found;
+  });
+  return is_found;
+}
+
 // Returns the lost part that `file` may have been merged into. A file records neither its id nor its block numbers.
 std::optional<LoggedPart> find_possible_merge_result(FileSystem& file_system, const std::shared_ptr<OwnedFile>& file,
                                                      const std::vector<LoggedPart>& lost_parts) {
@@ -125,7 +146,7 @@ BranchRecovery::BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& de
 Task<> BranchRecovery::recover_parts() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
-    abandon_returned_files();
+    co_await abandon_returned_files();
     for (const PartId id : core_.parts.list_uninspected_files()) {
       if (co_await inspect_file(id)) core_.parts.record_inspection(id);
     }
@@ -145,12 +166,30 @@ bool BranchRecovery::is_abandoned(PartId id) const {
                              [id](const AbandonedPart& abandoned) { return abandoned.part.id == id; });
 }
 
-void BranchRecovery::abandon_returned_files() {
-  for (const LoggedPart& lost : core_.log.get_state().lost_parts) {
-    if (!core_.parts.find_file(lost.id) || is_abandoned(lost.id)) continue;
+Task<> BranchRecovery::abandon_returned_files() {
+  std::erase_if(file_sizes_, [this](const auto& entry) { return !core_.parts.find_file(entry.first); });
+  const std::vector<LoggedPart>& lost_parts = core_.log.get_state().lost_parts;
+  for (const LoggedPart& lost : std::vector(lost_parts)) {
+    if (!core_.parts.find_file(lost.id) || co_await may_be_growing(lost.id, lost.summary.byte_count) ||
+        is_abandoned(lost.id) || std::ranges::count(lost_parts, lost) == 0) {
+      continue;
+    }
     core_.log.abandon_lost_copy(lost, lost);
     core_.parts.get_mask_signal().notify_all();
   }
+}
+
+Task<bool> BranchRecovery::may_be_growing(PartId id, uint64_t final_byte_count) {
+  const auto file = core_.parts.find_file(id);
+  if (!file) co_return false;
+  const auto byte_count = co_await run_work(
+      core_.context.runtime, WorkClass::kTransfer,
+      [&file_system = core_.context.file_system, file] { return file_system.open_file(file->path)->get_size(); });
+  if (!byte_count) co_return byte_count.get_error().code != ErrorCode::kNotFound;
+  const FileSize current{*byte_count, core_.context.get_time()};
+  FileSize& known = file_sizes_.try_emplace(id, current).first->second;
+  if (known.byte_count != current.byte_count) known = current;
+  co_return current.byte_count < final_byte_count&& current.change_time < known.change_time + kCopyTimeout;
 }
 
 // Without its block numbers, the routing version and the deletions of a source are unknown, so it cannot be appended.
@@ -163,6 +202,7 @@ Task<Status> BranchRecovery::inspect_file(PartId id) {
   // A mask file fails with kCorrupt too.
   if (!lost && lost.get_error().code != ErrorCode::kCorrupt && lost.get_error().code != ErrorCode::kNotFound)
     co_return lost.get_error();
+  if (!lost && co_await may_be_growing(id, UINT64_MAX)) co_return lost.get_error();
   if (!lost || !*lost) co_return Ok{};
   co_return co_await quarantine_file(file, fmt::format("unlogged-{:016x}", id), (*lost)->max_insert_time_ns);
 }
@@ -264,6 +304,11 @@ void BranchRecovery::describe_block(AppendBlockRequest& request, BlockNumber blo
 Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumber block, PartId part,
                                            KeySearch& search) {
   NodeContext& context = core_.context;
+  if (!request.keys.empty() && request.fence_version < core_.log.get_state().routing.get_fence_version()) {
+    const auto version = co_await select_fence_version(request.rows, request.fence_version);
+    if (!version) co_return version.get_error();
+    request.fence_version = *version;
+  }
   Result<bool> is_stored = co_await send_block(request);
   if (is_stored && !*is_stored) is_stored = co_await resend_block(request, search);
   if (is_stored && !*is_stored &&
@@ -274,6 +319,20 @@ Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumb
   if (!is_stored) co_return is_stored.get_error();
   if (*is_stored) co_return Ok{};
   co_return co_await quarantine_block(std::move(request), block, part);
+}
+
+// If no service of a block has moved, a retry of its batches has the same pieces, keys and shard under the last fence.
+Task<Result<RoutingVersion>> BranchRecovery::select_fence_version(SharedBytes rows, RoutingVersion block_version) {
+  NodeContext& context = core_.context;
+  // The saved map may have a change that restore-log has given up.
+  if (const Status status = co_await context.directory.refresh_map(); !status) co_return status.get_error();
+  const RoutingVersion last_version = core_.log.get_state().routing.get_fence_version();
+  if (context.directory.is_store_behind() || context.get_router().get_fence_version(core_.shard) != last_version)
+    co_return block_version;
+  const auto has_moved = co_await run_work(context.runtime, WorkClass::kTransfer,
+                                           std::bind_front(has_moved_row, rows, context.get_router(), block_version));
+  if (!has_moved) co_return has_moved.get_error();
+  co_return *has_moved ? block_version : last_version;
 }
 
 Task<Result<bool>> BranchRecovery::send_block(AppendBlockRequest request) {

@@ -47,9 +47,16 @@ class BranchRecovery {
     Result<std::map<BatchKey, BlockNumber>> blocks = Error{};
   };
 
+  struct FileSize {
+    uint64_t byte_count = 0;
+    TimePoint change_time;
+  };
+
   Task<> recover_parts();
   bool is_abandoned(PartId id) const;
-  void abandon_returned_files();
+  Task<> abandon_returned_files();
+  // True if the file has fewer than `final_byte_count` bytes, and may still be being copied.
+  Task<bool> may_be_growing(PartId id, uint64_t final_byte_count);
   Task<Status> inspect_file(PartId id);
   Task<Status> quarantine_file(std::shared_ptr<const PartFile> file, std::string name, int64_t insert_time_ns);
   Task<Status> recover_part(AbandonedPart abandoned);
@@ -58,6 +65,7 @@ class BranchRecovery {
   bool has_expired(int64_t insert_time_ns) const;
   void describe_block(AppendBlockRequest& request, BlockNumber block, const AbandonedPart& abandoned) const;
   Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part, KeySearch& search);
+  Task<Result<RoutingVersion>> select_fence_version(SharedBytes rows, RoutingVersion block_version);
   // These yield what the reply to an AppendBlockRequest does.
   Task<Result<bool>> send_block(AppendBlockRequest request);
   Task<Result<bool>> resend_block(AppendBlockRequest request, KeySearch& search);
@@ -71,6 +79,7 @@ class BranchRecovery {
   Deduplicator& deduplicator_;
   // The generation and the first block of a search that would fail again.
   std::pair<uint64_t, BlockNumber> failed_search_;
+  std::map<PartId, FileSize> file_sizes_;
   TaskScope tasks_;
 };
 

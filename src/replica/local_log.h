@@ -27,6 +27,17 @@ struct AbandonedPart {
   EpochPosition branch_end;
 };
 
+// The deletions of such a branch that the kept history lacks. The files of `parts` stay until DeletionReplay has read
+// them.
+struct AbandonedDeletions {
+  std::vector<DeletionRequest> requests;
+  // The branch's held parts that have deleted rows. Never empty.
+  std::vector<LoggedPart> parts;
+  BlockNumber last_common_block;
+  // The branch lost the rows of these blocks without deleting them.
+  std::vector<BlockRange> lost_ranges;
+};
+
 struct LogFileHeader {
   Checkpoint checkpoint;
   // See FenceLogRequest.
@@ -45,6 +56,7 @@ struct LogFileHeader {
   // Abandoned parts that are probably a prefix of the log. An earlier release would take them for a fork, so it must
   // not see them.
   std::deque<AbandonedPart> unproven_parts;
+  std::deque<AbandonedDeletions> abandoned_deletions;
 };
 
 struct LogFileContents {

@@ -67,8 +67,7 @@ Task<Result<SharedBytes>> MaskCache::serve_read(PartId id) {
 std::map<PartId, LoggedPart> MaskCache::list_needed_files() const {
   auto files = list_mask_files(core_.log.get_state().parts);
   files.merge(list_mask_files(core_.parts.list_superseded_parts()));
-  for (const AbandonedPart& abandoned : core_.log.get_abandoned_parts())
-    files.merge(list_mask_files({&abandoned.part, 1}));
+  files.merge(list_mask_files(core_.log.list_branch_parts()));
   return files;
 }
 

@@ -317,8 +317,16 @@ bool PartSet::remove_older_version(const LoggedPart& part) {
 }
 
 PartSet::HeldParts::iterator PartSet::delete_part(HeldParts::iterator held) {
-  held->second.file->is_kept = false;
-  logged_ranges_.erase(held->second.part.id);
+  const auto& [part, file] = held->second;
+  const auto needs_part = [id = part.id](const AbandonedDeletions& abandoned) {
+    return std::ranges::count(abandoned.parts, id, &LoggedPart::id) > 0;
+  };
+  if (std::ranges::any_of(log_.get_abandoned_deletions(), needs_part)) {
+    unlogged_[part.id] = {{file, part.summary.byte_count}, log_.get_position()};
+  } else {
+    file->is_kept = false;
+  }
+  logged_ranges_.erase(part.id);
   ++revision_;
   first_changed_block_ = std::min(first_changed_block_, held->first.first);
   return logged_.erase(held);
@@ -343,10 +351,9 @@ void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position
   const ShardState& state = log_.get_state();
   auto needed_files = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
   for (const LoggedPart& lost : state.lost_parts) needed_files.emplace(lost.id, lost);
-  for (const AbandonedPart& abandoned : log_.get_abandoned_parts()) {
-    needed_files.emplace(abandoned.part.id, abandoned.part);
-    needed_files.merge(list_mask_files({&abandoned.part, 1}));
-  }
+  const std::vector<LoggedPart> branch_parts = log_.list_branch_parts();
+  for (const LoggedPart& part : branch_parts) needed_files.emplace(part.id, part);
+  needed_files.merge(list_mask_files(branch_parts));
   for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {
     auto& [id, unlogged] = *entry++;
     if (needed_files.contains(id)) continue;

@@ -12,7 +12,7 @@
 //   each file of unknown origin first.
 //
 // A mask file counts as unlogged, and is kept while a target part refers to it. A part that a rewrite has replaced
-// becomes unlogged too.
+// becomes unlogged too, as does an obsolete part that DeletionReplay has yet to read.
 #pragma once
 
 #include <deque>

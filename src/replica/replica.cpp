@@ -30,6 +30,7 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       lost_part_replacer_(core_, quorum_),
       snapshots_(core_),
       deletion_verifier_(core_, quorum_),
+      deletion_replay_(core_, quorum_, snapshots_),
       open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {
   tasks_.spawn_task(run_replica());
 }
@@ -125,6 +126,10 @@ Task<Result<SharedBytes>> Replica::serve_request(NodeId /*sender*/, ReadMaskFile
 
 Task<Status> Replica::serve_request(NodeId sender, VerifyDeletionRequest request) {
   return deletion_verifier_.serve_verify(sender, std::move(request));
+}
+
+Task<Status> Replica::serve_request(NodeId sender, ReplayDeletionRequest request) {
+  return deletion_replay_.serve_replay(sender, std::move(request));
 }
 
 Task<Result<uint64_t>> Replica::mask_rows(DeletionRequest request, RowSelector select_rows,

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "replica/branch_recovery.h"
+#include "replica/deletion_replay.h"
 #include "replica/deletion_verifier.h"
 #include "replica/inserter.h"
 #include "replica/lost_part_replacer.h"
@@ -38,6 +39,7 @@ class Replica {
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
   Task<Result<SharedBytes>> serve_request(NodeId sender, ReadMaskFileRequest request);
   Task<Status> serve_request(NodeId sender, VerifyDeletionRequest request);
+  Task<Status> serve_request(NodeId sender, ReplayDeletionRequest request);
 
   Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows,
                                    std::optional<BlockNumber> last_selected_block);
@@ -71,6 +73,7 @@ class Replica {
   LostPartReplacer lost_part_replacer_;
   SnapshotSource snapshots_;
   DeletionVerifier deletion_verifier_;
+  DeletionReplay deletion_replay_;
   Status open_status_;
   TaskScope tasks_;
 };

@@ -47,7 +47,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                        ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, CompareBlockRequest,
                        ChangeRoutingRequest, ReadKeyFilterRequest, ReplicaStatusRequest, InsertShardRequest,
-                       ReadMaskFileRequest, CheckLostPartRequest>();
+                       ReadMaskFileRequest, CheckLostPartRequest, ReplayDeletionRequest>();
   serve_requests<VerifyDeletionRequest>(context_->network, std::bind_front(&ReplicaHost::serve_verify_deletion, this));
   insert_server_ =
       std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {

@@ -20,11 +20,16 @@ constexpr Duration kAbsenceTime = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
 
-// True if `map` lacks only the change of the last fence. Lines are stored under that version, so no other change may
-// take it, even if shard 0 has lost it too.
-bool can_restore_routing(const ClusterMap& map, const RoutingState& routing) {
-  return routing.get_fence_version() == map.get_routing_version() + 1 && routing.last_fence_change &&
-         routing.last_fence_change->shard_count <= map.shards.size();
+// Returns the changes up to the last fence that `map` lacks, or none unless all of them can be restored. Lines are
+// stored under those versions, so no other change may take them, even if shard 0 has lost them too.
+std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const RoutingState& routing) {
+  if (routing.get_fence_version() <= map.get_routing_version() || !routing.last_fence_change) return {};
+  const ptrdiff_t earlier_count = routing.get_fence_version().value - map.get_routing_version().value - 1;
+  if (earlier_count > std::ssize(routing.earlier_changes)) return {};
+  std::vector changes(routing.earlier_changes.end() - earlier_count, routing.earlier_changes.end());
+  changes.push_back(*routing.last_fence_change);
+  if (std::ranges::max(changes, {}, &RoutingChange::shard_count).shard_count > map.shards.size()) return {};
+  return changes;
 }
 
 // Restores one shard. Its coroutines throw Failure.
@@ -71,9 +76,9 @@ class ShardRestore {
     Checkpoint checkpoint =
         plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2, consent_.allows_data_loss);
     if (const RoutingState& routing = checkpoint.state.routing;
-        can_restore_routing(*environment_.directory.get_map(), routing)) {
+        !list_restorable_changes(*environment_.directory.get_map(), routing).empty()) {
       const auto restore_routing = [&routing](ClusterMap& map) {
-        if (can_restore_routing(map, routing)) map.routing_changes.push_back(*routing.last_fence_change);
+        std::ranges::move(list_restorable_changes(map, routing), std::back_inserter(map.routing_changes));
       };
       (co_await environment_.directory.update_map(restore_routing)).throw_if_error();
     }
@@ -296,7 +301,7 @@ class ShardRestore {
     plan.check_kept_parts().throw_if_error();
     const ClusterMap& map = *environment_.directory.get_map();
     const RoutingState& routing = reports_.at(plan.get_source()).checkpoint.state.routing;
-    if (routing.get_fence_version() > map.get_routing_version() && !can_restore_routing(map, routing)) {
+    if (routing.get_fence_version() > map.get_routing_version() && list_restorable_changes(map, routing).empty()) {
       throw_failure(
           ErrorCode::kNotEnoughReplicas,
           "the log has routing version {}, which the cluster map lacks; start every node that still exists and "

@@ -14,6 +14,15 @@ constexpr size_t kMaxFilterKeyCount = 256 << 10;
 
 std::pair<Epoch, uint64_t> get_history(const ShardLog& log) { return {log.get_epoch(), log.get_generation()}; }
 
+RoutingEntry make_fence_entry(const ClusterMap& map, RoutingVersion previous_version, RoutingVersion version) {
+  RoutingEntry entry{{.fence_version = version}, map.routing_changes.at(version.value - 1)};
+  for (size_t index = previous_version.value; index + 1 < version.value; ++index) {
+    if (index + 1 + RoutingEntry::kMaxEarlierChangeCount >= version.value)
+      entry.earlier_changes.push_back(map.routing_changes[index]);
+  }
+  return entry;
+}
+
 }  // namespace
 
 RoutingLog::RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
@@ -30,7 +39,7 @@ Task<Status> RoutingLog::append_fence(RoutingVersion version, TimePoint deadline
   while (status && get_routing().get_fence_version() < version) {
     status = co_await directory.wait_for_routing(version, deadline);
     if (!status) break;
-    const RoutingEntry entry{{.fence_version = version}, directory.get_map()->routing_changes.at(version.value - 1)};
+    const RoutingEntry entry = make_fence_entry(*directory.get_map(), get_routing().get_fence_version(), version);
     status = co_await propose_entry(core_.log.get_state().head, EntryType::kFenceRouting, entry, deadline);
   }
   co_return status;

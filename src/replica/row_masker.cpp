@@ -23,14 +23,27 @@ uint64_t count_mask_bytes(const ShardState& state) {
 
 }  // namespace
 
-Task<Result<uint64_t>> RowMasker::mask_rows() {
+Task<Status> RowMasker::prepare_scan() {
   if (core_.context.directory.get_map()->format_version < 2) {
     co_return make_error(ErrorCode::kReplicaBehind, "node {} has not seen format version 2 yet", core_.context.node);
   }
-  Status status = core_.check_proposal();
-  if (!status) co_return status.get_error();
+  if (const Status status = core_.check_proposal(); !status) co_return status;
   if (const auto fresh = co_await snapshots_.acquire_snapshot({.is_probe = true}); !fresh) co_return fresh.get_error();
-  status = co_await mask_blocks(core_.log.get_state().blocks);
+  co_return Ok{};
+}
+
+Task<Status> RowMasker::mask_without_confirmation(BlockRange blocks) {
+  Status status = co_await prepare_scan();
+  if (status) status = co_await mask_blocks(blocks);
+  const TimePoint deadline = core_.context.get_time() + kStepTimeout;
+  if (status) status = co_await wait_until_appendable(deadline);
+  if (status) status = co_await quorum_.confirm_blocks({}, deadline);
+  co_return status;
+}
+
+Task<Result<uint64_t>> RowMasker::mask_rows() {
+  Status status = co_await prepare_scan();
+  if (status) status = co_await mask_blocks(core_.log.get_state().blocks);
   if (status) status = co_await confirm_deletion();
   if (!status) co_return status.get_error();
   // The third replica then also hides the rows from reads that skip the freshness check.

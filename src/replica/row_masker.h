@@ -23,6 +23,8 @@ class RowMasker {
   // Covers every insert that was acknowledged before the call. Yields the number of rows that the request has masked in
   // the shard, once no fresh read can return them. After a failure some may be masked, and the call may be repeated.
   Task<Result<uint64_t>> mask_rows();
+  // Succeeds once two replicas have fsynced the masks of `blocks`. The deletion does not count as acknowledged.
+  Task<Status> mask_without_confirmation(BlockRange blocks);
 
  private:
   // The new masks of consecutive parts, for one entry.
@@ -32,6 +34,7 @@ class RowMasker {
     BlockNumber next_block;
   };
 
+  Task<Status> prepare_scan();
   Task<Status> mask_blocks(BlockRange blocks);
   Task<Status> wait_for_rewrites();
   Task<Result<MaskBatch>> scan_parts(BlockRange blocks);

@@ -37,6 +37,7 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   observer_ = &observer;
   abandoned_parts_ = std::move(contents->header.abandoned_parts);
   std::ranges::move(contents->header.unproven_parts, std::back_inserter(abandoned_parts_));
+  abandoned_deletions_ = std::move(contents->header.abandoned_deletions);
   const Status replayed = capture_failure([&] {
     chain_ = LogChain(contents->header.checkpoint);
     observer.on_state_replaced(contents->header.superseded_parts);
@@ -173,6 +174,41 @@ void ShardLog::abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost)
   abandon_part(copy, make_loss_point(get_state(), lost.blocks), lost.get_deleted_row_count());
 }
 
+void ShardLog::abandon_deletions(const ShardState& kept, BlockNumber last_common_block) {
+  for (AbandonedDeletions& earlier : abandoned_deletions_)
+    earlier.last_common_block = std::min(earlier.last_common_block, last_common_block);
+  AbandonedDeletions abandoned{.last_common_block = last_common_block};
+  for (const LoggedDeletion& own : get_state().deletion_log.deletions) {
+    const auto is_kept = [&](const LoggedDeletion& other) {
+      return other.request == own.request && other.is_confirmed;
+    };
+    if (own.row_count > 0 && find_invalidating_restore(kept, own.position) != nullptr &&
+        std::ranges::none_of(kept.deletion_log.deletions, is_kept)) {
+      abandoned.requests.push_back(own.request);
+    }
+  }
+  if (abandoned.requests.empty()) return;
+  for (const VisiblePart& held : observer_->find_cover(get_state().blocks)) {
+    if (held.part.get_deleted_row_count() > 0) abandoned.parts.push_back(held.part);
+  }
+  for (const LoggedPart& lost : get_state().lost_parts) abandoned.lost_ranges.push_back(lost.blocks);
+  if (!abandoned.parts.empty()) abandoned_deletions_.push_back(std::move(abandoned));
+}
+
+void ShardLog::record_deletion_replay() {
+  abandoned_deletions_.front().parts.pop_back();
+  if (abandoned_deletions_.front().parts.empty()) abandoned_deletions_.pop_front();
+  request_rewrite();
+}
+
+std::vector<LoggedPart> ShardLog::list_branch_parts() const {
+  std::vector<LoggedPart> parts;
+  std::ranges::transform(abandoned_parts_, std::back_inserter(parts), &AbandonedPart::part);
+  for (const AbandonedDeletions& abandoned : abandoned_deletions_)
+    std::ranges::copy(abandoned.parts, std::back_inserter(parts));
+  return parts;
+}
+
 void ShardLog::set_block_times(std::map<BlockNumber, TimePoint> times, bool needs_save) {
   block_times_ = std::move(times);
   if (needs_save) request_rewrite();
@@ -194,6 +230,7 @@ void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& p
                    std::max(lost.get_deleted_row_count(), count_deleted_rows(get_state(), copy.blocks)));
     }
   }
+  abandon_deletions(chain.get_state(), last_common_block);
   chain_ = std::move(chain);
   block_times_.clear();
   ++generation_;
@@ -238,7 +275,9 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
 LogExchange ShardLog::make_request_exchange(NodeId peer) const {
   const auto progress = peers_.find(peer);
   const Position peer_position = progress == peers_.end() ? Position(0) : progress->second.position;
-  return make_exchange(std::max(peer_position, get_position() - kMaxRequestEntryCount), kMaxRequestEntryCount);
+  // A replaced node's entries may name parts that a rollback has taken from every replica, and none fetches from it.
+  return make_exchange(std::max(peer_position, get_position() - kMaxRequestEntryCount),
+                       is_member() ? kMaxRequestEntryCount : 0);
 }
 
 LogExchange ShardLog::make_reply_exchange(const LogExchange& request) const {
@@ -356,6 +395,7 @@ Task<Status> ShardLog::write_changes() {
   header_position_ = get_position();
   LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost(), observer_->list_superseded_parts()};
   header.provenance = provenance_;
+  header.abandoned_deletions = abandoned_deletions_;
   for (const AbandonedPart& abandoned : abandoned_parts_) {
     const bool is_unproven = abandoned.branch_point.is_lower_bound && is_in_first_epoch();
     (is_unproven ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);

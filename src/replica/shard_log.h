@@ -97,7 +97,8 @@ class ShardLog {
   void record_stored_position(std::optional<StoreIncarnation> incarnation, Position position);
   // Makes `epoch` the epoch of the chain as it stands.
   void enter_epoch(Epoch epoch);
-  // The held parts with blocks after `point`, or with blocks that `chain` has lost, become abandoned parts.
+  // The held parts with blocks after `point`, or with blocks that `chain` has lost, become abandoned parts. The
+  // deletions that `chain` lacks become abandoned deletions.
   void replace_chain(LogChain chain, const std::optional<BranchPoint>& point);
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
   // Makes `copy`, whose file has rows of the part `lost`, an abandoned part.
@@ -106,6 +107,11 @@ class ShardLog {
   void record_recovery(BlockNumber last_block);
   // The branch of the first abandoned part equals the kept history up to `last_block`.
   void advance_branch_point(BlockNumber last_block);
+  const std::deque<AbandonedDeletions>& get_abandoned_deletions() const { return abandoned_deletions_; }
+  // The last part of the first abandoned deletions has been handled.
+  void record_deletion_replay();
+  // The abandoned parts, and the parts of the abandoned deletions.
+  std::vector<LoggedPart> list_branch_parts() const;
   void fence_epoch(Epoch epoch);
   // Only for a replica that has been replaced, and so confirms nothing.
   void clear_fence();
@@ -136,6 +142,7 @@ class ShardLog {
   Position get_stored_position() const;
   // `deleted_row_count` is the most that the part's blocks may have lost to deletions.
   void abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count);
+  void abandon_deletions(const ShardState& kept, BlockNumber last_common_block);
   void request_rewrite();
   void update_quorum_durable_position();
   Task<> save_changes();
@@ -153,6 +160,7 @@ class ShardLog {
   ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
   LogProvenance provenance_;
   std::deque<AbandonedPart> abandoned_parts_;
+  std::deque<AbandonedDeletions> abandoned_deletions_;
   std::map<BlockNumber, TimePoint> block_times_;
   TimePoint last_entry_time_;
   StoreIncarnation stored_incarnation_;

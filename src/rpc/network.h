@@ -37,6 +37,7 @@ enum class MessageType : uint8_t {
   kServiceTraffic = 23,
   kReadMaskFile = 24,
   kVerifyDeletion = 25,
+  kReplayDeletion = 28,
   kCompareBlock = 29,
   kCheckLostPart = 30,
   kReadKeyFilter = 31,

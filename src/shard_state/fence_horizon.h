@@ -11,7 +11,8 @@ namespace wintrail {
 
 struct ShardState;
 
-// It stays true, because a shard refuses the pieces from before a fence, and quarantines such blocks of another branch.
+// It stays true, because a shard refuses the pieces from before a fence, and quarantines such blocks of another branch
+// if they have a service that has moved.
 struct FenceHorizon {
   RoutingVersion version;
   // No line from before the fence `version` is later. std::nullopt if all of them have expired.

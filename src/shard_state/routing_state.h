@@ -58,8 +58,13 @@ struct RoutingProgress {
 // The payload of an entry. kFenceRouting has a fence_version and its change, kRecordRouting a change_version and a
 // change, and kConfirmRouting both versions.
 struct RoutingEntry {
+  // Keeps an entry under about 24 kB.
+  static constexpr size_t kMaxEarlierChangeCount = 31;
+
   RoutingProgress progress;
   RoutingChange change;
+  // kFenceRouting: the last of the changes between the previous fence and `change`, oldest first.
+  std::vector<RoutingChange> earlier_changes;
 };
 
 struct RoutingState {
@@ -72,6 +77,8 @@ struct RoutingState {
   RoutingProgress confirmed;
   // The change that made the version of the last fence, unless an earlier release logged that fence.
   std::optional<RoutingChange> last_fence_change;
+  // The changes directly before it, oldest first, up to RoutingEntry::kMaxEarlierChangeCount.
+  std::vector<RoutingChange> earlier_changes;
 
   bool operator==(const RoutingState&) const = default;
   RoutingVersion get_fence_version() const { return fences.empty() ? RoutingVersion() : fences.back().version; }

@@ -64,6 +64,24 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
   }
 }
 
+void apply_fence(RoutingState& routing, const RoutingEntry& entry, BlockNumber last_block) {
+  const RoutingVersion version = entry.progress.fence_version;
+  std::vector<RoutingChange>& changes = routing.earlier_changes;
+  // The entry may repeat changes if another fence was appended after its proposal.
+  const size_t skipped_count = version.value - routing.get_fence_version().value - 1;
+  if (routing.last_fence_change && skipped_count <= entry.earlier_changes.size()) {
+    changes.push_back(*routing.last_fence_change);
+  } else {
+    changes.clear();
+  }
+  std::ranges::copy(std::span(entry.earlier_changes).last(std::min(skipped_count, entry.earlier_changes.size())),
+                    std::back_inserter(changes));
+  if (changes.size() > RoutingEntry::kMaxEarlierChangeCount)
+    changes.erase(changes.begin(), changes.end() - RoutingEntry::kMaxEarlierChangeCount);
+  routing.fences.push_back({version, last_block});
+  routing.last_fence_change = entry.change == RoutingChange() ? std::nullopt : std::optional(entry.change);
+}
+
 auto erase_target_parts(ShardState& state, BlockRange range) {
   const auto parts = find_target_parts(state, range);
   const auto begin = state.parts.begin() + (parts.data() - state.parts.data());
@@ -180,9 +198,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       state.epoch_starts.push_back(*entry.epoch_start);
       break;
     case EntryType::kFenceRouting:
-      state.routing.fences.push_back({entry.routing->progress.fence_version, state.blocks.last});
-      state.routing.last_fence_change =
-          entry.routing->change == RoutingChange() ? std::nullopt : std::optional(entry.routing->change);
+      apply_fence(state.routing, *entry.routing, state.blocks.last);
       break;
     case EntryType::kRecordRouting:
       state.routing.changes.push_back(entry.routing->change);

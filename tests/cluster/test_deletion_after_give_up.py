@@ -1,4 +1,4 @@
-"""A given-up machine returns with the only copy of lines that were deleted in its absence."""
+"""A given-up machine returns with the only copy of lines that were deleted in its absence, or of their deletion."""
 
 import json
 
@@ -40,6 +40,33 @@ def test_returning_block_that_a_deletion_covers_is_quarantined(tmp_path, deleted
         output = cluster.run_command("admin", "export-quarantine", "--tenant", deleted_tenant,
                                      *cluster.directory.glob("node-0/quarantine/*.part")).stdout
         assert [json.loads(line)["index"] for line in output.splitlines()] == [0, 1, 2]
+
+
+def test_deletion_applies_again_when_its_only_holder_returns(tmp_path):
+    node_flags = ["--part-interval", "10ms", "--shutdown-delay", "0s"]
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1], node_flags) as cluster:
+        def list_indexes():
+            result = cluster.run_command("query", '{service="secret"}', "--forward", expected_exit_code=None)
+            return [json.loads(line)["index"] for line in result.stdout.splitlines()]
+
+        cluster.run_command("insert", stdin=make_lines("secret", 5))
+        wait_until(lambda: list(cluster.directory.glob("node-2/shards/**/*.part")), "node-2 holds the part")
+        cluster.wait_until_settled()
+        # With node-1 down, the acknowledgement shows that node-2 has fsynced its log.
+        cluster.kill_processes("node-1")
+        cluster.run_command("insert", stdin=make_lines("other", 1))
+        cluster.start_processes("node-1")
+        cluster.wait_until_settled()
+        cluster.kill_processes("node-2")
+        cluster.run_command("admin", "delete", '{service="secret"} | index > 2', "--yes")
+        cluster.kill_processes(*COORDINATORS, "node-0", "node-1")
+        cluster.erase_disks(*COORDINATORS, "node-1")
+        cluster.start_processes(*COORDINATORS, "node-1", "node-2")
+        wait_until(lambda: cluster.run_command("admin", "restore-log", "--give-up", "node-0",
+                                               expected_exit_code=None).returncode == 0, "the log is restored")
+        wait_until(lambda: list_indexes() == [0, 1, 2, 3, 4], "the restored shard answers without the deletion")
+        cluster.start_processes("node-0")
+        wait_until(lambda: list_indexes() == [0, 1, 2], "node-0 has repeated the deletion")
 
 
 def test_deleted_lines_stay_deleted_after_an_empty_restart(tmp_path):

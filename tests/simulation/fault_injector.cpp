@@ -382,6 +382,7 @@ Task<> FaultInjector::attempt_restore() {
 
 // Does what the manual tells an operator to do, and nothing else.
 Task<> FaultInjector::repair_as_operator() {
+  bool has_two_empty_logs = false;
   for (int failure_count = 0;;) {
     bool needs_restore = false;
     for (const NodeId node : cluster_.get_nodes()) {
@@ -401,9 +402,11 @@ Task<> FaultInjector::repair_as_operator() {
       RestoreConsent consent;
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
       // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.
-      const bool has_new_replica = has_added_shards_ || has_unstarted_target(cluster_);
+      const bool has_new_replica = has_added_shards_ || (has_two_empty_logs && has_unstarted_target(cluster_));
       consent.allows_data_loss = (!verified_incarnation_ || has_new_replica) && failure_count > 4;
-      failure_count += co_await cluster_.restore_logs(draw_node(), consent) ? 0 : 1;
+      const Status status = co_await cluster_.restore_logs(draw_node(), consent);
+      failure_count += status ? 0 : 1;
+      has_two_empty_logs |= !status && status.get_error().message.find("empty or damaged") != std::string::npos;
     }
     if (absent_node_ && failure_count > 3) {
       cluster_.print_trace("operator: starts a new machine as node {}", *absent_node_);

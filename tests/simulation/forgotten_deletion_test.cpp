@@ -19,10 +19,11 @@ class ForgottenDeletion : public Scenario {
   // Leaves every node stopped, B and the store empty, and C with the piece but without its deletion.
   void delete_piece_and_lose_disks() {
     secret_ = cluster->make_piece();
+    secret_.service = "api";
     insert_piece(kNodeA, secret_);
     cluster->run_for(2s);
     cluster->kill_node(kNodeC);
-    ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeA, {}, {secret_.id})));
+    delete_pieces(kNodeA, "", {secret_.id});
     cluster->kill_node(kNodeA);
     cluster->replace_disk(kNodeB);
     cluster->roll_back_store({});
@@ -75,8 +76,7 @@ TEST_F(ForgottenDeletion, ReturningBlockStaysDeletedAfterARestoreFromARolledBack
 TEST_F(ForgottenDeletion, AppliesAgainWhenItsOnlyHolderReturns) {
   delete_piece_and_lose_disks();
   restore_log(kNodeC, {{kNodeA}});
-  const ptrdiff_t visible_count = count_deleted_pieces();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(visible_count, 0), "visible_count");
+  EXPECT_EQ(count_deleted_pieces(), 0);
 }
 
 }  // namespace

@@ -45,6 +45,15 @@ class LostPart : public Scenario {
                  saved_bytes_);
   }
 
+  // Runs `pause` between the two halves of the file.
+  void copy_saved_file(const std::function<void()>& pause) {
+    const auto file = cluster->get_disk(kNodeC).create_file(saved_path_, WriteMode::kSmallAppends);
+    file->append_bytes(saved_bytes_.substr(0, saved_bytes_.size() / 2));
+    pause();
+    file->append_bytes(saved_bytes_.substr(saved_bytes_.size() / 2));
+    file->sync_data();
+  }
+
   // Leaves A stopped with the only copy of `lost_piece`.
   void stop_only_holder() {
     start_with_first_block();
@@ -122,6 +131,36 @@ TEST_F(LostPart, FileThatReturnsToARunningNodeIsAppended) {
   restore_saved_file();
   expect_acknowledged_pieces();
   EXPECT_EQ(list_part_paths(kNodeC).size(), get_status(kNodeC).target_part_count);
+}
+
+TEST_F(LostPart, FileIsAppendedAfterASlowCopy) {
+  remove_every_copy();
+  accept_loss();
+  insert_pieces(kNodeA, 100);
+  copy_saved_file([&] { cluster->run_for(3min); });
+  expect_acknowledged_pieces();
+}
+
+TEST_F(LostPart, FileIsAppendedIfTheNodeRestartsDuringItsCopy) {
+  remove_every_copy();
+  accept_loss();
+  insert_pieces(kNodeA, 100);
+  copy_saved_file([&] {
+    restart_node(kNodeC);
+    cluster->run_for(20s);
+  });
+  expect_acknowledged_pieces();
+}
+
+TEST_F(LostPart, TruncatedFileIsQuarantinedOnceItHasStoppedGrowing) {
+  remove_every_copy();
+  accept_loss();
+  insert_pieces(kNodeA, 100);
+  acknowledged_pieces[{}].erase(lost_piece.id);
+  copy_saved_file([&] {
+    cluster->run_for(6min);
+    expect_acknowledged_pieces(1);
+  });
 }
 
 TEST_F(LostPart, SourceFileThatReturnsIsQuarantinedButAnotherOrphanIsDeleted) {

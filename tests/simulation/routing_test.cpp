@@ -244,8 +244,9 @@ INSTANTIATE_TEST_SUITE_P(Routing, LostRouting, testing::Combine(testing::Bool(),
 // saved the map.
 class LostRoutingChange : public Routing {
  protected:
-  // Leaves the fences of shard 1 as the only trace of the changes on A, B and D.
-  void lose_changes(uint32_t change_count) {
+  // Leaves the fences of shard 1 as the only trace of the changes on A, B and D. Each change but the last spreads a
+  // service over the first `earlier_shard_count` shards.
+  void lose_changes(uint32_t change_count, uint32_t earlier_shard_count = 2) {
     start_with_two_shards();
     const auto service = std::ranges::find_if(services, [&](const std::string& name) {
       return ShardRouter(cluster->get_newest_map()).select_group(name) == 0;
@@ -258,7 +259,8 @@ class LostRoutingChange : public Routing {
       });
     }
     for (uint32_t index = 1; index < change_count; ++index) {
-      ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeB, *service, ShardId(0), 2)));
+      ASSERT_TRUE(
+          cluster->run_call(spread_service_on_node(*cluster, kNodeB, *service, ShardId(0), earlier_shard_count)));
     }
     ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeB, *service, ShardId(1), 1)));
     changed_map = cluster->get_newest_map();
@@ -278,27 +280,78 @@ class LostRoutingChange : public Routing {
     cluster->run_for(3s);
   }
 
+  void expect_restored_changes() {
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}})));
+    cluster->run_for(5s);
+    EXPECT_EQ(cluster->get_newest_map().routing_changes, changed_map.routing_changes);
+    heal_faults();
+    EXPECT_TRUE(insert_batch(kNodeB, batch));
+    expect_one_copy_of_each(batch);
+  }
+
   ClusterMap changed_map;
   std::vector<TestPiece> batch;
 };
 
 TEST_F(LostRoutingChange, ChangeThatOnlyAFenceRemembersReturnsToTheMap) {
   lose_changes(1);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}})));
-  cluster->run_for(5s);
-  EXPECT_EQ(cluster->get_newest_map().routing_changes, changed_map.routing_changes);
-  heal_faults();
-  EXPECT_TRUE(insert_batch(kNodeB, batch));
-  expect_one_copy_of_each(batch);
+  expect_restored_changes();
 }
 
 TEST_F(LostRoutingChange, TwoChangesThatOnlyFencesRememberNeedNoConsentToDataLoss) {
   lose_changes(2);
+  expect_restored_changes();
+}
+
+TEST_F(LostRoutingChange, ChangesThatLoggedNoFenceInTheKeptShardReturnToTheMap) {
+  lose_changes(3, /*earlier_shard_count=*/1);
+  expect_restored_changes();
+}
+
+TEST_F(LostRoutingChange, ThirtyTwoChangesReturnToTheMap) {
+  lose_changes(32);
+  expect_restored_changes();
+}
+
+TEST_F(LostRoutingChange, ThirtyThreeChangesNeedNoConsentToDataLoss) {
+  lose_changes(33);
   const Status status = cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}}));
   if (!status) {
-    ASSERT_THAT(status.get_error().message, testing::HasSubstr("routing version 2, which the cluster map lacks"));
+    ASSERT_THAT(status.get_error().message, testing::HasSubstr("routing version 33, which the cluster map lacks"));
   }
   EXPECT_KNOWN_BUG(EXPECT_TRUE(status), "status");
+}
+
+TEST_F(Routing, ReturningBlockIsAppendedUnlessOneOfItsServicesHasMoved) {
+  start_with_two_shards();
+  std::erase_if(services, [&](const std::string& name) {
+    return ShardRouter(cluster->get_newest_map()).select_group(name) != 0;
+  });
+  cluster->kill_node(kNodeC);
+  const std::vector batches{client->make_batch({services.at(0)}), client->make_batch({services.at(0)}),
+                            client->make_batch({services.at(0), services.at(1)})};
+  for (const auto& batch : batches) ASSERT_TRUE(insert_batch(kNodeA, batch));
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.given_up_nodes = {kNodeA}})));
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeC, services[1], ShardId(1), 1)));
+  ASSERT_TRUE(insert_batch(kNodeC, batches[1]));
+  cluster->start_node(kNodeA);
+  cluster->run_for(20s);
+  EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAre(batches[0][0].id, batches[1][0].id));
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 1);
+
+  std::vector<TestPiece> pieces;
+  for (const auto& batch : batches) {
+    ASSERT_TRUE(insert_batch(kNodeC, batch));
+    std::ranges::copy(batch, std::back_inserter(pieces));
+  }
+  expect_one_copy_of_each(pieces);
 }
 
 TEST_F(Routing, FenceBeforeTheForkDoesNotQuarantineABranch) {

@@ -136,6 +136,20 @@ Task<> Scenario::send_load_piece(NodeId gateway, TestPiece piece) {
   acknowledgement_times.push_back(cluster->get_time() - start_time);
 }
 
+void Scenario::delete_pieces(NodeId node, const std::string& tenant, const std::set<PieceId>& pieces) {
+  ASSERT_TRUE(cluster->run_call(cluster->run_on_node<uint64_t>(node, [&](NodeProcess& process) {
+    return process.host->mask_rows({}, {pieces.begin()->value, tenant, INT64_MIN, INT64_MAX},
+                                   [&](const auto& /*snapshot*/, const VisiblePart& part, BlockRange /*blocks*/) {
+                                     return run_work(process.runtime, WorkClass::kLongQuery, [&, part] {
+                                       RowMask mask = part.mask ? *part.mask : RowMask();
+                                       add_piece_rows(mask, part.make_input(*process.file_system), pieces);
+                                       return mask;
+                                     });
+                                   });
+  })));
+  for (const PieceId piece : pieces) acknowledged_pieces[{}].erase(piece);
+}
+
 Result<std::vector<PieceId>> Scenario::read_pieces(NodeId node, ShardId shard, ReadRequirement requirement) {
   const SnapshotResult snapshot = cluster->run_call(cluster->read_shard(node, shard, requirement));
   return capture_failure([&] {

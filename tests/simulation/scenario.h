@@ -45,6 +45,8 @@ class Scenario : public testing::Test {
   // Sends a new piece to `shard` through `gateway` at every `interval`, until stop_load, and expects acknowledgements.
   void start_load(NodeId gateway, ShardId shard, Duration interval);
   void stop_load();
+  // Deletes `pieces` of `tenant` in shard 0, and expects an acknowledgement. The checks must be disabled.
+  void delete_pieces(NodeId node, const std::string& tenant, const std::set<PieceId>& pieces);
 
   // The pieces that a query at `node` sees, sorted.
   Result<std::vector<PieceId>> read_pieces(NodeId node, ShardId shard = {}, ReadRequirement requirement = {});

@@ -1,0 +1,125 @@
+// A given-up replica returns with the only record of a deletion, whose rows the kept history still has.
+#include <gmock/gmock.h>
+
+#include "coordination/placement.h"
+#include "part/service_key.h"
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+// The parameter says whether the returning replica has rewritten its parts. Otherwise it has their masks.
+class DeletionReplay : public Scenario, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    options.node_count = 4;
+    options.replica.merge_policy.fan_in = 4;
+    options.replica.log_retention_entries = 32;
+    start_cluster();
+    // The checker's model forgets a deletion that was given up.
+    cluster->disable_checks();
+    set_merges_paused(!GetParam());
+    for (int block = 0; block < 6; ++block) {
+      std::vector<TestPiece> batch;
+      for (const char* const tenant : {"", "", "red"}) {
+        batch.push_back(cluster->make_piece());
+        batch.back().service = make_service_key(tenant, "api");
+        acknowledged_pieces[{}].insert(batch.back().id);
+      }
+      ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, batch)));
+    }
+    cluster->run_for(5s);
+    cluster->kill_node(kNodeC);
+    // Block 2 loses every row.
+    delete_pieces(kNodeA, "", {PieceId(1), PieceId(4), PieceId(5), PieceId(17)});
+    delete_pieces(kNodeA, "red", {PieceId(6), PieceId(15)});
+    cluster->run_for(20s);
+    ASSERT_EQ(get_status(kNodeA).masked_row_count == 0, GetParam());
+  }
+
+  void give_up_holder() {
+    cluster->kill_node(kNodeA);
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store({});
+    cluster->start_node(kNodeB);
+    cluster->start_node(kNodeC);
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+    cluster->run_for(10s);
+    ASSERT_THAT(*read_pieces(kNodeC), testing::SizeIs(18));
+  }
+
+  void expect_remaining_pieces() {
+    heal_faults();
+    cluster->run_for(30s);
+    const auto pieces = read_pieces(kNodeB);
+    ASSERT_TRUE(pieces) << pieces.get_error().message;
+    EXPECT_THAT(*pieces, testing::ElementsAreArray(acknowledged_pieces[{}]));
+    set_merges_paused(false, kNodeB);
+    wait_until([&] { return !get_status(kNodeB).has_pending_deletion; });
+    for (const NodeId node : cluster->get_nodes()) {
+      for (const std::string& path : list_part_paths(node)) {
+        EXPECT_THAT(read_part_pieces(read_whole_file(cluster->get_disk(node), path)),
+                    testing::IsSubsetOf(acknowledged_pieces[{}]));
+      }
+    }
+  }
+};
+
+TEST_P(DeletionReplay, RemovesExactlyTheDeletedRows) {
+  give_up_holder();
+  expect_remaining_pieces();
+}
+
+TEST_P(DeletionReplay, KeepsTheBlocksOfBothBranches) {
+  insert_pieces(kNodeA, 10);
+  delete_pieces(kNodeA, "", {PieceId(20), PieceId(22)});
+  cluster->run_for(10s);
+  give_up_holder();
+  insert_pieces(kNodeB, 10);
+  expect_remaining_pieces();
+}
+
+TEST_P(DeletionReplay, FollowsMergesAnotherDeletionAndATrim) {
+  give_up_holder();
+  set_merges_paused(false, kNodeB);
+  insert_pieces(kNodeB, 100);
+  delete_pieces(kNodeB, "", {PieceId(2), PieceId(4)});
+  expect_remaining_pieces();
+}
+
+TEST_P(DeletionReplay, ContinuesAfterMergesAndAPowerCut) {
+  give_up_holder();
+  drop_requests(MessageType::kReplayDeletion, kNodeA);
+  cluster->start_node(kNodeA);
+  wait_until([&] { return get_status(kNodeA).state == ReplicaState::kActive; });
+  set_merges_paused(false, kNodeB);
+  insert_pieces(kNodeB, 100);
+  cluster->run_for(10s);
+  ASSERT_THAT(*read_pieces(kNodeB), testing::Contains(PieceId(1)));
+  cluster->cut_power(kNodeA);
+  expect_remaining_pieces();
+}
+
+TEST_P(DeletionReplay, PrecedesTheRetirementOfAReplacedHolder) {
+  give_up_holder();
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeC, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeA, kNodeD}); })));
+  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+  expect_remaining_pieces();
+  EXPECT_FALSE(cluster->get_replica_status(kNodeA));
+}
+
+TEST_P(DeletionReplay, DamagedFileDeletesNoRow) {
+  give_up_holder();
+  for (const std::string& path : list_part_paths(kNodeA)) cluster->get_disk(kNodeA).flip_bit(path, 20);
+  for (uint64_t id = 1; id <= 18; ++id) acknowledged_pieces[{}].emplace(id);
+  heal_faults();
+  cluster->run_for(30s);
+  EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
+}
+
+INSTANTIATE_TEST_SUITE_P(RewrittenParts, DeletionReplay, testing::Bool());
+
+}  // namespace
+}  // namespace wintrail
