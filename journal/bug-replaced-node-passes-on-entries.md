@@ -7,7 +7,7 @@
 **Cause.** A replaced node follows the log until it deletes its replica. Its requests carried its newest entries, and the rolled-back replicas applied them.
 They fetch parts only from nodes that the log or the map names, so it did not help that the node often had the part.
 
-**Fix.** A node outside the logged replica set puts no entry into its requests. Its log becomes a fork with the shard's next entry, and it then appends or
+**Fix.** A node outside the logged replica set puts no entry into its requests. A log that is ahead of the store and of every replica counts as a fork, so it then appends or
 quarantines the blocks that it holds. It still answers with its entries, so replicas that were rolled back to before the move learn of the loss, as before.
 
 **Rejected.** Fetching from every node does not help if the node has the entry but not the part.

@@ -16,7 +16,7 @@ If the disk is full and nobody can compare them, they count as common too.
 **Cost.** None within the fault model.
 
 **Still open.** A shard that `restore-log` has rewritten keeps the strict rule. Equal epochs and `EpochStart` records prove nothing there, because
-two give-ups can write the same ones. `DeletedPrefixWithoutBatchKeysIsNotQuarantinedInARestoredShard` is expected to fail.
+two give-ups can write the same ones. The four tests whose names end in `InARestoredShard` are expected to fail.
 
 **Tests.** `DeletedPrefixWithoutBatchKeysIsNotQuarantined`, `PrefixThatExpiredUnderAShorterRetentionIsNotQuarantined`,
 `RebuildOnAFullDiskDoesNotWaitForPeersOfAnEarlierRelease` and `EarlierReleaseFindsNoAbandonedPartInTheLogOfAPrefix` in `tests/simulation/trimmed_log_test.cpp`.

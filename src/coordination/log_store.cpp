@@ -164,7 +164,8 @@ void LogStore::add_creation(Transaction& transaction, const ClusterMap& map, Sto
 }
 
 void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
-  add_log_reset(transaction, map, Epoch(1), /*skips_positions=*/false);
+  // A given-up machine may have the log of a former shard with this number, which must not pass for the new one.
+  add_log_reset(transaction, map, map.restore_count > 0 ? map.epoch : Epoch(1), /*skips_positions=*/false);
   transaction.puts.push_back({make_key("evidence"), encode_value(StoreEvidence{.incarnation = incarnation})});
 }
 
@@ -180,7 +181,7 @@ void LogStore::add_log_reset(Transaction& transaction, const ClusterMap& map, Ep
   const Position first_position = select_first_position(map, shard_);
   epoch = std::max(epoch, Epoch((first_position.value / kPositionsPerEpoch) + 1));
   StoreHead head = add_genesis(transaction, map, epoch);
-  if (skips_positions || first_position > Position(0)) {
+  if (skips_positions || first_position > Position(0) || (map.restore_count > 0 && epoch > Epoch(1))) {
     const Position position(((epoch.value - 1) * kPositionsPerEpoch) + (first_position.value % kPositionsPerEpoch));
     // The cluster's id marks a log that has never had another entry; see is_initial_log.
     const EncodedEntry entry =

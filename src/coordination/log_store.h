@@ -112,7 +112,7 @@ class LogStore {
 
  private:
   void add_empty_log(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const;
-  // The new log begins with a StartEpoch if `skips_positions`, or if the cluster may have been restored from a backup.
+  // The new log begins with a StartEpoch if `skips_positions`, or after a restore-log or the restore of a backup.
   void add_log_reset(Transaction& transaction, const ClusterMap& map, Epoch epoch, bool skips_positions) const;
   // Returns the head of the empty log.
   StoreHead add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const;

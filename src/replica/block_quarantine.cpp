@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include <algorithm>
 
 #include "part/reader.h"
@@ -35,8 +37,11 @@ void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(
   }
 }
 
-bool is_quarantined_block_of_shard(std::string_view file_name, ShardId shard) {
-  return file_name.substr(file_name.find('-', 1) + 1).starts_with(fmt::format("{}-", shard));
+std::optional<ShardId> parse_quarantined_shard(std::string_view file_name) {
+  const std::string_view text = file_name.substr(file_name.find('-', 1) + 1);
+  ShardId shard;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), shard.value);
+  return error == std::errc() && end != text.end() && *end == '-' ? std::optional(shard) : std::nullopt;
 }
 
 Status check_empty_quarantine(FileSystem& file_system, const std::string& data_directory) {

@@ -17,7 +17,7 @@ namespace wintrail {
 void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(uint64_t, const Row&)>& visit,
                      const RowMask& mask = {});
 
-bool is_quarantined_block_of_shard(std::string_view file_name, ShardId shard);
+std::optional<ShardId> parse_quarantined_shard(std::string_view file_name);
 
 // Fails if the node's data directory may hold a quarantined block. It blocks.
 Status check_empty_quarantine(FileSystem& file_system, const std::string& data_directory);

@@ -76,6 +76,13 @@ bool has_all_batches(const ShardState& state, const AppendBlockRequest& request,
          find_block_version(state.routing.fences, std::ranges::max(blocks)) <= request.fence_version;
 }
 
+// True if a part whose loss was accepted has been neither replaced nor fetched, so that its batch keys are unknown.
+bool awaits_replacement(const ShardCore& core) {
+  return std::ranges::any_of(core.parts.get_missing_parts(), [&](const auto& missing) {
+    return is_loss_accepted(core.log.get_state(), missing.second.part.blocks);
+  });
+}
+
 bool has_row(const SharedBytes& rows) {
   bool is_found = false;
   visit_batch_rows_while(rows, [&](const Row& /*row*/) {
@@ -336,8 +343,10 @@ Task<Result<RoutingVersion>> BranchRecovery::select_fence_version(SharedBytes ro
 }
 
 Task<Result<bool>> BranchRecovery::send_block(AppendBlockRequest request) {
-  Result<bool> is_stored = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no replica", core_.shard);
   const ReplicaSet replicas = core_.context.get_placement(core_.shard).replicas;
+  // A give-up has removed the shard from the map.
+  if (replicas.empty()) co_return false;
+  Result<bool> is_stored = Error{};
   for (const NodeId node : replicas) {
     if (!is_stored) is_stored = co_await call_node(core_.context.network, node, request, {.timeout = kAppendTimeout});
   }
@@ -397,6 +406,7 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
     if (status) status = co_await deduplicator_.complete_index();
     if (!status) co_return status.get_error();
     if (has_expired(request.insert_time_ns)) co_return true;
+    if (awaits_replacement(core_)) break;
 
     std::vector<BlockNumber> blocks;
     for (const BatchKey& key : request.keys) {

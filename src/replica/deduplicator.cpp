@@ -92,6 +92,12 @@ BlockNumber Deduplicator::get_first_indexed_block() const {
   return std::max(core_.log.get_state().blocks.first, times.empty() ? index_->last_block + 1 : times.front().first);
 }
 
+bool Deduplicator::covers_blocks_after(BlockNumber block) const {
+  // The replacement of a lost part has no key to index.
+  while (const LoggedPart* const lost = find_lost_part(core_.log.get_state(), block + 1)) block = lost->blocks.last;
+  return get_first_indexed_block() <= block + 1;
+}
+
 void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys) {
   if (is_loading_ || !index_ || index_->generation != core_.log.get_generation() || index_->last_block + 1 != block) {
     return;

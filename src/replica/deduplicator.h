@@ -28,7 +28,7 @@ class Deduplicator {
   void prefetch_key(const BatchKey& key) const { index_->keys.prefetch_key(key); }
   BlockNumber get_first_indexed_block() const;
   KeyFilter build_filter(size_t max_key_count) const { return index_->keys.build_filter(max_key_count); }
-  bool covers_blocks_after(BlockNumber block) const { return get_first_indexed_block() <= block + 1; }
+  bool covers_blocks_after(BlockNumber block) const;
   // Avoids reading back the keys of a block that this replica has just appended.
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
   // Frees the index; the next complete_index builds it again.

@@ -118,6 +118,8 @@ Task<> DeletionReplay::replay_deletions() {
 
 Task<Status> DeletionReplay::replay_part(AbandonedDeletions abandoned) {
   NodeContext& context = core_.context;
+  // A give-up has removed the shard from the map.
+  if (context.get_placement(core_.shard).replicas.empty()) co_return Ok{};
   const uint64_t generation = core_.log.get_generation();
   VisiblePart held{abandoned.parts.back(), core_.parts.find_file(abandoned.parts.back().id)};
   if (!held.file || (held.part.mask && !core_.parts.find_file(held.part.mask->file_id)))

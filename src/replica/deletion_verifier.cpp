@@ -1,8 +1,10 @@
 #include "replica/deletion_verifier.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "replica/given_up_shard.h"
 #include "shard_state/deletion_fold.h"
 
 namespace wintrail {
@@ -21,19 +23,22 @@ std::vector<DirectoryEntry> list_durable_entries(FileSystem& file_system, const 
 }  // namespace
 
 Task<Status> verify_node_files(NodeContext& context, ShardId shard, bool has_replica) {
-  return run_work(context.runtime, WorkClass::kTransfer,
-                  [&file_system = context.file_system, shards_path = context.shards_directory,
-                   quarantine_path = context.quarantine.get_path(), shard, has_replica] {
-                    for (const DirectoryEntry& entry : list_durable_entries(file_system, shards_path)) {
-                      if (!has_replica && entry.name == fmt::to_string(shard.value))
-                        throw_failure(ErrorCode::kConflict, "it still has the directory of a former replica");
-                    }
-                    // Without the filter, nobody can tell whether such a block holds a deleted line.
-                    for (const DirectoryEntry& entry : list_durable_entries(file_system, quarantine_path)) {
-                      if (is_quarantined_block_of_shard(entry.name, shard))
-                        throw_failure(ErrorCode::kConflict, "export and remove {}/{}", quarantine_path, entry.name);
-                    }
-                  });
+  return run_work(
+      context.runtime, WorkClass::kTransfer,
+      [&file_system = context.file_system, shards_path = context.shards_directory,
+       quarantine_path = context.quarantine.get_path(), map = context.directory.get_map(), shard, has_replica] {
+        for (const DirectoryEntry& entry : list_durable_entries(file_system, shards_path)) {
+          if (ShardId other; absl::SimpleAtoi(entry.name, &other.value) &&
+                             (other == shard ? !has_replica : may_be_given_up(*map, other)))
+            throw_failure(ErrorCode::kConflict, "it still has the directory of a former replica");
+        }
+        // Without the filter, nobody can tell whether such a block holds a deleted line.
+        for (const DirectoryEntry& entry : list_durable_entries(file_system, quarantine_path)) {
+          if (const auto other = parse_quarantined_shard(entry.name);
+              other && (*other == shard || may_be_given_up(*map, *other)))
+            throw_failure(ErrorCode::kConflict, "export and remove {}/{}", quarantine_path, entry.name);
+        }
+      });
 }
 
 void DeletionVerifier::start_if_due() {

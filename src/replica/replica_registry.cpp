@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "replica/given_up_shard.h"
 #include "replica/retirement_record.h"
 
 namespace wintrail {
@@ -76,10 +77,11 @@ Task<> ReplicaRegistry::open_leftover_replicas() {
     co_await context_->tick.wait_for_notification(kNoDeadline);
     entries = co_await run_work(context_->runtime, WorkClass::kDisk, list_directory);
   }
+  const ClusterMap& map = *context_->directory.get_map();
   for (const DirectoryEntry& entry : *entries) {
     ShardId shard;
-    if (absl::SimpleAtoi(entry.name, &shard.value) && shard.value < context_->directory.get_map()->shards.size() &&
-        !replicas_.contains(shard)) {
+    if (absl::SimpleAtoi(entry.name, &shard.value) &&
+        (shard.value < map.shards.size() || may_be_given_up(map, shard)) && !replicas_.contains(shard)) {
       replicas_.emplace(shard, std::make_shared<Replica>(context_, shard));
     }
   }
@@ -117,7 +119,11 @@ Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId sha
     unfenced_count += !status->needs_restore && status->epoch < log.get_fenced_epoch() ? 1 : 0;
     // This succeeds only if the peer's head lies on this chain.
     const auto reply = co_await core.follower.sync_with_peer(node);
-    fork_count += !reply && reply.get_error().code == ErrorCode::kLogDiverged ? 1 : 0;
+    // On an idle shard, entries that the replicas and the store have lost would never become a fork.
+    const bool has_lost_entries = reply && reply->is_current && reply->head.position < own_position &&
+                                  !status->needs_restore &&
+                                  core.follower.get_store_relation() == StoreRelation::kDiverged;
+    fork_count += has_lost_entries || (!reply && reply.get_error().code == ErrorCode::kLogDiverged) ? 1 : 0;
     if (reply && reply->epoch == history.first && status->epoch == history.first &&
         std::min(status->position, reply->durable_position) >= own_position) {
       durable_positions.push_back(reply->durable_position);
@@ -152,8 +158,11 @@ Task<> ReplicaRegistry::remove_retired_replicas() {
     co_await context_->tick.wait_for_notification(kNoDeadline);
     for (const ShardId shard : list_shards()) {
       if (context_->is_placed_here(shard)) continue;
-      const std::optional<EpochPosition> replacement = co_await find_replacement(shard);
-      if (!replacement || !co_await prepare_removal(shard, *replacement) || !is_replaceable(shard)) {
+      bool is_obsolete =
+          replicas_.at(shard)->check_open() && co_await quarantine_given_up_shard(replicas_.at(shard)->get_core());
+      if (const std::optional<EpochPosition> replacement = co_await find_replacement(shard))
+        is_obsolete = static_cast<bool>(co_await prepare_removal(shard, *replacement));
+      if (!is_obsolete || !is_replaceable(shard)) {
         co_await sleep_for(context_->runtime, kRetirementCheckInterval);
         continue;
       }

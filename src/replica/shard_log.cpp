@@ -170,6 +170,13 @@ void ShardLog::abandon_part(const LoggedPart& part, const BranchPoint& point, ui
   request_rewrite();
 }
 
+void ShardLog::abandon_held_parts() {
+  if (std::exchange(abandoned_generation_, generation_) == generation_) return;
+  for (const VisiblePart& held : observer_->find_cover(get_state().blocks))
+    abandon_part(held.part, {BlockNumber(0), get_state().routing.fences},
+                 count_deleted_rows(get_state(), held.part.blocks));
+}
+
 void ShardLog::abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost) {
   abandon_part(copy, make_loss_point(get_state(), lost.blocks), lost.get_deleted_row_count());
 }

@@ -101,6 +101,8 @@ class ShardLog {
   // deletions that `chain` lacks become abandoned deletions.
   void replace_chain(LogChain chain, const std::optional<BranchPoint>& point);
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
+  // For a shard that no longer exists. Only the first call on a chain has an effect.
+  void abandon_held_parts();
   // Makes `copy`, whose file has rows of the part `lost`, an abandoned part.
   void abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost);
   // The blocks of the first abandoned part have been handled up to `last_block`.
@@ -157,6 +159,8 @@ class ShardLog {
   LogChain chain_;
   Epoch fenced_epoch_;
   uint64_t generation_ = 0;
+  // Of the last call of abandon_held_parts.
+  std::optional<uint64_t> abandoned_generation_;
   ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
   LogProvenance provenance_;
   std::deque<AbandonedPart> abandoned_parts_;

@@ -291,8 +291,10 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
   // The entries that have arrived from peers meanwhile may have been confirmed, so the log must never move back. That
   // does not apply to another genesis, or to the fork of a replica that has been replaced.
   const bool is_replaceable = log_.is_empty() || !context_.is_placed_here(log_.get_shard());
-  const bool is_known = log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position &&
-                        !(is_replaceable && log_.get_chain().relate_point(head) == ChainRelation::kForked);
+  const bool is_forked =
+      log_.get_chain().relate_point(head) == ChainRelation::kForked || slice->head->point.position < own_head.position;
+  const bool is_known =
+      log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position && !(is_replaceable && is_forked);
   if (!is_known && log_.get_state().head != own_head) {
     co_return make_error(ErrorCode::kConflict, "the log of shard {} moved during a comparison", log_.get_shard());
   }

@@ -273,6 +273,8 @@ std::vector<RestorePlan::Branch> RestorePlan::list_branches() const {
     const auto fork_point = chain.find_shared_point(kept);
     Branch& branch = branches.emplace_back(fork_point.value_or(ChainPoint{}));
     if (!fork_point || chain.get_state().routing.fences != kept.get_state().routing.fences) continue;
+    // Equal fences after the fork may stand for different changes.
+    if (find_fence_version(chain, fork_point->position) != chain.get_state().routing.get_fence_version()) continue;
     auto kept_parts = list_inserted_parts(kept, *fork_point);
     auto parts = list_inserted_parts(chain, *fork_point);
     if (kept_parts && parts) std::tie(branch.kept_parts, branch.parts) = std::pair(*kept_parts, *parts);

@@ -1,6 +1,7 @@
 // No running replica has a part, and the operator accepts its loss. The checker's model has no such loss.
 #include <gmock/gmock.h>
 
+#include "replica/log_messages.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -215,6 +216,29 @@ TEST_F(LostPart, HolderThatReturnsAppendsIt) {
   expect_acknowledged_pieces();
 }
 
+TEST_F(LostPart, AdjacentPartsAtTheStartOfTheShardAreAppended) {
+  options.replica.merge_policy.fan_in = 4;
+  start_with_first_block();
+  drop_requests(MessageType::kStagePart, kNodeC);
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  insert_pieces(kNodeA, 6);
+  cluster->run_for(10s);
+  ASSERT_EQ(find_part_path(kNodeA, 1), find_part_path(kNodeA, 4));
+  insert_pieces(kNodeA, 2);
+  cluster->run_for(5s);
+  ASSERT_GT(get_status(kNodeC).pending_part_count, 1);
+  // The new process has not indexed the keys of the lost parts.
+  cluster->kill_node(kNodeC);
+  cluster->replace_disk(kNodeB);
+  heal_faults();
+  cluster->kill_node(kNodeA);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+  cluster->run_for(10s);
+  cluster->start_node(kNodeA);
+  expect_acknowledged_pieces();
+}
+
 TEST_F(LostPart, HolderThatRestartsBeforeItsRecoveryAppendsIt) {
   options.replica.merge_policy.fan_in = 2;
   stop_only_holder();
@@ -240,6 +264,34 @@ TEST_F(LostPart, HolderOfAMergedPartThatReturnsAfterATrimAppendsItsOtherBlocks) 
   cluster->start_node(kNodeA);
   expect_acknowledged_pieces();
   EXPECT_EQ(get_statistics(kNodeA).rebuild_count, 1);
+}
+
+TEST_F(LostPart, HolderOfAnEarlierReleaseKeepsItsCopyAfterATrim) {
+  options.replica.log_retention_entries = 8;
+  stop_only_holder();
+  accept_loss();
+  insert_pieces(kNodeB, 100);
+  cluster->run_for(5s);
+  // An earlier release decodes the checkpoint without this field.
+  auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
+      kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
+  ASSERT_THAT(std::exchange(checkpoint->state.lost_parts, {}), testing::Not(testing::IsEmpty()));
+  for (const NodeId node : {kNodeB, kNodeC}) {
+    serve_requests<ReadCheckpointRequest>(*cluster->find_process(node)->network, [checkpoint](NodeId, auto) {
+      return [](Result<Checkpoint> reply) -> Task<Result<Checkpoint>> { co_return reply; }(checkpoint);
+    });
+  }
+  const auto has_copy = [&] {
+    return std::ranges::any_of(list_part_paths(kNodeA), [&](const std::string& path) {
+      return std::ranges::count(read_part_pieces(read_whole_file(cluster->get_disk(kNodeA), path)), lost_piece.id) > 0;
+    });
+  };
+  ASSERT_TRUE(has_copy());
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  insert_pieces(kNodeB, 100);
+  cluster->run_for(10s);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_copy()), "has_copy");
 }
 
 TEST_F(LostPart, RecoveredSourceIsNotQuarantinedAfterARestart) {

@@ -47,14 +47,12 @@ TEST_F(ReplacedFollower, DoesNotPassOnAnEntryWhosePartIsLost) {
   acknowledged_pieces[{}].erase(insert_piece_and_roll_back());
   const auto pieces = read_pieces(kNodeA);
   ASSERT_TRUE(pieces) << pieces.get_error().message;
-  insert_pieces(kNodeA, 1);
   wait_until([&] { return !cluster->get_replica_status(kNodeC); });
   EXPECT_THAT(*read_pieces(kNodeA), testing::ElementsAreArray(acknowledged_pieces[{}]));
 }
 
 TEST_F(ReplacedFollower, AppendsTheBlockOfWhichItHasTheOnlyCopy) {
   insert_piece_and_roll_back();
-  insert_pieces(kNodeA, 1);
   wait_until([&] { return !cluster->get_replica_status(kNodeC); });
   const auto pieces = read_pieces(kNodeA);
   ASSERT_TRUE(pieces) << pieces.get_error().message;

@@ -86,6 +86,81 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
     expect_every_piece_once();
   }
 
+  void restore_shard(size_t piece_count = 4) {
+    insert_pieces(kNodeA, piece_count);
+    cluster->roll_back_store({});
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));
+    expect_convergence();
+  }
+
+  void miss_expiry() {
+    cluster->disable_checks();
+    insert_pieces(kNodeA, 6);
+    cluster->run_for(5s);
+    cluster->kill_node(kNodeC);
+    insert_pieces(kNodeA, 60);
+    for (const Duration retention : {Duration(10s), Duration(24h)}) {
+      ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [retention](ClusterMap& map) {
+        map.retention = retention;
+        ++map.retention_version;
+      })));
+      cluster->run_for(1min);
+    }
+    acknowledged_pieces.clear();
+    start_returning_node(kNodeC);
+    expect_every_piece_once();
+  }
+
+  void stop_during_rebuild() {
+    insert_pieces(kNodeA, 6);
+    expect_convergence();
+    cluster->kill_node(kNodeC);
+    insert_pieces(kNodeA, 60);
+    drop_requests(MessageType::kCompareBlock, kNodeC);
+    drop_requests(MessageType::kFetchPart, kNodeC);
+    start_returning_node(kNodeC);
+    cluster->run_for(20s);
+    cluster->kill_node(kNodeC);
+  }
+
+  void return_with_full_disk() {
+    // The checker's model has no replica that deletes its old copy to make room.
+    cluster->disable_checks();
+    insert_pieces(kNodeA, 3, 300'000);
+    expect_convergence();
+    cluster->kill_node(kNodeC);
+    insert_pieces(kNodeA, 1, 300'000);
+    insert_pieces(kNodeA, 60);
+    cluster->run_for(10s);
+    ASSERT_EQ(find_part_path(kNodeA, 1), find_part_path(kNodeA, 4));
+    for (const NodeId node : {kNodeA, kNodeB}) {
+      serve_requests<CompareBlockRequest>(*cluster->find_process(node)->network,
+                                          [](NodeId, auto) -> Task<Result<BlockDigests>> {
+                                            co_return make_error(ErrorCode::kUnsupported, "unknown message type");
+                                          });
+    }
+    MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+    disk.set_capacity(cluster->get_disk(kNodeA).get_used_bytes() + (disk.get_used_bytes() / 2) +
+                      options.replica.reserved_disk_bytes);
+    start_returning_node(kNodeC);
+    cluster->run_for(10s);
+    insert_pieces(kNodeA, 100);
+  }
+
+  LogFileHeader read_header(NodeId node) {
+    return parse_log_file(read_whole_file(cluster->get_disk(node), get_shard_directory({}) + "/log")).header;
+  }
+
+  // The failure without writer sessions is a known issue.
+  static void expect_only_with_sessions(bool is_correct) {
+    if (GetParam()) {
+      EXPECT_TRUE(is_correct);
+    } else {
+      EXPECT_KNOWN_BUG(EXPECT_TRUE(is_correct), "is_correct");
+    }
+  }
+
  private:
   DiskImage old_disk_;
 };
@@ -172,11 +247,7 @@ TEST_P(TrimmedLog, DeletedPrefixWithoutBatchKeysIsNotQuarantined) {
 
 TEST_P(TrimmedLog, DeletedPrefixWithoutBatchKeysIsNotQuarantinedInARestoredShard) {
   start_cluster();
-  insert_pieces(kNodeA, 4);
-  cluster->roll_back_store({});
-  cluster->run_for(15s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));
-  expect_convergence();
+  restore_shard();
   miss_deletion_and_key_expiry();
   const uint64_t quarantined_count = get_statistics(kNodeC).quarantined_block_count;
   ASSERT_LE(quarantined_count, GetParam() ? 0 : 1);
@@ -186,37 +257,14 @@ TEST_P(TrimmedLog, DeletedPrefixWithoutBatchKeysIsNotQuarantinedInARestoredShard
 
 TEST_P(TrimmedLog, PrefixThatExpiredUnderAShorterRetentionIsNotQuarantined) {
   start_cluster();
-  cluster->disable_checks();
-  insert_pieces(kNodeA, 6);
-  cluster->run_for(5s);
-  cluster->kill_node(kNodeC);
-  insert_pieces(kNodeA, 60);
-  for (const Duration retention : {Duration(10s), Duration(24h)}) {
-    ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [retention](ClusterMap& map) {
-      map.retention = retention;
-      ++map.retention_version;
-    })));
-    cluster->run_for(1min);
-  }
-  acknowledged_pieces.clear();
-  start_returning_node(kNodeC);
-  expect_every_piece_once();
+  miss_expiry();
   EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
 }
 
 TEST_P(TrimmedLog, EarlierReleaseFindsNoAbandonedPartInTheLogOfAPrefix) {
   start_cluster();
-  insert_pieces(kNodeA, 6);
-  expect_convergence();
-  cluster->kill_node(kNodeC);
-  insert_pieces(kNodeA, 60);
-  drop_requests(MessageType::kCompareBlock, kNodeC);
-  drop_requests(MessageType::kFetchPart, kNodeC);
-  start_returning_node(kNodeC);
-  cluster->run_for(20s);
-  cluster->kill_node(kNodeC);
-  const LogFileHeader header =
-      parse_log_file(read_whole_file(cluster->get_disk(kNodeC), get_shard_directory({}) + "/log")).header;
+  stop_during_rebuild();
+  const LogFileHeader header = read_header(kNodeC);
   EXPECT_TRUE(header.abandoned_parts.empty());
   EXPECT_EQ(header.unproven_parts.empty(), GetParam());
   heal_faults();
@@ -244,29 +292,31 @@ TEST_P(TrimmedLog, RebuildOnAFullDiskGetsTheSpaceOfExpiredParts) {
 
 TEST_P(TrimmedLog, RebuildOnAFullDiskDoesNotWaitForPeersOfAnEarlierRelease) {
   start_cluster();
-  // The checker's model has no replica that deletes its old copy to make room.
-  cluster->disable_checks();
-  insert_pieces(kNodeA, 3, 300'000);
-  expect_convergence();
-  cluster->kill_node(kNodeC);
-  insert_pieces(kNodeA, 1, 300'000);
-  insert_pieces(kNodeA, 60);
-  cluster->run_for(10s);
-  ASSERT_EQ(find_part_path(kNodeA, 1), find_part_path(kNodeA, 4));
-  for (const NodeId node : {kNodeA, kNodeB}) {
-    serve_requests<CompareBlockRequest>(*cluster->find_process(node)->network,
-                                        [](NodeId, auto) -> Task<Result<BlockDigests>> {
-                                          co_return make_error(ErrorCode::kUnsupported, "unknown message type");
-                                        });
-  }
-  MemoryFileSystem& disk = cluster->get_disk(kNodeC);
-  disk.set_capacity(cluster->get_disk(kNodeA).get_used_bytes() + (disk.get_used_bytes() / 2) +
-                    options.replica.reserved_disk_bytes);
-  start_returning_node(kNodeC);
-  cluster->run_for(10s);
-  insert_pieces(kNodeA, 100);
+  return_with_full_disk();
   wait_until([&] { return get_status(kNodeC).state == ReplicaState::kActive; });
   expect_every_piece_once();
+}
+
+TEST_P(TrimmedLog, ExpiredPrefixIsNotQuarantinedInARestoredShard) {
+  start_cluster();
+  restore_shard();
+  miss_expiry();
+  expect_only_with_sessions(get_statistics(kNodeC).quarantined_block_count == 0);
+}
+
+TEST_P(TrimmedLog, EarlierReleaseFindsNoAbandonedPartInARestoredShard) {
+  start_cluster();
+  restore_shard();
+  stop_during_rebuild();
+  expect_only_with_sessions(read_header(kNodeC).abandoned_parts.empty());
+}
+
+TEST_P(TrimmedLog, RebuildOnAFullDiskDoesNotWaitInARestoredShard) {
+  start_cluster();
+  restore_shard(0);
+  return_with_full_disk();
+  cluster->run_for(kConvergenceTimeout);
+  expect_only_with_sessions(get_status(kNodeC).state == ReplicaState::kActive);
 }
 
 INSTANTIATE_TEST_SUITE_P(WriterSessions, TrimmedLog, testing::Bool());
