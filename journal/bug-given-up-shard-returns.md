@@ -3,7 +3,8 @@
 **Found by** an independent tester (a model) of the core.
 
 **How it showed.** A give-up lost an `add-shards`. The returning machine neither appended nor quarantined that shard's blocks, and a deletion completed beside them.
-A repeated `add-shards` failed, and the `restore-log` that status asked for brought back deleted lines and duplicates.
+A repeated `add-shards` failed, and the `restore-log` that status asked for brought back deleted lines and duplicates. If the machine returned after the new shard had been trimmed and had
+run a deletion, it took its blocks for a prefix and deleted them.
 
 **Cause.** Nothing handled a replica whose shard the map lacks. The new shard had the epoch and the genesis of the old one, so the old log passed for its continuation.
 

@@ -74,7 +74,8 @@ class ShardRestore {
       throw_failure(ErrorCode::kConflict, "another restore-log is running");
     }
     Checkpoint checkpoint =
-        plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2, consent_.allows_data_loss);
+        plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2, consent_.allows_data_loss,
+                             Duration(environment_.runtime.get_unix_time_ns()) / 1ms);
     if (const RoutingState& routing = checkpoint.state.routing;
         !list_restorable_changes(*environment_.directory.get_map(), routing).empty()) {
       const auto restore_routing = [&routing](ClusterMap& map) {

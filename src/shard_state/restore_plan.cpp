@@ -79,10 +79,10 @@ RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::mo
     const ShardState& state = chain.get_state();
     const auto agreed = find_agreed_point(chain.get_epoch());
     const bool is_contradicted = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
-    return std::tuple(chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
-                      state.routing.confirmed.fence_version, state.routing.confirmed.change_version, state.blocks.last,
-                      state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(),
-                      state.head.position);
+    return std::tuple(
+        contains_current_quorum(chain), chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
+        state.routing.confirmed.fence_version, state.routing.confirmed.change_version, state.blocks.last,
+        state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(), state.head.position);
   };
   const auto best = std::ranges::max_element(chains_, {}, rank_chain);
   if (best == chains_.end() || best->second.get_epoch() == Epoch(0)) {
@@ -168,11 +168,13 @@ std::vector<LoggedPart> RestorePlan::list_key_parts() const {
   return parts;
 }
 
-Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss) const {
+Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss,
+                                        uint64_t unix_time_ms) const {
   const LogChain& kept = get_kept_chain();
   Position last_valid_position = kept.get_state().head.position;
   const bool has_unknown_deletions = !check_log_count() || find_later_retirement();
-  if (!list_missing_nodes().empty() || has_unknown_deletions) {
+  const bool may_have_unseen_log = !list_missing_nodes().empty() || has_unknown_deletions;
+  if (may_have_unseen_log) {
     // An unseen log may hold another, acknowledged entry at any position that no two replicas are known to share.
     const auto agreed = find_agreed_point(kept.get_epoch());
     last_valid_position = agreed ? std::min(last_valid_position, agreed->position) : Position(0);
@@ -184,7 +186,9 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool 
   if (skips_positions) {
     // The offset within the epoch tells the restores of one backup apart.
     const std::vector<EpochStart>& starts = chain.get_state().epoch_starts;
-    const uint64_t offset = starts.empty() ? 0 : starts.back().position.value % kPositionsPerEpoch;
+    uint64_t offset = starts.empty() ? 0 : starts.back().position.value % kPositionsPerEpoch;
+    // An unseen log may have used this epoch too.
+    if (may_have_unseen_log) offset = (offset + unix_time_ms) % (kPositionsPerEpoch / 2);
     const Position position =
         std::max(Position(((epoch.value - 1) * kPositionsPerEpoch) + offset), chain.get_state().head.position + 1);
     append_if_valid(chain, {.type = EntryType::kStartEpoch,
@@ -236,6 +240,24 @@ std::optional<ChainPoint> RestorePlan::find_agreed_point(Epoch epoch) const {
     voters.emplace_back(&chain, current_position);
   }
   return agreed;
+}
+
+// Two current voters have every acknowledged entry between them. A longer log or a higher epoch that does not continue
+// theirs is from a history that was given up.
+bool RestorePlan::contains_current_quorum(const LogChain& chain) const {
+  const auto is_current_voter = [this](NodeId node, const ShardState& state) {
+    const LogReport& report = reports_.at(node);
+    return report.run_id != 0 && !report.provenance.last_current_position && contains_node(get_voters(state), node);
+  };
+  return std::ranges::any_of(chains_, [&](const auto& leading) {
+    const ShardState& state = leading.second.get_state();
+    return is_current_voter(leading.first, state) && chain.relate_point(state.head) == ChainRelation::kContained &&
+           std::ranges::any_of(chains_, [&](const auto& other) {
+             const ChainRelation relation = leading.second.relate_point(other.second.get_state().head);
+             return other.first != leading.first && is_current_voter(other.first, state) &&
+                    relation == ChainRelation::kContained;
+           });
+  });
 }
 
 // A log that ends before all that another retains is taken for its prefix: a branch that was never acknowledged is

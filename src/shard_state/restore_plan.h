@@ -78,7 +78,8 @@ class RestorePlan {
   std::vector<LoggedPart> list_key_parts() const;
   // The kept log, then a StartEpoch entry if `skips_positions`, then the blocks of other branches that can be appended
   // as they are. The replicas that hold other branches recover their remaining blocks; see BranchRecovery.
-  Checkpoint make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss = false) const;
+  Checkpoint make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss = false,
+                             uint64_t unix_time_ms = 0) const;
 
  private:
   // A log of the kept epoch that contradicts the kept log.
@@ -91,6 +92,7 @@ class RestorePlan {
 
   const LogChain& get_kept_chain() const { return chains_.at(source_); }
   std::optional<ChainPoint> find_agreed_point(Epoch epoch) const;
+  bool contains_current_quorum(const LogChain& chain) const;
   bool is_extended(const LogChain& chain) const;
   bool are_parts_held(const LogChain& chain) const { return list_lost_ranges(chain).empty(); }
   std::vector<BlockRange> list_lost_ranges(const LogChain& chain) const;

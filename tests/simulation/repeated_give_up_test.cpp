@@ -1,0 +1,63 @@
+// A give-up loses every record of an earlier one, so both histories have a second epoch.
+#include <gmock/gmock.h>
+
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+// The parameter is the number of restores in the history that is given up.
+class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> {
+ protected:
+  // Leaves A stopped, with a far longer log than that of B and C.
+  void SetUp() override {
+    options.replica.log_retention_entries = 16;
+    start_cluster();
+    // The checker's model has one history in each epoch.
+    cluster->disable_checks();
+    insert_pieces(kNodeA, 2);
+    cluster->run_for(2s);
+    cluster->kill_node(kNodeC);
+    for (int count = 0; count < GetParam(); ++count) give_up_node(kNodeC);
+    insert_pieces(kNodeA, 5);
+    old_position = get_status(kNodeA).position;
+    insert_pieces(kNodeA, 100);
+    cluster->kill_node(kNodeA);
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store({});
+    cluster->start_node(kNodeB);
+    cluster->start_node(kNodeC);
+    give_up_node(kNodeA);
+    insert_pieces(kNodeB, 10);
+  }
+
+  void give_up_node(NodeId node) {
+    cluster->roll_back_store({});
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(node == kNodeA ? kNodeC : kNodeA, {{node}})));
+    cluster->run_for(10s);
+  }
+
+  Position old_position;
+};
+
+TEST_P(RepeatedGiveUp, PositionOfTheFirstHistoryIsRefused) {
+  EXPECT_FALSE(read_pieces(kNodeB, {}, {.min_position = old_position}));
+}
+
+TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheRunningReplicas) {
+  // Neither blocks nor deletions are recovered, so the result is the kept log alone.
+  for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
+  delete_pieces(kNodeB, "", {PieceId(2)});
+  const auto expected_pieces = read_pieces(kNodeB);
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+  cluster->run_for(30s);
+  EXPECT_EQ(*read_pieces(kNodeA), *expected_pieces);
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, RepeatedGiveUp, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace wintrail
