@@ -121,6 +121,7 @@ struct LabelSelection {
   bool includes_metadata = false;
   // For kAllExcept: the gateway will exclude these. A label that only their aliases name gets kAliasMark.
   std::vector<std::string> later_excluded_names;
+  std::vector<std::string> non_ascii_names;  // See logql::LogQuery.
 };
 
 // What a bucket keeps of its lines. All but kCount are for the samples of a query with an unwrap stage.

@@ -100,21 +100,27 @@ Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
   co_return co_await make_key_response(gateway.get_runtime(), std::move(streams), append_labels_json);
 }
 
+// Returns a text of the log query to which stages can be appended.
+std::string get_pipeline_text(const std::string& query, const QueryParameters& parameters) {
+  // The line break ends a trailing comment.
+  return logql::parse_log_query(query, parameters.get_dialect()).text + '\n';
+}
+
 // Returns a request for the line bytes of each stream in each of the `step_count` steps before `end_ns`.
 MetricRequest make_bytes_request(const QueryParameters& parameters, int64_t end_ns, Duration step, uint64_t step_count,
                                  std::string_view filters) {
   // A window cannot be empty, so an empty range gets a filter that no line passes.
   const TimeRange time_range = parameters.get_time_range();
   if (time_range.max_ns < time_range.min_ns) filters = R"(|= "x" != "x")";
-  // The line break ends a trailing comment, and the offset turns the window (start, end] into [start, end).
-  return {
-      .query = fmt::format("bytes_over_time({}\n{}[{}ns] offset 1ns)", parameters.get_query(), filters, step.count()),
-      .start_ns = static_cast<int64_t>(static_cast<uint64_t>(end_ns) - ((step_count - 1) * step.count())),
-      .end_ns = end_ns,
-      .step = step,
-      .uses_service_alias = true,
-      .dialect = parameters.get_dialect(),
-      .ignores_metadata = true};
+  // The offset turns the window (start, end] into [start, end).
+  return {.query = fmt::format("bytes_over_time({}{}[{}ns] offset 1ns)",
+                               get_pipeline_text(parameters.get_query(), parameters), filters, step.count()),
+          .start_ns = static_cast<int64_t>(static_cast<uint64_t>(end_ns) - ((step_count - 1) * step.count())),
+          .end_ns = end_ns,
+          .step = step,
+          .uses_service_alias = true,
+          .dialect = parameters.get_dialect(),
+          .ignores_metadata = true};
 }
 
 // The same for all of the time range, as one step.
@@ -215,7 +221,8 @@ Task<HttpResponse> serve_volume(QueryGateway& gateway, HttpRequest request) {
   std::string filters;
   for (std::string& name : names) {
     name = logql::sanitize_label_name(name);
-    filters += fmt::format(R"(| {} != "" )", name);
+    // Without the parentheses, a name such as json would be a stage.
+    filters += fmt::format("| ({} != ``) ", name);
   }
   const bool is_instant = !request.path.ends_with("_range");
   const uint32_t limit = parameters.get_limit("limit", kDefaultVolumeLimit);
@@ -267,7 +274,9 @@ DetectedFields collect_fields(const LogResult& sample, size_t limit, const std::
     const bool is_json = entry.at(1).as_string().starts_with('{');
     for (const auto& [category, labels] : entry.at(2).as_object()) {
       for (const auto& [key, value] : labels.as_object()) {
-        const std::string name(key);
+        // A parser has folded the name.
+        const std::string name(selected_name && is_label_named(*selected_name, key) ? *selected_name
+                                                                                    : std::string_view(key));
         if (name == kErrorLabel || name == kErrorDetailsLabel || (selected_name && name != *selected_name) ||
             (fields.size() == limit && name > fields.rbegin()->first)) {
           continue;
@@ -316,13 +325,13 @@ Task<HttpResponse> make_detected_response(DetectedList list, Coverage coverage, 
 // Responds with the list that `describe_sample` makes of the newest lines, on a worker.
 Task<HttpResponse> make_sample_response(QueryGateway& gateway, const QueryParameters& parameters,
                                         std::function<DetectedList(const LogResult&)> describe_sample) {
-  // The line break ends a trailing comment.
-  LogResult sample = *co_await gateway.query_logs({.query = parameters.get_optional_query() + "\n| json | logfmt",
-                                                   .time_range = parameters.get_time_range(),
-                                                   .limit = parameters.get_limit("line_limit", kFieldSampleSize),
-                                                   .format = LineFormat::kLokiCategorized,
-                                                   .dialect = parameters.get_dialect()},
-                                                  parameters.get_read_options());
+  LogResult sample = *co_await gateway.query_logs(
+      {.query = get_pipeline_text(parameters.get_optional_query(), parameters) + "| json | logfmt",
+       .time_range = parameters.get_time_range(),
+       .limit = parameters.get_limit("line_limit", kFieldSampleSize),
+       .format = LineFormat::kLokiCategorized,
+       .dialect = parameters.get_dialect()},
+      parameters.get_read_options());
   size_t work_bytes = 0;
   for (const ResultLine& line : sample.lines) work_bytes += 8 * line.text.size();
   Coverage coverage = sample.coverage;

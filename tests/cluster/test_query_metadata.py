@@ -131,3 +131,13 @@ def test_detected_fields_keep_only_the_first_names(cluster):
         ("common", 200), ("k000_00000", 1), ("k000_00001", 1)]
     assert len(get_json(cluster, "/loki/api/v1/detected_field/common/values", query=query)["values"]) == 200
     assert read_peak_mebibytes() < previous_peak + 256
+
+
+@pytest.mark.parametrize(("app", "query"), [("stage", '{app="stage"} # comment'), ("nested", '({app="nested"})')])
+def test_volume_takes_a_label_named_like_a_stage(cluster, app, query):
+    body = json.dumps({"streams": [{"stream": {"app": app, "json": "true"},
+                                    "values": [[str(START_NS), '{"région":"north"}']]}]})
+    cluster.send_request("POST", "/loki/api/v1/push", body, {"Content-Type": "application/json"}).require_success()
+    volumes = get_json(cluster, "/loki/api/v1/index/volume", query=query, targetLabels="json")["data"]["result"]
+    assert [(series["metric"], series["value"][1]) for series in volumes] == [({"json": "true"}, "19")]
+    assert get_json(cluster, "/loki/api/v1/detected_field/r%C3%A9gion/values", query=query)["values"] == ["north"]

@@ -130,7 +130,19 @@ struct LogQuery {
   RuleSet rules = RuleSet::kCurrent;
   // A stage that exceeds a limit on a line sets __error__ instead of failing the query.
   bool keeps_oversized_lines = false;
+  // The labels that the enclosing metric query names with non-ASCII characters, which parsers must then not fold.
+  std::vector<std::string> non_ascii_names;
 
+  // Of its drop and keep stages.
+  std::vector<std::string> list_projected_names() const {
+    std::vector<std::string> names;
+    for (const Stage& stage : stages) {
+      if (const auto* projection = std::get_if<ProjectionStage>(&stage)) {
+        for (const LabelFilter& matcher : projection->matchers) names.push_back(matcher.name);
+      }
+    }
+    return names;
+  }
   const UnwrapStage* find_unwrap_stage() const {
     for (const Stage& stage : stages) {
       if (const auto* unwrap = std::get_if<UnwrapStage>(&stage)) return unwrap;

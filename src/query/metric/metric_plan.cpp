@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/logql/literals.h"
 #include "query/logql/parser.h"
 #include "query/pipeline/label_names.h"
 #include "query/pipeline/rule_sets.h"
@@ -75,6 +76,19 @@ LabelSelection find_operand_labels(const MetricExpression& expression, size_t op
   if (expression.operation == Operation::kLabelReplace)
     required.names.push_back(expression.label_replacement.source_name);
   return required;
+}
+
+// All scans must spell a parsed label alike, and as the operations on their series do.
+void collect_non_ascii_names(const MetricExpression& expression, std::set<std::string>& names) {
+  const auto add_name = [&](const std::string& name) {
+    if (logql::fold_label_name(name) != name) names.insert(name);
+  };
+  if (expression.grouping) std::ranges::for_each(expression.grouping->names, add_name);
+  if (expression.matching) std::ranges::for_each(expression.matching->included_names, add_name);
+  add_name(expression.label_replacement.source_name);
+  if (expression.is_range_aggregation())
+    std::ranges::for_each(make_parser_hints(expression.log_query).unfolded_names, add_name);
+  for (const MetricExpression& operand : expression.operands) collect_non_ascii_names(operand, names);
 }
 
 Accumulation select_accumulation(const MetricExpression& aggregation) {
@@ -194,6 +208,9 @@ MetricPlan make_metric_plan(const MetricRequest& request) {
   MetricPlan plan{std::move(*expression), count_points(request), request.dialect};
   push_down_groupings(plan.expression);
   collect_scans(plan.expression, {Mode::kStream}, request, plan);
+  std::set<std::string> names;
+  if (request.dialect == logql::Dialect::kLoki) collect_non_ascii_names(plan.expression, names);
+  for (CountScan& scan : plan.scans) scan.labels.non_ascii_names.assign(names.begin(), names.end());
   return plan;
 }
 

@@ -48,7 +48,8 @@ void ParsedLabelWriter::add_label(std::string_view key, std::string_view value, 
   std::string_view name = get_field_label_name(key, buffer);
   if (line_.mark_parsed_field(name, label_indexes_)) return;
   // Loki folds non-ASCII characters, and has no query that could name them.
-  if (!buffer.empty() && line_.get_dialect() == logql::Dialect::kLoki && !is_named(name)) {
+  if (!buffer.empty() && line_.get_dialect() == logql::Dialect::kLoki && !is_named(name) &&
+      !hints_.unfolded_names.contains(name)) {
     name = buffer = logql::fold_label_name(name);
   }
   if (is_key_temporary || !buffer.empty()) name = line_.store_text(name);

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ struct ParserHints {
   // A template calls `now`.
   bool reads_clock = false;
   logql::RuleSet rules = logql::RuleSet::kCurrent;
+  // Further labels that keep their spelling, although no stage reads them.
+  std::set<std::string, std::less<>> unfolded_names;
 
   bool needs_no_label() const { return is_complete && names.empty(); }
   // False if the query cannot read the label of non-empty `key`. With `is_prefix`, of any key that starts with `key`.

@@ -24,6 +24,7 @@ inline logql::LogQuery parse_scan_query(const CountScan& scan) {
     throw_failure(ErrorCode::kBadRequest, "unwrap needs a range aggregation such as sum_over_time(... [5m])");
   }
   if (scan.labels.mode == LabelSelection::Mode::kNamed) query.output_labels = scan.labels.names;
+  query.non_ascii_names = scan.labels.non_ascii_names;
   apply_rules(query, scan.rules);
   return query;
 }

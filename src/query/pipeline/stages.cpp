@@ -230,6 +230,15 @@ ParserHints make_parser_hints(const logql::LogQuery& query) {
   for (const logql::Stage& stage : query.stages) std::visit(HintCollector{hints}, stage);
   std::ranges::sort(hints.names);
   hints.names.erase(std::ranges::unique(hints.names).begin(), hints.names.end());
+  if (query.rules != logql::RuleSet::kCurrent) return hints;
+  const auto keep_spelling = [&](std::string_view name) {
+    hints.unfolded_names.emplace(name);
+    if (name.ends_with(kConflictSuffix))
+      hints.unfolded_names.emplace(name.substr(0, name.size() - kConflictSuffix.size()));
+  };
+  std::ranges::for_each(hints.names, keep_spelling);
+  std::ranges::for_each(query.non_ascii_names, keep_spelling);
+  std::ranges::for_each(query.list_projected_names(), keep_spelling);
   return hints;
 }
 

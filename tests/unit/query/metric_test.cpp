@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -154,6 +155,21 @@ TEST(MetricTest, ShardsAndTheGatewayGroupAlike) {
        "s=a [0]1; s=b [0]2"}};
   for (const auto& [query, expected] : loki_cases) {
     EXPECT_EQ(evaluate_query(cluster, query, 20 * kSecond, logql::Dialect::kLoki), expected) << query;
+  }
+}
+
+TEST(MetricTest, ParsedNonAsciiNameWorksLikeAnAsciiOne) {
+  const auto evaluate = [](std::string_view format, const std::string& name) {
+    TestCluster cluster;
+    for (const char* value : {"north", "south", "south"})
+      cluster.insert_rows({{15 * kSecond, "a", "", fmt::format(R"({{"{}":"{}"}})", name, value)}});
+    const std::string query = fmt::format(fmt::runtime(format), name, "count_over_time({} | json", "[10s])");
+    return absl::StrReplaceAll(evaluate_query(cluster, query, 20 * kSecond, logql::Dialect::kLoki), {{name, "NAME"}});
+  };
+  for (const char* format :
+       {"max by ({0}) ({1}{2})", "sum without ({0}) ({1}{2})", "max without ({0}) ({1}{2})", "{1} | drop {0} {2}",
+        "{1} | keep {0} {2}", "label_replace({1}{2}, `a`, `$1`, `{0}`, `(.*)`)", "{1} | {0} = `north` {2} / {1}{2}"}) {
+    EXPECT_EQ(evaluate(format, "région"), evaluate(format, "region")) << format;
   }
 }
 
