@@ -21,21 +21,22 @@ void QueryMemory::add_bytes(uint64_t byte_count) {
                   "the query needs more than the memory limit of {}; use a lower limit, fewer labels or a larger step",
                   format_byte_count(max_bytes_));
   }
-  if (node_bytes > max_node_bytes_ + granule_bytes_ && query_bytes > guaranteed_bytes_)
+  if (node_bytes > max_node_bytes_ + working_bytes_ && query_bytes > guaranteed_bytes_)
     throw_overloaded(max_node_bytes_);
 }
 
-void QueryMemory::add_granule_bytes(uint64_t byte_count) {
-  const uint64_t own_bytes = used_bytes_ + (granule_bytes_ += byte_count);
+void QueryMemory::add_working_bytes(uint64_t byte_count) {
+  const uint64_t own_bytes = used_bytes_ + (working_bytes_ += byte_count);
   const uint64_t node_bytes = *node_total_ += byte_count;
-  if (node_bytes <= std::max(max_node_bytes_, own_bytes + (max_node_bytes_ / 2))) return;
-  release_granule_bytes(byte_count);
+  if (own_bytes <= guaranteed_bytes_ || node_bytes <= std::max(max_node_bytes_, own_bytes + (max_node_bytes_ / 2)))
+    return;
+  release_working_bytes(byte_count);
   throw_overloaded(max_node_bytes_);
 }
 
-void QueryMemory::release_granule_bytes(uint64_t byte_count) {
+void QueryMemory::release_working_bytes(uint64_t byte_count) {
   *node_total_ -= byte_count;
-  granule_bytes_ -= byte_count;
+  working_bytes_ -= byte_count;
 }
 
 void QueryMemory::release_bytes(uint64_t byte_count) {

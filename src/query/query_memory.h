@@ -17,15 +17,15 @@ class QueryMemory {
       : max_bytes_(options.max_query_memory_bytes),
         max_node_bytes_(options.max_total_memory_bytes),
         node_total_(std::move(node_total)) {}
-  ~QueryMemory() { *node_total_ -= used_bytes_; }
+  ~QueryMemory() { *node_total_ -= used_bytes_ + working_bytes_; }
 
   // Throws Failure: kLimitExceeded past the query's limit, kOverloaded past the node's.
   void add_bytes(uint64_t byte_count);
   void release_bytes(uint64_t byte_count);
-  // For a decoded granule, which counts only against the node's limit, because every stored line must be readable.
-  // Throws Failure(kOverloaded), and then adds nothing, if other queries hold most of that limit.
-  void add_granule_bytes(uint64_t byte_count);
-  void release_granule_bytes(uint64_t byte_count);
+  // For memory that one granule or block determines. It counts only against the node's limit, because every stored line
+  // must be readable. Throws Failure(kOverloaded), and then adds nothing, if other queries hold most of that limit.
+  void add_working_bytes(uint64_t byte_count);
+  void release_working_bytes(uint64_t byte_count);
   uint64_t get_max_bytes() const { return max_bytes_; }
   // Up to this size, the query is not refused for the node's total.
   void set_guaranteed_bytes(uint64_t byte_count) { guaranteed_bytes_ = byte_count; }
@@ -35,7 +35,7 @@ class QueryMemory {
   uint64_t max_node_bytes_;
   NodeTotal node_total_;
   std::atomic<uint64_t> used_bytes_ = 0;
-  std::atomic<uint64_t> granule_bytes_ = 0;
+  std::atomic<uint64_t> working_bytes_ = 0;
   // Large queries cannot lock out small ones.
   std::atomic<uint64_t> guaranteed_bytes_ = uint64_t{512} << 10;
 };

@@ -29,6 +29,10 @@ struct ReadOptions {
   std::optional<std::set<NodeId>> allowed_nodes;
   // A reply without has_requested_rules counts as an error of its replica.
   bool needs_requested_rules = false;
+  // What earlier queries of the same request have used of the time limit.
+  Duration elapsed_time{};
+  // The caller aggregates the series, so only memory limits their number.
+  bool is_intermediate = false;
 };
 
 // What an answer reflects, and what it cost.

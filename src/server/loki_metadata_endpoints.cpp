@@ -32,15 +32,20 @@ constexpr size_t kMaxSelectorCount = 32;
 
 void append_string(JsonFragments& output, std::string_view text) { output.add_string(text); }
 
-// Lists the distinct keys of `result` in order.
-Task<HttpResponse> make_key_response(Runtime& runtime, LabelCountResult result,
-                                     void (*append_key)(JsonFragments&, std::string_view)) {
-  const size_t work_bytes = 100 * result.counts.size();
-  result.counts = *co_await run_sized_work(runtime, work_bytes, [counts = std::move(result.counts)]() mutable {
+// Sorts the counts by key.
+Task<Result<std::vector<LabelCount>>> remove_repeated_keys(Runtime& runtime, std::vector<LabelCount> counts) {
+  const size_t work_bytes = 100 * counts.size();
+  co_return co_await run_sized_work(runtime, work_bytes, [counts = std::move(counts)]() mutable {
     std::ranges::sort(counts, {}, &LabelCount::key);
     counts.erase(std::ranges::unique(counts, {}, &LabelCount::key).begin(), counts.end());
     return std::move(counts);
   });
+}
+
+// Lists the distinct keys of `result` in order.
+Task<HttpResponse> make_key_response(Runtime& runtime, LabelCountResult result,
+                                     void (*append_key)(JsonFragments&, std::string_view)) {
+  result.counts = *co_await remove_repeated_keys(runtime, std::move(result.counts));
   Coverage coverage = std::move(result.coverage);
   JsonList body{.prefix = R"({"status":"success","data":)", .element_count = result.counts.size(), .suffix = "}"};
   if (result.is_truncated && coverage.missing_shards.empty()) {
@@ -53,12 +58,18 @@ Task<HttpResponse> make_key_response(Runtime& runtime, LabelCountResult result,
 }
 
 Task<Result<LabelCountResult>> count_streams(QueryGateway& gateway, const QueryParameters& parameters,
-                                             std::string query) {
+                                             std::string query, ReadOptions options) {
   return gateway.count_labels({.query = std::move(query),
                                .time_range = parameters.get_time_range(),
                                .labels = {.mode = LabelSelection::Mode::kStream, .uses_service_alias = true},
                                .dialect = parameters.get_dialect()},
-                              parameters.get_read_options());
+                              std::move(options));
+}
+
+ReadOptions get_intermediate_options(const QueryParameters& parameters) {
+  ReadOptions options = parameters.get_read_options();
+  options.is_intermediate = true;
+  return options;
 }
 
 Task<HttpResponse> serve_labels(QueryGateway& gateway, HttpRequest request) {
@@ -77,6 +88,12 @@ Task<HttpResponse> serve_label_values(QueryGateway& gateway, HttpRequest request
   co_return co_await make_key_response(gateway.get_runtime(), std::move(result), append_string);
 }
 
+uint64_t count_key_bytes(const LabelCountResult& result) {
+  uint64_t byte_count = 0;
+  for (const LabelCount& count : result.counts) byte_count += sizeof count + count.key.size();
+  return byte_count;
+}
+
 Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   std::set<std::string> selectors;
@@ -88,14 +105,23 @@ Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
     throw_failure(ErrorCode::kLimitExceeded, "the request has more than {} match[] selectors", kMaxSelectorCount);
   }
   LabelCountResult streams;
-  const auto reservations = std::make_shared<std::vector<ResultMemory>>();
+  Runtime& runtime = gateway.get_runtime();
+  const TimePoint start_time = runtime.get_time();
+  ReadOptions options = parameters.get_read_options();
   for (const std::string& selector : selectors) {
-    LabelCountResult result = *co_await count_streams(gateway, parameters, selector);
+    options.elapsed_time = runtime.get_time() - start_time;
+    LabelCountResult result = *co_await count_streams(gateway, parameters, selector, options);
+    const uint64_t earlier_bytes = count_key_bytes(streams);
     std::ranges::move(result.counts, std::back_inserter(streams.counts));
+    if (streams.memory) {
+      streams.counts = *co_await remove_repeated_keys(runtime, std::move(streams.counts));
+      streams.memory->add_bytes(count_key_bytes(streams) - earlier_bytes);
+    } else {
+      streams.memory = result.memory;
+    }
     // The earliest position of a shard is the one that every selector reflects.
     streams.coverage.positions.merge(result.coverage.positions);
     std::ranges::copy(result.coverage.missing_shards, std::back_inserter(streams.coverage.missing_shards));
-    streams.memory = ResultMemory(reservations, reservations->emplace_back(result.memory).get());
   }
   co_return co_await make_key_response(gateway.get_runtime(), std::move(streams), append_labels_json);
 }
@@ -159,7 +185,8 @@ void append_last_point(MetricResult& result, const MetricResult& last, uint32_t 
 
 Task<HttpResponse> serve_index_stats(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_query());
+  const LabelCountResult streams =
+      *co_await count_streams(gateway, parameters, parameters.get_query(), get_intermediate_options(parameters));
   uint64_t line_count = 0;
   for (const LabelCount& stream : streams.counts) line_count += stream.line_count;
   MetricRequest metric = make_total_bytes_request(parameters);
@@ -235,9 +262,11 @@ Task<HttpResponse> serve_volume(QueryGateway& gateway, HttpRequest request) {
     if (is_instant) metric.query = fmt::format("sort_desc({})", metric.query);
   }
   MetricRequest& metric = metrics[0];
-  MetricResult result = *co_await gateway.query_metric(metric, parameters.get_read_options());
+  const ReadOptions options =
+      aggregation == "labels" ? get_intermediate_options(parameters) : parameters.get_read_options();
+  MetricResult result = *co_await gateway.query_metric(metric, options);
   if (metrics.size() > 1) {
-    const MetricResult last = *co_await gateway.query_metric(metrics[1], parameters.get_read_options());
+    const MetricResult last = *co_await gateway.query_metric(metrics[1], options);
     append_last_point(result, last, (Duration(metric.end_ns - metric.start_ns) / metric.step) + 1);
     metric.end_ns = metrics[1].end_ns;
   }
@@ -404,7 +433,8 @@ DetectedList describe_stream_labels(const LabelCountResult& streams) {
 
 Task<HttpResponse> serve_detected_labels(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_optional_query());
+  LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_optional_query(),
+                                                     get_intermediate_options(parameters));
   size_t work_bytes = 0;
   for (const LabelCount& stream : streams.counts) work_bytes += 8 * stream.key.size();
   Coverage coverage = streams.coverage;

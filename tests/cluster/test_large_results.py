@@ -3,12 +3,14 @@
 import contextlib
 import json
 import time
+from urllib.parse import urlencode
 
 import pytest
 from local_cluster import LocalCluster, make_lines
 from web_socket_client import WebSocketClient
 
 BASE_PORT = 7350
+SERIES_BASE_PORT = 17140
 MEBIBYTE = 1 << 20
 LINE_COUNT = 100_000
 
@@ -85,3 +87,22 @@ def test_line_of_50_megabytes_of_nul_bytes_is_readable(cluster):
     exported = [line["message"] for line in cluster.export_lines("truncated")]
     # A failed comparison of the lists would print 300 MB.
     assert [texts == messages for texts in (received, polled, exported)] == [True] * 3
+
+
+def test_selectors_of_a_series_request_share_one_memory_limit(tmp_path):
+    with LocalCluster(tmp_path / "cluster", SERIES_BASE_PORT, ["--shards", "1"],
+                      ["--query-memory", "16MiB"]) as cluster:
+        for group in range(32):
+            streams = [{"stream": {"app": "a", "group": str(group), "pod": f"{index:0900}"},
+                        "values": [[str(time.time_ns()), "x"]]} for index in range(700)]
+            cluster.send_request("POST", "/loki/api/v1/push", json.dumps({"streams": streams}),
+                                 {"Content-Type": "application/json"}).require_success()
+
+        def list_series(selector):
+            body = urlencode([("match[]", selector % group) for group in range(32)])
+            return cluster.send_request("POST", "/loki/api/v1/series", body,
+                                        {"Content-Type": "application/x-www-form-urlencoded"})
+
+        assert len(list_series('{group="0", absent!="%d"}').require_success().parse_json()["data"]) == 700
+        response = list_series('{group="%d"}')
+        assert (response.status, b"memory limit" in response.body) == (400, True)

@@ -141,3 +141,16 @@ def test_volume_takes_a_label_named_like_a_stage(cluster, app, query):
     volumes = get_json(cluster, "/loki/api/v1/index/volume", query=query, targetLabels="json")["data"]["result"]
     assert [(series["metric"], series["value"][1]) for series in volumes] == [({"json": "true"}, "19")]
     assert get_json(cluster, "/loki/api/v1/detected_field/r%C3%A9gion/values", query=query)["values"] == ["north"]
+
+
+def test_totals_of_more_streams_than_an_answer_may_have(cluster):
+    streams = [{"stream": {"app": "many", "pod": str(index)}, "values": [[str(START_NS - 7200 * SECOND_NS), "x"]]}
+               for index in range(1200)]
+    cluster.send_request("POST", "/loki/api/v1/push", json.dumps({"streams": streams}),
+                         {"Content-Type": "application/json"}).require_success()
+    parameters = {"query": '{app="many"}', "since": "3h"}
+    assert get_json(cluster, "/loki/api/v1/index/stats", **parameters)["streams"] == 1200
+    labels = get_json(cluster, "/loki/api/v1/detected_labels", **parameters)["detectedLabels"]
+    assert {"label": "pod", "cardinality": 1200} in labels
+    volumes = get_json(cluster, "/loki/api/v1/index/volume", aggregateBy="labels", **parameters)["data"]["result"]
+    assert {series["value"][1] for series in volumes} == {"1200"}

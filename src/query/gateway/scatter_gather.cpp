@@ -76,7 +76,9 @@ ScatterGather::ScatterGather(QueryContext& context, ShardClient& client, Cluster
   restart_time_limit();
 }
 
-void ScatterGather::restart_time_limit() { deadline_ = context_.runtime.get_time() + context_.options.timeout; }
+void ScatterGather::restart_time_limit() {
+  deadline_ = context_.runtime.get_time() + context_.options.timeout - options_.elapsed_time;
+}
 
 void ScatterGather::start_lease() {
   if (!lease_) lease_ = std::make_unique<SnapshotLease>(context_, client_);

@@ -134,8 +134,19 @@ Label* LogLine::find_label(std::string_view name) {
   return label == labels_.rend() ? nullptr : &*label;
 }
 
+bool LogLine::is_shown_as(std::string_view label_name, std::string_view queried_name) const {
+  return dialect_ == Dialect::kNative && rules_ == RuleSet::kCurrent &&
+         (label_name == kMessageLabel || label_name == kTimestampLabel) && queried_name.starts_with(label_name) &&
+         queried_name.substr(label_name.size()) == kConflictSuffix;
+}
+
 std::optional<std::string_view> LogLine::find_label_value(std::string_view name) {
   if (const Label* label = find_label(name)) return label->find_value();
+  if (name.ends_with(kConflictSuffix)) {
+    for (const Label& label : labels_) {
+      if (label.origin == Origin::kStage && is_shown_as(label.name, name)) return label.find_value();
+    }
+  }
   const LabelSource source = get_label_source(name);
   if (source == LabelSource::kField || !is_built_in_visible(name, has_stream_labels_, dialect_)) return std::nullopt;
   std::string_view value;

@@ -320,6 +320,9 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     substrings_.push_back({"\\"});
   }
   is_substring_search_ &= !field_path_;
+  // Even an expression of plain text sees escapes decoded.
+  if (searches_fields_ && filter.kind == logql::LineFilter::Kind::kRegex)
+    is_substring_search_ &= std::ranges::none_of(substrings_, may_have_unicode_escape);
   // An array may spell a slash as an escape, which matches_line decodes unless this is a substring search.
   const auto has_slash = [](const RequiredLiteral& literal) { return literal.text.find('/') != std::string::npos; };
   if (searches_fields_ && !is_substring_search_ && std::ranges::any_of(substrings_, has_slash))

@@ -128,7 +128,8 @@ struct StageCompiler {
         WorkGuard::count_work(matchers.size() * name.size());
         return (is_keep && (name == kErrorLabel || name == kErrorDetailsLabel)) ||
                std::ranges::any_of(matchers, [&](const LabelPredicate& matcher) {
-                 return is_label_named(name, matcher.get_name()) && matcher.matches_value(value);
+                 return (is_label_named(name, matcher.get_name()) || line.is_shown_as(name, matcher.get_name())) &&
+                        matcher.matches_value(value);
                });
       };
       line.remove_labels(is_listed, /*removes_listed=*/!is_keep);

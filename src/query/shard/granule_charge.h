@@ -9,7 +9,7 @@ namespace wintrail {
 inline bool is_large_granule(const Granule& granule) { return estimate_decoded_bytes(granule) >= uint64_t{8} << 20; }
 
 // While it exists, `reader` may decode `granule`. If that is large, it counts against the node's query memory, and the
-// reader's buffers are freed afterwards. Throws what QueryMemory::add_granule_bytes throws.
+// reader's buffers are freed afterwards. Throws what QueryMemory::add_working_bytes throws.
 class GranuleCharge {
  public:
   GranuleCharge(ScanContext& context, const Granule& granule, GranuleReader& reader)
@@ -17,14 +17,14 @@ class GranuleCharge {
     if (!is_large_granule(granule)) return;
     context.has_large_granule = true;
     byte_count_ = estimate_decoded_bytes(granule);
-    context.memory.add_granule_bytes(byte_count_);
+    context.memory.add_working_bytes(byte_count_);
   }
   GranuleCharge(const GranuleCharge&) = delete;
   GranuleCharge& operator=(const GranuleCharge&) = delete;
   ~GranuleCharge() {
     if (!is_large()) return;
     reader_.free_buffers();
-    context_.memory.release_granule_bytes(byte_count_);
+    context_.memory.release_working_bytes(byte_count_);
   }
 
   bool is_large() const { return byte_count_ > 0; }

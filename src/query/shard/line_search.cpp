@@ -358,18 +358,24 @@ void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const
 
 void LineSearch::keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<const ScannedGranule>& granule) {
   const size_t old_count = hits_.size();
+  // No lower limit would spare a query the lines that tie with its cursor.
+  size_t tied_count = 0;
   for (Hit& hit : hits) {
     if (hits_.size() == capacity_) {
       best_skipped_time_ = std::min(best_skipped_time_, std::max(hit.rank, hits_.front().rank).time);
       if (hit.rank > hits_.front().rank) continue;
       std::ranges::pop_heap(hits_, {}, &Hit::rank);
       hits_.pop_back();
+    } else if (scan_.after && orient_value(hit.rank.time) == scan_.after->timestamp_ns &&
+               orient_value(hit.rank.block) == scan_.after->block.value && hits_.size() >= scan_.limit) {
+      ++tied_count;
     }
     hit.granule = granule;
     hits_.push_back(std::move(hit));
     std::ranges::push_heap(hits_, {}, &Hit::rank);
   }
-  context_.memory.add_bytes((hits_.size() - old_count) * sizeof(Hit));
+  context_.memory.add_bytes((hits_.size() - old_count - tied_count) * sizeof(Hit));
+  if (tied_count > 0) context_.memory.add_working_bytes(tied_count * sizeof(Hit));
 }
 
 // The hits begin with the remaining lines that tie with the cursor, and include every one that it had passed.

@@ -52,6 +52,26 @@ TEST(IdIndexShortcutTest, AnIdAfterTheEscapeOfCommonPunctuationIsFound) {
   }
 }
 
+TEST(SubstringShortcutTest, AnExpressionOfPlainTextSeesEscapes) {
+  TestShard shard;
+  shard.insert_rows(
+      {{1, "a", "", R"({"a":"Jos\u00e9 O\u0027Brien"})"}, {2, "a", "", "José O'Brien"}, {3, "a", "", "Jo"}});
+  for (const char* expression : {"José", "José|Zoë", "(?i)o'brien"}) {
+    expect_line_count(shard, fmt::format("{{}} |~ any_field(`{}`)", expression), 2);
+    expect_line_count(shard, fmt::format("{{}} !~ any_field(`{}`)", expression), 1);
+  }
+}
+
+TEST(ColumnShortcutTest, AParsedLabelHasTheNameThatItsLineShows) {
+  TestShard shard;
+  for (const char* value : {"a", "b", "b"})
+    shard.insert_rows({{1, "a", "", fmt::format(R"({{"message":"{0}","timestamp":"{0}"}})", value)}});
+  for (const char* name : {"message_extracted", "timestamp_extracted"}) {
+    expect_line_count(shard, fmt::format("{{}} | json | {}=`a`", name), 1);
+    expect_line_count(shard, fmt::format("{{}} | json | keep {0} | {0}!=`a`", name), 2);
+  }
+}
+
 TEST(IdIndexShortcutTest, AWordWithTheEscapeOfAnyPunctuationIsFound) {
   for (const char character : std::string_view(" !#%,-./:;@[_{|~")) {
     for (const auto& [first, last] :

@@ -297,6 +297,14 @@ TEST(GranuleLimitTest, ALongLineCountsAgainstTheNodesMemoryButIsReadableAlone) {
   EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
 }
 
+TEST(CursorLimitTest, PassedTiedLinesDoNotCountAgainstTheQuerysMemory) {
+  TestShard shard({.max_query_memory_bytes = 1 << 20});
+  shard.insert_rows(std::vector<TestRow>(50'000, {1, "a", "", "m"}));
+  // A deletion makes the row number useless.
+  const LineKey cursor{1, ShardId(0), BlockNumber(1), "a", /*ordinal=*/49'998, /*row_number=*/0};
+  EXPECT_EQ(shard.run_scan(LogScan{.query = "{}", .limit = 9, .after = cursor}).lines.size(), 2);
+}
+
 TEST(EvaluationLimitTest, ReplacedLabelsAreCharged) {
   TestCluster cluster(1, {.max_query_memory_bytes = 32 << 20});
   const auto run_query = [&](size_t copy_count) {
