@@ -223,14 +223,22 @@ Task<Status> ClusterDirectory::refresh_map() {
   co_return Ok{};
 }
 
-Task<Status> ClusterDirectory::wait_for_routing(RoutingVersion version, TimePoint deadline) {
-  const auto has_version = [&] { return map_->get_routing_version() >= version; };
-  if (has_version()) co_return Ok{};
+Task<Status> ClusterDirectory::wait_for_map(std::function<bool(const ClusterMap&)> is_expected, TimePoint deadline) {
+  if (is_expected(*map_)) co_return Ok{};
   ++routing_waiter_count_;
   const absl::Cleanup end_wait = [this] { --routing_waiter_count_; };
   if (routing_poll_.get_task_count() == 0) routing_poll_.spawn_task(poll_for_routing());
-  if (co_await changed_.wait_until(deadline, has_version)) co_return Ok{};
-  co_return make_error(has_quorum_ ? ErrorCode::kReplicaBehind : ErrorCode::kNoQuorum,
+  if (co_await changed_.wait_until(deadline, [&] { return is_expected(*map_); })) co_return Ok{};
+  co_return make_error(
+      has_quorum_ ? ErrorCode::kReplicaBehind : ErrorCode::kNoQuorum,
+      "this node's routing is out of date, and it cannot read a later one from the coordination store");
+}
+
+Task<Status> ClusterDirectory::wait_for_routing(RoutingVersion version, TimePoint deadline) {
+  const Status status = co_await wait_for_map(
+      [version](const ClusterMap& map) { return map.get_routing_version() >= version; }, deadline);
+  if (status) co_return Ok{};
+  co_return make_error(status.get_error().code,
                        "this node has routing version {}, and cannot read version {} from the coordination store",
                        map_->get_routing_version(), version);
 }

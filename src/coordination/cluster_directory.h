@@ -74,7 +74,9 @@ class ClusterDirectory {
   // Polls now. After a success the map is at least as new as the store's was at the call.
   Task<Status> refresh_map();
 
-  // Polls until the map has routing version `version` or a later one. Concurrent callers share the polls.
+  // Polls until the map satisfies `is_expected`. Concurrent callers share the polls.
+  Task<Status> wait_for_map(std::function<bool(const ClusterMap&)> is_expected, TimePoint deadline);
+  // The same, until it has routing version `version` or a later one.
   Task<Status> wait_for_routing(RoutingVersion version, TimePoint deadline);
   // The shard count of the map on this node's disk. get_change_signal is notified when it grows.
   size_t get_saved_shard_count() const { return saved_shard_count_; }

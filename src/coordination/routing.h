@@ -47,6 +47,7 @@ class ShardRouter {
   bool matches_map(const ClusterMap& map) const {
     return get_version() == map.get_routing_version() && restore_count_ == map.restore_count;
   }
+  uint32_t get_restore_count() const { return restore_count_; }
   // The map may have further shards, to which nothing is routed yet.
   uint32_t get_shard_count() const { return tables_->layouts.back().shard_count; }
   uint32_t get_shards_per_group() const { return tables_->layouts.back().shards_per_group; }

@@ -47,8 +47,8 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
     batch.router = get_router();
     status = co_await split_batch(batch, {});
   }
-  key_finder_.follow_epoch();
   while (status) {
+    key_finder_.follow_epoch();
     if (std::vector<FormerGroup> groups = list_groups_to_check(batch); !groups.empty()) {
       status = co_await remove_stored_rows(batch, std::move(groups), receipt, deadline);
       if (!status) break;
@@ -64,7 +64,8 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
     may_have_stored |= replies.get_error().is_outcome_unknown;
     if (!is_stale_routing(replies.get_error())) break;
     ++rerouted_batch_count_;
-    status = co_await environment_.directory.wait_for_routing(batch.router.get_version() + 1, deadline);
+    status = co_await environment_.directory.wait_for_map(
+        [&batch](const ClusterMap& map) { return !batch.router.matches_map(map); }, deadline);
     if (!status) break;
     batch.router = get_router();
     status = co_await split_batch(batch, {});
@@ -131,7 +132,8 @@ std::vector<InsertPieceRequest> BatchRouter::make_requests(const RoutedBatch& ba
                         .service_hash = piece.service_hash,
                         .is_sender_waiting = batch.is_sender_waiting,
                         .piece_class = batch.classify_piece(piece),
-                        .fence_version = batch.router.get_fence_version(shard)});
+                        .fence_version = batch.router.get_fence_version(shard),
+                        .restore_count = batch.router.get_restore_count()});
   }
   piece_count_ += requests.size();
   return requests;

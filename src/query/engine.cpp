@@ -38,6 +38,7 @@ struct QueryEngine::State {
                          std::bind_front(&ReplicaHost::report_suspect_part, &replicas)}),
         gateway(context, [&directory = environment.directory] { return directory.get_map(); }) {
     context.wait_for_routing = std::bind_front(&ClusterDirectory::wait_for_routing, &environment.directory);
+    context.wait_for_map = std::bind_front(&ClusterDirectory::wait_for_map, &environment.directory);
     context.confirm_routing = std::bind_front(confirm_routing, environment);
   }
 

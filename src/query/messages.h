@@ -214,6 +214,7 @@ struct ShardQueryReply {
   // The replica has read the `rules` of the scans. Earlier releases apply their own.
   bool has_requested_rules = false;
   std::optional<WriterSession> unconfirmed_session;  // See Snapshot.
+  uint32_t fence_restore_count = 0;                  // See Snapshot.
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.

@@ -32,6 +32,8 @@ struct InsertPieceRequest {
   PieceClass piece_class = PieceClass::kOrdinary;
   // ShardRouter::get_fence_version.
   RoutingVersion fence_version;
+  // ShardRouter::get_restore_count. Earlier releases send none, and pass every check.
+  uint32_t restore_count = UINT32_MAX;
 };
 
 // True for the error of a piece whose shard has logged a later fence. No replica will take the piece.

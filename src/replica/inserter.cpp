@@ -120,13 +120,14 @@ void Inserter::buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submi
       SealSchedule(context.options.part_interval).get_seal_delay(context.runtime.get_unix_time_ns(), context.node);
   for (const uint32_t index : arrival.piece_indexes) {
     InsertPieceRequest& piece = arrival.pieces[index];
-    if (const Status fence = check_fence(piece.fence_version); !fence) {
+    if (const Status fence = check_fence(piece.fence_version, piece.restore_count); !fence) {
       call.set_failure(index, fence.get_error());
       continue;
     }
     const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
     if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
-      buffer_.push_back({std::move(piece.batch), submission, &call, call.get_deadline(), index, piece.fence_version});
+      buffer_.push_back({std::move(piece.batch), submission, &call, call.get_deadline(), index, piece.fence_version,
+                         piece.restore_count});
       seal_policy_.record_piece(
           {now, regular_seal_time, byte_count, arrival.is_resent, piece.is_sender_waiting, arrival.age});
       continue;
@@ -197,24 +198,29 @@ Task<> Inserter::commit_buffer() {
   Pieces pieces = std::exchange(buffer_, {});
   sealed_piece_count_ = pieces.size();
   while (!pieces.empty()) {
-    const RoutingVersion version = std::ranges::min_element(pieces, {}, &Piece::fence_version)->fence_version;
+    const auto get_routing = [](const Piece& piece) { return std::pair(piece.fence_version, piece.restore_count); };
+    const auto routing = get_routing(*std::ranges::min_element(pieces, {}, get_routing));
     Pieces later_pieces;
     for (Piece& piece : pieces) {
-      if (piece.fence_version != version) later_pieces.push_back(std::exchange(piece, {}));
+      if (get_routing(piece) != routing) later_pieces.push_back(std::exchange(piece, {}));
     }
     std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
-    co_await commit_pieces(std::exchange(pieces, std::move(later_pieces)), version);
+    co_await commit_pieces(std::exchange(pieces, std::move(later_pieces)), routing.first, routing.second);
   }
 }
 
-Status Inserter::check_fence(RoutingVersion version) const {
+Status Inserter::check_fence(RoutingVersion version, uint32_t restore_count) const {
+  if (restore_count < core_.log.get_state().routing.fence_restore_count) {
+    return make_error(ErrorCode::kConflict, "shard {} takes no pieces of a routing from before restore-log",
+                      core_.shard);
+  }
   const RoutingVersion logged_version = core_.log.get_state().routing.get_fence_version();
   if (version >= logged_version) return Ok{};
   return make_error(ErrorCode::kConflict, "shard {} takes only pieces of routing version {} or later", core_.shard,
                     logged_version);
 }
 
-Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version) {
+Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count) {
   NodeContext& context = core_.context;
   const ShardLog& log = core_.log;
   std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.deadline <= now; });
@@ -247,7 +253,7 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version) {
       status = co_await deduplicator_.complete_index();
       times.record_step("loading keys", context.get_time());
     }
-    if (status) status = check_fence(fence_version);
+    if (status) status = check_fence(fence_version, restore_count);
     if (!status) break;
     if (log.get_state().routing.get_fence_version() < fence_version) {
       status = co_await routing_log_.append_fence(fence_version, deadline);

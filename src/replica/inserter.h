@@ -67,6 +67,7 @@ class Inserter {
     TimePoint deadline;
     uint32_t outcome_index = 0;
     RoutingVersion fence_version;
+    uint32_t restore_count = 0;
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
   };
@@ -79,8 +80,8 @@ class Inserter {
   Task<> wait_for_first_piece();
   // Commits the pieces of each fence version as one block, the oldest version first.
   Task<> commit_buffer();
-  Status check_fence(RoutingVersion version) const;
-  Task<> commit_pieces(Pieces pieces, RoutingVersion fence_version);
+  Status check_fence(RoutingVersion version, uint32_t restore_count) const;
+  Task<> commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count);
   // Answers the pieces that are stored already, and keeps the rest. Returns true if it removed any.
   bool remove_duplicates(Pieces& pieces);
   Task<Result<Proposal>> build_proposal(const Pieces& pieces);

@@ -83,6 +83,12 @@ class ShardRestore {
       };
       (co_await environment_.directory.update_map(restore_routing)).throw_if_error();
     }
+    // Otherwise the shard would take this map for one from before its last fence.
+    if (const uint32_t count = checkpoint.state.routing.fence_restore_count;
+        count > environment_.directory.get_map()->restore_count) {
+      const auto raise_count = [count](ClusterMap& map) { map.restore_count = std::max(map.restore_count, count); };
+      (co_await environment_.directory.update_map(raise_count)).throw_if_error();
+    }
     co_await place_sources(plan);
     const Position position = checkpoint.state.head.position;
     (co_await store_.replace_log(replaced.bytes, std::move(checkpoint), make_evidence())).throw_if_error();

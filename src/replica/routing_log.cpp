@@ -20,6 +20,7 @@ RoutingEntry make_fence_entry(const ClusterMap& map, RoutingVersion previous_ver
     if (index + 1 + RoutingEntry::kMaxEarlierChangeCount >= version.value)
       entry.earlier_changes.push_back(map.routing_changes[index]);
   }
+  entry.restore_count = map.restore_count;
   return entry;
 }
 
@@ -33,12 +34,15 @@ RoutingLog::RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicat
 Task<Status> RoutingLog::append_fence(RoutingVersion version, TimePoint deadline) {
   if (get_routing().get_fence_version() >= version) co_return Ok{};
   ClusterDirectory& directory = core_.context.directory;
-  // The saved map may have a change that restore-log has given up.
-  Status status = Ok{};
-  if (!directory.has_read_store()) status = co_await directory.refresh_map();
+  // After a start or a pause, the map may have a change that restore-log has given up.
+  Status status = co_await directory.refresh_map();
   while (status && get_routing().get_fence_version() < version) {
     status = co_await directory.wait_for_routing(version, deadline);
     if (!status) break;
+    // No later piece would name a fence that only a lost change has.
+    if (core_.context.get_router().get_fence_version(core_.shard) < version) {
+      co_return make_error(ErrorCode::kConflict, "routing version {} does not change shard {}", version, core_.shard);
+    }
     const RoutingEntry entry = make_fence_entry(*directory.get_map(), get_routing().get_fence_version(), version);
     status = co_await propose_entry(core_.log.get_state().head, EntryType::kFenceRouting, entry, deadline);
   }

@@ -48,6 +48,7 @@ struct Snapshot {
   uint64_t history_id = 0;
   // A reader with an older routing version may not know every shard that it must ask.
   RoutingVersion fence_version;
+  uint32_t fence_restore_count = 0;  // See RoutingState.
   std::vector<MaskHorizon> mask_horizons;
   std::map<uint32_t, Position> tenant_mask_positions;
   // Empty unless two replicas have confirmed the log's head.

@@ -98,6 +98,7 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     }
     snapshot->tenant_mask_positions = core_.log.get_state().deletion_log.tenant_mask_positions;
     snapshot->expired_aliases = core_.log.get_state().expired_aliases;
+    snapshot->fence_restore_count = core_.log.get_state().routing.fence_restore_count;
     snapshot->mask_horizons = core_.log.get_state().deletion_log.horizons;
     snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();
     snapshot->fence_version = core_.log.get_state().routing.get_fence_version();

@@ -65,6 +65,8 @@ struct RoutingEntry {
   RoutingChange change;
   // kFenceRouting: the last of the changes between the previous fence and `change`, oldest first.
   std::vector<RoutingChange> earlier_changes;
+  // kFenceRouting: ClusterMap::restore_count of the map that `change` is from.
+  uint32_t restore_count = 0;
 };
 
 struct RoutingState {
@@ -79,6 +81,8 @@ struct RoutingState {
   std::optional<RoutingChange> last_fence_change;
   // The changes directly before it, oldest first, up to RoutingEntry::kMaxEarlierChangeCount.
   std::vector<RoutingChange> earlier_changes;
+  // The highest RoutingEntry::restore_count. A map with a lower one may give a fence's version another meaning.
+  uint32_t fence_restore_count = 0;
 
   bool operator==(const RoutingState&) const = default;
   RoutingVersion get_fence_version() const { return fences.empty() ? RoutingVersion() : fences.back().version; }

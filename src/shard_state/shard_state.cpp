@@ -65,6 +65,7 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
 }
 
 void apply_fence(RoutingState& routing, const RoutingEntry& entry, BlockNumber last_block) {
+  routing.fence_restore_count = std::max(routing.fence_restore_count, entry.restore_count);
   const RoutingVersion version = entry.progress.fence_version;
   std::vector<RoutingChange>& changes = routing.earlier_changes;
   // The entry may repeat changes if another fence was appended after its proposal.

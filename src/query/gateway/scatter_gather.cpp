@@ -224,10 +224,22 @@ void ScatterGather::follow_aliases(const ShardQueryReply& reply) {
 Task<Status> ScatterGather::follow_fence(RoutingVersion fence_version) {
   const Status status = co_await context_.wait_for_routing(
       fence_version, std::min(deadline_, context_.runtime.get_time() + kRoutingTimeout));
-  if (!status) co_return status;
+  if (status) follow_map();
+  co_return status;
+}
+
+Task<Status> ScatterGather::follow_restore(uint32_t restore_count) {
+  const Status status = co_await context_.wait_for_map(
+      [restore_count](const ClusterMap& map) { return map.restore_count >= restore_count; },
+      std::min(deadline_, context_.runtime.get_time() + kRoutingTimeout));
+  if (status) follow_map();
+  co_return status;
+}
+
+void ScatterGather::follow_map() {
   router_ = context_.routers.get_router(*get_map_());
+  locator_ = context_.locators.get_locator(*get_map_());
   select_service_shards();
-  co_return Ok{};
 }
 
 std::vector<ShardQueryRequest> ScatterGather::take_first_requests() {
@@ -297,6 +309,10 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     // A later page of a log query reads the snapshots of the first.
     if (is_first_reply) follow_aliases(*reply);
     reply->aliased_services = {};
+    if (is_first_reply && reply->fence_restore_count > router_.get_restore_count() && !options_.shard) {
+      if (const Status status = co_await follow_restore(reply->fence_restore_count); !status)
+        co_return status.get_error();
+    }
     if (is_first_reply && reply->fence_version > router_.get_version() && !options_.shard) {
       if (const Status status = co_await follow_fence(reply->fence_version); !status) co_return status.get_error();
     }

@@ -73,6 +73,9 @@ class ScatterGather {
   void follow_aliases(const ShardQueryReply& reply);
   // Selects the shards that `fence_version` adds.
   Task<Status> follow_fence(RoutingVersion fence_version);
+  // The same for the routing of a map with `restore_count`.
+  Task<Status> follow_restore(uint32_t restore_count);
+  void follow_map();
   bool may_omit_shard(ShardId shard, const Error& error) const;
 
   QueryContext& context_;

@@ -177,6 +177,7 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                         .unconfirmed_session = snapshot->unconfirmed_session};
   reply.alias_horizon_ns =
       std::max(execution->context.alias_horizon_ns, find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns()));
+  reply.fence_restore_count = snapshot->fence_restore_count;
   if (request.log_scan) describe_removable_lines(*snapshot, request.tenant, reply);
   co_return reply;
 }
