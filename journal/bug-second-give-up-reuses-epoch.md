@@ -3,16 +3,16 @@
 **Found by** an independent tester (a model) of the core.
 
 **How it showed.** The survivors of a give-up knew nothing of an earlier one, and began epoch 2 again. An old tail cursor skipped new lines. When the other machine
-returned, `restore-log` kept its longer log, and lost a deletion.
+returned, `restore-log` kept its longer log, and lost a deletion. After two earlier restores, that machine's map also replaced the live one, which removed a shard.
 
 **Cause.** The next epoch follows the highest one that answers, and the position followed from the epoch. A log that ends before another's retained entries counted as its prefix.
 
 **Fix.** A restore that may not see every log adds the clock's milliseconds to the position, modulo half an epoch. A shard appends far fewer than 1,000 entries a second, so the ranges are
-disjoint. A wrong clock gives an unrelated offset. The log that two current voters share outranks any other.
+disjoint. A wrong clock gives an unrelated offset. The log that two current voters share outranks any other. Next comes the latest give-up that an entry follows, by
+the time in its `StartEpoch`. The map's `restore_count` rises to that time in seconds.
 
-**Rejected.** Skipping epochs fails, because both give-ups would skip the same number.
+**Rejected.** Skipping epochs fails, because both give-ups would skip the same number. `1eb9553` would drop a new field when it rewrites the map.
 
-**Cost and limits.** Positions have more digits. If the replicas restart beside the given-up machine, its log can still be kept. Their blocks are then appended again, and
-their deletions [repeated](bug-returning-holder-forgets-deletion.md).
+**Cost and limits.** Positions have more digits. The two give-ups are ordered wrongly if a clock is off by more than the time between them.
 
 **Test.** `tests/simulation/repeated_give_up_test.cpp`.

@@ -367,8 +367,8 @@ Task<Result<bool>> BranchRecovery::resend_block(AppendBlockRequest request, KeyS
     search.blocks = co_await deduplicator_.search_stored_keys(range, search.keys);
   }
   if (!search.blocks) {
-    if (search.blocks.get_error().code == ErrorCode::kNotFound)
-      failed_search_ = {*search.generation, search.range.first};
+    if (search.blocks.get_error().code != ErrorCode::kNotFound) co_return search.blocks.get_error();
+    failed_search_ = {*search.generation, search.range.first};
     co_return false;
   }
   std::vector<BlockNumber> blocks;

@@ -18,6 +18,7 @@ Task<> gossip_cluster_map(NodeEnvironment environment);
 Task<Result<Epoch>> restore_cluster_map(NodeEnvironment environment, RestoreConsent consent);
 
 // Its last step, if any shard was restored. `is_complete` means that no shard failed.
-Task<Status> record_restore(NodeEnvironment environment, Epoch previous_epoch, bool is_complete);
+Task<Status> record_restore(NodeEnvironment environment, Epoch previous_epoch, bool is_complete,
+                            uint32_t min_restore_count);
 
 }  // namespace wintrail

@@ -19,6 +19,8 @@ constexpr Duration kFenceTimeout = 5s;
 constexpr Duration kAbsenceTime = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
+// Keeps a wrong clock from overflowing ClusterMap::restore_count.
+constexpr uint64_t kMaxTimedRestoreCount = 4'000'000'000;
 
 // Returns the changes up to the last fence that `map` lacks, or none unless all of them can be restored. Lines are
 // stored under those versions, so no other change may take them, even if shard 0 has lost them too.
@@ -32,19 +34,26 @@ std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const 
   return changes;
 }
 
+uint64_t find_give_up_time(const ShardState& state) {
+  return !state.epoch_starts.empty() && state.epoch_starts.back().is_give_up ? state.epoch_starts.back().unix_time_ms
+                                                                             : 0;
+}
+
 // Restores one shard. Its coroutines throw Failure.
 class ShardRestore {
  public:
   ShardRestore(NodeEnvironment environment, ShardId shard, RestoreConsent consent)
       : environment_(environment), shard_(shard), consent_(std::move(consent)), store_(environment.store, shard) {}
 
-  Task<ShardRestoreReport> run_restore() {
+  // With `is_dry_run`, it only throws its refusal, and is_restored says whether acknowledged entries may be lost.
+  Task<ShardRestoreReport> run_restore(bool is_dry_run) {
     // A fence stops the shard until the restore succeeds, so it is set only if the restore is needed and possible.
     co_await collect_reports({shard_});
     // With fewer than two replicas running, an empty log would serve nothing.
     const auto answer_count = std::ranges::count_if(get_placement(*environment_.directory.get_map(), shard_).replicas,
                                                     [this](NodeId node) { return reports_.contains(node); });
     if (!has_log() && (!is_routed() || (consent_.allows_data_loss && answer_count >= 2))) {
+      if (is_dry_run) co_return ShardRestoreReport{shard_};
       co_return co_await create_missing_log();
     }
     if (!has_log()) (co_await check_seeded(store_, environment_.directory.get_map(), shard_)).throw_if_error();
@@ -57,9 +66,11 @@ class ShardRestore {
     // Only a StartEpoch can record the consent to the loss of a part.
     const bool accepts_lost_part = consent_.allows_data_loss && !preview.check_kept_parts();
     if (is_matching && head && !accepts_lost_part && !is_waiting_for_missing_node(preview)) {
-      co_return ShardRestoreReport{shard_, false, head->epoch, head->point.position};
+      co_return ShardRestoreReport{
+          shard_, false, head->epoch, head->point.position, "", find_give_up_time(chain.get_state())};
     }
     check_consent(preview);
+    if (is_dry_run) co_return ShardRestoreReport{shard_, may_give_up_move(preview)};
 
     const Epoch epoch = std::max(get_highest_epoch(), head ? head->epoch : Epoch(0)) + 1;
     co_await collect_reports({shard_, epoch});
@@ -91,10 +102,11 @@ class ShardRestore {
     }
     co_await place_sources(plan);
     const Position position = checkpoint.state.head.position;
+    const uint64_t give_up_time_ms = find_give_up_time(checkpoint.state);
     (co_await store_.replace_log(replaced.bytes, std::move(checkpoint), make_evidence())).throw_if_error();
     spdlog::warn("shard {}: restored the log of node {} as epoch {}, at position {}", shard_, plan.get_source(), epoch,
                  position);
-    co_return ShardRestoreReport{shard_, true, epoch, position};
+    co_return ShardRestoreReport{shard_, true, epoch, position, "", give_up_time_ms};
   }
 
  private:
@@ -337,15 +349,29 @@ class ShardRestore {
 };
 
 Task<ShardRestoreReport> restore_shard(NodeEnvironment environment, ShardId shard, RestoreConsent consent,
-                                       Semaphore& permits) {
+                                       bool is_dry_run, Semaphore& permits) {
   const auto permit = co_await permits.acquire_permit();
   ShardRestore restore(environment, shard, std::move(consent));
   try {
-    co_return co_await restore.run_restore();
+    co_return co_await restore.run_restore(is_dry_run);
   } catch (const Failure& failure) {
     co_return ShardRestoreReport{.shard = shard, .error = failure.what()};
   }
 }
+
+Task<std::vector<ShardRestoreReport>> restore_shards(NodeEnvironment environment, RestoreConsent consent,
+                                                     bool is_dry_run) {
+  std::vector<ShardRestoreReport> reports(environment.directory.get_map()->shards.size());
+  Semaphore permits(environment.runtime, kMaxConcurrentShards);
+  TaskGroup<ShardRestoreReport> shards(environment.runtime);
+  for (uint32_t index = 0; index < reports.size(); ++index) {
+    shards.spawn_task(restore_shard(environment, ShardId(index), consent, is_dry_run, permits));
+  }
+  while (auto report = co_await shards.wait_for_result()) reports[report->shard.value] = *report;
+  co_return reports;
+}
+
+bool has_error(const ShardRestoreReport& report) { return !report.error.empty(); }
 
 }  // namespace
 
@@ -387,20 +413,28 @@ std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& node
 Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, RestoreConsent consent) {
   const auto previous_epoch = co_await restore_cluster_map(environment, consent);
   if (!previous_epoch) co_return previous_epoch.get_error();
-  std::vector<ShardRestoreReport> reports(environment.directory.get_map()->shards.size());
-  Semaphore permits(environment.runtime, kMaxConcurrentShards);
-  TaskGroup<ShardRestoreReport> shards(environment.runtime);
-  for (uint32_t index = 0; index < reports.size(); ++index) {
-    shards.spawn_task(restore_shard(environment, ShardId(index), consent, permits));
+  // A give-up of shard 0 can lose routing changes, and only a complete restore keeps the absent machine's map from
+  // reviving them. Until then no shard may take retries under the older routing.
+  if (!consent.given_up_nodes.empty() && !consent.allows_data_loss &&
+      environment.directory.get_map()->shards.size() > 1) {
+    auto previews = co_await restore_shards(environment, consent, /*is_dry_run=*/true);
+    if ((previews.front().is_restored || has_error(previews.front())) && std::ranges::any_of(previews, has_error)) {
+      for (ShardRestoreReport& preview : previews) preview.is_restored = false;
+      co_return previews;
+    }
   }
-  while (auto report = co_await shards.wait_for_result()) reports[report->shard.value] = *report;
-  if (std::ranges::any_of(reports, &ShardRestoreReport::is_restored)) {
-    const bool is_complete =
-        std::ranges::all_of(reports, [](const ShardRestoreReport& report) { return report.error.empty(); });
+  const auto reports = co_await restore_shards(environment, consent, /*is_dry_run=*/false);
+  const bool is_complete = std::ranges::none_of(reports, has_error);
+  // The given-up machine may have counted any number of restores, so the count rises to the time in seconds.
+  const auto min_restore_count = static_cast<uint32_t>(
+      std::min(std::ranges::max(reports, {}, &ShardRestoreReport::give_up_time_ms).give_up_time_ms / 1000,
+               kMaxTimedRestoreCount));
+  if (std::ranges::any_of(reports, &ShardRestoreReport::is_restored) ||
+      (is_complete && environment.directory.get_map()->restore_count < min_restore_count)) {
     // The map is all that knows a shard's epoch once its logs are lost.
     const Epoch shard_epoch = std::ranges::max(reports, {}, &ShardRestoreReport::epoch).epoch;
     const Epoch epoch = *previous_epoch == Epoch(0) ? Epoch(0) : std::max(*previous_epoch, shard_epoch - 1);
-    const Status status = co_await record_restore(environment, epoch, is_complete);
+    const Status status = co_await record_restore(environment, epoch, is_complete, min_restore_count);
     if (!status) co_return status.get_error();
   }
   co_return reports;

@@ -57,6 +57,10 @@ struct EpochStart {
   std::vector<BlockRange> lost_ranges;
   // No log was kept, or one that may lack acknowledged entries, so an earlier epoch may have had further deletions.
   bool has_unknown_deletions = false;
+  // Of the restore. Epochs do not order two restores of which neither saw the other's log.
+  uint64_t unix_time_ms = 0;
+  // The operator gave up a log that the restore did not see.
+  bool is_give_up = false;
 
   // An earlier release drops the fields from `fence_version` on from the checkpoints that it sends.
   bool operator==(const EpochStart& other) const {

@@ -44,6 +44,21 @@ RoutingVersion find_fence_version(const LogChain& chain, Position position) {
   return fence == fences.rend() ? RoutingVersion() : fence->version;
 }
 
+// Considers the last StartEpoch of each log, if another entry follows it. Otherwise its epoch has acknowledged nothing.
+std::optional<EpochStart> find_latest_used_start(const std::map<NodeId, LogChain>& chains) {
+  std::optional<EpochStart> latest;
+  for (const auto& [node, chain] : chains) {
+    const std::vector<EpochStart>& starts = chain.get_state().epoch_starts;
+    if (starts.empty() || starts.back().position == chain.get_state().head.position) continue;
+    // An earlier release recorded no time, so only the epochs can decide.
+    if (starts.back().unix_time_ms == 0) return std::nullopt;
+    if (!latest || starts.back().unix_time_ms > latest->unix_time_ms) latest = starts.back();
+  }
+  // Any other restore has seen every epoch.
+  if (latest && !latest->is_give_up) latest.reset();
+  return latest;
+}
+
 }  // namespace
 
 std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept) {
@@ -74,15 +89,17 @@ RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::mo
   // Entries of an older epoch were kept or abandoned by the restore that ended it. Within the fault model only one
   // branch was acknowledged. Only that one can have deleted files, have logged a ConfirmRouting, or have staged a
   // second block or a merge of its first.
-  const auto rank_chain = [this](const auto& pair) {
+  const std::optional<EpochStart> latest_start = find_latest_used_start(chains_);
+  const auto rank_chain = [&](const auto& pair) {
     const LogChain& chain = pair.second;
     const ShardState& state = chain.get_state();
     const auto agreed = find_agreed_point(chain.get_epoch());
     const bool is_contradicted = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
-    return std::tuple(
-        contains_current_quorum(chain), chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
-        state.routing.confirmed.fence_version, state.routing.confirmed.change_version, state.blocks.last,
-        state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(), state.head.position);
+    return std::tuple(contains_current_quorum(chain), std::ranges::count(state.epoch_starts, latest_start),
+                      chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
+                      state.routing.confirmed.fence_version, state.routing.confirmed.change_version, state.blocks.last,
+                      state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(),
+                      state.head.position);
   };
   const auto best = std::ranges::max_element(chains_, {}, rank_chain);
   if (best == chains_.end() || best->second.get_epoch() == Epoch(0)) {
@@ -195,7 +212,7 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool 
                             .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
                                              kept.get_state().routing.get_fence_version(),
                                              allows_data_loss ? list_lost_ranges(kept) : std::vector<BlockRange>(),
-                                             has_unknown_deletions}}});
+                                             has_unknown_deletions, unix_time_ms, may_have_unseen_log}}});
   }
   std::set<BatchKey> appended_keys;
   for (const Branch& branch : branches) {

@@ -38,6 +38,20 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     cluster->run_for(10s);
   }
 
+  void expect_second_history(const ReplicaSet& restarted_nodes) {
+    // Neither blocks nor deletions are recovered, so the result is the kept log alone.
+    for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
+    delete_pieces(kNodeB, "", {PieceId(2)});
+    const auto expected_pieces = read_pieces(kNodeB);
+    cluster->start_node(kNodeA);
+    cluster->run_for(3s);
+    for (const NodeId node : restarted_nodes) restart_node(node);
+    cluster->run_for(10s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+    cluster->run_for(30s);
+    EXPECT_EQ(*read_pieces(kNodeA), *expected_pieces);
+  }
+
   Position old_position;
 };
 
@@ -45,16 +59,16 @@ TEST_P(RepeatedGiveUp, PositionOfTheFirstHistoryIsRefused) {
   EXPECT_FALSE(read_pieces(kNodeB, {}, {.min_position = old_position}));
 }
 
-TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheRunningReplicas) {
-  // Neither blocks nor deletions are recovered, so the result is the kept log alone.
-  for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
-  delete_pieces(kNodeB, "", {PieceId(2)});
-  const auto expected_pieces = read_pieces(kNodeB);
+TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheRunningReplicas) { expect_second_history({}); }
+
+TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheLaterGiveUpAfterARestart) { expect_second_history({kNodeB, kNodeC}); }
+
+TEST_P(RepeatedGiveUp, ReturningMachineAdoptsTheLaterMap) {
+  set_merges_paused(true, kNodeB);
   cluster->start_node(kNodeA);
   cluster->run_for(10s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
-  cluster->run_for(30s);
-  EXPECT_EQ(*read_pieces(kNodeA), *expected_pieces);
+  for (const NodeId node : cluster->get_nodes())
+    EXPECT_TRUE(cluster->find_process(node)->directory->get_map()->are_merges_paused);
 }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, RepeatedGiveUp, testing::Values(1, 2));

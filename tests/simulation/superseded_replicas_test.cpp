@@ -438,24 +438,39 @@ TEST_F(SupersededReplicas, BranchLongerThanTheRetainedEntriesIsAppended) {
   EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
 }
 
-TEST_F(SupersededReplicas, BranchIsAppendedOnceAfterTheDeduplicationWindow) {
-  options.replica.deduplication_blocks = 4;
-  options.replica.deduplication_time = 1s;
-  start_with_stopped_replica();
-  const TestPiece retried_piece = cluster->make_piece();
-  insert_piece(kNodeA, retried_piece);
-  insert_pieces(kNodeA, 2);
-  cluster->cut_power(kNodeA);
-  cluster->replace_disk(kNodeB);
-  cluster->roll_back_store({});
-  cluster->start_node(kNodeB);
-  cluster->start_node(kNodeC);
-  cluster->run_for(15s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
-  cluster->run_for(10s);
-  insert_piece(kNodeB, retried_piece);
-  cluster->run_for(5s);
-  insert_pieces(kNodeB, 60);
+class BranchBeforeWindow : public SupersededReplicas {
+ protected:
+  void SetUp() override {
+    options.replica.deduplication_blocks = 4;
+    options.replica.deduplication_time = 1s;
+    start_with_stopped_replica();
+    const TestPiece retried_piece = cluster->make_piece();
+    insert_piece(kNodeA, retried_piece);
+    insert_pieces(kNodeA, 2);
+    cluster->cut_power(kNodeA);
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store({});
+    cluster->start_node(kNodeB);
+    cluster->start_node(kNodeC);
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+    cluster->run_for(10s);
+    insert_piece(kNodeB, retried_piece);
+    cluster->run_for(5s);
+    insert_pieces(kNodeB, 60);
+  }
+};
+
+TEST_F(BranchBeforeWindow, BranchIsAppendedOnceAfterTheDeduplicationWindow) {
+  heal_faults();
+  expect_every_piece_once(kNodeB);
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+}
+
+TEST_F(BranchBeforeWindow, FailedKeySearchIsRepeated) {
+  for (const MessageType type : {MessageType::kReadKeys, MessageType::kFetchPart}) drop_requests(type, kNodeA);
+  cluster->start_node(kNodeA);
+  cluster->run_for(1min);
   heal_faults();
   expect_every_piece_once(kNodeB);
   EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);

@@ -1,0 +1,56 @@
+// A give-up that may lose a routing change is refused for one shard, or is interrupted.
+#include <gmock/gmock.h>
+
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+class IncompleteGiveUp : public Scenario {
+ protected:
+  void SetUp() override {
+    options.shard_count = 2;
+    start_cluster();
+    cluster->disable_checks();
+  }
+
+  void insert_piece_and_lose_disks() {
+    insert_piece(kNodeA, cluster->make_piece(ShardId(1)));
+    cluster->run_for(5s);
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store({});
+    heal_faults();
+    cluster->kill_node(kNodeA);
+    cluster->run_for(15s);
+  }
+};
+
+TEST_F(IncompleteGiveUp, NoShardTakesInsertsWhileAnotherWaitsForTheMachine) {
+  for (const MessageType type : {MessageType::kStagePart, MessageType::kFetchPart}) drop_requests(type, kNodeC);
+  insert_piece_and_lose_disks();
+  ASSERT_FALSE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  cluster->run_for(10s);
+  EXPECT_FALSE(try_insert(kNodeC, cluster->make_piece()));
+  cluster->start_node(kNodeA);
+  cluster->run_for(5s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  expect_convergence();
+}
+
+TEST_F(IncompleteGiveUp, RepetitionRecordsItInTheMap) {
+  insert_piece_and_lose_disks();
+  cluster->intercept_transactions([&](NodeId /*node*/, const Transaction& transaction) {
+    const bool is_last_step =
+        cluster->get_store_head({}) && std::ranges::count(transaction.puts, "map", &KeyValue::key) > 0;
+    return is_last_step ? TransactionDelays{1h} : TransactionDelays{};
+  });
+  ASSERT_FALSE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  cluster->intercept_transactions({});
+  cluster->run_for(10s);
+  ASSERT_TRUE(get_status(kNodeC).accepts_inserts);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  EXPECT_GT(cluster->get_newest_map().restore_count, 0);
+}
+
+}  // namespace
+}  // namespace wintrail
