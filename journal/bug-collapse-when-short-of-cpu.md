@@ -59,13 +59,16 @@ for its load. After one pause of 5 s, or with a load balancer's TCP checks, the 
 admitted, and the pacer's own waiters kept the limit.
 
 Instead, a handshake that starts while a `CommitWindow` is limited has the background priority. Before, it took the CPU time that the window had freed, so the window shrank further.
-A priority leaves no core idle, and the tester's two cases against the pacer pass. With TLS, 12 nodes on one core and 4,000 senders, handshakes fell from 38% of the CPU time to 18 to 22%.
+A priority leaves no core idle, and the tester's two cases against the pacer pass. With TLS, 12 nodes on one core and 4,000 senders, handshakes fell from 38% of the CPU time to 15 to 22%.
 Thousands of lines a second, over each 3 s from 6 to 30 s, at a load average of 70 to 150:
 
-| Clients | Before; two runs | After; one run |
+| Clients | Before; three runs | After; five runs |
 |---|--:|--:|
-| 1,200,000 lines/s; they leave a gateway whose probe is late | 0 to 41; 2 to 43 | 16 to 126 |
-| 800,000 lines/s; they leave after 3 s | 0 to 22; 0 to 4 | 32 to 82 |
+| 1,200,000 lines/s; they leave a gateway whose probe is late | 0 to 41; 2 to 43; 0 to 7 | 16 to 126; 11 to 64; 7 to 68; 18 to 76; 8 to 72 |
+| 800,000 lines/s; they leave after 3 s | 0 to 22; 0 to 4; 2 to 9 | 32 to 82; 6 to 62; 0 to 8; 2 to 22; 0 to 17 |
+
+**So the second kind still collapses.** Those clients leave before their refusal, and the event loops then spend most of the core, without one dominant cost. In single runs, neither
+refusing after 1.5 s, nor polling for credit less often, nor also reading no body without credit gave more than the spread between runs. Without TLS, one run of each kind stayed above 90.
 
 The test is `TlsHandshakesHaveTheBackgroundPriorityOnlyWhileShortOfCpu`. The cost is that new connections wait longer at such a gateway. If each request needs a handshake, its cost still
 bounds the goodput: `load_simulation_known_bug_small-gateways` falls from 0.25 to 0.06 (0.02 before), and is expected to fail.
