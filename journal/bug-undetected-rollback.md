@@ -19,6 +19,10 @@ member's first response now counts as continuous while an earlier member stays c
 missed a write that the other two then lost. The lease now needs open connections to half of the members, whichever one answers
 (`EtcdResend.RestartOfAMajorityBesideTheAnsweringMemberAdvancesTheConnectionTime`). A node that reaches only one of three members therefore holds no lease.
 
+**Fourth fix.** An independent tester (a model) reproduced that, and showed a sibling: etcd froze, and its address moved to a copy. The connection whose request hung
+still counted as open, so the new one was no reconnection. It now is one until an older connection answers
+(`HttpTest.NewConnectionBesideASilentOneCountsAsAReconnectionUntilThatOneAnswers`).
+
 **Cost.** A restart of a majority of an external etcd starts a new incarnation, however short it is. Two current replicas verify that within
 seconds, but a lone one answers no fresh read until a peer returns.
 

@@ -228,7 +228,7 @@ TimePoint MemberSet::get_connection_time() {
   for (const Member& member : members_) times.push_back(get_disconnection_time(member));
   // Every quorum includes one of any half of the members. The answering member alone may have missed a write.
   std::ranges::sort(times);
-  connection_time_ = std::max(connection_time_, times[(times.size() - 1) / 2]);
+  const TimePoint connection_time = times[(times.size() - 1) / 2];
   if (!is_stalled_ && runtime_.get_time() >= next_reconnection_time_) {
     next_reconnection_time_ = runtime_.get_time() + kReconnectionInterval;
     for (size_t index = 0; index < members_.size(); ++index) {
@@ -236,7 +236,7 @@ TimePoint MemberSet::get_connection_time() {
         tasks_.spawn_task(reconnect_member(index));
     }
   }
-  return connection_time_;
+  return connection_time;
 }
 
 Task<> MemberSet::reconnect_member(size_t member_index) {

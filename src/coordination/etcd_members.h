@@ -97,7 +97,6 @@ class MemberSet {
   uint64_t verified_term_ = 0;
   TimePoint verification_time_ = TimePoint::min();
   TimePoint answer_time_;
-  TimePoint connection_time_;
   TimePoint next_reconnection_time_;
   uint64_t election_count_ = 0;
   // Set from a failed or overdue attempt until a member shows that it has a leader.

@@ -190,7 +190,7 @@ class PersistentPool {
                     /*is_outcome_unknown=*/true};
   }
 
-  TimePoint get_connection_time() const { return connection_time_; }
+  TimePoint get_connection_time() const { return std::max(connection_time_, last_unconfirmed_time_); }
 
   bool has_open_connection() {
     remove_closed_connections();
@@ -213,10 +213,12 @@ class PersistentPool {
   Task<> run_exchange(HttpConnection connection, HttpRequest request, TimePoint deadline,
                       Future<Result<HttpResponse>> response) {
     ++busy_connection_count_;
+    const uint64_t exchange_index = exchange_count_++;
     HttpExchange exchange =
         co_await exchange_messages(connection, url_, base_url_, std::move(request), HttpClientOptions(), deadline);
     --busy_connection_count_;
     if (!exchange.response) connection_time_ = loop_.get_time();
+    if (exchange_index < confirming_exchange_count_) last_unconfirmed_time_ = {};
     response.set_value(std::move(exchange.response));
     if (!exchange.is_connection_reusable) {
       // The server may have restarted without closing the others, and each would fail one more request.
@@ -237,6 +239,10 @@ class PersistentPool {
           std::make_unique<Stream>(co_await connect_socket(loop_, url_.address, loop_.get_time() + kConnectTimeout));
       if (tls_) co_await stream->connect_tls(*tls_, url_.address.host, loop_.get_time() + kHandshakeTimeout);
       if (!has_open_connection()) connection_time_ = loop_.get_time();
+      if (idle_connections_.empty() && busy_connection_count_ > 0) {
+        if (last_unconfirmed_time_ == TimePoint()) confirming_exchange_count_ = exchange_count_;
+        last_unconfirmed_time_ = loop_.get_time();
+      }
       idle_connections_.emplace_back(std::move(stream));
     } catch (const Failure& failure) {
       connect_error_ = failure.get_error();
@@ -266,6 +272,11 @@ class PersistentPool {
   std::vector<HttpConnection> idle_connections_;
   size_t busy_connection_count_ = 0;
   TimePoint connection_time_;
+  // When a connection was opened while all others awaited a response. Their server may be frozen, and the address may
+  // lead to another one. The end of any exchange that began earlier clears it.
+  TimePoint last_unconfirmed_time_;
+  uint64_t exchange_count_ = 0;
+  uint64_t confirming_exchange_count_ = 0;
   bool is_connecting_ = false;
   bool is_opening_spares_ = false;
   uint64_t connect_failure_count_ = 0;

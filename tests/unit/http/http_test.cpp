@@ -84,9 +84,9 @@ class HttpTest : public testing::Test {
     co_return outcome;
   }
 
+  std::string get_url() const { return fmt::format("{}://{}:{}", options.tls ? "https" : "http", host, port); }
   Task<Result<HttpResponse>> start_request(HttpRequest request, Duration timeout = kTestTimeout) {
-    return client->send_request(fmt::format("{}://{}:{}", options.tls ? "https" : "http", host, port),
-                                std::move(request), timeout);
+    return client->send_request(get_url(), std::move(request), timeout);
   }
   Result<HttpResponse> post_body(std::string path, std::string body = "") {
     return loop.run_task(start_request({.method = "POST", .path = std::move(path), .body = std::move(body)}));
@@ -151,6 +151,21 @@ TEST_F(HttpTest, PersistentClientKeepsTheConnectionOfAnAbandonedRequest) {
   server.reset();
   loop.run_task(sleep_for(loop, 20ms));
   EXPECT_EQ(post_body("/").get_error().code, ErrorCode::kUnreachable);
+}
+
+TEST_F(HttpTest, NewConnectionBesideASilentOneCountsAsAReconnectionUntilThatOneAnswers) {
+  start_server();
+  client = make_persistent_http_client(loop, nullptr, [] { return 1; });
+  ASSERT_TRUE(post_body("/", "first"));
+  const TimePoint first_time = client->get_connection_time(get_url());
+  ASSERT_FALSE(loop.run_task(start_request({.path = "/wait"}, 1ms)));
+  wait_for_waiting_count(1);
+  ASSERT_TRUE(post_body("/", "second"));
+  EXPECT_GT(client->get_connection_time(get_url()), first_time);
+  released.notify_all();
+  for (int count = 0; count < 1000 && client->get_connection_time(get_url()) != first_time; ++count)
+    loop.run_task(sleep_for(loop, 10ms));
+  EXPECT_EQ(client->get_connection_time(get_url()), first_time);
 }
 
 TEST_F(HttpTest, RoundTripsRequestsOnOneConnection) {
