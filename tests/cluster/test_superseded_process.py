@@ -10,6 +10,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 from harness import poll_until
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, OperatedCluster
 from tcp_proxy import run_tcp_proxy
@@ -83,7 +84,9 @@ def test_thawed_processes_do_not_answer_without_later_lines(tmp_path, frozen_nam
         assert response.status == 503 or len(response.parse_json()["lines"]) == 2
 
 
-def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
+@contextmanager
+def run_partitioned_cluster(tmp_path):
+    """Cuts node-0 and node-1 off, and starts node-0 elsewhere. Yields the cluster, and the event that holds the cut."""
     is_partitioned = threading.Event()
 
     def forward_bytes(chunk):
@@ -109,6 +112,11 @@ def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
         stack.enter_context(run_node(cluster, "node-2", *make_address_flags(BASE_PORT + 22)[4:]))
         stack.enter_context(run_node(cluster, "node-0", "--data-dir", tmp_path / "new",
                                      *make_address_flags(BASE_PORT + 20)))
+        yield cluster, is_partitioned
+
+
+def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
+    with run_partitioned_cluster(tmp_path) as (cluster, is_partitioned):
         # A process at a new address that waits for no peer starts its replicas after 5 s.
         is_accepted = poll_until(lambda: is_line_accepted(cluster, 1), 10, 0.5) < math.inf
         response = query_node_1(cluster)
@@ -116,3 +124,18 @@ def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
         wait_until_node_1_is_awaited(cluster)
         is_partitioned.clear()
         insert_line(cluster, 1)
+
+
+@known_bug("to two replicas, a partition in which they are replaced equals a dead store and a dead third replica")
+def test_partitioned_process_that_is_given_up_does_not_answer_without_later_lines(tmp_path):
+    with run_partitioned_cluster(tmp_path) as (cluster, _):
+        wait_until_node_1_is_awaited(cluster)
+        cluster.run_text_command("admin", "restore-log", "--give-up", "node-1", "--url", cluster.list_urls()[2])
+        insert_line(cluster, 1)
+
+        def is_stale():
+            response = query_node_1(cluster)
+            return response.status == 200 and len(response.parse_json()["lines"]) < 2
+
+        with expect_known_bug():
+            assert poll_until(is_stale, 10, 0.5) == math.inf
