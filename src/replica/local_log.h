@@ -57,6 +57,8 @@ struct LogFileHeader {
   // not see them.
   std::deque<AbandonedPart> unproven_parts;
   std::deque<AbandonedDeletions> abandoned_deletions;
+  // See ShardLog::get_latest_retention.
+  RetentionSetting abandoned_retention;
 };
 
 struct LogFileContents {

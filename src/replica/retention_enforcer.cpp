@@ -25,6 +25,7 @@ Task<> RetentionEnforcer::enforce_retention() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
     observe_future_parts();
+    co_await restore_longer_setting();
     if (!core_.check_proposal() ||
         (!has_unrecorded_setting() && !has_abandoned_stage() && find_expired_parts().empty()))
       continue;
@@ -57,6 +58,22 @@ Task<> RetentionEnforcer::record_setting() {
   if (setting <= core_.context.directory.get_map()->get_retention_setting()) co_return;
   (void)co_await core_.context.directory.update_map([setting](ClusterMap& map) {
     if (map.get_retention_setting() >= setting) return;
+    map.retention = setting.duration;
+    map.retention_version = setting.version;
+  });
+}
+
+// A given-up machine may hold the only record of a later setting. A shorter one stays lost, because it would delete
+// lines without consent.
+Task<> RetentionEnforcer::restore_longer_setting() {
+  ClusterDirectory& directory = core_.context.directory;
+  const RetentionSetting setting = core_.log.get_latest_retention();
+  const auto lacks_setting = [setting](const ClusterMap& map) {
+    return map.retention && setting.duration > *map.retention && setting > map.get_retention_setting();
+  };
+  if (!lacks_setting(*directory.get_map()) || !directory.has_quorum()) co_return;
+  (void)co_await directory.update_map([=](ClusterMap& map) {
+    if (!lacks_setting(map)) return;
     map.retention = setting.duration;
     map.retention_version = setting.version;
   });

@@ -26,6 +26,7 @@ class RetentionEnforcer {
   Task<> enforce_retention();
   bool has_unrecorded_setting() const;
   Task<> record_setting();
+  Task<> restore_longer_setting();
   void observe_future_parts();
   std::span<const LoggedPart> find_expired_parts(std::optional<int64_t> peer_time_ns = {}) const;
   Task<> drop_expired_parts();

@@ -38,6 +38,7 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   abandoned_parts_ = std::move(contents->header.abandoned_parts);
   std::ranges::move(contents->header.unproven_parts, std::back_inserter(abandoned_parts_));
   abandoned_deletions_ = std::move(contents->header.abandoned_deletions);
+  abandoned_retention_ = contents->header.abandoned_retention;
   const Status replayed = capture_failure([&] {
     chain_ = LogChain(contents->header.checkpoint);
     observer.on_state_replaced(contents->header.superseded_parts);
@@ -238,6 +239,7 @@ void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& p
     }
   }
   abandon_deletions(chain.get_state(), last_common_block);
+  abandoned_retention_ = get_latest_retention();
   chain_ = std::move(chain);
   block_times_.clear();
   ++generation_;
@@ -403,6 +405,7 @@ Task<Status> ShardLog::write_changes() {
   LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost(), observer_->list_superseded_parts()};
   header.provenance = provenance_;
   header.abandoned_deletions = abandoned_deletions_;
+  header.abandoned_retention = abandoned_retention_;
   for (const AbandonedPart& abandoned : abandoned_parts_) {
     const bool is_unproven = abandoned.branch_point.is_lower_bound && is_in_first_epoch();
     (is_unproven ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);

@@ -114,6 +114,8 @@ class ShardLog {
   void record_deletion_replay();
   // The abandoned parts, and the parts of the abandoned deletions.
   std::vector<LoggedPart> list_branch_parts() const;
+  // Of this chain and of those that it has replaced.
+  RetentionSetting get_latest_retention() const { return std::max(get_state().retention, abandoned_retention_); }
   void fence_epoch(Epoch epoch);
   // Only for a replica that has been replaced, and so confirms nothing.
   void clear_fence();
@@ -165,6 +167,7 @@ class ShardLog {
   LogProvenance provenance_;
   std::deque<AbandonedPart> abandoned_parts_;
   std::deque<AbandonedDeletions> abandoned_deletions_;
+  RetentionSetting abandoned_retention_;
   std::map<BlockNumber, TimePoint> block_times_;
   TimePoint last_entry_time_;
   StoreIncarnation stored_incarnation_;

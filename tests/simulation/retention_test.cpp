@@ -1,4 +1,5 @@
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -133,6 +134,84 @@ TEST_F(Retention, RollbackOfTheStoreAndOfEveryMapDoesNotReviveAShorterRetention)
   EXPECT_EQ(count_entries(EntryType::kDropRange), 0);
   EXPECT_EQ(cluster->get_newest_map().retention, 1h);
   expect_convergence();
+}
+
+// Gives up A, which has the only record of the retention of version 1.
+class GivenUpRetention : public Retention {
+ protected:
+  void set_retention(NodeId node, RetentionSetting setting) {
+    ASSERT_TRUE(cluster->run_call(cluster->update_map(node, [setting](ClusterMap& map) {
+      map.retention = setting.duration;
+      map.retention_version = setting.version;
+    })));
+    wait_until([&] { return get_status(node).confirmed_retention == setting; });
+  }
+
+  void give_up_retention(Duration retention) {
+    start_cluster();
+    insert_pieces(kNodeA, 1);
+    expect_convergence();
+    cluster->disable_checks();
+    cluster->kill_node(kNodeC);
+    set_retention(kNodeA, {1, retention});
+    cluster->cut_power(kNodeA);
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store({});
+    for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+    cluster->run_for(5s);
+    ASSERT_EQ(get_retention(), 20s);
+  }
+
+  Duration get_retention() const { return *cluster->find_process(kNodeC)->directory->get_map()->retention; }
+
+  void return_machine() {
+    cluster->start_node(kNodeA);
+    cluster->run_for(10s);
+  }
+};
+
+TEST_F(GivenUpRetention, LongerOneReturnsWithItsMachine) {
+  give_up_retention(1h);
+  return_machine();
+  EXPECT_EQ(get_retention(), 1h);
+  EXPECT_EQ(get_status(kNodeC).confirmed_retention.duration, 1h);
+}
+
+TEST_F(GivenUpRetention, LongerOneOutlastsARestartAfterTheRebuild) {
+  give_up_retention(1h);
+  cluster->get_store().set_interceptor([](NodeId node, const Transaction& transaction) {
+    return TransactionDelays{node == kNodeA && std::ranges::count(transaction.puts, "map", &KeyValue::key) > 0 ? 1h
+                                                                                                               : 0h};
+  });
+  return_machine();
+  ASSERT_EQ(get_status(kNodeA).epoch, get_status(kNodeC).epoch);
+  ASSERT_EQ(get_retention(), 20s);
+  cluster->kill_node(kNodeA);
+  cluster->get_store().set_interceptor({});
+  return_machine();
+  EXPECT_EQ(get_retention(), 1h);
+}
+
+TEST_F(GivenUpRetention, NoLineExpiresWhileTheMachineIsAway) {
+  give_up_retention(1h);
+  cluster->run_for(1min);
+  const uint64_t part_count = get_status(kNodeC).target_part_count;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(part_count, 1), "part_count");
+}
+
+TEST_F(GivenUpRetention, ShorterOneDoesNotReturn) {
+  give_up_retention(15s);
+  return_machine();
+  EXPECT_EQ(get_retention(), 20s);
+}
+
+TEST_F(GivenUpRetention, LaterCommandOutranksIt) {
+  give_up_retention(1h);
+  set_retention(kNodeC, {2, 1min});
+  return_machine();
+  EXPECT_EQ(get_retention(), 1min);
 }
 
 TEST_F(Retention, NodeThatMissedAnExtensionDropsNothing) {
