@@ -71,6 +71,7 @@ void assign_restored_shards(RestoreSpecification& specification, ClusterId clust
   map.cluster_id = cluster_id;
   map.epoch = Epoch((specification.first_position.value / kPositionsPerEpoch) + 1);
   map.first_position = specification.first_position;
+  map.restore_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   map.format_version = kClusterFormatVersion;
   map.are_merges_paused = map.is_rebalancing = false;
   map.nodes = std::move(nodes);

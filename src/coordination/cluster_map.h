@@ -78,6 +78,9 @@ struct ClusterMap {
   // Where an added shard's log starts. Above 0 only in a cluster that was restored from a backup, which must refuse the
   // old cluster's positions.
   Position first_position;
+  // When the cluster was restored from a backup. That copies each shard at another moment, so an earlier line may lack
+  // its alias row.
+  std::optional<int64_t> restore_time_ns;
 
   bool operator==(const ClusterMap&) const = default;
   uint32_t get_initial_shard_count() const {

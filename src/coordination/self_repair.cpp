@@ -26,7 +26,8 @@ constexpr size_t kMassOutageDivisor = 4;
 constexpr size_t kWitnessCount = 2;
 
 struct ProbeReply {
-  bool has_quorum = false;
+  // It reaches the store, and as an observer also another machine.
+  bool can_observe = false;
   std::set<NodeId> unreachable_nodes;
   // Earlier releases do not report them.
   std::optional<std::set<ShardId>> active_shards;
@@ -131,8 +132,8 @@ class SelfRepair::Implementation {
   Task<Result<ProbeReply>> answer_probe(ProbeRequest request) {
     std::set<NodeId> unreachable_nodes = co_await find_unreachable_nodes(std::move(request.nodes));
     LocalHealth health = read_health_();
-    co_return ProbeReply{directory_.has_quorum(), std::move(unreachable_nodes), std::move(health.active_shards),
-                         health.has_disk_problem};
+    co_return ProbeReply{directory_.has_quorum() && !is_isolated_, std::move(unreachable_nodes),
+                         std::move(health.active_shards), health.has_disk_problem};
   }
 
   // Probes the earlier nodes from the nearest, in batches that double.
@@ -143,7 +144,7 @@ class SelfRepair::Implementation {
     for (size_t batch_size = 1; !nodes.empty(); batch_size *= 2) {
       const auto batch_begin = nodes.end() - static_cast<ptrdiff_t>(std::min(batch_size, nodes.size()));
       for (const auto& [node, reply] : co_await probe_nodes({batch_begin, nodes.end()})) {
-        if (reply && reply->has_quorum) co_return false;
+        if (reply && reply->can_observe) co_return false;
       }
       nodes.erase(batch_begin, nodes.end());
     }
@@ -214,6 +215,10 @@ class SelfRepair::Implementation {
     policy.failed_nodes = co_await find_failed_nodes(policy.unreachable_nodes);
     policy.abandoned_targets = find_abandoned_targets(policy.unwritable_nodes);
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+    is_isolated_ = std::ranges::all_of(list_present_nodes(*map), [&](NodeId node) {
+      return policy.unreachable_nodes.contains(node) ||
+             map->nodes[node.value].machine == map->nodes.at(local_node_.value).machine;
+    });
     if (policy.failed_nodes.empty() && policy.abandoned_targets.empty() && !has_requested_moves(*map)) co_return false;
     ClusterMap planned_map = *map;
     advance_moves(planned_map, policy);
@@ -244,6 +249,7 @@ class SelfRepair::Implementation {
       if (!is_active) {
         absence_start_times_.clear();
         disk_problem_start_times_.clear();
+        is_isolated_ = false;
       }
       const bool has_moved = is_active && co_await observe_cluster();
       const bool is_busy = has_moved || (is_active && has_requested_moves(*directory_.get_map()));
@@ -262,6 +268,7 @@ class SelfRepair::Implementation {
   std::map<NodeId, TimePoint> absence_start_times_;
   std::map<NodeId, TimePoint> disk_problem_start_times_;
   TimePoint last_survey_time_;
+  bool is_isolated_ = false;
   TaskScope tasks_;
 };
 

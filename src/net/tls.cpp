@@ -164,8 +164,12 @@ std::set<std::string> list_certificate_defects(SSL_CTX* context, const TlsOption
   const int purpose = role == TlsRole::kServer ? X509_PURPOSE_SSL_SERVER : X509_PURPOSE_SSL_CLIENT;
   if (X509_check_purpose(certificate, purpose, 0) != 1) defects.emplace("its key usage excludes this side of TLS");
   for (const std::string& host : options.advertised_hosts) {
-    if (X509_check_ip_asc(certificate, host.c_str(), 0) != 1 &&
-        X509_check_host(certificate, host.c_str(), 0, 0, nullptr) != 1) {
+    // As clients do: an address matches no name, and etcd ignores the common name.
+    constexpr int kNotAnAddress = -2;
+    int match = X509_check_ip_asc(certificate, host.c_str(), 0);
+    if (match == kNotAnAddress)
+      match = X509_check_host(certificate, host.c_str(), 0, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr);
+    if (match != 1) {
       defects.insert("it does not name " + host);
     }
   }

@@ -122,6 +122,9 @@ std::string DeletionVerifier::describe_pending_work() const {
   if (part_count > 0) {
     causes.push_back(fmt::format("{} parts await their rewrite{}", part_count,
                                  map->are_merges_paused ? ", and merges are paused" : ""));
+    if (const std::string& problem = merger_.get_rewrite_problem(); !problem.empty()) {
+      causes.push_back(fmt::format("{}: {}", map->nodes.at(core_.context.node.value).name, problem));
+    }
   }
   if (const Status status = core_.check_proposal(); !status) {
     causes.push_back(fmt::format("{}: {}", map->nodes.at(core_.context.node.value).name, status.get_error().message));

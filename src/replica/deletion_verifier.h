@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "replica/merger.h"
 #include "replica/quorum.h"
 
 namespace wintrail {
@@ -23,7 +24,8 @@ Task<Status> verify_node_files(NodeContext& context, ShardId shard, bool has_rep
 
 class DeletionVerifier {
  public:
-  DeletionVerifier(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {}
+  DeletionVerifier(ShardCore& core, Quorum& quorum, const Merger& merger)
+      : core_(core), quorum_(quorum), merger_(merger) {}
 
   // Call this periodically.
   void start_if_due();
@@ -46,6 +48,7 @@ class DeletionVerifier {
 
   ShardCore& core_;
   Quorum& quorum_;
+  const Merger& merger_;
   std::optional<FileCheck> check_;
   Semaphore check_lock_{core_.context.runtime, 1};
   // The node that failed the last round, and why.

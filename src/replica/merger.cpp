@@ -39,6 +39,7 @@ Task<> Merger::run_lane(Lane lane) {
       busy_ranges_[lane] = {sources.front().part.blocks.first, sources.back().part.blocks.last};
       const Status status = co_await merge_sources(std::move(sources));
       busy_ranges_[lane] = {};
+      if (lane == kLargeLane) rewrite_problem_ = status ? "" : status.get_error().message;
       if (status) continue;
       if (status.get_error().code != ErrorCode::kConflict) {
         spdlog::warn("shard {}: a merge failed: {}", core_.shard, status.get_error().message);

@@ -14,6 +14,8 @@ class Merger {
 
   // False if the next replica in the order of preference should take over.
   bool can_merge() const;
+  // Why the last rewrite or large merge failed. Empty if it succeeded.
+  const std::string& get_rewrite_problem() const { return rewrite_problem_; }
 
  private:
   // Small and large merges run side by side, so that a large one cannot let small parts pile up. The rewrites of
@@ -31,6 +33,7 @@ class Merger {
   Quorum& quorum_;
   std::array<BlockRange, kLaneCount> busy_ranges_;
   TimePoint retry_time_;
+  std::string rewrite_problem_;
   // Each halves a run whose result was too large.
   std::set<BlockNumber> boundaries_;
   TaskScope tasks_;

@@ -17,6 +17,9 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
     source_bytes += source.part.summary.byte_count;
     options.omitted_rows.push_back(source.mask);
   }
+  // Inserts have priority over a merge on a disk that is nearly full, but not over the rewrite that a deletion needs.
+  const uint64_t required_bytes =
+      (sources.size() == 1 ? 1 : 2) * source_bytes + core.context.options.reserved_disk_bytes;
   const auto writer = core.directory.make_writer(id);
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel_merge = [&] { *is_cancelled = true; };
@@ -24,8 +27,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
       core.context.runtime,
       is_small_merge(sources.size(), source_bytes) ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
       [&file_system = core.context.file_system, sources, expected, options, writer, is_cancelled, path = core.path,
-       required_bytes = 2 * source_bytes + core.context.options.reserved_disk_bytes] {
-        // Inserts have priority on a disk that is nearly full.
+       required_bytes] {
         if (file_system.get_free_bytes(path) < required_bytes) {
           throw_failure(ErrorCode::kDiskFull, "a merge in {} needs {} free bytes", path, required_bytes);
         }

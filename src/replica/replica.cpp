@@ -29,7 +29,7 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       recovery_(core_, quorum_, deduplicator_),
       lost_part_replacer_(core_, quorum_),
       snapshots_(core_),
-      deletion_verifier_(core_, quorum_),
+      deletion_verifier_(core_, quorum_, merger_),
       deletion_replay_(core_, quorum_, snapshots_),
       open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {
   tasks_.spawn_task(run_replica());

@@ -3,23 +3,22 @@
 // usage: node ship.js CLIENT URL SERVICE COUNT
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { ProtobufLogsSerializer } from "@opentelemetry/otlp-transformer";
 
 const [clientName, url, service, lineCount] = process.argv.slice(2);
 
-function createRetryingExporter(OTLPLogExporter) {
-  function send(logs, done, key = randomUUID()) {
-    const exporter = new OTLPLogExporter({ url: `${url}/v1/logs`, headers: { "Idempotency-Key": key } });
-    exporter.export(logs, (result) => {
-      exporter.shutdown();
-      const isInvalid = [400, 413].includes(result.error?.code);
-      const half = logs.length >> 1;
-      if (isInvalid && half > 0) {
-        send(logs.slice(0, half), (first) => send(logs.slice(half), (second) => done(first.code ? first : second)));
-      } else if (isInvalid || result.code === 0) done(result);
-      else setTimeout(send, 2000, logs, done, key);
-    });
-  }
-  return { export: send, forceFlush: async () => {}, shutdown: async () => {} };
+const endpoint = `${url}/v1/logs`;
+
+async function send(logs, key = randomUUID(), body = ProtobufLogsSerializer.serializeRequest(logs)) {
+  const headers = { "Content-Type": "application/x-protobuf", "Idempotency-Key": key };
+  const request = { method: "POST", headers, body, signal: AbortSignal.timeout(60_000) };
+  const status = await fetch(endpoint, request).then((reply) => reply.text().then(() => reply.status)).catch(() => 0);
+  if (status === 200) return { code: 0 };
+  if (status !== 400 && status !== 413) return sleep(2000).then(() => send(logs, key, body));
+  const half = logs.length >> 1;
+  if (half === 0) return { code: 1, error: new Error(`a record got status ${status}`) };
+  const results = [await send(logs.slice(0, half)), await send(logs.slice(half))];
+  return results.find((result) => result.code !== 0) ?? results[0];
 }
 
 async function createOtelShipper(exporterPackage, isRetrying = false) {
@@ -27,16 +26,19 @@ async function createOtelShipper(exporterPackage, isRetrying = false) {
   const { resourceFromAttributes } = await import("@opentelemetry/resources");
   const { BatchLogRecordProcessor, LoggerProvider } = await import("@opentelemetry/sdk-logs");
   const exporter = isRetrying
-    ? createRetryingExporter(OTLPLogExporter)
-    : new OTLPLogExporter({ url: `${url}/v1/logs`, compression: "gzip" });
+    ? { export: (logs, done) => send(logs).then(done), forceFlush: async () => {}, shutdown: async () => {} }
+    : new OTLPLogExporter({ url: endpoint, compression: "gzip" });
   const limits = isRetrying ? { maxQueueSize: 1_000_000, exportTimeoutMillis: 86_400_000 } : {};
   const provider = new LoggerProvider({
     resource: resourceFromAttributes({ "service.name": service }),
     processors: [new BatchLogRecordProcessor({ exporter, scheduledDelayMillis: 200, ...limits })],
   });
   const logger = provider.getLogger("test");
+  // An application may change an object that it has logged.
+  const makeBody = (text) => (isRetrying ? { text, get time() { return Date.now(); } } : text);
   return {
-    writeLine: (body, index) => logger.emit({ body, severityNumber: 13, severityText: "WARN", attributes: { index } }),
+    writeLine: (text, index) =>
+      logger.emit({ body: makeBody(text), severityNumber: 13, severityText: "WARN", attributes: { index } }),
     close: () => provider.shutdown(),
   };
 }

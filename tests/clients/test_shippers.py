@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from failover_proxy import run_proxy
 from known_bugs import expect_known_bug, known_bug
-from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, send_request, wait_until
 
 BASE_PORT = 6100
 SYSLOG_PORT = 6099
@@ -333,6 +333,20 @@ def test_every_line_is_stored_once_behind_nginx_after_a_lost_response(cluster, c
         ship_lines(cluster, client, NGINX_PORT, f"nginx-{client}", tmp_path)
     assert next(response_counter) > 2
     assert count_stored_lines(cluster, f"nginx-{client}") == Counter(range(LINE_COUNT))
+
+
+def test_nginx_reports_no_outcome_as_refused(cluster, tmp_path):
+    url = f"http://127.0.0.1:{NGINX_PORT}"
+    line = b'{"service":"outcome","outcome":"refused"}'
+    with run_nginx(get_node_port(cluster), tmp_path):
+        with refuse_inserts(cluster):
+            wait_until(lambda: b'"refused"' in cluster.send_request("POST", "/api/v1/insert", b"x").body,
+                       "the node refuses at once")
+            reply = send_request("POST", url, "/api/v1/insert", line).parse_json()
+        assert reply["outcome"] == reply["error"]["outcome"] == "unknown"
+        wait_until(lambda: send_request("POST", url, "/api/v1/insert", line).status == 200, "the line is stored")
+        response = send_request("GET", url, "/api/v1/query?query=%7Bservice=%22outcome%22%7D")
+        assert b'"outcome":"refused"' in response.body
 
 
 def test_rsyslog_without_bulk_mode(cluster, tmp_path):

@@ -401,3 +401,21 @@ def test_s3_listing_has_several_pages_and_errors_name_their_cause(cluster, s3_se
     assert "AWS_ACCESS_KEY_ID" in run_failing_command(cluster, "admin", "backup", location, AWS_ACCESS_KEY_ID="")
     assert "NoSuchBucket" in run_failing_command(cluster, "admin", "list-backups", "s3://absent")
     assert "s3://BUCKET" in run_failing_command(cluster, "admin", "backup", "ftp://logs")
+
+
+def test_selector_finds_an_aliased_line_that_arrived_during_the_backup(cluster, tmp_path):
+    location = tmp_path / "backup"
+    with run_background_backup(cluster, location, "--concurrency", 1, "--bandwidth", "100kB") as process:
+        wait_until(lambda: list_stored_files(location), "the first shard has its image")
+        process.send_signal(signal.SIGSTOP)
+        for index in range(20):
+            line = {"service": f"stored-{index}", "service_name": f"alias-{index}", "message": f"alias-{index}"}
+            assert cluster.send_request("POST", "/api/v1/insert", json.dumps(line)).status == 200
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    with make_restored_cluster(cluster, tmp_path / "restored", location) as restored:
+        aliases = restored.run_command("query", '{} |= "alias-"', "-o", "raw").stdout.decode().split()
+        assert aliases
+        for alias in aliases:
+            result = restored.run_command("query", f'{{service_name="{alias}"}}', "-o", "raw")
+            assert result.stdout.decode().split() == [alias]

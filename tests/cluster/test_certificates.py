@@ -142,15 +142,17 @@ def test_unusable_files_leave_the_previous_certificate_in_use(cluster):
     assert list_served_certificates(cluster, ["node-2"]) == expected
 
 
-@pytest.mark.parametrize("defect", ["not signed by a valid authority", "does not name 127.0.0.1"])
-def test_certificate_that_clients_would_reject_is_not_adopted(cluster, tmp_path, defect):
+@pytest.mark.parametrize("defect, name", [("not signed by a valid authority", "IP:127.0.0.1"),
+                                          ("does not name 127.0.0.1", "IP:127.0.0.2"),
+                                          ("does not name 127.0.0.1", "DNS:127.0.0.1")])
+def test_certificate_that_clients_would_reject_is_not_adopted(cluster, tmp_path, defect, name):
     config = cluster.directory / "config"
     expected = list_served_certificates(cluster, ["node-0"])
     is_foreign = "authority" in defect
     issuer = issue_certificate(tmp_path / "ca.pem", tmp_path / "key.pem") if is_foreign else (
         config / "ca.pem", config / "ca-key.pem")
     issue_certificate(config / "node-0/certificate.pem", config / "node-0/key.pem", issuer,
-                      [*LEAF_EXTENSIONS, f"subjectAltName=IP:127.0.0.{1 if is_foreign else 2}"])
+                      [*LEAF_EXTENSIONS, f"subjectAltName={name}"])
     store_reload_count = cluster.read_log("node-0").count("of the store link")
     reload_process(cluster, "node-0")
     wait_until(lambda: cluster.read_log("node-0").count("of the store link") > store_reload_count, "it has reloaded")

@@ -156,6 +156,26 @@ TEST_F(Deletion, MaskSurvivesTheLossOfItsProposerAndARebuild) {
   expect_completion();
 }
 
+TEST_F(Deletion, NamesTheDiskSpaceThatItsRewriteLacks) {
+  start_with_secret();
+  set_merges_paused(true);
+  delete_piece(kNodeA, secret);
+  expect_convergence();
+  const auto limit_free_bytes = [&](uint64_t free_bytes) {
+    for (const NodeId node : cluster->get_nodes()) {
+      MemoryFileSystem& disk = cluster->get_disk(node);
+      disk.set_capacity(disk.get_used_bytes() + free_bytes);
+    }
+  };
+  limit_free_bytes(options.replica.reserved_disk_bytes);
+  set_merges_paused(false);
+  cluster->run_for(10s);
+  EXPECT_THAT(describe_pending_work(), HasSubstr("free bytes"));
+  limit_free_bytes(1 << 20);
+  cluster->run_for(1min);
+  expect_completion();
+}
+
 TEST_F(Deletion, DamagedMaskIsFetchedAgain) {
   start_with_secret();
   set_merges_paused(true);

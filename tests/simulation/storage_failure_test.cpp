@@ -59,6 +59,30 @@ TEST_F(StorageFailure, ExpiryFreesDisksWithoutAFreeByte) {
   expect_convergence();
 }
 
+TEST_F(StorageFailure, ReplicaWithoutSpaceForAPartTakesNoLaterOne) {
+  start_cluster();
+  set_merges_paused(true);
+  const auto limit_free_bytes = [&](NodeId node, uint64_t free_bytes) {
+    MemoryFileSystem& disk = cluster->get_disk(node);
+    disk.set_capacity(disk.get_used_bytes() + options.replica.reserved_disk_bytes + free_bytes);
+  };
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  limit_free_bytes(kNodeC, 1500);
+  insert_pieces(kNodeA, 1, 8000);
+  cluster->run_for(5s);
+  insert_pieces(kNodeA, 1, 10);
+  cluster->run_for(5s);
+  limit_free_bytes(kNodeC, 1500);
+  limit_free_bytes(kNodeB, 0);
+  limit_free_bytes(kNodeA, 1500);
+  EXPECT_FALSE(try_insert(kNodeA, cluster->make_piece()));
+  for (const NodeId node : cluster->get_nodes()) limit_free_bytes(node, 1 << 20);
+  cluster->run_for(10s);
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+}
+
 TEST_F(StorageFailure, ExpiryFreesFullDisksAfterARestart) {
   options.replica.retention = 20s;
   start_cluster();

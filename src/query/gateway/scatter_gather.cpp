@@ -212,7 +212,9 @@ void ScatterGather::follow_aliases(const ShardQueryReply& reply) {
   // Only its history gives a tail a time range. Its later polls need no line that has outlived the retention.
   const bool has_time_range = !is_tail_ || (!request_.log_scan->is_forward && request_.log_scan->limit > 0);
   const int64_t min_ns = has_time_range ? find_min_timestamp(request_) : INT64_MAX;
-  if (reply.aliased_services.size() > kMaxLocatedAliasCount || reply.alias_horizon_ns >= min_ns) {
+  const std::optional<int64_t> restore_time_ns = get_map_()->restore_time_ns;
+  if (reply.aliased_services.size() > kMaxLocatedAliasCount || reply.alias_horizon_ns >= min_ns ||
+      (restore_time_ns && *restore_time_ns + kClockSkewAllowance.count() >= min_ns)) {
     select_all_shards();
   } else if (!reply.aliased_services.empty()) {
     add_services(reply.aliased_services);

@@ -133,6 +133,16 @@ TEST_F(SelfRepairTest, IgnoresAPartitionedObserver) {
   EXPECT_EQ(get_map().shards, initial_map.shards);
 }
 
+TEST_F(SelfRepairTest, NextNodeObservesIfTheFirstReachesNoOther) {
+  network.set_interceptor([](const NetworkMessage& message) -> Duration {
+    return message.sender == NodeId(0) && !message.is_reply && message.receiver != NodeId(0) ? 1h : 0h;
+  });
+  update_map([](ClusterMap& map) { drain_node(map, NodeId(0)); });
+  clock.run_for(2min);
+  complete_moves_repeatedly();
+  EXPECT_EQ(count_replicas(get_map())[0], 0);
+}
+
 TEST_F(SelfRepairTest, IgnoresANodeThatOnlyTheObserverCannotReach) {
   network.block_link(NodeId(0), NodeId(3));
   clock.run_for(35min);

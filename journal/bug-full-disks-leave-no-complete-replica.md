@@ -1,0 +1,9 @@
+# Full disks left no complete replica
+
+Found by an independent tester (a model) of the operator's tools. Queries and backups failed while every node ran.
+
+**Cause.** A replica without space for a large part still took later, smaller ones. So each part landed on another pair, and a query needs all of them on one replica.
+
+**Fix.** Such a replica refuses new parts until its gap is filled, so inserts get `disk_full` a little earlier. A replica that is being rebuilt still takes them.
+
+**Test.** `StorageFailure.ReplicaWithoutSpaceForAPartTakesNoLaterOne`.

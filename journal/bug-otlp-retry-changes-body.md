@@ -1,0 +1,9 @@
+# The documented OTLP exporter stored a batch twice
+
+Found by an independent tester (a model) of the clients. The application had changed a logged object before the retry.
+
+**Cause.** Each attempt serialized the records again, and a batch's key covers its body.
+
+**Fix.** The documented exporter serializes once, and sends the bytes itself.
+
+**Test.** `test_documented_settings_store_a_small_batch_once`, whose record now changes with time.
