@@ -6,4 +6,4 @@ Found by an independent tester (a model) of the operator's tools. Queries and ba
 
 **Fix.** Such a replica refuses new parts until its gap is filled, so inserts get `disk_full` a little earlier. A replica that is being rebuilt still takes them.
 
-**Test.** `StorageFailure.ReplicaWithoutSpaceForAPartTakesNoLaterOne`.
+**Test.** `StorageFailure.ReplicaWithoutSpaceForAPartTakesNoLaterOne`. The tester's script now fails in its set-up, which needs those smaller batches to be acknowledged.
