@@ -70,6 +70,10 @@ Thousands of lines a second, over each 3 s from 6 to 30 s, at a load average of 
 **So the second kind still collapses.** Those clients leave before their refusal, and the event loops then spend most of the core, without one dominant cost. In single runs, neither
 refusing after 1.5 s, nor polling for credit less often, nor also reading no body without credit gave more than the spread between runs. Without TLS, one run of each kind stayed above 90.
 
+An independent tester (a model) then showed a regression. Beside two busy processes, one stall limited the window for 5 s, and up to 710 of 3,600 new connections got no handshake
+within 10 s. Handshakes are now deferred only while the window holds back requests (`DefersHandshakesOnlyWhileItHoldsBackRequests`), and four runs lost none. With that rule, one pair
+of runs of the first kind gave 66 to 196 against 18 to 58. For the second kind, nine runs of each version showed no difference beyond their spread.
+
 The test is `TlsHandshakesHaveTheBackgroundPriorityOnlyWhileShortOfCpu`. The cost is that new connections wait longer at such a gateway. If each request needs a handshake, its cost still
 bounds the goodput: `load_simulation_known_bug_small-gateways` falls from 0.25 to 0.06 (0.02 before), and is expected to fail.
 

@@ -95,7 +95,7 @@ void ClientCredits::serve_waiters() {
 }
 
 bool ClientCredits::is_short_of_cpu() {
-  return std::ranges::any_of(size_classes_, &CommitWindow::is_limited, &SizeClass::window);
+  return std::ranges::any_of(size_classes_, &CommitWindow::is_full, &SizeClass::window);
 }
 
 uint64_t ClientCredits::get_held_bytes() const {

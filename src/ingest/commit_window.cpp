@@ -11,6 +11,8 @@ constexpr Duration kPromptCommitTime = 200ms;
 constexpr uint64_t kMinWindowBytes = 256 << 10;
 // How long each sign of an overload counts.
 constexpr Duration kOverloadTime = 5s;
+// A paused upload asks for capacity at least this often.
+constexpr Duration kFullTime = 500ms;
 // After the loop was last late. A backlog that lasts longer has another cause, such as a slow store.
 constexpr Duration kMaxLimitTime = 1min;
 // Acknowledgements arrive in bursts, so their rate is averaged over this many target times.
@@ -51,6 +53,7 @@ bool CommitWindow::has_capacity(uint64_t admitted_bytes) {
       !requests_.empty() && requests_.front().due_time + target_time_ < now && late_time_ + (2 * target_time_) < now;
   // Otherwise the limit is why the loop is no longer late, and its backlog would bring the overload back at once.
   limit_end_time_ = has_other_cause ? now : std::min(now + kOverloadTime, late_time_ + kMaxLimitTime);
+  full_end_time_ = std::min(now + kFullTime, limit_end_time_);
   return false;
 }
 

@@ -42,6 +42,8 @@ class CommitWindow {
 
   // False while the window admits everything.
   bool is_limited();
+  // True if has_capacity has just returned false, so that a further request would only wait.
+  bool is_full() const { return runtime_.get_time() < full_end_time_; }
   // `admitted_bytes` belong to requests that have started, but have no reservation yet.
   bool has_capacity(uint64_t admitted_bytes);
   Reservation reserve_bytes(uint64_t byte_count);
@@ -59,6 +61,7 @@ class CommitWindow {
   TimePoint overdue_end_time_;
   TimePoint late_time_;
   TimePoint limit_end_time_;
+  TimePoint full_end_time_;
 };
 
 }  // namespace wintrail

@@ -71,7 +71,7 @@ class IngestGateway {
   Task<Result<InsertResult>> insert_batch(InsertRequest request);
 
   const IngestOptions& get_options() const { return options_; }
-  // True while a CommitWindow limits the requests of some size.
+  // True while a CommitWindow holds back requests of some size.
   bool is_short_of_cpu();
   const GatewayHealth& get_health() const { return health_; }
   IngestStatistics get_statistics() const;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "ingest/client_credits.h"
 #include "support/simulated_runtime.h"
 
 namespace wintrail {
@@ -22,6 +23,19 @@ TEST(CommitWindow, RequestsOfAnUnavailableShardDoNotProlongTheLimitOfAnIdleGatew
     window.has_capacity(0);
   }
   EXPECT_TRUE(window.has_capacity(0));
+}
+
+TEST(CommitWindow, DefersHandshakesOnlyWhileItHoldsBackRequests) {
+  SimulatedRuntime runtime;
+  ClientCredits credits(runtime, {.is_loop_late = [] { return true; }});
+  CommitWindow::Reservation request = credits.redeem_credit(credits.try_acquire_credit({}, 1 << 20));
+  runtime.run_for(2s);
+  ASSERT_FALSE(credits.has_credit({}, 1 << 20));
+  EXPECT_TRUE(credits.is_short_of_cpu());
+  request.reset();
+  runtime.run_for(500ms);
+  ASSERT_TRUE(credits.is_short_of_cpu(1 << 20));
+  EXPECT_FALSE(credits.is_short_of_cpu());
 }
 
 }  // namespace
