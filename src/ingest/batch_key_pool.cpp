@@ -12,17 +12,18 @@ BatchKey BatchKeyPool::acquire_key(BatchKey content_hash) {
           static_cast<uint32_t>(runtime_.draw_random())};
 }
 
-void BatchKeyPool::release_key(BatchKey content_hash, BatchKey key, uint64_t body_checksum) {
+void BatchKeyPool::release_key(BatchKey content_hash, BatchKey key, BodyDigest body_digest) {
   expire_keys();
   current_.keys.emplace(content_hash, key);
-  current_.content_hashes.emplace(body_checksum, content_hash);
+  current_.content_hashes.emplace(body_digest, content_hash);
   if (tasks_.get_task_count() == 0) tasks_.spawn_task(count_running_time());
 }
 
-void BatchKeyPool::renew_keys(uint64_t body_checksum) {
+void BatchKeyPool::renew_keys(BodyDigest body_digest) {
   expire_keys();
-  auto entry = previous_.content_hashes.lower_bound({body_checksum, {}});
-  while (entry != previous_.content_hashes.end() && entry->first == body_checksum) {
+  auto entry = previous_.content_hashes.lower_bound({body_digest, {}});
+  while (entry != previous_.content_hashes.end() && entry->first.byte_count == body_digest.byte_count &&
+         (!body_digest.checksum || entry->first == body_digest)) {
     while (auto key = previous_.keys.extract(entry->second)) current_.keys.insert(std::move(key));
     current_.content_hashes.insert(previous_.content_hashes.extract(entry++));
   }

@@ -7,12 +7,21 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "common/ids.h"
 #include "runtime/async.h"
 
 namespace wintrail {
+
+// What is known of a body before its decoding.
+struct BodyDigest {
+  auto operator<=>(const BodyDigest&) const = default;
+
+  uint64_t byte_count = 0;
+  std::optional<uint64_t> checksum;
+};
 
 class BatchKeyPool {
  public:
@@ -24,14 +33,14 @@ class BatchKeyPool {
   explicit BatchKeyPool(Runtime& runtime) : runtime_(runtime) {}
 
   BatchKey acquire_key(BatchKey content_hash);
-  void release_key(BatchKey content_hash, BatchKey key, uint64_t body_checksum);
-  // For a request that was refused before its decoding, so that only the checksum of its raw body is known.
-  void renew_keys(uint64_t body_checksum);
+  void release_key(BatchKey content_hash, BatchKey key, BodyDigest body_digest);
+  // For a request that was refused before its decoding. Without a checksum, it matches every body of its size.
+  void renew_keys(BodyDigest body_digest);
 
  private:
   struct Generation {
-    std::multimap<BatchKey, BatchKey> keys;                  // By content hash.
-    std::set<std::pair<uint64_t, BatchKey>> content_hashes;  // Each follows its body's checksum.
+    std::multimap<BatchKey, BatchKey> keys;                    // By content hash.
+    std::set<std::pair<BodyDigest, BatchKey>> content_hashes;  // Each follows its body's digest.
   };
 
   void expire_keys();
@@ -49,15 +58,15 @@ class BatchKeyPool {
 // it.
 class BatchKeyLease {
  public:
-  BatchKeyLease(BatchKeyPool& pool, BatchKey content_hash, bool identifies_retry, uint64_t body_checksum = 0)
+  BatchKeyLease(BatchKeyPool& pool, BatchKey content_hash, bool identifies_retry, BodyDigest body_digest = {})
       : pool_(identifies_retry ? nullptr : &pool),
         content_hash_(content_hash),
-        body_checksum_(body_checksum),
+        body_digest_(body_digest),
         key_(identifies_retry ? content_hash : pool.acquire_key(content_hash)) {}
   BatchKeyLease(const BatchKeyLease&) = delete;
   BatchKeyLease& operator=(const BatchKeyLease&) = delete;
   ~BatchKeyLease() {
-    if (pool_ != nullptr) pool_->release_key(content_hash_, key_, body_checksum_);
+    if (pool_ != nullptr) pool_->release_key(content_hash_, key_, body_digest_);
   }
 
   BatchKey get_key() const { return key_; }
@@ -66,7 +75,7 @@ class BatchKeyLease {
  private:
   BatchKeyPool* pool_;
   BatchKey content_hash_;
-  uint64_t body_checksum_;
+  BodyDigest body_digest_;
   BatchKey key_;
 };
 

@@ -140,7 +140,7 @@ class IngestGateway::Pipeline {
     }
     request.credit_wait_time += runtime_.get_time() - start_time;
     if (has_credit || !is_first_step) co_return Ok{};
-    key_pool_.renew_keys(upload_bytes);
+    record_unread_refusal(upload_bytes);
     ++statistics_.failed_request_counts[ErrorCode::kOverloaded];
     co_return make_credit_error();
   }
@@ -156,16 +156,18 @@ class IngestGateway::Pipeline {
     // A gzip header may hold the time of the attempt.
     const bool has_checksum =
         !request.idempotency_key && request.compression == Compression::kNone && upload_bytes <= kMaxChecksumBytes;
-    const uint64_t body_checksum = has_checksum ? compute_checksum(request.body) : upload_bytes;
+    const BodyDigest body_digest{upload_bytes,
+                                 has_checksum ? std::optional(compute_checksum(request.body)) : std::nullopt};
     bool is_admitted = false;
-    Result<InsertResult> result = co_await store_batch(std::move(request), body_checksum, is_admitted);
+    Result<InsertResult> result = co_await store_batch(std::move(request), body_digest, is_admitted);
     if (result) co_return result;
-    key_pool_.renew_keys(body_checksum);
+    key_pool_.renew_keys(body_digest);
     ++statistics_.failed_request_counts[result.get_error().code];
     co_await delay_refusal(result.get_error().code, upload_bytes, is_admitted, start_time + kMaxRefusalDelay);
     co_return result;
   }
 
+  void record_unread_refusal(uint64_t body_bytes) { key_pool_.renew_keys({body_bytes}); }
   bool is_short_of_cpu() { return credits_.is_short_of_cpu(); }
 
   IngestStatistics get_statistics() const {
@@ -183,7 +185,7 @@ class IngestGateway::Pipeline {
 
  private:
   // Sets `is_admitted` once the request has its credit.
-  Task<Result<InsertResult>> store_batch(InsertRequest request, uint64_t body_checksum, bool& is_admitted) {
+  Task<Result<InsertResult>> store_batch(InsertRequest request, BodyDigest body_digest, bool& is_admitted) {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
 
     const uint64_t body_bytes = std::min(estimate_body_bytes(request), max_request_bytes_);
@@ -221,7 +223,7 @@ class IngestGateway::Pipeline {
 
     uint64_t row_bytes = 0;
     for (const DecodedPiece& piece : batch->pieces) row_bytes += piece.rows.size();
-    BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry, body_checksum);
+    BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry, body_digest);
     const BatchKey key = key_lease.get_key();
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
@@ -346,6 +348,8 @@ Task<Result<InsertResult>> IngestGateway::insert_batch(InsertRequest request) {
 Task<Status> IngestGateway::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
   return pipeline_->wait_for_upload_credit(request, progress);
 }
+
+void IngestGateway::record_unread_refusal(uint64_t body_bytes) { pipeline_->record_unread_refusal(body_bytes); }
 
 bool IngestGateway::is_short_of_cpu() { return pipeline_->is_short_of_cpu(); }
 

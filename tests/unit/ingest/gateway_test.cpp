@@ -258,6 +258,19 @@ TEST_F(Gateway, GivesUpAndThenRefusesAtOnceWithoutQuorum) {
   EXPECT_TRUE(attempts.empty());
 }
 
+TEST_F(Gateway, RetriesThatNeverReachTheGatewayKeepTheKeyOfASmallKeylessBatch) {
+  failing_shard = ShardId(1);
+  ASSERT_LT(make_mixed_body().size(), 4096U);
+  ASSERT_FALSE(insert_body(make_mixed_body()));
+  failing_shard.reset();
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    runtime.run_for(30s);
+    gateway->record_unread_refusal(make_mixed_body().size());
+  }
+  ASSERT_TRUE(insert_body(make_mixed_body()));
+  EXPECT_EQ(stored_keys.size(), 2);
+}
+
 TEST_F(Gateway, RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage) {
   failing_shard = ShardId(1);
   ASSERT_FALSE(insert_body(make_mixed_body()));
