@@ -8,6 +8,9 @@
 
 **Fix.** Only expired keys, or too many, lead to the quarantine. After any other error the part is tried again.
 
-**Cost.** None.
+The same tester saw a quarantine under a window of 10 blocks. The recovery's own appends had moved the window past the end of the search, which now continues
+to the head for each block.
 
-**Test.** `BranchBeforeWindow.FailedKeySearchIsRepeated`.
+**Cost.** A read of the store for each refused block.
+
+**Tests.** `BranchBeforeWindow.FailedKeySearchIsRepeated` and `RecoveryThatOutlastsTheWindowAppendsEveryBlock`.

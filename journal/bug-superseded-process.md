@@ -30,4 +30,4 @@ new addresses need `--allow-data-loss`. Each reply grows by about 35 bytes. A pa
 a cluster whose addresses changed during a power cut, which must resume unaided. A give-up of a running machine has the same effect, on the operator's word.
 
 **Test.** `tests/cluster/test_superseded_process.py`, `tests/cluster/test_pause_in_store_outage.py` and
-`tests/simulation/address_change_test.cpp`, whose last test is expected to fail.
+`tests/simulation/address_change_test.cpp`, whose last two tests are expected to fail.

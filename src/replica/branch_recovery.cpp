@@ -317,7 +317,14 @@ Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumb
     request.fence_version = *version;
   }
   Result<bool> is_stored = co_await send_block(request);
-  if (is_stored && !*is_stored) is_stored = co_await resend_block(request, search);
+  // A refusal is final only if the receiver's index still reached back to the end of the search.
+  for (BlockNumber searched_block = request.branch_point.last_block;
+       is_stored && !*is_stored && may_append(core_.log.get_state(), request);) {
+    if (const Status status = co_await core_.follower.sync_with_store(); !status) co_return status;
+    const BlockNumber last_block = core_.log.get_state().blocks.last;
+    if (last_block <= std::exchange(searched_block, last_block) + context.options.deduplication_blocks) break;
+    is_stored = co_await resend_block(request, search);
+  }
   if (is_stored && !*is_stored &&
       context.directory.get_map()->nodes.at(context.node.value).state == NodeState::kRemoved) {
     request.quarantine_id = {block, part};
@@ -357,23 +364,23 @@ Task<Result<bool>> BranchRecovery::send_block(AppendBlockRequest request) {
 Task<Result<bool>> BranchRecovery::resend_block(AppendBlockRequest request, KeySearch& search) {
   const ShardLog& log = core_.log;
   const BlockRange range{request.branch_point.last_block + 1, log.get_state().blocks.last};
-  if (range.last < range.first + core_.context.options.deduplication_blocks || !may_append(log.get_state(), request) ||
-      failed_search_ == std::pair(log.get_generation(), range.first)) {
-    co_return false;
-  }
+  if (failed_search_ == std::pair(log.get_generation(), range.first)) co_return false;
   if (search.generation != log.get_generation() || range.first < search.range.first) {
     search.generation = log.get_generation();
-    search.range = range;
-    search.blocks = co_await deduplicator_.search_stored_keys(range, search.keys);
+    search.range = {range.first, range.first - 1};
+    search.blocks.clear();
   }
-  if (!search.blocks) {
-    if (search.blocks.get_error().code != ErrorCode::kNotFound) co_return search.blocks.get_error();
+  const auto found = co_await deduplicator_.search_stored_keys({search.range.last + 1, range.last}, search.keys);
+  if (!found) {
+    if (found.get_error().code != ErrorCode::kNotFound) co_return found.get_error();
     failed_search_ = {*search.generation, search.range.first};
     co_return false;
   }
+  search.range.last = range.last;
+  for (const auto& [key, block] : *found) search.blocks[key] = block;
   std::vector<BlockNumber> blocks;
   for (const BatchKey& key : request.keys) {
-    if (search.blocks->contains(key)) blocks.push_back(search.blocks->at(key));
+    if (search.blocks.contains(key)) blocks.push_back(search.blocks.at(key));
   }
   if (!blocks.empty()) {
     co_return has_all_batches(log.get_state(), request, blocks) &&

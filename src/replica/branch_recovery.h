@@ -44,7 +44,7 @@ class BranchRecovery {
     // Of the log that was searched. Absent until a block needs the search.
     std::optional<uint64_t> generation;
     BlockRange range;
-    Result<std::map<BatchKey, BlockNumber>> blocks = Error{};
+    std::map<BatchKey, BlockNumber> blocks;
   };
 
   struct FileSize {

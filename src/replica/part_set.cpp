@@ -120,6 +120,17 @@ std::vector<PartId> PartSet::list_uninspected_files() const {
   return ids;
 }
 
+bool PartSet::request_inspections() {
+  const std::vector<LoggedPart>& lost_parts = log_.get_state().lost_parts;
+  bool is_pending = false;
+  for (auto& [id, unlogged] : unlogged_) {
+    const bool is_lost_part = std::ranges::count(lost_parts, id, &LoggedPart::id) > 0;
+    unlogged.awaits_inspection = unlogged.has_unknown_origin && !lost_parts.empty() && !is_lost_part;
+    is_pending |= unlogged.awaits_inspection || is_lost_part;
+  }
+  return is_pending;
+}
+
 void PartSet::record_inspection(PartId id) {
   if (const auto unlogged = unlogged_.find(id); unlogged != unlogged_.end())
     unlogged->second.has_unknown_origin = unlogged->second.awaits_inspection = false;

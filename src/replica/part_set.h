@@ -65,6 +65,8 @@ class PartSet : public LogObserver {
   void discard_merge_result(PartId id);
   // The files of unknown origin that stay only because they may be sources of a lost part.
   std::vector<PartId> list_uninspected_files() const;
+  // Before the whole replica is deleted. Returns true if BranchRecovery has yet to handle a file.
+  bool request_inspections();
   void record_inspection(PartId id);
   // Treats the part as missing. Its file stays until a good copy arrives. `may_be_intact`: it failed with a read error.
   void quarantine_part(const VisiblePart& part, bool may_be_intact);

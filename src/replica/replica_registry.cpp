@@ -135,7 +135,8 @@ Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId sha
   if (log.is_fenced() && unfenced_count >= required_count) log.clear_fence();
   // restore-log does not ask this node, so it takes the replicas' checkpoint, and BranchRecovery appends its blocks.
   if (fork_count >= required_count) log.mark_lost();
-  if (durable_positions.size() < required_count || !is_replaceable(shard)) co_return std::nullopt;
+  if (durable_positions.size() < required_count || !is_replaceable(shard) || core.parts.request_inspections())
+    co_return std::nullopt;
   co_return EpochPosition(history.first, std::ranges::min(durable_positions));
 }
 

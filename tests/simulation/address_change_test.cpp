@@ -99,5 +99,18 @@ TEST_F(AddressChange, TwoReplicasAtNewAddressesDoNotAnswerForEachOthersOldProces
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
 }
 
+// A new process under either name could now acknowledge inserts with C, which this answer would lack.
+TEST_F(AddressChange, TwoGivenUpReplicasThatKeepRunningDoNotAnswer) {
+  cluster->disable_checks();
+  isolate_node(kNodeC);
+  for (const NodeId node : {kNodeA, kNodeB}) cluster->get_store().cut_off_node(node);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA, kNodeB}, /*allows_data_loss=*/true})));
+  cluster->run_for(20s);
+  ASSERT_EQ(get_status(kNodeC).epoch, Epoch(2));
+  const bool is_answered = static_cast<bool>(read_pieces(kNodeA));
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_answered), "is_answered");
+}
+
 }  // namespace
 }  // namespace wintrail

@@ -1,6 +1,7 @@
 // No running replica has a part, and the operator accepts its loss. The checker's model has no such loss.
 #include <gmock/gmock.h>
 
+#include "coordination/placement.h"
 #include "replica/log_messages.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
@@ -200,6 +201,31 @@ TEST_F(LostPart, SourceFileThatReturnsIsQuarantinedButAnotherOrphanIsDeleted) {
             get_status(kNodeC).target_part_count);
   ASSERT_THAT(paths, testing::ElementsAre(testing::HasSubstr("/quarantine/")));
   EXPECT_EQ(read_whole_file(disk, paths[0]), source_bytes);
+}
+
+TEST_F(LostPart, ReplacedNodeWithoutItsLogQuarantinesASource) {
+  options.node_count = 4;
+  options.replica.merge_policy.fan_in = 2;
+  start_with_first_block();
+  const std::string source_bytes = read_whole_file(cluster->get_disk(kNodeB), find_part_path(kNodeB, 1));
+  cluster->kill_node(kNodeB);
+  cluster->get_disk(kNodeB).remove_path(get_shard_directory({}) + "/log");
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeB, kNodeD}); })));
+  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+  insert_pieces(kNodeA, 2);
+  cluster->run_for(10s);
+  ASSERT_EQ(find_part_path(kNodeC, 1), find_part_path(kNodeC, 2));
+  for (const NodeId node : {kNodeA, kNodeC, kNodeD}) cluster->get_disk(node).remove_path(find_part_path(node, 1));
+  cluster->run_for(2min);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+  cluster->run_for(10s);
+  cluster->start_node(kNodeB);
+  cluster->run_for(30s);
+  const std::vector<std::string> paths = list_part_paths(kNodeB);
+  ASSERT_THAT(paths, testing::ElementsAre(testing::HasSubstr("/quarantine/")));
+  EXPECT_EQ(read_whole_file(cluster->get_disk(kNodeB), paths[0]), source_bytes);
+  EXPECT_FALSE(cluster->get_replica_status(kNodeB));
 }
 
 TEST_F(LostPart, DamagedCopiesAreQuarantined) {

@@ -80,6 +80,7 @@ class SupersededReplicas : public Scenario {
     old_disk = cluster->get_disk(kNodeB).take_image();
     old_store = cluster->get_store().get_image();
     insert_pieces(kNodeA, piece_count);
+    cluster->run_for(5s);
     for (size_t index = 0; index < deleted_count; ++index) {
       const TestPiece piece = cluster->make_piece();
       insert_piece(kNodeA, piece);
@@ -440,13 +441,13 @@ TEST_F(SupersededReplicas, BranchLongerThanTheRetainedEntriesIsAppended) {
 
 class BranchBeforeWindow : public SupersededReplicas {
  protected:
-  void SetUp() override {
+  void give_up_branch(size_t piece_count = 2, Duration deduplication_time = 1s) {
     options.replica.deduplication_blocks = 4;
-    options.replica.deduplication_time = 1s;
+    options.replica.deduplication_time = deduplication_time;
     start_with_stopped_replica();
     const TestPiece retried_piece = cluster->make_piece();
     insert_piece(kNodeA, retried_piece);
-    insert_pieces(kNodeA, 2);
+    insert_pieces(kNodeA, piece_count);
     cluster->cut_power(kNodeA);
     cluster->replace_disk(kNodeB);
     cluster->roll_back_store({});
@@ -462,12 +463,23 @@ class BranchBeforeWindow : public SupersededReplicas {
 };
 
 TEST_F(BranchBeforeWindow, BranchIsAppendedOnceAfterTheDeduplicationWindow) {
+  give_up_branch();
+  heal_faults();
+  expect_every_piece_once(kNodeB);
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+}
+
+TEST_F(BranchBeforeWindow, RecoveryThatOutlastsTheWindowAppendsEveryBlock) {
+  // The blocks of a merged part share one search.
+  options.replica.merge_policy.fan_in = 16;
+  give_up_branch(30, 1ms);
   heal_faults();
   expect_every_piece_once(kNodeB);
   EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
 }
 
 TEST_F(BranchBeforeWindow, FailedKeySearchIsRepeated) {
+  give_up_branch();
   for (const MessageType type : {MessageType::kReadKeys, MessageType::kFetchPart}) drop_requests(type, kNodeA);
   cluster->start_node(kNodeA);
   cluster->run_for(1min);
