@@ -11,8 +11,12 @@ returned, `restore-log` kept its longer log, and lost a deletion. After two earl
 disjoint. A wrong clock gives an unrelated offset. The log that two current voters share outranks any other. Next comes the latest give-up that an entry follows, by
 the time in its `StartEpoch`. The map's `restore_count` rises to that time in seconds.
 
+**Failed attempt.** At first two current voters also counted during a replica change. A reviewer (a model) doubted that: the third can complete the change and go on
+without them (`TwoVotersThatFrozeDuringAMoveDoNotOutrankTheirSuccessors`). Without a pending change, every acknowledgement in any epoch needs one of the two.
+
 **Rejected.** Skipping epochs fails, because both give-ups would skip the same number. `1eb9553` would drop a new field when it rewrites the map.
 
-**Cost and limits.** Positions have more digits. The two give-ups are ordered wrongly if a clock is off by more than the time between them.
+**Cost and limits.** Positions have more digits. The two give-ups are ordered wrongly if a clock is off by more than the time between them, so
+`GiveUpUnderFastClock` is expected to fail.
 
 **Test.** `tests/simulation/repeated_give_up_test.cpp`.

@@ -49,9 +49,10 @@ std::optional<EpochStart> find_latest_used_start(const std::map<NodeId, LogChain
   std::optional<EpochStart> latest;
   for (const auto& [node, chain] : chains) {
     const std::vector<EpochStart>& starts = chain.get_state().epoch_starts;
-    if (starts.empty() || starts.back().position == chain.get_state().head.position) continue;
-    // An earlier release recorded no time, so only the epochs can decide.
+    if (starts.empty()) continue;
+    // An empty log and an earlier release record no time, so only the epochs can decide.
     if (starts.back().unix_time_ms == 0) return std::nullopt;
+    if (starts.back().position == chain.get_state().head.position) continue;
     if (!latest || starts.back().unix_time_ms > latest->unix_time_ms) latest = starts.back();
   }
   // Any other restore has seen every epoch.
@@ -268,7 +269,9 @@ bool RestorePlan::contains_current_quorum(const LogChain& chain) const {
   };
   return std::ranges::any_of(chains_, [&](const auto& leading) {
     const ShardState& state = leading.second.get_state();
-    return is_current_voter(leading.first, state) && chain.relate_point(state.head) == ChainRelation::kContained &&
+    // The third voter and the incoming replica may have completed a pending change without these two.
+    return state.previous_replicas.empty() && is_current_voter(leading.first, state) &&
+           chain.relate_point(state.head) == ChainRelation::kContained &&
            std::ranges::any_of(chains_, [&](const auto& other) {
              const ChainRelation relation = leading.second.relate_point(other.second.get_state().head);
              return other.first != leading.first && is_current_voter(other.first, state) &&

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -15,6 +16,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     start_cluster();
     // The checker's model has one history in each epoch.
     cluster->disable_checks();
+    cluster->set_wall_clock_offset(kNodeA, first_clock_offset);
     insert_pieces(kNodeA, 2);
     cluster->run_for(2s);
     cluster->kill_node(kNodeC);
@@ -52,6 +54,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     EXPECT_EQ(*read_pieces(kNodeA), *expected_pieces);
   }
 
+  Duration first_clock_offset{};
   Position old_position;
 };
 
@@ -72,6 +75,21 @@ TEST_P(RepeatedGiveUp, ReturningMachineAdoptsTheLaterMap) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, RepeatedGiveUp, testing::Values(1, 2));
+
+class GiveUpUnderFastClock : public RepeatedGiveUp {
+ protected:
+  GiveUpUnderFastClock() { first_clock_offset = 1h; }
+};
+
+TEST_P(GiveUpUnderFastClock, ReturningMachineAdoptsTheLaterMap) {
+  set_merges_paused(true, kNodeB);
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  const bool has_later_map = cluster->find_process(kNodeA)->directory->get_map()->are_merges_paused;
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_map), "has_later_map");
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpUnderFastClock, testing::Values(1));
 
 }  // namespace
 }  // namespace wintrail

@@ -439,6 +439,41 @@ TEST_F(SupersededReplicas, BranchLongerThanTheRetainedEntriesIsAppended) {
   EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
 }
 
+// A and B are current, and voters by their own logs. The restarted C and D are not current.
+TEST_F(SupersededReplicas, TwoVotersThatFrozeDuringAMoveDoNotOutrankTheirSuccessors) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  const auto cut_off_node = [&](NodeId node) {
+    isolate_node(node);
+    // A blocked link would deliver these later.
+    for (const MessageType type : {MessageType::kSyncLog, MessageType::kConfirm, MessageType::kStagePart,
+                                   MessageType::kFetchPart, MessageType::kReadKeys})
+      drop_requests(type, node);
+    cluster->get_store().cut_off_node(node);
+  };
+  cut_off_node(kNodeA);
+  cluster->get_store().cut_off_node(kNodeB);
+  cluster->set_entry_observer([&](NodeId, ShardId, const LogEntry& entry) {
+    if (entry.type == EntryType::kChangeReplicas && entry.map_version == 0) cut_off_node(kNodeB);
+  });
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeC, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeA, kNodeD}); })));
+  wait_until([&] { return !is_moving(); });
+  cluster->set_entry_observer({});
+  insert_pieces(kNodeC, 30);
+  const Position position = get_status(kNodeC).position;
+  cluster->roll_back_store({});
+  for (const NodeId node : {kNodeC, kNodeD}) restart_node(node);
+  heal_faults();
+  for (const NodeId node : {kNodeC, kNodeD}) drop_requests(MessageType::kSyncLog, node);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  heal_faults();
+  expect_convergence();
+  EXPECT_TRUE(read_pieces(kNodeC, {}, {.min_position = position}));
+}
+
 class BranchBeforeWindow : public SupersededReplicas {
  protected:
   void give_up_branch(size_t piece_count = 2, Duration deduplication_time = 1s) {
