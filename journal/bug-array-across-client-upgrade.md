@@ -9,3 +9,6 @@ Found by an independent tester (a model) of the clients. The new `insert` repeat
 **Cost.** A pipe that pauses before its end sends one blank batch.
 
 **Test.** `BatchReaderTest.WhitespaceAfterTheLastArrayIsSentAsByEarlierReleasesAndRepeatedAfterGrowth`.
+
+**Regression.** A second tester showed that a run with fewer pages recorded that line feed, which shifted the batches of the next run. It is now omitted where an earlier run
+went further (`test_run_with_fewer_pages_does_not_shift_the_batches_of_later_runs`).

@@ -11,3 +11,5 @@ it is also that of a JSON attempt, whose partial result would then hide the text
 **Cost.** Such a text is stored twice if its retry crosses the upgrade.
 
 **Test.** `BatchKey.DependsOnTheContentTypeOnlyIfTheRowsDo`.
+
+**Regression.** A second tester showed that any block in braces changed the key. Only one that parses as an object does now (the same test).

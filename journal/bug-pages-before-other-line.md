@@ -12,3 +12,6 @@ requires.
 **Cost.** A text whose first two lines are arrays of objects is split.
 
 **Test.** `BatchReaderTest.PagesAreSplitAroundOtherLines` and `test_empty_array_is_skipped_among_arrays_and_kept_in_text`.
+
+**Regression.** A second tester showed that a truncated page after `null` was stored as text, and that the complete input then repeated the earlier pages. It is now
+an error, even before its first key (`LaterPageIsRefusedWhereverItIsTruncated`).

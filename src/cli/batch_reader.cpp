@@ -74,12 +74,19 @@ size_t find_object_end(std::string_view text, size_t newline) {
 }  // namespace
 
 BatchReader::BatchReader(const std::string& path, size_t batch_bytes) : input_(path), batch_bytes_(batch_bytes) {
-  array_splitter_.set_former_ends([this](size_t buffer_size) {
-    const uint64_t offset = taken_byte_count_ + buffer_size;
-    return end_offsets_.contains(offset) ||
-           std::any_of(earlier_batches_.begin(), earlier_batches_.lower_bound({.start_offset = offset}),
-                       [&](const LoggedBatch& batch) { return batch.start_offset + batch.byte_count == offset; });
-  });
+  array_splitter_.set_whitespace_filter(std::bind_front(&BatchReader::keeps_whitespace, this));
+}
+
+// The whitespace after an array shifts all later offsets, so it follows any earlier run that got this far.
+bool BatchReader::keeps_whitespace(size_t buffer_offset, size_t byte_count, bool is_at_end) const {
+  const uint64_t end_offset = taken_byte_count_ + buffer_offset + byte_count;
+  bool has_longer_run = false;
+  for (const LoggedBatch& batch : earlier_batches_) {
+    if (batch.start_offset >= end_offset) break;
+    if (batch.start_offset + batch.byte_count == end_offset) return true;
+    has_longer_run |= batch.start_offset + batch.byte_count > end_offset;
+  }
+  return end_offsets_.contains(end_offset) || (is_at_end && !has_longer_run);
 }
 
 // A shorter batch would store lines again that the earlier run has stored.

@@ -62,6 +62,7 @@ class BatchReader {
   bool is_stop_requested() const { return stop_time_.load() != kNoDeadline; }
   void read_input(Duration timeout);
   [[noreturn]] void throw_shorter_input_error(std::string_view earlier_run) const;
+  bool keeps_whitespace(size_t buffer_offset, size_t byte_count, bool is_at_end) const;
   bool starts_earlier_input(std::string_view lines) const;
   void split_arrays(std::string_view bytes);
   void flush_held_array();

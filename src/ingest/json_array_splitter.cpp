@@ -23,6 +23,13 @@ bool ends_like_array(std::string_view text) {
   return text.substr(0, text.find_last_not_of(" \t\r\n,") + 1).ends_with('}');
 }
 
+// `line` follows other pages, and ends the input without a newline.
+void refuse_truncated_page(const std::string& line, bool has_failed) {
+  if (has_failed || RE2::FullMatch(line, R"(\[\s*(?:\{\s*)?)")) {
+    throw_failure(ErrorCode::kBadRequest, "the JSON array on the last line is truncated");
+  }
+}
+
 // `text` is longer than kMaxHeldBytes.
 bool has_late_element(const std::string& text) {
   return RE2::PartialMatch(text.substr(kMaxHeldBytes / 2), R"(\}\s*,\s*\{\s*")");
@@ -56,6 +63,7 @@ void JsonArraySplitter::rewrite_lines(std::string_view input, bool is_at_end, st
     JsonArraySplitter splitter;
     std::string lines;
     const auto rest = capture_failure([&] { return splitter.rewrite_arrays(held_text_, /*is_at_end=*/true, lines); });
+    if (!held_text_.ends_with('\n')) refuse_truncated_page(held_text_, /*has_failed=*/!rest);
     const bool is_page = rest && rest->empty() && splitter.is_confirmed_ && splitter.are_elements_regular_;
     output += is_page ? lines : held_text_;
     held_text_.clear();
@@ -149,13 +157,13 @@ void JsonArraySplitter::finish_input(std::string& output) {
       throw_failure(ErrorCode::kBadRequest, "the JSON array is truncated on line {}", line_number_);
     }
   }
+  if (is_confirmed_ || has_second_page_)
+    refuse_truncated_page(held_text_.substr(held_text_.rfind('\n') + 1), /*has_failed=*/false);
   flush_closed_array(output);
   // Only empty arrays and whitespace can be left then.
   const bool is_between_arrays = state_ == State::kBeforeArray && !is_opened_;
   if (is_between_arrays && (is_confirmed_ || held_text_.find(']') != std::string::npos)) confirm_array(output);
-  // Up to its last newline, so that the input does not seem to end within a line.
-  if (is_between_arrays && trailing_whitespace_)
-    output += trailing_whitespace_->substr(0, trailing_whitespace_->rfind('\n') + 1);
+  if (is_between_arrays && trailing_whitespace_) release_trailing_whitespace(/*is_at_end=*/true, output);
   pass_held_text(output);
 }
 
@@ -205,8 +213,16 @@ void JsonArraySplitter::track_trailing_whitespace(char character, std::string& o
   if (!trailing_whitespace_) return;
   std::string& whitespace = *trailing_whitespace_;
   if (absl::ascii_isspace(character) && whitespace.size() < kMaxTrailingBytes) return whitespace.push_back(character);
-  while (!whitespace.empty() && !is_former_end_(output.size() + held_lines_.size() + whitespace.size()))
+  release_trailing_whitespace(/*is_at_end=*/false, output);
+}
+
+void JsonArraySplitter::release_trailing_whitespace(bool is_at_end, std::string& output) {
+  std::string& whitespace = *trailing_whitespace_;
+  // Up to a newline, so that the input does not seem to end within a line.
+  while (!whitespace.empty() && !(whitespace.ends_with('\n') && keeps_whitespace_(output.size() + held_lines_.size(),
+                                                                                  whitespace.size(), is_at_end))) {
     whitespace.pop_back();
+  }
   (held_lines_.empty() ? output : held_lines_) += whitespace;
   trailing_whitespace_.reset();
 }
@@ -246,7 +262,7 @@ void JsonArraySplitter::end_element(char separator) {
   is_after_value_ = is_malformed_ = false;
   outer_bracket_ = 0;
   depth_ = outer_depth_ = string_outer_depth_ = 0;
-  if (separator == ']' && is_former_end_) trailing_whitespace_.emplace();
+  if (separator == ']' && keeps_whitespace_) trailing_whitespace_.emplace();
   state_ = separator == ']' ? State::kBeforeArray : State::kInArray;
 }
 

@@ -22,10 +22,10 @@ class JsonArraySplitter {
     is_confirmed_ = is_array;
     if (!is_array) state_ = State::kPassing;
   }
-  // The whitespace after an array is output only at the end of the input, as by earlier releases, whose batch keys
-  // cover it. So an input that has grown must repeat it wherever `is_former_end` is true for the resulting size of
-  // `buffer`.
-  void set_former_ends(std::function<bool(size_t)> is_former_end) { is_former_end_ = std::move(is_former_end); }
+  // Earlier releases output the whitespace after the last array, and batch keys cover it. `filter` decides whether to
+  // output the `byte_count` bytes after an array at `offset` of `buffer`. Without one, they are dropped.
+  using WhitespaceFilter = std::function<bool(size_t offset, size_t byte_count, bool is_at_end)>;
+  void set_whitespace_filter(WhitespaceFilter filter) { keeps_whitespace_ = std::move(filter); }
   // The input that is still undecided, as text and as elements.
   std::string_view get_held_text() const { return held_text_; }
   std::string_view get_held_lines() const { return held_lines_; }
@@ -59,6 +59,7 @@ class JsonArraySplitter {
   bool rewrite_character(char character);
   bool copy_malformed_character(char character);
   void track_trailing_whitespace(char character, std::string& output);
+  void release_trailing_whitespace(bool is_at_end, std::string& output);
   void end_element(char separator);
   int64_t get_outer_depth_change(char character) const;
   void confirm_array(std::string& output);
@@ -70,7 +71,7 @@ class JsonArraySplitter {
   std::string held_lines_;
   // Set while only whitespace has followed an array of events.
   std::optional<std::string> trailing_whitespace_;
-  std::function<bool(size_t)> is_former_end_;
+  WhitespaceFilter keeps_whitespace_;
   // The size of held_text_ after the last character of an array of events.
   size_t held_array_size_ = 0;
   // The input is taken for JSON, so it can no longer pass as text from within an array.

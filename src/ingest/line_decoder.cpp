@@ -86,7 +86,7 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
       continue;
     }
     mapper.add_text(reader.get_line());
-    context.has_json_as_text |= !expects_json && reader.get_line() == "{";
+    context.has_json_as_text |= !expects_json && !reader.peek_multiline_object(event, /*may_repair=*/false).empty();
     if (expects_json) reader.warn_about_text_line();
   }
   context.has_repaired |= reader.has_repaired_object();

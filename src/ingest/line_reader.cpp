@@ -84,32 +84,38 @@ bool LineReader::read_indexed_object(FieldList& event, std::string_view text) {
   return cursor_.get_error() == JsonError::kNone && cursor_.is_at_end();
 }
 
-bool LineReader::read_multiline_object(FieldList& event, bool may_repair) {
-  if (line_ != "{") return false;
+std::string_view LineReader::peek_multiline_object(FieldList& event, bool may_repair) {
+  if (line_ != "{") return {};
   // Of the objects that a failed search has passed, only the last can end where that search did.
   const bool follows_truncated_object = line_.data() < multiline_search_end_;
   if (follows_truncated_object && (!may_repair || line_.data() != last_searched_brace_)) {
-    return false;
+    return {};
   }
   const std::string_view remainder(line_.begin(), end_);
   const size_t closing_offset = remainder.find("\n}");
   multiline_search_end_ = closing_offset == std::string_view::npos
                               ? end_
                               : find_character(remainder.data() + closing_offset + 1, end_, '\n');
-  if (closing_offset == std::string_view::npos) return false;
+  if (closing_offset == std::string_view::npos) return {};
   const std::string_view text(line_.begin(), multiline_search_end_);
   const bool is_valid = is_valid_utf8(text);
-  if (!is_valid && !may_repair) return false;
+  if (!is_valid && !may_repair) return {};
   if (!is_valid) repaired_line_ = repair_utf8(text, kBodyPadding);
   if (!read_indexed_object(event, is_valid ? text : repaired_line_)) {
     last_searched_brace_ = text.data() + (text.rfind("\n{") + 1);
-    return false;
+    return {};
   }
   has_repaired_object_ |= !is_valid || follows_truncated_object;
+  return text;
+}
+
+bool LineReader::read_multiline_object(FieldList& event, bool may_repair) {
+  const std::string_view text = peek_multiline_object(event, may_repair);
+  if (text.empty()) return false;
   next_line_number_ += std::ranges::count(text, '\n');
   next_ = text.end() == end_ ? end_ : text.end() + 1;
   line_ = content_ = text;
-  if (!is_valid) use_repaired_line();
+  if (!is_valid_utf8(text)) use_repaired_line();
   return true;
 }
 

@@ -36,6 +36,8 @@ class LineReader {
   bool read_object(FieldList& event);
   // The same for an indented object whose braces are on lines of their own. On success it is the current line.
   bool read_multiline_object(FieldList& event, bool may_repair);
+  // The same without moving. Returns the text of the object, which is empty if there is none.
+  std::string_view peek_multiline_object(FieldList& event, bool may_repair);
   // True once read_multiline_object has replaced invalid UTF-8, or has read the object after a truncated one.
   bool has_repaired_object() const { return has_repaired_object_; }
   // Reports why the last read_object failed.

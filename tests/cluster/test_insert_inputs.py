@@ -531,6 +531,14 @@ def test_second_run_with_a_prefix_of_the_pipe_stores_nothing(cluster):
     assert sorted(list_values(cluster, "shorter", "index")) == [0, *range(101)]
 
 
+def test_run_with_fewer_pages_does_not_shift_the_batches_of_later_runs(cluster):
+    pages = [json.dumps([{"service": "fewer-pages", "index": index}]).encode() + b"\n" for index in range(3)]
+    insert_chunks_under_key(cluster, "fewer-pages", pages[:2], [1, 2])
+    for page_count in (1, 3):
+        cluster.run_command("insert", "--idempotency-key", "fewer-pages", stdin=b"".join(pages[:page_count]))
+    assert list_values(cluster, "fewer-pages", "index") == [0, 1, 2]
+
+
 def test_overlapping_runs_with_one_key_store_a_pipe_once(cluster):
     lines = make_lines("overlapping", 3).splitlines(keepends=True)
     with cluster.start_command("insert", "--idempotency-key", "overlapping", stdin=subprocess.PIPE,

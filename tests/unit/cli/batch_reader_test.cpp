@@ -233,6 +233,15 @@ TEST(BatchReaderTest, WhitespaceAfterTheLastArrayIsSentAsByEarlierReleasesAndRep
   }
 }
 
+TEST(BatchReaderTest, LaterPageIsRefusedWhereverItIsTruncated) {
+  const std::string page = R"([{"a":1},{"a":2}])";
+  for (const std::string& head : {page + "\n", page + "\nnull\n"}) {
+    for (size_t size = 1; size < page.size(); ++size) {
+      EXPECT_THROW(read_batches(head + page.substr(0, size), 1000), Failure) << head << size;
+    }
+  }
+}
+
 TEST(BatchReaderTest, GzipWithAWrongChecksumYieldsNoLine) {
   const FileDescriptor file = make_file({'a' + std::string(1 << 20, '\n')}, Encoding::kGzip);
   ASSERT_EQ(pwrite(file.get(), "crc!", 4, lseek(file.get(), 0, SEEK_END) - 8), 4);

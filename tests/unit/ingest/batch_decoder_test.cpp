@@ -181,6 +181,7 @@ TEST(BatchKey, DependsOnTheContentTypeOnlyIfTheRowsDo) {
   };
   EXPECT_FALSE(has_one_key(R"([{"service":"a"},{"service":"b"}])"));
   EXPECT_FALSE(has_one_key("text\n{\r\n \"service\":\"a\"\r\n}\r\n"));
+  EXPECT_TRUE(has_one_key("text\n{\n  name: 1\n}\n"));
   EXPECT_TRUE(has_one_key("[main] text\n{\"service\":\"a\"}"));
 }
 
