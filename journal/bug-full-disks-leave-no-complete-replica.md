@@ -6,4 +6,6 @@ Found by an independent tester (a model) of the operator's tools. Queries and ba
 
 **Fix.** Such a replica refuses new parts until its gap is filled, so inserts get `disk_full` a little earlier. A replica that is being rebuilt still takes them.
 
-**Test.** `StorageFailure.ReplicaWithoutSpaceForAPartTakesNoLaterOne`. The tester's script now fails in its set-up, which needs those smaller batches to be acknowledged.
+At first the refusal began only when a fetch had filled the disk, and another tester (a model) repeated the bug during a slow fetch. A new part must now leave room for the gaps.
+
+**Tests.** `StorageFailure.ReplicaWithoutSpaceForAPartTakesNoLaterOne` and `ReplicaKeepsSpaceForAPartThatItHasYetToFetch`. The tester's script now fails in its set-up, which needs those smaller batches to be acknowledged.

@@ -46,10 +46,16 @@ Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, 
     core_.changed.notify_all();
   };
   const auto writer = core_.directory.make_writer(part.id, {}, core_.directory.select_insert_mode());
-  const Status status = co_await run_work(core_.context.runtime, WorkClass::kDisk, [writer, bytes, part] {
-    writer->append_bytes(bytes.get_view());
-    writer->commit_file(part.summary);
-  });
+  const Status status = co_await run_work(
+      core_.context.runtime, WorkClass::kDisk,
+      [writer, bytes, part, &file_system = core_.context.file_system, path = core_.path, gap_bytes = count_gap_bytes(),
+       reserved_bytes = core_.context.options.reserved_disk_bytes] {
+        // A running fetch finds the disk full only later.
+        if (gap_bytes > 0 && file_system.get_free_bytes(path) < reserved_bytes + gap_bytes + bytes.size())
+          throw_failure(ErrorCode::kDiskFull, "{} needs its free space for {} bytes of earlier parts", path, gap_bytes);
+        writer->append_bytes(bytes.get_view());
+        writer->commit_file(part.summary);
+      });
   if (status) {
     core_.parts.add_unlogged_part(part.id, {writer->get_final_file(), bytes.size()}, last_position);
   } else {
@@ -58,6 +64,15 @@ Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, 
   push_error_ = !status && is_disk_error(status.get_error()) ? std::optional(status.get_error().code) : std::nullopt;
   push_time_ = core_.context.get_time();
   co_return status;
+}
+
+uint64_t PartFetcher::count_gap_bytes() const {
+  uint64_t byte_count = 0;
+  if (core_.log.is_lost()) return byte_count;
+  for (const auto& [block, missing] : core_.parts.get_missing_parts()) {
+    if (!core_.parts.holds_blocks(missing.part.blocks)) byte_count += get_remaining_byte_count(missing.part);
+  }
+  return byte_count;
 }
 
 std::optional<ErrorCode> PartFetcher::get_recent_push_error() const {

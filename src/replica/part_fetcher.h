@@ -53,6 +53,8 @@ class PartFetcher {
     bool has_tried_merging = false;
   };
 
+  // What the missing blocks still need on the disk. 0 during a rebuild.
+  uint64_t count_gap_bytes() const;
   Task<> schedule_fetches();
   // Returns the time at which a postponed part becomes due.
   TimePoint start_due_fetches();

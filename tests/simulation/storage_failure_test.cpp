@@ -59,6 +59,22 @@ TEST_F(StorageFailure, ExpiryFreesDisksWithoutAFreeByte) {
   expect_convergence();
 }
 
+TEST_F(StorageFailure, ReplicaKeepsSpaceForAPartThatItHasYetToFetch) {
+  start_cluster();
+  MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+  disk.set_capacity(disk.get_used_bytes() + 50'000);
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  insert_pieces(kNodeA, 1, 100'000);
+  cluster->run_for(1s);
+  cluster->kill_node(kNodeB);
+  const InsertReplies replies = try_insert(kNodeA, cluster->make_piece());
+  ASSERT_FALSE(replies);
+  EXPECT_EQ(replies.get_error().code, ErrorCode::kDiskFull);
+  disk.set_capacity(std::nullopt);
+  heal_faults();
+  expect_convergence();
+}
+
 TEST_F(StorageFailure, ReplicaWithoutSpaceForAPartTakesNoLaterOne) {
   start_cluster();
   set_merges_paused(true);
