@@ -8,6 +8,6 @@
 
 **Fix.** It does so only if it has nothing but ASCII letters and digits.
 
-**Cost.** Any other text is checked again on each candidate row, which includes those with a `\u`.
+**Cost.** Any other text is checked again on each candidate row, which for non-ASCII text includes those with a `\u`.
 
 **Test.** `AnExpressionOfPlainTextSeesEscapes`.

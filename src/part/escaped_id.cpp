@@ -16,7 +16,7 @@ bool has_id_after_escape(std::string_view text) {
     unsigned code = 0;
     if (std::from_chars(&text[offset + 2], word, code, 16).ptr != word) continue;
     if (code == '_') return true;
-    if (code >= ' ' && code <= '~') continue;
+    if (code <= '~' && kCommonlyEscapedCharacters.find(static_cast<char>(code)) != std::string_view::npos) continue;
     const char* const end =
         std::find_if(word, text.end(), [](char byte) { return !absl::ascii_isalnum(byte) && byte != '_'; });
     if (std::cmp_greater_equal(end - word, kMinIdTokenLength) && std::any_of(word, end, absl::ascii_isdigit))

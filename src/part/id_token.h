@@ -18,8 +18,11 @@ inline constexpr size_t kMinIdTokenLength = 8;
 // of a longer one, the caller drops a token that touches such an end.
 std::vector<std::string_view> find_id_tokens(std::string_view text);
 
-// True if `text` has an id token directly after a \u escape of other than a printable ASCII character. The index joins
-// the two, and a search cannot look up every such escape. Also true for the escape of `_`, which divides an id.
+// The JSON encoders of Go, Java and .NET write \u escapes for these. The index joins an escape's digits to an id after
+// it, so a search looks the id up under each.
+inline constexpr std::string_view kCommonlyEscapedCharacters = "\"&'+<=>`";
+
+// True if `text` has an id token directly after any other \u escape, or the escape of `_`, which divides an id.
 bool has_id_after_escape(std::string_view text);
 
 }  // namespace wintrail

@@ -5,6 +5,7 @@
 #include <re2/re2.h>
 
 #include <cstring>
+#include <set>
 
 #include "common/result.h"
 #include "part/id_token.h"
@@ -55,11 +56,20 @@ void clear_if_any_empty(IdTokenSets& alternatives) {
   if (std::ranges::any_of(alternatives, &std::vector<std::string>::empty)) alternatives.clear();
 }
 
-// The space and all ASCII punctuation. Each costs index lookups; see has_id_after_escape for the other characters.
-constexpr std::u16string_view kEscapedIdPrefixes = u" !\"#$%&'()*+,-./:;<=>?@[\\]^`{|}~";
-
 bool may_have_unicode_escape(const RequiredLiteral& literal) {
   return !std::ranges::all_of(literal.text, absl::ascii_isalnum);
+}
+
+// Adds the \u escapes of the characters of `substrings`, since a row with one may match once it is decoded.
+void add_unicode_escapes(std::vector<RequiredLiteral>& substrings) {
+  std::set<std::string> escapes;
+  for (const RequiredLiteral& literal : substrings) {
+    for (const char character : literal.text) {
+      if (!absl::ascii_isascii(character)) return substrings.push_back({"\\u"});
+      if (!absl::ascii_isalnum(character)) escapes.insert(fmt::format("\\u{:04x}", int{character}));
+    }
+  }
+  for (const std::string& escape : escapes) substrings.push_back({.text = escape, .ignores_case = true});
 }
 
 bool has_escaped_character(const RequiredLiteral& literal) {
@@ -99,28 +109,25 @@ void add_line_id_tokens(const RegexBranch& branch, IdTokenSets& sets) {
 }
 
 // Adds the token sets of `branch` for a search in JSON text, where an escape's letter is indexed with the next word.
-// Returns true if a row that has_id_after_escape may match without them.
-bool add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
+void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
   std::erase_if(branch.literals, [](const RequiredLiteral& literal) {
     return has_escaped_character(literal) || !std::ranges::all_of(literal.text, absl::ascii_isprint);
   });
   const std::vector<std::string> tokens = find_branch_id_tokens(branch);
-  const std::string token = tokens.empty() ? "" : std::ranges::max(tokens, {}, &std::string::size);
-  const bool is_first_word = std::ranges::any_of(
-      branch.literals, [&](const RequiredLiteral& literal) { return literal.text.starts_with(token); });
   // An escape within such a literal may join any of its tokens.
-  std::erase_if(branch.literals, may_have_unicode_escape);
+  std::erase_if(branch.literals, [](const RequiredLiteral& literal) {
+    return literal.text.find_first_of(kCommonlyEscapedCharacters) != std::string::npos;
+  });
   for (RequiredLiteral& literal : branch.literals) literal.starts_at_boundary = false;
   sets.push_back(find_branch_id_tokens(branch));
-  if (!sets.back().empty() || tokens.empty()) return false;
-  sets.back() = {token};
-  for (const uint16_t character : kEscapedIdPrefixes) {
-    sets.push_back({fmt::format("u{:04x}{}", character, token)});
-    std::string upper_case_token = fmt::format("u{:04X}{}", character, token);
+  if (!sets.back().empty() || tokens.empty()) return;
+  sets.back() = {tokens[0]};
+  for (const uint8_t character : kCommonlyEscapedCharacters) {
+    sets.push_back({fmt::format("u{:04x}{}", character, tokens[0])});
+    std::string upper_case_token = fmt::format("u{:04X}{}", character, tokens[0]);
     if (upper_case_token != sets.back()[0]) sets.push_back({std::move(upper_case_token)});
   }
-  for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + token});
-  return is_first_word || token.find('_') != std::string::npos;
+  for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + tokens[0]});
 }
 
 // Returns the id token that `branch` has directly after a control sequence, if it requires no other.
@@ -309,7 +316,7 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
         // See add_line_id_tokens.
         if (!searches_fields_) id_token_sets_.push_back({*id});
       } else if (searches_fields_) {
-        may_id_follow_escape_ |= add_escaped_id_tokens(branch, id_token_sets_);
+        add_escaped_id_tokens(branch, id_token_sets_);
       } else {
         add_line_id_tokens(branch, id_token_sets_);
       }
@@ -327,8 +334,7 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
   const auto has_slash = [](const RequiredLiteral& literal) { return literal.text.find('/') != std::string::npos; };
   if (searches_fields_ && !is_substring_search_ && std::ranges::any_of(substrings_, has_slash))
     substrings_.push_back({"\\/"});
-  if (searches_fields_ && !is_substring_search_ && std::ranges::any_of(substrings_, may_have_unicode_escape))
-    substrings_.push_back({"\\u"});
+  if (searches_fields_ && !is_substring_search_) add_unicode_escapes(substrings_);
   if (!address_ranges_.empty()) {
     is_substring_search_ = false;
     substrings_.clear();

@@ -124,7 +124,7 @@ class MessagePredicate {
   bool is_substring_search() const { return is_substring_search_; }
   const IdTokenSets& get_id_token_sets() const { return id_token_sets_; }
   // True if a row that has_id_after_escape may match without those tokens.
-  bool may_id_follow_escape() const { return may_id_follow_escape_ && !is_substring_search_; }
+  bool may_id_follow_escape() const { return searches_fields_ && !id_token_sets_.empty() && !is_substring_search_; }
 
  private:
   bool is_negated_;
@@ -133,7 +133,6 @@ class MessagePredicate {
   std::optional<std::string> field_path_;
   bool is_substring_search_ = true;
   bool names_unicode_escape_ = false;  // So it must also see such escapes as they are stored.
-  bool may_id_follow_escape_ = false;
   std::vector<RequiredLiteral> substrings_;
   std::vector<std::string> plain_texts_;
   std::vector<std::shared_ptr<const re2::RE2>> regexes_;

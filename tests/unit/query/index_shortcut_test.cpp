@@ -62,6 +62,22 @@ TEST(SubstringShortcutTest, AnExpressionOfPlainTextSeesEscapes) {
   }
 }
 
+TEST(SubstringShortcutTest, AWordWithPunctuationSkipsRowsWithOtherEscapes) {
+  TestShard shard;
+  shard.insert_rows(std::vector<TestRow>(5000, {1, "a", "", R"({"city":"Z\u00fcrich"})"}));
+  // Reading the rows would cost over 2 ms.
+  shard.cost_limit = 500us;
+  expect_line_count(shard, R"({} |~ any_field(`\bconnection_refused\b`))", 0);
+  EXPECT_LT(shard.max_slice_cost, shard.cost_limit);
+}
+
+TEST(IdIndexShortcutTest, ACompoundIdUsesAllItsTokens) {
+  TestShard shard;
+  shard.insert_rows({{1, "a", "", "ORD-20270109-48213377"}});
+  shard.run_scan(LogScan{.query = R"({} |~ any_field(`\bORD-20270109-48213378\b`))", .limit = 9});
+  EXPECT_EQ(shard.decoded_row_count, 0);
+}
+
 TEST(ColumnShortcutTest, AParsedLabelHasTheNameThatItsLineShows) {
   TestShard shard;
   for (const char* value : {"a", "b", "b"})
