@@ -28,6 +28,11 @@ void WorkGuard::check_work() {
   if (thread_guard == nullptr) return;
   WorkGuard& guard = *thread_guard;
   check_cancellation(guard.is_cancelled_);
+  // Each match on a long line gets here, and reading the CPU time is a system call.
+  thread_local std::chrono::steady_clock::time_point last_read_time;
+  const auto now = std::chrono::steady_clock::now();
+  if (guard.start_cpu_time_ && now - last_read_time < 1ms) return;
+  last_read_time = now;
   const Duration cpu_time = read_thread_cpu_time();
   if (!guard.start_cpu_time_) guard.start_cpu_time_ = cpu_time;
   if (cpu_time - *guard.start_cpu_time_ <= kBaseStepTime + (kStepTimePerByte * guard.input_bytes_)) return;

@@ -44,7 +44,9 @@ std::string_view get_field_label_name(std::string_view path, std::string& buffer
 
 bool is_label_named(std::string_view label_name, std::string_view queried_name) {
   if (label_name.size() <= queried_name.size()) return label_name == queried_name;
-  return !std::ranges::all_of(label_name, absl::ascii_isascii) && logql::fold_label_name(label_name) == queried_name;
+  // Neither routing nor the index knows that a field's name folds to that of a built-in label.
+  return !std::ranges::all_of(label_name, absl::ascii_isascii) &&
+         get_label_source(queried_name) == LabelSource::kField && logql::fold_label_name(label_name) == queried_name;
 }
 
 }  // namespace wintrail

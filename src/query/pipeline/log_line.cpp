@@ -163,7 +163,9 @@ std::optional<std::string_view> LogLine::find_label_value(std::string_view name)
 std::optional<std::string_view> LogLine::find_quantity_text(std::string_view name) {
   const std::optional<std::string_view> value = find_label_value(name);
   const Label* label = value == "null" && rules_ == RuleSet::kCurrent ? find_label(name) : nullptr;
-  return label != nullptr && label->field != nullptr && label->field->type == FieldType::kJson ? std::nullopt : value;
+  const bool is_null =
+      label != nullptr && (label->field != nullptr ? label->field->type == FieldType::kJson : label->is_renamed_null);
+  return is_null ? std::nullopt : value;
 }
 
 std::string_view LogLine::get_error() const {
@@ -194,7 +196,7 @@ void LogLine::set_message(std::string_view message) {
   is_message_derived_ = false;
 }
 
-void LogLine::set_label(std::string_view name, std::string_view value) {
+void LogLine::set_label(std::string_view name, std::string_view value, bool is_renamed_null) {
   WorkGuard::count_work(labels_.size());
   std::erase_if(labels_, [&](const Label& label) { return label.name == name; });
   value = accept_value(value);
@@ -205,7 +207,7 @@ void LogLine::set_label(std::string_view name, std::string_view value) {
     return;
   }
   has_non_ascii_names_ |= !is_ascii(name);
-  labels_.push_back({name, value});
+  labels_.push_back({.name = name, .value = value, .is_renamed_null = is_renamed_null});
 }
 
 bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label) {

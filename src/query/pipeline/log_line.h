@@ -26,7 +26,8 @@ struct Label {
   Origin origin = Origin::kStage;
   const Field* field = nullptr;  // For kStream and kField.
 
-  bool is_parsed = false;  // A field that a parser has found in the derived text. It tells series apart.
+  bool is_parsed = false;        // A field that a parser has found in the derived text. It tells series apart.
+  bool is_renamed_null = false;  // A stored JSON null, which is no quantity under its new name either.
 
   // Columns do not tell an empty field from an absent one.
   std::optional<std::string_view> find_value() const {
@@ -81,7 +82,7 @@ class LogLine {
 
   // The text that these take must live until the next load_row.
   void set_message(std::string_view message);
-  void set_label(std::string_view name, std::string_view value);
+  void set_label(std::string_view name, std::string_view value, bool is_renamed_null = false);
   // Adds kConflictSuffix if a stored label has the name. Replaces the label of a stage only if `replaces_stage_label`,
   // and a field with the suffixed name only in the Loki dialect. Returns true if it has set a label called `name`.
   bool add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label = false);

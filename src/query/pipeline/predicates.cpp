@@ -26,6 +26,8 @@ constexpr int64_t kMaxRegexMemoryBytes = int64_t{2} << 20;
 constexpr int kUnchargedRegexCount = 8;
 constexpr int64_t kMinRegexMemoryBytes = int64_t{256} << 10;
 constexpr int64_t kRegexBytesPerInstruction = 512;
+// Compiling cannot be cancelled, and this many take about a second.
+constexpr int kMaxInstructionCount = 1'000'000;
 
 RequiredLiteral get_longest_literal(const RegexBranch& branch) {
   if (branch.literals.empty()) return {};
@@ -161,6 +163,12 @@ std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expre
   if (!regex->ok()) {
     throw_failure(regex->error_code() == RE2::ErrorPatternTooLarge ? ErrorCode::kLimitExceeded : ErrorCode::kBadRequest,
                   "invalid regular expression `{}`: {}", expression, regex->error());
+  }
+  if ((instruction_count_ += regex->ProgramSize()) > kMaxInstructionCount) {
+    throw_failure(
+        ErrorCode::kLimitExceeded,
+        "the regular expressions of the query have more than {} instructions; repeat Unicode classes less often",
+        kMaxInstructionCount);
   }
   if (regex_count_ <= kUnchargedRegexCount) return regex;
   options.set_max_mem(

@@ -32,6 +32,7 @@ class RegexCompiler {
 
  private:
   int regex_count_ = 0;
+  int instruction_count_ = 0;
   uint64_t charged_bytes_ = 0;
 };
 

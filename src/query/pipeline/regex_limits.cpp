@@ -40,6 +40,14 @@ thread_local const MatchSize* guarded_match_size = nullptr;
 thread_local std::optional<std::chrono::steady_clock::time_point> query_deadline;
 thread_local uint64_t max_step_count = kMaxStepCount;
 
+// A stage may match one expression millions of times on a long line.
+uint64_t get_steps_per_byte(const RE2& regex) {
+  thread_local std::optional<std::pair<std::string, uint64_t>> last_estimate;
+  if (!last_estimate || last_estimate->first != regex.pattern())
+    last_estimate.emplace(regex.pattern(), estimate_steps_per_byte(regex.pattern()));
+  return last_estimate->second;
+}
+
 bool fits_step_limit(uint64_t step_count) {
   if (step_count <= kMinStepCount) return true;
   if (step_count > max_step_count) return false;
@@ -121,7 +129,7 @@ bool match_regex(const RE2& regex, std::string_view text, RE2::Anchor anchor, st
   WorkGuard::count_work((text_size + 1) * (1 + (steps_per_byte / kStepsPerWorkUnit)));
   if (groups.size() > 1) WorkGuard::reserve_bytes(groups.size() * program_size * sizeof(re2::StringPiece));
   if (!fits_step_limit(text_size * steps_per_byte))
-    steps_per_byte = std::min(program_size, estimate_steps_per_byte(regex.pattern())) * group_factor;
+    steps_per_byte = std::min(program_size, get_steps_per_byte(regex)) * group_factor;
   const MatchSize size{text_size, steps_per_byte};
   if (fits_step_limit(size.get_step_count())) return match_groups(groups.size());
 

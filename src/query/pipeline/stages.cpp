@@ -50,8 +50,9 @@ std::optional<std::string_view> expand_template(const LineTemplate& line_templat
 void rename_label(LogLine& line, std::string_view source, std::string_view name) {
   const std::optional<std::string_view> value = line.find_label_value(source);
   if (!value || (value->empty() && line.get_rules() == logql::RuleSet::kVersion1)) return;
+  const bool is_null = !line.find_quantity_text(source);
   line.remove_labels([&](std::string_view label_name, std::string_view) { return is_label_named(label_name, source); });
-  line.set_label(name, *value);
+  line.set_label(name, *value, is_null);
 }
 
 struct StageCompiler {

@@ -133,6 +133,14 @@ TEST(IdIndexShortcutTest, OnlyAPartThatMayHaveAnIdAfterAnEscapeIsSearchedAndOnly
   }
 }
 
+TEST(ServiceShortcutTest, AFieldThatFoldsToABuiltInNameDoesNotReplaceIt) {
+  TestShard shard;
+  shard.insert_rows({{1, "a", "info", "m", {{"service·name", "b"}, {"detected·level", "error"}}}});
+  for (const char* query :
+       {"{service_name=`a`, detected_level=`info`}", "{} | drop absent | decolorize | service_name=`a`"})
+    expect_line_count(shard, query, 1);
+}
+
 TEST(ServiceShortcutTest, ALabelThatIsTooLongForAnAliasRowCounts) {
   const std::string value(1025, 'w');
   for (const std::string name : {"service", "service_name"}) {

@@ -158,6 +158,15 @@ TEST(MetricTest, ShardsAndTheGatewayGroupAlike) {
   }
 }
 
+TEST(MetricTest, RenamedNullHasNoSample) {
+  TestCluster cluster;
+  for (const char* value : {"null", "5"})
+    cluster.insert_rows({{15 * kSecond, "a", "", "m", {{"size", value, FieldType::kJson}}}});
+  EXPECT_EQ(evaluate_query(cluster, "sum(sum_over_time({} | label_format other=size | unwrap other [10s]))",
+                           20 * kSecond, logql::Dialect::kNative),
+            "[0]5");
+}
+
 TEST(MetricTest, ParsedNonAsciiNameWorksLikeAnAsciiOne) {
   const auto evaluate = [](std::string_view format, const std::string& name) {
     TestCluster cluster;

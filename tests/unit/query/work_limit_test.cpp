@@ -114,6 +114,10 @@ TEST(RegexLimitTest, ASlowFilterIsDecidedOnTheColumnOfManyShortValues) {
   EXPECT_LT(shard.max_slice_cost.count(), 600'000);
 }
 
+TEST(RegexLimitTest, CompilationIsBounded) {
+  EXPECT_THAT(run_stages(join_numbered(R"(!~ `{}\pL{{50}}`)", 60, " ")), HasSubstr("instructions"));
+}
+
 TEST(RegexLimitTest, ManyLargeExpressionsAreCharged) {
   const QueryOptions options{.max_query_memory_bytes = 32 << 20};
   EXPECT_THAT(run_stages(join_numbered(R"(!~ `{}\pL{{9}}`)", 60, " "), "hello", options), HasSubstr("memory limit"));
