@@ -17,6 +17,9 @@ ahead of the writer's clock, the part's entry records it under one of 256 hashes
 part expires, and it extends the horizon of only those aliases. So one line dated far ahead makes its alias's selector read every shard for that
 long. Batches that an earlier release has routed, written or merged lack the bound.
 
+**Lost alias rows.** `--allow-data-loss` on the alias's shard hid intact lines of other shards. The horizon now also reaches the insert time of a lost
+part with alias rows, and the time of a restore that may lack entries (`tests/cluster/test_lost_alias_rows.py`).
+
 **Failed attempt.** With an unbounded horizon, every selector read every shard after a shard's first expiry. One
 unavailable shard would then fail the queries of all services.
 

@@ -56,6 +56,7 @@ struct Snapshot {
   // Set with unconfirmed_hash. It identifies the blocks up to blocks.last after that entry has been trimmed.
   std::optional<WriterSession> unconfirmed_session;
   ExpiredAliases expired_aliases;
+  std::optional<int64_t> lost_alias_horizon_ns;  // See find_lost_alias_horizon.
 
   // Leaves out leading parts whose rows all precede `min_timestamp_ns`, which are most of a long retention's.
   std::span<const VisiblePart> find_parts_since(int64_t min_timestamp_ns) const {

@@ -30,4 +30,9 @@ inline void record_expired_aliases(ExpiredAliases& aliases, std::span<const Logg
   }
 }
 
+struct ShardState;
+
+// Lines of other shards up to this timestamp may have lost their alias row with data that the operator gave up.
+std::optional<int64_t> find_lost_alias_horizon(const ShardState& state);
+
 }  // namespace wintrail

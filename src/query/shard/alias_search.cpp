@@ -80,7 +80,7 @@ AliasedServices find_aliased_services(Slice& slice, std::span<const std::string>
     known = read_alias_pairs(slice, key_prefixes);
   }
   AliasedServices found{.is_truncated = known.is_truncated};
-  if (known.is_truncated) found.horizon_ns = INT64_MAX;
+  found.horizon_ns = known.is_truncated ? INT64_MAX : slice.context.snapshot->lost_alias_horizon_ns;
   const ExpiredAliases& expired = slice.context.snapshot->expired_aliases;
   for (const std::string& alias : aliases) {
     if (const auto entry = expired.find(get_alias_slot(make_service_key(slice.context.tenant, alias)));
