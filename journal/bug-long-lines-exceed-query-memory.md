@@ -6,9 +6,12 @@
 
 **Cause.** Each worker decoded a granule into buffers that no query was charged for, and kept them.
 
-**Fix.** A granule of 8 MiB or more counts against the node's total while it is open, and its buffers are freed afterwards. A query that has met one
-runs one slice at a time. The limit of one query does not apply, because it would make a stored line unreadable. The parsers no longer keep a buffer for each thread either.
+**Fix.** A worker that opens a granule of 8 MiB or more waits for a budget of the node, and frees its buffers afterwards. The parsers no longer keep a
+buffer for each thread either.
 
-**Cost.** Concurrent searches of such lines can get 503, and each is slower.
+**Failed attempt.** The first fix refused a query beyond the node's total, and ran its slices one at a time. Another tester (a model) showed that a lone
+query of many shards then refused itself, and that one such line made a whole scan five times slower.
 
-**Test.** `ALongLineCountsAgainstTheNodesMemoryButIsReadableAlone`.
+**Cost.** A waiting worker does no other work until a decode has ended.
+
+**Test.** `ALongLineWaitsForTheBudgetButIsReadableBeyondIt`.

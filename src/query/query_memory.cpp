@@ -30,13 +30,7 @@ void QueryMemory::add_working_bytes(uint64_t byte_count) {
   const uint64_t node_bytes = *node_total_ += byte_count;
   if (own_bytes <= guaranteed_bytes_ || node_bytes <= std::max(max_node_bytes_, own_bytes + (max_node_bytes_ / 2)))
     return;
-  release_working_bytes(byte_count);
   throw_overloaded(max_node_bytes_);
-}
-
-void QueryMemory::release_working_bytes(uint64_t byte_count) {
-  *node_total_ -= byte_count;
-  working_bytes_ -= byte_count;
 }
 
 void QueryMemory::release_bytes(uint64_t byte_count) {

@@ -22,10 +22,9 @@ class QueryMemory {
   // Throws Failure: kLimitExceeded past the query's limit, kOverloaded past the node's.
   void add_bytes(uint64_t byte_count);
   void release_bytes(uint64_t byte_count);
-  // For memory that one granule or block determines. It counts only against the node's limit, because every stored line
-  // must be readable. Throws Failure(kOverloaded), and then adds nothing, if other queries hold most of that limit.
+  // For memory that one block determines. It counts only against the node's limit, because every stored line must be
+  // readable. Throws Failure(kOverloaded) if other queries hold most of that limit.
   void add_working_bytes(uint64_t byte_count);
-  void release_working_bytes(uint64_t byte_count);
   uint64_t get_max_bytes() const { return max_bytes_; }
   // Up to this size, the query is not refused for the node's total.
   void set_guaranteed_bytes(uint64_t byte_count) { guaranteed_bytes_ = byte_count; }

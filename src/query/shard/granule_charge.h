@@ -8,23 +8,22 @@ namespace wintrail {
 
 inline bool is_large_granule(const Granule& granule) { return estimate_decoded_bytes(granule) >= uint64_t{8} << 20; }
 
-// While it exists, `reader` may decode `granule`. If that is large, it counts against the node's query memory, and the
-// reader's buffers are freed afterwards. Throws what QueryMemory::add_working_bytes throws.
+// While it exists, `reader` may decode `granule`. If that is large, it waits for the GranuleBudget, and the reader's
+// buffers are freed afterwards.
 class GranuleCharge {
  public:
   GranuleCharge(ScanContext& context, const Granule& granule, GranuleReader& reader)
       : context_(context), reader_(reader) {
     if (!is_large_granule(granule)) return;
-    context.has_large_granule = true;
     byte_count_ = estimate_decoded_bytes(granule);
-    context.memory.add_working_bytes(byte_count_);
+    context.caches->large_granules.acquire_bytes(byte_count_);
   }
   GranuleCharge(const GranuleCharge&) = delete;
   GranuleCharge& operator=(const GranuleCharge&) = delete;
   ~GranuleCharge() {
     if (!is_large()) return;
     reader_.free_buffers();
-    context_.memory.release_working_bytes(byte_count_);
+    context_.caches->large_granules.release_bytes(byte_count_);
   }
 
   bool is_large() const { return byte_count_ > 0; }

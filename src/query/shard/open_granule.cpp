@@ -123,6 +123,7 @@ GranuleReader& OpenGranule::get_reader() {
   if (slice_.kept_part == part_->reader && slice_.kept_granule == match_->granule.get())
     return *(reader_ = readers.kept.get());
   charge_.emplace(slice_.context, get_index(), *readers.current);
+  if (charge_->is_large()) slice_.context.check_cancellation();
   readers.current->open_granule(*part_->reader, match_->granule);
   return *(reader_ = readers.current.get());
 }

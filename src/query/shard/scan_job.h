@@ -16,6 +16,7 @@
 #include "query/shard/alias_search.h"
 #include "query/shard/cached_results.h"
 #include "query/shard/count_cache.h"
+#include "query/shard/granule_budget.h"
 #include "query/shard/open_parts.h"
 #include "query/shard/result_cache.h"
 #include "query/shard/template_cache.h"
@@ -31,7 +32,8 @@ struct ScanCaches {
         lines(options.count_cache_bytes / 4),
         counts(options.count_cache_bytes / 4),
         windows(options.count_cache_bytes / 2),
-        templates(options.template_cache_bytes) {}
+        templates(options.template_cache_bytes),
+        large_granules(options.max_total_memory_bytes / 2) {}
 
   PartCache indexes;
   OpenParts open_parts;
@@ -39,6 +41,7 @@ struct ScanCaches {
   CountCache counts;
   ResultCache<CachedWindow> windows;
   TemplateCache templates;
+  GranuleBudget large_granules;
   ResultCache<CachedAliases> aliases{CachedAliases::kCacheBytes};
 };
 
@@ -54,8 +57,6 @@ struct ScanContext {
   std::string tenant;
   bool may_restart = false;  // A job may fail with kRestartCode.
   std::atomic<bool> is_cancelled = false;
-  // Its slices then run one at a time. See GranuleCharge.
-  std::atomic<bool> has_large_granule = false;
   // For the reply. Only a slice that runs alone changes them.
   std::set<std::string> aliased_services;
   std::optional<int64_t> alias_horizon_ns;

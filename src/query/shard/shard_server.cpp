@@ -232,10 +232,8 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
       led_key = key;
       if (key) leaders_[*key] = std::make_shared<Leader>(context_.runtime, progress);
     }
-    const bool is_serial = execution->context.has_large_granule;
-    if (is_serial && running_count > 0) continue;
-    const uint64_t target_count = std::min<uint64_t>(entry.get_cpu_time() / kCpuTimePerParallelSlice,
-                                                     is_serial ? 1 : context_.options.max_parallel_slices);
+    const uint64_t target_count =
+        std::min<uint64_t>(entry.get_cpu_time() / kCpuTimePerParallelSlice, context_.options.max_parallel_slices);
     do {
       start_slice(/*is_alone=*/target_count <= 1);
     } while (running_count < target_count);

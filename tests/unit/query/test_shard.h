@@ -21,6 +21,7 @@ class TestShard {
   void merge_all_parts() { merge_parts(0, get_part_count()); }
   void drop_first_part();
   void change_history() { ++snapshot_.history_id; }
+  ScanCaches& get_caches() { return *caches_; }
   size_t get_part_count() const { return snapshot_.parts.size(); }
 
   LogScanResult run_scan(const LogScan& scan, const std::string& tenant = {});

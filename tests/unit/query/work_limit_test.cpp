@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include <ctime>
 
 #include "query/logql/parser.h"
@@ -285,20 +287,17 @@ TEST(StageLimitTest, DecodedDistributionsAreCharged) {
   EXPECT_THAT(cells ? "" : cells.get_error().message, HasSubstr("memory limit"));
 }
 
-TEST(GranuleLimitTest, ALongLineCountsAgainstTheNodesMemoryButIsReadableAlone) {
-  TestCluster cluster(1, {.max_query_memory_bytes = 4 << 20, .max_total_memory_bytes = 8 << 20});
-  for (int64_t time_ns = 0; time_ns < 3; ++time_ns)
-    cluster.insert_rows({{time_ns, "a", "", repeat_text("word ", 2'000'000)}});
-  const auto run_search = [&] {
-    return cluster.run_query(
-        cluster.get_gateway().query_logs({.query = "{} |~ `word.1$`", .is_forward = true, .limit = 9}, {}));
-  };
-  EXPECT_TRUE(run_search());
-  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
-    EXPECT_EQ(cluster.get_node(index).context.memory_total->exchange(6 << 20), 0);
-  const Result<LogResult> result = run_search();
-  ASSERT_FALSE(result);
-  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+TEST(GranuleLimitTest, ALongLineWaitsForTheBudgetButIsReadableBeyondIt) {
+  TestShard shard({.max_query_memory_bytes = 4 << 20, .max_total_memory_bytes = 8 << 20});
+  for (int64_t time_ns = 0; time_ns < 2; ++time_ns)
+    shard.insert_rows({{time_ns, "a", "", repeat_text("word ", 1'500'000)}});
+  GranuleBudget& budget = shard.get_caches().large_granules;
+  budget.acquire_bytes(1);
+  std::future<LogScanResult> result =
+      std::async(std::launch::async, [&] { return shard.run_scan(LogScan{.query = "{} |= `absent`", .limit = 9}); });
+  EXPECT_EQ(result.wait_for(500ms), std::future_status::timeout);
+  budget.release_bytes(1);
+  EXPECT_TRUE(result.get().lines.empty());
 }
 
 TEST(CursorLimitTest, PassedTiedLinesDoNotCountAgainstTheQuerysMemory) {
