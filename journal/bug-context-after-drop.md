@@ -8,6 +8,6 @@
 
 **Fix.** The command fails, and names the cause, if another stored line could have become the match.
 
-**Cost.** With `label_format`, any unmatched line with the time and message of a match causes that error.
+**Failed attempt.** The first fix looked only at the kind of stage, and so refused a `label_format` that only added a label.
 
 **Test.** `test_context_is_refused_if_a_stage_makes_a_match_equal_to_another_line` in `tests/cluster/test_exports.py`.

@@ -8,7 +8,9 @@
 
 #include "common/json_text.h"
 #include "common/timestamp.h"
+#include "query/logql/literals.h"
 #include "query/logql/parser.h"
+#include "query/pipeline/label_names.h"
 
 namespace wintrail {
 namespace {
@@ -121,40 +123,66 @@ LinesByMessage list_other_lines(const GroupMatches& located, std::span<const std
   return lines;
 }
 
-// What the stages of a query may do to the labels of a stored line.
-enum class LabelChange : uint8_t { kAddition, kRemoval, kReplacement };
-
-LabelChange find_label_change(const std::string& query) {
-  LabelChange change = LabelChange::kAddition;
-  for (const logql::Stage& stage : logql::parse_log_query(query).stages) {
-    if (std::holds_alternative<logql::LabelFormatStage>(stage)) return LabelChange::kReplacement;
-    if (std::holds_alternative<logql::ProjectionStage>(stage)) change = LabelChange::kRemoval;
+// The stored labels that the stages of a query may remove or replace.
+class LabelChange {
+ public:
+  explicit LabelChange(const std::string& query) {
+    for (const logql::Stage& stage : logql::parse_log_query(query).stages) {
+      if (const auto* projection = std::get_if<logql::ProjectionStage>(&stage)) add_projection(*projection);
+      const auto* format = std::get_if<logql::LabelFormatStage>(&stage);
+      if (format == nullptr) continue;
+      for (const auto& assignment : format->assignments) {
+        names_.emplace(resolve_label_alias(assignment.name));
+        if (!assignment.is_template) names_.emplace(resolve_label_alias(assignment.source));
+      }
+    }
   }
-  return change;
-}
 
-bool have_conflicting_labels(const ParsedResultLine& match, const ParsedResultLine& line) {
-  const auto has_other_value = [&](const auto& field) {
-    return std::ranges::count(line.fields, field) == 0 &&
-           std::ranges::any_of(line.fields, [&](const auto& other) { return other.first == field.first; });
-  };
-  return (!match.level.empty() && !line.level.empty() && match.level != line.level) ||
-         std::ranges::any_of(match.fields, has_other_value);
-}
+  bool empty() const { return names_.empty() && kept_names_.empty(); }
+
+  // Returns how many labels of `line` no stage changes, or -1 if `match` lacks one of them.
+  int count_unchanged_labels(const ParsedResultLine& match, const ParsedResultLine& line) const {
+    if (match.level != line.level && !line.level.empty() && !may_change("level")) return -1;
+    int label_count = 0;
+    for (const auto& field : line.fields) {
+      if (may_change(logql::sanitize_label_name(field.first))) continue;
+      if (std::ranges::count(match.fields, field) == 0) return -1;
+      ++label_count;
+    }
+    return label_count;
+  }
+
+ private:
+  void add_projection(const logql::ProjectionStage& stage) {
+    if (stage.is_keep) kept_names_.emplace_back();
+    for (const logql::LabelFilter& matcher : stage.matchers) {
+      (stage.is_keep && matcher.text == ".*" ? kept_names_.back() : names_).emplace(resolve_label_alias(matcher.name));
+    }
+  }
+
+  // A field may be an object, whose labels start with its name.
+  bool may_change(const std::string& field_name) const {
+    const auto is_in_field = [&](const std::string& name) { return (name + '_').starts_with(field_name + '_'); };
+    return std::ranges::any_of(names_, is_in_field) ||
+           std::ranges::any_of(kept_names_, [&](const auto& names) { return !names.contains(field_name); });
+  }
+
+  std::set<std::string> names_;
+  std::vector<std::set<std::string>> kept_names_;  // Of each keep stage.
+};
 
 // Throws if another line of `group` may have become one of the matches.
-void check_unambiguous(const GroupMatches& located, std::span<const std::string> group, LabelChange change) {
-  if (change == LabelChange::kAddition) return;
+void check_unambiguous(const GroupMatches& located, std::span<const std::string> group, const LabelChange& change) {
+  if (change.empty()) return;
   const LinesByMessage other_lines = list_other_lines(located, group);
   for (const auto& [index, text] : located) {
     const ParsedResultLine match = parse_result_line(text);
+    const int label_count = std::max(change.count_unchanged_labels(match, parse_result_line(group[index])), 0);
     for (auto [other, end] = other_lines.equal_range(match.message); other != end; ++other) {
       const auto& [other_index, line] = other->second;
-      if (group[other_index] == group[index] ||
-          (change == LabelChange::kRemoval && have_conflicting_labels(match, line)))
-        continue;
+      if (group[other_index] == group[index] || change.count_unchanged_labels(match, line) < label_count) continue;
       throw_failure(ErrorCode::kBadRequest,
-                    "context lines need a query without drop, keep and label_format, because several lines at {} have "
+                    "context lines need a query that keeps the labels of the lines at {}, because several of them have "
                     "the same message",
                     match.timestamp);
     }
@@ -195,7 +223,7 @@ struct WindowLine {
 
 std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, const std::string& service,
                                        const std::map<GroupKey, std::vector<std::string>>& matches_by_group,
-                                       LabelChange change) {
+                                       const LabelChange& change) {
   std::map<int64_t, std::vector<std::string>> groups;
   for (const std::string& line : lines) groups[parse_line_time(parse_result_line(line))].push_back(line);
   std::vector<WindowLine> window;
@@ -217,7 +245,7 @@ std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, co
 
 Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, const std::vector<std::string>& matches,
                                 const LogSearch& search, ContextSize size) {
-  const LabelChange change = find_label_change(search.logql);
+  const LabelChange change(search.logql);
   std::map<GroupKey, std::vector<std::string>> matches_by_group;
   for (const std::string& match : matches) {
     const ParsedResultLine line = parse_result_line(match);

@@ -98,7 +98,7 @@ def test_context_tells_a_parsed_match_from_a_line_with_its_message(cluster):
 def test_context_is_refused_if_a_stage_makes_a_match_equal_to_another_line(cluster, stage):
     service = stage.split()[0]
     events = [(0, {"message": "same", "host": host, "zone": "z"}) for host in "abcde"]
-    actual = query_context(cluster, service, events, '| host = "c" | drop zone')
+    actual = query_context(cluster, service, events, '| host = "c" | drop zone | label_format node="n"')
     assert actual == [("same", "b", True), ("same", "c", False), ("same", "d", True)]
     result = cluster.run_command("query", f'{{service="{service}"}} | host = "c" | {stage}', "-C", 1,
                                  expected_exit_code=None)
