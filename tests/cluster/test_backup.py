@@ -403,6 +403,18 @@ def test_s3_listing_has_several_pages_and_errors_name_their_cause(cluster, s3_se
     assert "s3://BUCKET" in run_failing_command(cluster, "admin", "backup", "ftp://logs")
 
 
+def test_selector_asks_only_its_shards_after_a_restore_without_aliases(cluster, tmp_path):
+    def list_read_shards(queried_cluster, query):
+        response = queried_cluster.send_request("GET", "/api/v1/query", query=query)
+        return set(response.require_success().parse_json()["positions"])
+
+    expected = list_read_shards(cluster, '{service="api"}')
+    assert expected < list_read_shards(cluster, "{}")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    with make_restored_cluster(cluster, tmp_path / "restored", tmp_path / "backup") as restored:
+        assert list_read_shards(restored, '{service="api"}') == expected
+
+
 def test_selector_finds_an_aliased_line_that_arrived_during_the_backup(cluster, tmp_path):
     location = tmp_path / "backup"
     with run_background_backup(cluster, location, "--concurrency", 1, "--bandwidth", "100kB") as process:
