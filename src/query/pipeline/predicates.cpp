@@ -164,7 +164,8 @@ std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expre
     throw_failure(regex->error_code() == RE2::ErrorPatternTooLarge ? ErrorCode::kLimitExceeded : ErrorCode::kBadRequest,
                   "invalid regular expression `{}`: {}", expression, regex->error());
   }
-  if ((instruction_count_ += regex->ProgramSize()) > kMaxInstructionCount) {
+  instruction_count_ += regex->ProgramSize();
+  if (instruction_count_ > kMaxInstructionCount) {
     throw_failure(
         ErrorCode::kLimitExceeded,
         "the regular expressions of the query have more than {} instructions; repeat Unicode classes less often",
