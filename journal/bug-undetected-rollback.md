@@ -18,6 +18,7 @@ member's first response now counts as continuous while an earlier member stays c
 **Third fix.** A tester (a model) suspected that an open connection to the answering member was too weak. That member may have been frozen, and have
 missed a write that the other two then lost. The lease now needs open connections to half of the members, whichever one answers
 (`EtcdResend.RestartOfAMajorityBesideTheAnsweringMemberAdvancesTheConnectionTime`). A node that reaches only one of three members therefore holds no lease.
+At first this voided the first lease of a node that had started before etcd, and with it the evidence of the bootstrap. A lease now begins only once those connections are open (`NodeLease`).
 
 **Fourth fix.** An independent tester (a model) reproduced that, and showed a sibling: etcd froze, and its address moved to a copy. The connection whose request hung
 still counted as open, so the new one was no reconnection. It now is one until an older connection answers

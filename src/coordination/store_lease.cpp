@@ -77,6 +77,7 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
     // The last writer's swap serves as its read. Two requests for each renewal would outlast the lease on a slow store.
     const bool is_writer = std::exchange(has_written, false) && is_held();
     while (!is_writer && !co_await read_heartbeat()) co_await sleep_for(runtime_, kRetryDelay);
+    if (writer == HeartbeatWriter::kNode && !is_written_by_coordinator()) co_await wait_for_connections();
     if (writer == HeartbeatWriter::kNode && is_written_by_coordinator() && !is_stalled()) co_return;
     if (is_held()) {
       // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
@@ -110,6 +111,14 @@ bool StoreLease::is_held_at(TimePoint time) const {
          (is_written_by_coordinator() || store_.get_connection_time() <= expiry_time_ - kStoreLeaseTime);
 }
 
+// Only a connection that is open when the lease begins can show a restart.
+Task<> StoreLease::wait_for_connections() {
+  const TimePoint deadline = runtime_.get_time() + kStoreTimeout;
+  for (TimePoint now = runtime_.get_time(); now < deadline && store_.get_connection_time() >= now;
+       now = runtime_.get_time())
+    co_await sleep_for(runtime_, 10ms);
+}
+
 Task<bool> StoreLease::read_heartbeat() {
   const TimePoint send_time = runtime_.get_time();
   const auto result = co_await store_.execute_transaction({.reads = {{kHeartbeatKey}}}, kStoreTimeout);
@@ -130,10 +139,9 @@ Task<bool> StoreLease::swap_heartbeat(Heartbeat heartbeat) {
 
 // A holder that advances the heartbeat past the challenge held the lease after the challenge was sent.
 Task<> StoreLease::acquire_lease() {
-  const TimePoint start_time = runtime_.get_time();
   const StoreIncarnation incarnation = heartbeat_->incarnation;
-  // Only a connection that is open when the lease begins can show a restart.
-  if (!is_written_by_coordinator()) (void)store_.get_connection_time();
+  if (!is_written_by_coordinator()) co_await wait_for_connections();
+  const TimePoint start_time = runtime_.get_time();
   const auto may_continue = [&] {
     return get_incarnation() == incarnation && runtime_.get_time() < start_time + kAcquisitionTimeout;
   };

@@ -70,6 +70,7 @@ class StoreLease {
   bool has_term_ended() const;
   bool is_held_at(TimePoint time) const;
   bool is_held() const { return is_held_at(runtime_.get_time()); }
+  Task<> wait_for_connections();
   Task<bool> read_heartbeat();
   // Replaces the value that was last read. Yields false if it has changed, or on an error.
   Task<bool> swap_heartbeat(Heartbeat heartbeat);

@@ -167,5 +167,30 @@ TEST_F(UnverifiedMember, ElectionEndsTheIncarnationUntilEveryMemberHasAppliedAWr
   EXPECT_TRUE(does_lease_survive_election());
 }
 
+// Its connections to a majority open 50 ms after they are first asked for.
+class ConnectingStore : public RaftStore {
+ public:
+  explicit ConnectingStore(SimulatedRuntime& clock) : RaftStore(clock), clock_(clock) {}
+
+  TimePoint get_connection_time() override {
+    open_time_ = std::min(open_time_, clock_.get_time() + 50ms);
+    return std::min(open_time_, clock_.get_time());
+  }
+
+ private:
+  SimulatedRuntime& clock_;
+  TimePoint open_time_ = kNoDeadline;
+};
+
+TEST(NodeLease, BeginsOnlyOnceTheConnectionsAreOpen) {
+  SimulatedRuntime clock(1);
+  ConnectingStore store(clock);
+  StoreLease lease(clock, store);
+  TaskScope writers;
+  writers.spawn_task(lease.maintain_heartbeat(HeartbeatWriter::kNode, /*starts_incarnation=*/false));
+  clock.run_for(1s);
+  EXPECT_TRUE(clock.run_task(lease.prove_incarnation(*lease.get_incarnation())));
+}
+
 }  // namespace
 }  // namespace wintrail
