@@ -8,6 +8,7 @@
 #include "deletion/filter_selector.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/pipeline/scan_query.h"
+#include "replica/routing_admin.h"
 
 namespace wintrail {
 namespace {
@@ -174,6 +175,16 @@ Task<Result<std::vector<DeletionReport>>> DeletionService::list_deletions(std::s
   if (!replies) co_return replies.get_error();
   std::vector<DeletionReport> reports = make_deletion_reports(*replies);
   std::erase_if(reports, [&](const DeletionReport& report) { return report.request.tenant != tenant; });
+  const auto has_unknown_shard = [&](const DeletionReport& report) {
+    return report.request.shard_count > map->shards.size();
+  };
+  if (std::ranges::any_of(reports, has_unknown_shard)) {
+    Status status = co_await environment_.directory.refresh_map();
+    if (status) status = co_await confirm_routing(environment_, kListOptions.timeout);
+    if (!status) co_return status.get_error();
+    // Otherwise restore-log has given those shards up.
+    if (environment_.directory.get_map()->shards.size() > map->shards.size()) co_return co_await list_deletions(tenant);
+  }
   co_return reports;
 }
 

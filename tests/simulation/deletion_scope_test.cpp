@@ -35,6 +35,10 @@ class DeletionWithOldMap : public Scenario {
     return cluster->run_call(service.delete_lines(request, std::move(scope)));
   }
 
+  Result<std::vector<DeletionReport>> list_deletions(NodeId node) {
+    return cluster->run_call(services_.at(node).list_deletions(""));
+  }
+
  private:
   std::map<NodeId, DeletionService> services_;
 };
@@ -47,6 +51,23 @@ TEST_F(DeletionWithOldMap, CoversShardsThatOnlyTheSecondReadOfTheMapShows) {
   const auto result = run_deletion(kNodeD);
   ASSERT_TRUE(result) << result.get_error().message;
   EXPECT_EQ(result->scope.bounds.size(), 2);
+}
+
+TEST_F(DeletionWithOldMap, ListsNoDeletionWithoutAllOfItsShards) {
+  cluster->disable_checks();
+  for (const ShardId shard : {ShardId(0), ShardId(1)}) {
+    ReplicaSet replicas = cluster->get_newest_map().shards[shard.value].replicas;
+    std::erase(replicas, kNodeD);
+    ASSERT_TRUE(cluster->run_call(cluster->run_on_node<uint64_t>(replicas[0], [shard](NodeProcess& process) {
+      return process.host->mask_rows(shard, {.id = 1, .shard_count = 2},
+                                     [](auto&&...) -> Task<Result<RowMask>> { co_return RowMask(); });
+    })));
+  }
+  EXPECT_FALSE(list_deletions(kNodeD));
+  cluster->get_store().set_stale_reads(kNodeD, std::nullopt);
+  const auto reports = list_deletions(kNodeD);
+  ASSERT_TRUE(reports) << reports.get_error().message;
+  EXPECT_NE(reports->at(0).state, DeletionState::kUnacknowledged);
 }
 
 TEST_F(DeletionWithOldMap, RefusesAScopeWithMoreShards) {
