@@ -29,5 +29,9 @@ new addresses need `--allow-data-loss`. Each reply grows by about 35 bytes. A pa
 **Still open.** If copies of two replicas' disks start at new addresses together, each answers for the other's old process. That equals
 a cluster whose addresses changed during a power cut, which must resume unaided. A give-up of a running machine has the same effect, on the operator's word.
 
+**Last attempt.** We built the other choice, in which failed polls extend nothing. It ended the stale answer of a given-up replica on real processes. It also stopped
+every query of a shard with one dead replica while the store had no quorum, which the guarantees promise and `PausedReplicasAnswerWithoutTheStoreOnceAllHaveMet` checks.
+The two old processes receive the same messages in both cases, so no rule of theirs can pass both tests. It was undone.
+
 **Test.** `tests/cluster/test_superseded_process.py`, `tests/cluster/test_pause_in_store_outage.py` and
-`tests/simulation/address_change_test.cpp`, whose last two tests are expected to fail.
+`tests/simulation/address_change_test.cpp`, of which the first and the last have tests that are expected to fail.
