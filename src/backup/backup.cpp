@@ -76,6 +76,7 @@ class BackupRun {
       throw_failure(ErrorCode::kConflict, "{} holds the backups of cluster {:016x}, not {:016x}; use another location",
                     repository_.get_location(), earlier_backups.back().cluster_id, map_.cluster_id);
     }
+    if (map_.bootstrap_id != 0) check_same_bootstrap(earlier_backups);
     stored_files_ = repository_.list_files();
     if (!earlier_backups.empty() && has_unique_number(earlier_backups, earlier_backups.back())) {
       manifest.previous_manifest = earlier_backups.back().object_name;
@@ -86,6 +87,18 @@ class BackupRun {
   }
 
  private:
+  void check_same_bootstrap(const std::vector<BackupEntry>& entries) const {
+    for (const BackupEntry& entry : std::views::reverse(entries)) {
+      const auto manifest = capture_failure([&] { return repository_.find_manifest(entry); });
+      // A damaged backup must not prevent its replacement.
+      if ((!manifest && manifest.get_error().code == ErrorCode::kNotFound) || !*manifest) continue;
+      if (decode_value<ClusterMap>((*manifest)->cluster_map).bootstrap_id == map_.bootstrap_id) return;
+      throw_failure(ErrorCode::kConflict,
+                    "{} holds the backups of a cluster that `bootstrap --repeat` has replaced; use another location",
+                    repository_.get_location());
+    }
+  }
+
   // Repeats until the images agree with a map that was read after all of them. A repetition copies only new files.
   void copy_shards(Manifest& manifest) {
     Backoff backoff(options_.transfer.retry_timeout);

@@ -302,14 +302,17 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration, boo
   const std::vector<std::string> endpoints = configuration.list_store_endpoints();
   const FormationRule rule = settings.is_bootstrapped ? FormationRule::kRestore : FormationRule::kBootstrap;
   loop.run_task(ensure_store_exists(loop, *http_client, endpoints, rule)).throw_if_error();
-  EtcdStore store(loop, *http_client,
-                  {endpoints, configuration.read_process(settings.node_names.front()).store_prefix});
-  const bool is_store_external = settings.coordinator_names.empty();
+  const std::string key_prefix = configuration.read_process(settings.node_names.front()).store_prefix;
+  EtcdStore store(loop, *http_client, {endpoints, key_prefix});
+  // Coordinators write the heartbeat only under the default prefix.
+  const bool is_store_external = settings.coordinator_names.empty() || key_prefix != kDefaultKeyPrefix;
   StoreLease lease(loop, store);
   TaskScope heartbeat_tasks;
   const StoreIncarnation incarnation = loop.run_task(is_store_external ? start_heartbeat(loop, lease, heartbeat_tasks)
                                                                        : wait_for_incarnation(loop, store));
-  if (const auto restore = read_recorded_restore(configuration.get_directory())) {
+  if (settings.is_bootstrapped) map.bootstrap_id = loop.draw_random() | 1;
+  if (auto restore = read_recorded_restore(configuration.get_directory())) {
+    restore->map.bootstrap_id = map.bootstrap_id;
     initialize_restored_store(loop, store, configuration, *restore, incarnation);
   } else {
     loop.run_task(initialize_cluster(store, std::move(map), incarnation)).throw_if_error();

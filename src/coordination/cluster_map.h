@@ -81,6 +81,8 @@ struct ClusterMap {
   // When the cluster was restored from a backup. That copies each shard at another moment, so an earlier line may lack
   // its alias row.
   std::optional<int64_t> restore_time_ns;
+  // Random after `bootstrap --repeat`, and otherwise 0. A lost cluster with the same id may have left backups.
+  uint64_t bootstrap_id = 0;
 
   bool operator==(const ClusterMap&) const = default;
   uint32_t get_initial_shard_count() const {

@@ -364,6 +364,29 @@ def test_bootstrap_is_repeated_if_the_store_is_lost_before_any_node_starts(clust
         assert "node-0 may have a cluster map" in repeat_bootstrap().stderr
 
 
+def test_cluster_of_a_repeated_bootstrap_does_not_prune_the_lost_clusters_backups(tmp_path):
+    location = tmp_path / "backup"
+    with make_deployment(tmp_path / "deployment", DEPLOYMENT_BASE_PORT) as deployment:
+        deployment.initialize()
+        deployment.start_processes(*COORDINATORS, *NODES)
+        deployment.run_cluster_command("bootstrap")
+        deployment.wait_until_settled()
+        deployment.insert_lines(1)
+        back_up(deployment, location)
+        manifest_paths = list(location.glob("manifests/*"))
+        deployment.kill_processes(*COORDINATORS, *NODES)
+        shutil.rmtree(deployment.directory / "data")
+        deployment.start_processes(*COORDINATORS, *NODES)
+        wait_until(lambda: deployment.run_cluster_command("bootstrap", "--repeat", check=False).returncode == 0,
+                   "the bootstrap is repeated")
+        deployment.wait_until_settled()
+        result = deployment.run_command("admin", "backup", location, "--keep", 1, "--yes", expected_exit_code=None)
+        assert list(location.glob("manifests/*")) == manifest_paths
+        assert result.returncode != 0 and b"bootstrap --repeat" in result.stderr
+        for _ in range(2):
+            back_up(deployment, tmp_path / "other")
+
+
 def test_status_and_restore_log_advise_restore_node_if_it_never_ran(cluster, tmp_path):
     back_up(cluster, tmp_path / "backup")
     with make_deployment(tmp_path / "deployment", DEPLOYMENT_BASE_PORT) as deployment:

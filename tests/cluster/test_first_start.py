@@ -2,6 +2,7 @@
 
 import math
 
+import pytest
 from deployed_cluster import make_deployment
 from harness import poll_until
 from local_cluster import wait_until
@@ -10,9 +11,10 @@ from operated_cluster import COORDINATORS, NODES
 BASE_PORT = 13020
 
 
-def test_two_replicas_serve_after_the_bootstrap_without_the_third(tmp_path):
+@pytest.mark.parametrize("flags", [[], ["--set", "node.store_prefix=/logs/"]])
+def test_two_replicas_serve_after_the_bootstrap_without_the_third(tmp_path, flags):
     with make_deployment(tmp_path, BASE_PORT) as deployment:
-        deployment.initialize()
+        deployment.initialize(*flags)
         deployment.start_processes(*COORDINATORS, *NODES[:2])
         deployment.run_cluster_command("bootstrap")
         wait_until(lambda: deployment.run_text_command("query", "{}", check=False).returncode == 0, "a query succeeds")
