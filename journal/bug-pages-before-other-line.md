@@ -15,3 +15,4 @@ requires.
 
 **Regression.** A second tester showed that a truncated page after `null` was stored as text, and that the complete input then repeated the earlier pages. It is now
 an error, even before its first key (`LaterPageIsRefusedWhereverItIsTruncated`).
+An input that ends before the first key of its first array is still text, and so is the rest of it in a run that resumes by the printed key.

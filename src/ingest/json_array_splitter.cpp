@@ -23,9 +23,9 @@ bool ends_like_array(std::string_view text) {
   return text.substr(0, text.find_last_not_of(" \t\r\n,") + 1).ends_with('}');
 }
 
-// `line` follows other pages, and ends the input without a newline.
-void refuse_truncated_page(const std::string& line, bool has_failed) {
-  if (has_failed || RE2::FullMatch(line, R"(\[\s*(?:\{\s*)?)")) {
+// `text` follows other pages, and ends the input.
+void refuse_truncated_page(const std::string& text, bool has_failed) {
+  if (has_failed || RE2::FullMatch(text, R"((?:\s|\[\s*\])*\[\s*(?:\{\s*)?)")) {
     throw_failure(ErrorCode::kBadRequest, "the JSON array on the last line is truncated");
   }
 }
@@ -157,8 +157,8 @@ void JsonArraySplitter::finish_input(std::string& output) {
       throw_failure(ErrorCode::kBadRequest, "the JSON array is truncated on line {}", line_number_);
     }
   }
-  if (is_confirmed_ || has_second_page_)
-    refuse_truncated_page(held_text_.substr(held_text_.rfind('\n') + 1), /*has_failed=*/false);
+  if (is_confirmed_ || (held_array_size_ > 0 && state_ != State::kAfterFault))
+    refuse_truncated_page(held_text_.substr(is_confirmed_ ? 0 : held_array_size_), /*has_failed=*/false);
   flush_closed_array(output);
   // Only empty arrays and whitespace can be left then.
   const bool is_between_arrays = state_ == State::kBeforeArray && !is_opened_;

@@ -240,6 +240,8 @@ TEST(BatchReaderTest, LaterPageIsRefusedWhereverItIsTruncated) {
       EXPECT_THROW(read_batches(head + page.substr(0, size), 1000), Failure) << head << size;
     }
   }
+  for (const std::string suffix : {"[", "\n[\n", "\n[]\n[\n  {\n  "})
+    EXPECT_THROW(read_batches(page + suffix, 1000), Failure) << suffix;
 }
 
 TEST(BatchReaderTest, GzipWithAWrongChecksumYieldsNoLine) {
