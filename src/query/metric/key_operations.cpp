@@ -59,16 +59,26 @@ void project_key(std::string_view key, const logql::Grouping& grouping, const Ev
                  std::string& output) {
   output.clear();
   const bool has_aliases = context.dialect == logql::Dialect::kNative;
+  const auto is_named = [&](std::string_view name, std::string_view listed) {
+    if (context.rules != logql::RuleSet::kCurrent) return name == listed;
+    return is_label_named(name, listed) || (has_aliases && is_extracted_name(name, listed));
+  };
   if (!grouping.is_without) {
-    for (const std::string& name : grouping.names)
-      append_key_label(output, name, find_label_value(key, name, has_aliases && !grouping.has_resolved_names));
+    for (const std::string& listed : grouping.names) {
+      std::string_view found_value = find_label_value(key, listed, has_aliases && !grouping.has_resolved_names);
+      if (found_value.empty() && !grouping.has_resolved_names) {
+        visit_key_labels(key, [&](std::string_view name, std::string_view value) {
+          if (is_named(name, listed)) found_value = value;
+        });
+      }
+      append_key_label(output, listed, found_value);
+    }
     return;
   }
   visit_key_labels(key, [&](std::string_view name, std::string_view value) {
     WorkGuard::count_work(grouping.names.size() * name.size());
     const auto is_excluded_by = [&](const std::string& listed) {
-      return (context.rules == logql::RuleSet::kCurrent ? is_label_named(name, listed) : name == listed) ||
-             is_alias(name, listed, has_aliases);
+      return is_named(name, listed) || is_alias(name, listed, has_aliases);
     };
     if (std::ranges::none_of(grouping.names, is_excluded_by)) append_key_label(output, name, value);
   });

@@ -49,4 +49,9 @@ bool is_label_named(std::string_view label_name, std::string_view queried_name) 
          get_label_source(queried_name) == LabelSource::kField && logql::fold_label_name(label_name) == queried_name;
 }
 
+bool is_extracted_name(std::string_view label_name, std::string_view queried_name) {
+  return (label_name == kMessageLabel || label_name == kTimestampLabel) && queried_name.starts_with(label_name) &&
+         queried_name.substr(label_name.size()) == kConflictSuffix;
+}
+
 }  // namespace wintrail

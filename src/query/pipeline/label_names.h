@@ -61,4 +61,7 @@ std::string_view get_field_label_name(std::string_view path, std::string& buffer
 // True if a query that names `queried_name` reads the label `label_name`: the same name, or its folded spelling.
 bool is_label_named(std::string_view label_name, std::string_view queried_name);
 
+// True if a native line shows a stage's label `message` or `timestamp` as `queried_name`.
+bool is_extracted_name(std::string_view label_name, std::string_view queried_name);
+
 }  // namespace wintrail

@@ -135,9 +135,7 @@ Label* LogLine::find_label(std::string_view name) {
 }
 
 bool LogLine::is_shown_as(std::string_view label_name, std::string_view queried_name) const {
-  return dialect_ == Dialect::kNative && rules_ == RuleSet::kCurrent &&
-         (label_name == kMessageLabel || label_name == kTimestampLabel) && queried_name.starts_with(label_name) &&
-         queried_name.substr(label_name.size()) == kConflictSuffix;
+  return dialect_ == Dialect::kNative && rules_ == RuleSet::kCurrent && is_extracted_name(label_name, queried_name);
 }
 
 std::optional<std::string_view> LogLine::find_label_value(std::string_view name) {

@@ -128,7 +128,7 @@ class LogLine {
   std::optional<std::string_view> store_unescaped_text(std::string_view content);
   // Throws as store_text would for a text of `byte_count` bytes.
   void check_growth(size_t byte_count) const;
-  // True if a native line shows a stage's label `message` or `timestamp` as `queried_name`.
+  // is_extracted_name, under this line's dialect and rules.
   bool is_shown_as(std::string_view label_name, std::string_view queried_name) const;
 
  private:

@@ -26,7 +26,7 @@ bool SeriesKeyBuilder::is_excluded(std::string_view name, const LogLine& line) c
   if (scan_.labels.mode != Mode::kAllExcept) return false;
   WorkGuard::count_work((scan_.labels.names.size() + scan_.labels.later_excluded_names.size()) * name.size());
   return std::ranges::any_of(scan_.labels.names, [&](std::string_view excluded) {
-    return is_label_named(name, excluded) || is_alias(name, excluded, line);
+    return is_label_named(name, excluded) || line.is_shown_as(name, excluded) || is_alias(name, excluded, line);
   });
 }
 

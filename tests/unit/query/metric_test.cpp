@@ -158,6 +158,20 @@ TEST(MetricTest, ShardsAndTheGatewayGroupAlike) {
   }
 }
 
+TEST(MetricTest, EveryGroupingKnowsTheOtherSpellingsOfALabel) {
+  TestCluster cluster;
+  for (const char* value : {"a", "b"})
+    cluster.insert_rows({{15 * kSecond, "a", "", fmt::format(R"({{"message":"{0}","größe":"{0}"}})", value)}});
+  const std::pair<std::string, std::string> cases[] = {{"sum by (message_extracted) (sum without (n) ({}))", "[0]2"},
+                                                       {"sum by (gr__e) (sum without (n) ({}))", "[0]2"},
+                                                       {"sum without (message_extracted, gr__e) ({})", "[0]1"},
+                                                       {"max without (message_extracted, gr__e) ({})", "[0]1"}};
+  for (const auto& [format, expected] : cases) {
+    const std::string query = "count(" + fmt::format(fmt::runtime(format), "count_over_time({} | json [10s])") + ")";
+    EXPECT_EQ(evaluate_query(cluster, query, 20 * kSecond, logql::Dialect::kNative), expected) << query;
+  }
+}
+
 TEST(MetricTest, RenamedNullHasNoSample) {
   TestCluster cluster;
   for (const char* value : {"null", "5"})
