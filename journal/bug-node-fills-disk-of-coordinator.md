@@ -8,4 +8,6 @@ and on ext4 kept every free byte.
 **Fix.** The default reserve is 1% of the disk, up to 256 MiB. The supervisor allocates the segment when etcd has stopped, and keeps etcd from trying where it does not fit.
 On a full shared disk of under about 14 GB, etcd still exits once its current segment is full.
 
+The first version gave up an allocated segment if under 8 MiB more were free, so etcd exited much later. A second tester found that.
+
 **Test.** `test_stopped_member_keeps_the_space_of_its_next_segment_or_starts_without_it` and `test_default_reserve_grows_with_the_disk`.

@@ -6,4 +6,6 @@ Found by an independent tester (a model) of the clients. The application had cha
 
 **Fix.** The documented exporter serializes once, and sends the bytes itself.
 
+Its first version ended the application on a record with a cycle, as a second tester found. Halving now isolates such a record.
+
 **Test.** `test_documented_settings_store_a_small_batch_once`, whose record now changes with time.

@@ -14,6 +14,8 @@ The wrapper halves a batch after 413 or 400. Such a request has stored nothing, 
 winston-loki itself cannot be fixed from a node. It has no setting that bounds a request, so any limit is exceeded by a long enough outage. Storing a prefix
 does not help, because it would send that prefix again, and a success would drop the rest.
 
+A second tester found that the first settings for winston dropped an error's text, and the backlog at `process.exit`. The pipe now blocks, which stops the application during a long outage.
+
 ## Test
 
 In `tests/clients/test_shippers.py`: `test_opentelemetry_wrapper_divides_an_oversized_backlog`, `test_documented_settings_outlast_an_outage`, and the expected failure

@@ -143,18 +143,22 @@ void raise_raft_term(const std::string& wal_directory, uint64_t min_term, uint64
   throw_failure(ErrorCode::kCorrupt, "etcd's write-ahead log in {} has no raft term", wal_directory);
 }
 
-void reserve_spare_segment(const std::string& wal_directory, bool blocks_allocation) {
+void reserve_spare_segment(const std::string& wal_directory, bool is_starting) {
   const std::string path = wal_directory + "/0.tmp";
   std::error_code error;
+  // Space that the member has held until now needs no margin.
+  size_t required_bytes = is_starting || std::filesystem::is_directory(path, error) ? kSegmentBytes + kMinFreeBytes : 0;
   // etcd alternates between two names, and a killed one leaves either.
-  std::filesystem::remove(path, error);
-  std::filesystem::remove(wal_directory + "/1.tmp", error);
-  if (std::filesystem::space(wal_directory, error).available >= kSegmentBytes + kMinFreeBytes) {
+  for (const std::string& old_path : {path, wal_directory + "/1.tmp"}) {
+    if (std::filesystem::file_size(old_path, error) == kSegmentBytes) required_bytes = 0;
+    std::filesystem::remove(old_path, error);
+  }
+  if (std::filesystem::space(wal_directory, error).available >= required_bytes) {
     const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     if (!file || fallocate(file.get(), 0, 0, kSegmentBytes) == 0 || errno != ENOSPC) return;
     std::filesystem::remove(path, error);
   }
-  if (blocks_allocation) std::filesystem::create_directory(path, error);
+  if (is_starting) std::filesystem::create_directory(path, error);
 }
 
 }  // namespace wintrail::etcd

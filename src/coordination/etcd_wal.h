@@ -34,8 +34,8 @@ void raise_raft_term(const std::string& wal_directory, uint64_t min_term, uint64
 
 // etcd preallocates its next segment at each start, and frees it at its end. On a full disk a node would take that
 // space in between, and on ext4 a preallocation that fails keeps every free byte. So this allocates the file for a
-// stopped member. If it does not fit and `blocks_allocation` is set, a directory takes its name, and etcd runs without
+// stopped member. If it does not fit and the member `is_starting`, a directory takes its name, and etcd runs without
 // it until its current segment is full. Best effort.
-void reserve_spare_segment(const std::string& wal_directory, bool blocks_allocation);
+void reserve_spare_segment(const std::string& wal_directory, bool is_starting);
 
 }  // namespace wintrail::etcd

@@ -69,7 +69,7 @@ class Supervisor {
         reporter_.report_state("cannot start yet: {}", failure.what());
       }
       if (cluster) {
-        etcd::reserve_spare_segment(get_wal_directory(options_), /*blocks_allocation=*/true);
+        etcd::reserve_spare_segment(get_wal_directory(options_), /*is_starting=*/true);
         etcd_.emplace(make_etcd_command(options_, *cluster));
         co_await monitor_member();
       }
@@ -92,7 +92,7 @@ class Supervisor {
     const TimePoint deadline = loop_.get_time() + kStopTimeout;
     while (!etcd_->poll_exit_status() && loop_.get_time() < deadline) co_await sleep_for(loop_, 10ms);
     etcd_.reset();
-    etcd::reserve_spare_segment(get_wal_directory(options_), /*blocks_allocation=*/false);
+    etcd::reserve_spare_segment(get_wal_directory(options_), /*is_starting=*/false);
   }
 
  private:

@@ -32,10 +32,7 @@ void PartFetcher::start_fetching(std::map<PartId, FoundFile> partial_files) {
 Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, Position last_position) {
   if (core_.parts.extend_stage(part.id, last_position)) co_return Ok{};
   // Otherwise smaller parts could leave every replica with another gap, and none could answer a query.
-  const auto is_blocked_by_space = [this](const auto& entry) {
-    return entry.second.lacks_space && !core_.parts.holds_blocks(entry.second.part.blocks);
-  };
-  if (!core_.log.is_lost() && std::ranges::any_of(core_.parts.get_missing_parts(), is_blocked_by_space)) {
+  if (!core_.log.is_lost() && core_.parts.is_incomplete_for_space()) {
     push_error_ = ErrorCode::kDiskFull;
     push_time_ = core_.context.get_time();
     co_return make_error(ErrorCode::kDiskFull, "{} has no space for an earlier part", core_.path);

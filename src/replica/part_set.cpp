@@ -186,6 +186,12 @@ void PartSet::remove_obsolete_files(bool has_matched_store, bool are_peers_compl
   for (const auto& [id, quarantined] : std::exchange(quarantined_, {})) quarantined.held.file->is_kept = false;
 }
 
+bool PartSet::is_incomplete_for_space() const {
+  return std::ranges::any_of(missing_, [this](const auto& missing) {
+    return missing.second.lacks_space && !holds_blocks(missing.second.part.blocks);
+  });
+}
+
 bool PartSet::lacks_space() const {
   return !unlogged_.empty() &&
          std::ranges::any_of(missing_, [](const auto& missing) { return missing.second.lacks_space; });

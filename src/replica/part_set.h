@@ -82,6 +82,8 @@ class PartSet : public LogObserver {
   void remove_obsolete_files(bool has_matched_store, bool are_peers_complete = false);
   // True if a missing part does not fit on the disk, and unlogged files take space.
   bool lacks_space() const;
+  // True if blocks are missing because their part does not fit on the disk.
+  bool is_incomplete_for_space() const;
 
   // True if a part that was last staged before `time` stays only because the log has not passed its last position.
   bool has_abandoned_stage(TimePoint time) const;

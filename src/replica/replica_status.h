@@ -58,6 +58,8 @@ struct ReplicaStatus {
   uint64_t masked_row_count = 0;
   bool has_pending_deletion = false;
   RetentionSetting confirmed_retention;
+  // See PartSet::is_incomplete_for_space.
+  bool is_incomplete_for_space = false;
 };
 
 inline bool is_disk_error(const Error& error) {

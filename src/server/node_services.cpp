@@ -59,9 +59,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
       deletions_(environment_, replicas_, [this] { return disk_monitor_.find_problem(); }),
-      self_repair_(
-          node, loop, *network_, directory, options.repair,
-          [this] { return SelfRepair::LocalHealth{list_active_shards(), disk_monitor_.find_problem().has_value()}; }),
+      self_repair_(node, loop, *network_, directory, options.repair, [this] { return get_repair_health(); }),
       settings_negotiator_(
           node, loop, *network_, directory, options.replica.retention,
           [&file_system, path = options.data_directory] { raise_directory_format(file_system, path); }),
@@ -130,12 +128,14 @@ std::vector<NodeId> NodeServices::list_expected_peers() const {
   return {peers.begin(), peers.end()};
 }
 
-std::set<ShardId> NodeServices::list_active_shards() const {
-  std::set<ShardId> shards;
-  for (const ReplicaStatus& replica : get_node_status().replicas) {
-    if (replica.state == ReplicaState::kActive) shards.insert(replica.shard);
+SelfRepair::LocalHealth NodeServices::get_repair_health() const {
+  const NodeStatus status = get_node_status();
+  std::set<ShardId> active_shards;
+  for (const ReplicaStatus& replica : status.replicas) {
+    if (replica.state == ReplicaState::kActive) active_shards.insert(replica.shard);
   }
-  return shards;
+  return {std::move(active_shards),
+          status.disk_problem || std::ranges::any_of(status.replicas, &ReplicaStatus::is_incomplete_for_space)};
 }
 
 Task<> NodeServices::drain_inserts() {

@@ -37,7 +37,7 @@ class NodeServices {
 
  private:
   std::vector<NodeId> list_expected_peers() const;
-  std::set<ShardId> list_active_shards() const;
+  SelfRepair::LocalHealth get_repair_health() const;
   NodeStatus get_node_status() const;
 
   const NodeOptions& options_;

@@ -9,14 +9,22 @@ const [clientName, url, service, lineCount] = process.argv.slice(2);
 
 const endpoint = `${url}/v1/logs`;
 
-async function send(logs, key = randomUUID(), body = ProtobufLogsSerializer.serializeRequest(logs)) {
-  const headers = { "Content-Type": "application/x-protobuf", "Idempotency-Key": key };
-  const request = { method: "POST", headers, body, signal: AbortSignal.timeout(60_000) };
-  const status = await fetch(endpoint, request).then((reply) => reply.text().then(() => reply.status)).catch(() => 0);
-  if (status === 200) return { code: 0 };
-  if (status !== 400 && status !== 413) return sleep(2000).then(() => send(logs, key, body));
+// Throws if the records cannot be serialized, or are invalid or too large.
+async function post(logs) {
+  const body = ProtobufLogsSerializer.serializeRequest(logs);
+  const headers = { "Content-Type": "application/x-protobuf", "Idempotency-Key": randomUUID() };
+  for (;; await sleep(2000)) {
+    const request = { method: "POST", headers, body, signal: AbortSignal.timeout(60_000) };
+    const status = await fetch(endpoint, request).then((reply) => reply.text().then(() => reply.status)).catch(() => 0);
+    if (status === 200) return { code: 0 };
+    if (status === 400 || status === 413) throw new Error(`the records got status ${status}`);
+  }
+}
+
+async function send(logs) {
+  const whole = await post(logs).catch((error) => ({ code: 1, error }));
   const half = logs.length >> 1;
-  if (half === 0) return { code: 1, error: new Error(`a record got status ${status}`) };
+  if (whole.code === 0 || half === 0) return whole;
   const results = [await send(logs.slice(0, half)), await send(logs.slice(half))];
   return results.find((result) => result.code !== 0) ?? results[0];
 }
@@ -34,6 +42,11 @@ async function createOtelShipper(exporterPackage, isRetrying = false) {
     processors: [new BatchLogRecordProcessor({ exporter, scheduledDelayMillis: 200, ...limits })],
   });
   const logger = provider.getLogger("test");
+  if (isRetrying) {
+    const cyclicBody = {};
+    cyclicBody.parent = cyclicBody;
+    logger.emit({ body: cyclicBody });
+  }
   // An application may change an object that it has logged.
   const makeBody = (text) => (isRetrying ? { text, get time() { return Date.now(); } } : text);
   return {
@@ -57,11 +70,15 @@ async function createWinstonShipper(json) {
 
 async function createWinstonPipeShipper() {
   const { createLogger, format, transports } = (await import("winston")).default;
+  process.stdout._handle?.setBlocking?.(true);
   const logger = createLogger({
-    format: format.combine(format.timestamp(), format.json()),
+    format: format.combine(format.errors({ stack: true }), format.timestamp(), format.json()),
     transports: [new transports.Console()],
   });
-  return { writeLine: (message) => logger.warn(message, { service }), close: async () => logger.end() };
+  return {
+    writeLine: (message) => logger.warn(Object.assign(new Error(message), { service, padding: "x".repeat(10_000) })),
+    close: async () => logger.on("finish", () => process.exit(0)).end(),
+  };
 }
 
 async function createPinoShipper() {

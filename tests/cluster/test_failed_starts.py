@@ -84,8 +84,14 @@ def test_stopped_member_keeps_the_space_of_its_next_segment_or_starts_without_it
         cluster.run_cluster_command("stop", VICTIM)
         spare_segment = cluster.directory / VICTIM / "etcd/member/wal/0.tmp"
         assert spare_segment.stat().st_blocks * 512 >= 64_000_000
-        spare_segment.unlink()
-        with limit_free_space(cluster, tmp_path, 16_000_000):
+        with limit_free_space(cluster, tmp_path, 4_000_000):
+            cluster.run_cluster_command("start", VICTIM)
+            wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
+            assert spare_segment.is_file()
+            cluster.run_cluster_command("stop", VICTIM)
+            spare_segment.unlink()
+            size = shutil.disk_usage(spare_segment.parent).used + 16_000_000
+            subprocess.run(["mount", "-o", f"remount,size={size}", cluster.directory / VICTIM], check=True)
             cluster.run_cluster_command("start", VICTIM)
             wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
             assert spare_segment.is_dir()

@@ -87,6 +87,7 @@ TEST_F(StorageFailure, ReplicaWithoutSpaceForAPartTakesNoLaterOne) {
   limit_free_bytes(kNodeC, 1500);
   insert_pieces(kNodeA, 1, 8000);
   cluster->run_for(5s);
+  EXPECT_TRUE(get_status(kNodeC).is_incomplete_for_space);
   insert_pieces(kNodeA, 1, 10);
   cluster->run_for(5s);
   limit_free_bytes(kNodeC, 1500);
