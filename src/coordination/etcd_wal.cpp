@@ -25,6 +25,7 @@ constexpr int kSizeBits = 56;
 constexpr uint64_t kPaddingFlag = 0x80;
 constexpr size_t kSectorBytes = 512;
 constexpr size_t kSegmentBytes = 64'000'000;
+constexpr const char* kSpareSegmentName = "/0.tmp";
 // For the member's database and marker.
 constexpr size_t kMinFreeBytes = size_t{8} << 20;
 
@@ -144,7 +145,7 @@ void raise_raft_term(const std::string& wal_directory, uint64_t min_term, uint64
 }
 
 void reserve_spare_segment(const std::string& wal_directory, bool is_starting) {
-  const std::string path = wal_directory + "/0.tmp";
+  const std::string path = wal_directory + kSpareSegmentName;
   std::error_code error;
   // Space that the member has held until now needs no margin.
   size_t required_bytes = is_starting || std::filesystem::is_directory(path, error) ? kSegmentBytes + kMinFreeBytes : 0;
@@ -160,5 +161,7 @@ void reserve_spare_segment(const std::string& wal_directory, bool is_starting) {
   }
   if (is_starting) std::filesystem::create_directory(path, error);
 }
+
+void unblock_spare_segment(const std::string& wal_directory) { rmdir((wal_directory + kSpareSegmentName).c_str()); }
 
 }  // namespace wintrail::etcd

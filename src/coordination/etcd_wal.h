@@ -37,5 +37,7 @@ void raise_raft_term(const std::string& wal_directory, uint64_t min_term, uint64
 // stopped member. If it does not fit and the member `is_starting`, a directory takes its name, and etcd runs without
 // it until its current segment is full. Best effort.
 void reserve_spare_segment(const std::string& wal_directory, bool is_starting);
+// Removes that directory, which an earlier release would not, once etcd has tried the allocation.
+void unblock_spare_segment(const std::string& wal_directory);
 
 }  // namespace wintrail::etcd

@@ -251,6 +251,7 @@ class Supervisor {
                                        [&store] { return store.get_statistics(); });
     MemberWatcher watcher(loop_, *http_client_, options_, disk_, reporter_, origin_);
     TaskScope tasks;
+    tasks.spawn_task(unblock_segment_after_start());
     tasks.spawn_task(leader_monitor.monitor_leader());
     tasks.spawn_task(lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, is_start_unchecked_));
     TaskGroup<StopReason> watch(loop_);
@@ -269,6 +270,13 @@ class Supervisor {
       reporter_.report_state("the new store did not form");
       disk_.erase_disk(0);
     }
+  }
+
+  Task<> unblock_segment_after_start() {
+    const std::string url = options_.make_local_url(options_.listen_address);
+    while (!co_await etcd::call_member(*http_client_, url, {etcd::kStatusPath}, kStoreTimeout))
+      co_await sleep_for(loop_, kRetryInterval);
+    etcd::unblock_spare_segment(get_wal_directory(options_));
   }
 
   Task<StopReason> wait_for_exit() {

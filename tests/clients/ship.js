@@ -36,7 +36,9 @@ async function createOtelShipper(exporterPackage, isRetrying = false) {
   const exporter = isRetrying
     ? { export: (logs, done) => send(logs).then(done), forceFlush: async () => {}, shutdown: async () => {} }
     : new OTLPLogExporter({ url: endpoint, compression: "gzip" });
-  const limits = isRetrying ? { maxQueueSize: 1_000_000, exportTimeoutMillis: 86_400_000 } : {};
+  const limits = isRetrying
+    ? { maxQueueSize: 1_000_000, maxExportBatchSize: 50_000, exportTimeoutMillis: 86_400_000 }
+    : {};
   const provider = new LoggerProvider({
     resource: resourceFromAttributes({ "service.name": service }),
     processors: [new BatchLogRecordProcessor({ exporter, scheduledDelayMillis: 200, ...limits })],

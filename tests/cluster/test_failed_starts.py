@@ -94,7 +94,7 @@ def test_stopped_member_keeps_the_space_of_its_next_segment_or_starts_without_it
             subprocess.run(["mount", "-o", f"remount,size={size}", cluster.directory / VICTIM], check=True)
             cluster.run_cluster_command("start", VICTIM)
             wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
-            assert spare_segment.is_dir()
+            wait_until(lambda: not spare_segment.exists(), "neither a failed allocation nor its blocker remains")
             cluster.kill_processes(VICTIM)
 
 
