@@ -10,6 +10,9 @@ They fetch parts only from nodes that the log or the map names, so it did not he
 **Fix.** A node outside the logged replica set puts no entry into its requests. A log that is ahead of the store and of every replica counts as a fork, so it then appends or
 quarantines the blocks that it holds. It still answers with its entries, so replicas that were rolled back to before the move learn of the loss, as before.
 
+**Failed attempt.** At first such a log could move back to any checkpoint on the store's chain. Seeds 17000, 17074 and 19534 showed that it then forgot its own replacement, and the
+superseded replicas began a second history. The checkpoint must now have the same replica changes (`ReplacedNodeThatAwaitsACheckpointDoesNotForgetTheMoves`).
+
 **Rejected.** Fetching from every node does not help if the node has the entry but not the part.
 
 **Cost.** None within the fault model, where a replica has each acknowledged entry.

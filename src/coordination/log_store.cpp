@@ -19,6 +19,8 @@ constexpr uint32_t kSliceEntryCount = 512;
 // Fits one transaction, and one slice, so that a replica that enters the new epoch reaches the restored head at once.
 constexpr size_t kRestoredEntryCount = 100;
 constexpr size_t kReplicaCount = 3;
+// More than a shard appends in a second.
+constexpr uint64_t kPositionsPerRestore = 1000;
 constexpr Position kEndPosition{std::numeric_limits<uint64_t>::max()};
 
 std::string format_head(const StoreHead& head) {
@@ -182,7 +184,11 @@ void LogStore::add_log_reset(Transaction& transaction, const ClusterMap& map, Ep
   epoch = std::max(epoch, Epoch((first_position.value / kPositionsPerEpoch) + 1));
   StoreHead head = add_genesis(transaction, map, epoch);
   if (skips_positions || first_position > Position(0) || (map.restore_count > 0 && epoch > Epoch(1))) {
-    const Position position(((epoch.value - 1) * kPositionsPerEpoch) + (first_position.value % kPositionsPerEpoch));
+    uint64_t offset = first_position.value % kPositionsPerEpoch;
+    // Two give-ups can share an epoch, but their restore counts follow the clock.
+    if (map.restore_count > 0 && epoch > Epoch(1))
+      offset = (offset + (map.restore_count * kPositionsPerRestore)) % (kPositionsPerEpoch / 2);
+    const Position position(((epoch.value - 1) * kPositionsPerEpoch) + offset);
     // The cluster's id marks a log that has never had another entry; see is_initial_log.
     const EncodedEntry entry =
         encode_entry({.previous = head.point,

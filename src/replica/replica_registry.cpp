@@ -119,11 +119,14 @@ Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId sha
     unfenced_count += !status->needs_restore && status->epoch < log.get_fenced_epoch() ? 1 : 0;
     // This succeeds only if the peer's head lies on this chain.
     const auto reply = co_await core.follower.sync_with_peer(node);
-    // On an idle shard, entries that the replicas and the store have lost would never become a fork.
-    const bool has_lost_entries = reply && reply->is_current && reply->head.position < own_position &&
-                                  !status->needs_restore &&
-                                  core.follower.get_store_relation() == StoreRelation::kDiverged;
-    fork_count += has_lost_entries || (!reply && reply.get_error().code == ErrorCode::kLogDiverged) ? 1 : 0;
+    // Only the store shows a fork if the logs are too far apart, or if an idle shard has lost this log's last entries.
+    const bool may_be_forked = reply ? reply->is_current && reply->head.position < own_position
+                                     : reply.get_error().code == ErrorCode::kReplicaBehind ||
+                                           reply.get_error().code == ErrorCode::kReplicaLost;
+    const bool is_forked =
+        (may_be_forked && !status->needs_restore && core.follower.get_store_relation() == StoreRelation::kDiverged) ||
+        (!reply && reply.get_error().code == ErrorCode::kLogDiverged);
+    fork_count += is_forked ? 1 : 0;
     if (reply && reply->epoch == history.first && status->epoch == history.first &&
         std::min(status->position, reply->durable_position) >= own_position) {
       durable_positions.push_back(reply->durable_position);

@@ -190,7 +190,8 @@ void ShardLog::abandon_deletions(const ShardState& kept, BlockNumber last_common
     const auto is_kept = [&](const LoggedDeletion& other) {
       return other.request == own.request && other.is_confirmed;
     };
-    if (own.row_count > 0 && find_invalidating_restore(kept, own.position) != nullptr &&
+    if (own.row_count > 0 &&
+        (own.position > kept.head.position || find_invalidating_restore(kept, own.position) != nullptr) &&
         std::ranges::none_of(kept.deletion_log.deletions, is_kept)) {
       abandoned.requests.push_back(own.request);
     }

@@ -22,6 +22,14 @@ Task<std::pair<NodeId, Result<ReplicaStatus>>> read_peer_status(Network& network
   co_return std::pair(peer, co_await call_node(network, peer, ReplicaStatusRequest{shard}, {.timeout = kPeerTimeout}));
 }
 
+// True if `kept` lacks the last restore of `own`, and has a give-up with a later time.
+bool has_later_give_up(const ShardState& kept, const ShardState& own) {
+  if (own.epoch_starts.empty() || std::ranges::count(kept.epoch_starts, own.epoch_starts.back()) > 0) return false;
+  return std::ranges::any_of(kept.epoch_starts, [&](const EpochStart& start) {
+    return start.is_give_up && start.unix_time_ms > own.epoch_starts.back().unix_time_ms;
+  });
+}
+
 }  // namespace
 
 StartVerifier::StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower,
@@ -282,8 +290,12 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
   const auto branch_point = co_await block_comparison_.locate_branch(*chain);
   const auto slice = co_await store_.read_entries_after(head.position);
   if (!slice) co_return slice.get_error();
-  if (!slice->head || slice->head->epoch != checkpoint.epoch ||
-      checkpoint.epoch < std::max(log_.get_epoch(), log_.get_fenced_epoch()) ||
+  const bool is_earlier_epoch = checkpoint.epoch < std::max(log_.get_epoch(), log_.get_fenced_epoch());
+  // restore-log does not ask a replaced node, so the shard's epoch may never reach this log's.
+  const bool is_given_up = !context_.is_placed_here(log_.get_shard()) &&
+                           !contains_node(list_logged_nodes(checkpoint.state), context_.node) &&
+                           has_later_give_up(checkpoint.state, log_.get_state());
+  if (!slice->head || slice->head->epoch != checkpoint.epoch || (is_earlier_epoch && !is_given_up) ||
       slice->relate_point(head) != ChainRelation::kContained) {
     co_return make_error(ErrorCode::kConflict, "the store's log does not contain position {} of epoch {} of shard {}",
                          head.position, checkpoint.epoch, log_.get_shard());
@@ -291,8 +303,13 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
   // The entries that have arrived from peers meanwhile may have been confirmed, so the log must never move back. That
   // does not apply to another genesis, or to the fork of a replica that has been replaced.
   const bool is_replaceable = log_.is_empty() || !context_.is_placed_here(log_.get_shard());
-  const bool is_forked =
-      log_.get_chain().relate_point(head) == ChainRelation::kForked || slice->head->point.position < own_head.position;
+  // A replaced replica that forgot a replica change would let the superseded set start again.
+  const ShardState& own_state = log_.get_state();
+  const bool has_same_membership = !log_.is_member() && checkpoint.state.replicas == own_state.replicas &&
+                                   checkpoint.state.map_version == own_state.map_version &&
+                                   checkpoint.state.previous_replicas.empty();
+  const bool is_forked = log_.get_chain().relate_point(head) == ChainRelation::kForked ||
+                         (has_same_membership && slice->head->point.position < own_head.position);
   const bool is_known =
       log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position && !(is_replaceable && is_forked);
   if (!is_known && log_.get_state().head != own_head) {
@@ -304,6 +321,7 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
                  checkpoint.state.parts.size());
   }
   if (!is_known) log_.replace_chain(std::move(*chain), branch_point);
+  if (is_earlier_epoch) log_.clear_fence();
   log_.finish_checkpoint();
   co_return Ok{};
 }

@@ -104,6 +104,19 @@ TEST_F(GivenUpShard, BlocksAreQuarantinedAfterARestartWithTheRestoredMap) {
   expect_quarantined_blocks();
 }
 
+TEST_F(GivenUpShard, AnotherGiveUpOfTheSameEpochStartsAnotherLog) {
+  add_shard(kNodeC);
+  ClusterMap map = cluster->get_newest_map();
+  const auto make_head = [&] {
+    Transaction transaction;
+    LogStore(*cluster->find_process(kNodeC)->store, kAddedShard).add_replacement(transaction, map, {});
+    return std::ranges::find(transaction.puts, "head/000001", &KeyValue::key)->value;
+  };
+  const std::string head = make_head();
+  ++map.restore_count;
+  EXPECT_NE(make_head(), head);
+}
+
 TEST_F(GivenUpShard, DeletionWaitsForItsQuarantinedBlocks) {
   cluster->start_node(kNodeA);
   cluster->run_for(30s);

@@ -1,6 +1,7 @@
 // A give-up loses every record of an earlier one, so both histories have a second epoch.
 #include <gmock/gmock.h>
 
+#include "coordination/placement.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -24,6 +25,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     insert_pieces(kNodeA, 5);
     old_position = get_status(kNodeA).position;
     insert_pieces(kNodeA, 100);
+    if (deletes_common_piece) delete_pieces(kNodeA, "", {PieceId(2)});
     cluster->kill_node(kNodeA);
     cluster->replace_disk(kNodeB);
     cluster->roll_back_store({});
@@ -55,6 +57,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
   }
 
   Duration first_clock_offset{};
+  bool deletes_common_piece = false;
   Position old_position;
 };
 
@@ -75,6 +78,26 @@ TEST_P(RepeatedGiveUp, ReturningMachineAdoptsTheLaterMap) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, RepeatedGiveUp, testing::Values(1, 2));
+
+class DrainAfterRepeatedGiveUp : public RepeatedGiveUp {
+ protected:
+  DrainAfterRepeatedGiveUp() {
+    options.node_count = 4;
+    deletes_common_piece = true;
+  }
+};
+
+TEST_P(DrainAfterRepeatedGiveUp, ReplacedNodeRecoversItsBlocksAndRetires) {
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeB, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeA, kNodeD}); })));
+  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+  cluster->start_node(kNodeA);
+  cluster->run_for(1min);
+  EXPECT_FALSE(cluster->get_replica_status(kNodeA));
+  EXPECT_TRUE(std::ranges::equal(*read_pieces(kNodeB), acknowledged_pieces[{}]));
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, DrainAfterRepeatedGiveUp, testing::Values(1, 2));
 
 class GiveUpUnderFastClock : public RepeatedGiveUp {
  protected:

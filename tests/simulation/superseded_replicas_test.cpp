@@ -439,6 +439,26 @@ TEST_F(SupersededReplicas, BranchLongerThanTheRetainedEntriesIsAppended) {
   EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
 }
 
+TEST_F(SupersededReplicas, ReplacedNodeThatAwaitsACheckpointDoesNotForgetTheMoves) {
+  start_with_stopped_replica();
+  insert_pieces(kNodeA, 30);
+  move_replica(kNodeC, kNodeD);
+  // Without these replies, B neither retires nor finds a checkpoint.
+  drop_requests(MessageType::kReplicaStatus, kNodeB);
+  move_replica(kNodeB, kNodeE);
+  cluster->run_for(5s);
+  cluster->pause_node(kNodeB);
+  insert_pieces(kNodeA, 30);
+  cluster->resume_node(kNodeB);
+  wait_until([&] { return get_status(kNodeB).state == ReplicaState::kLost; });
+  const Position position = get_status(kNodeB).log_position;
+  roll_back_machine_a(old_disk);
+  heal_faults();
+  cluster->run_for(20s);
+  EXPECT_GE(get_status(kNodeB).log_position, position);
+  EXPECT_FALSE(get_status(kNodeA).accepts_inserts);
+}
+
 // A and B are current, and voters by their own logs. The restarted C and D are not current.
 TEST_F(SupersededReplicas, TwoVotersThatFrozeDuringAMoveDoNotOutrankTheirSuccessors) {
   start_cluster();
