@@ -94,7 +94,7 @@ DeletionRequest DeletionService::make_request(std::string tenant, TimeRange time
 Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest request,
                                                            std::optional<DeletionScope> scope) {
   const TimePoint scope_deadline = environment_.runtime.get_time() + kScopeTimeout;
-  Status status = co_await run_work(environment_.runtime, WorkClass::kQuery,
+  Status status = co_await run_work(environment_.runtime, WorkClass::kGatewayQuery,
                                     [scan = LogScan{.query = request.filter, .dialect = request.dialect}] {
                                       make_scan_plan(parse_scan_query(scan));
                                     });

@@ -26,9 +26,11 @@ enum class WorkClass : uint8_t {
   kSeal,               // Encoding of inserted parts, and loading of batch keys.
   kDisk,               // Writes and fsyncs that an acknowledgement waits for.
   kQuery,              // The first slices of each query.
+  kGatewayQuery,       // Planning and merging of answers. Apart from scans, which a stalled disk blocks.
   kSmallMerge,         // Apart from large merges, so that those cannot let small parts pile up.
   kTransfer,           // File reads and writes of fetches and clones; file deletion; the scrub.
   kLongQuery,          // Later slices of expensive queries.
+  kLongGatewayQuery,   // A kGatewayQuery with a large input.
   kDeferredHandshake,  // A kClientHandshake that starts while inserts are short of CPU.
   kLargeMerge,
 };

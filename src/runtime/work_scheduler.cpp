@@ -44,6 +44,8 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kQuery:
       // A slice may wait for the disk or overrun its length, and a cheap query must not queue behind it.
       return {"query", WorkPriority::kQuery, std::max<size_t>(4, core_count), 4};
+    case WorkClass::kGatewayQuery:
+      return {"gateway", WorkPriority::kQuery, std::max<size_t>(4, core_count), 4};
     case WorkClass::kSmallMerge:
       // Few threads spread the burst of CPU time and transfers when several shards reach their fan-in together.
       return {"small-merge", WorkPriority::kQuery, 1 + (core_count / 16)};
@@ -51,6 +53,8 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
       return make_blocking_policy("transfer", WorkPriority::kQuery, std::max<size_t>(8, core_count));
     case WorkClass::kLongQuery:
       return {"long-query", WorkPriority::kBackground, core_count};
+    case WorkClass::kLongGatewayQuery:
+      return {"long-gateway", WorkPriority::kBackground, core_count};
     case WorkClass::kDeferredHandshake:
       return {"tls-deferred", WorkPriority::kBackground, core_count / 2};
     case WorkClass::kLargeMerge:

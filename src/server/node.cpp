@@ -103,7 +103,7 @@ Task<HttpResponse> Node::get_readiness() const {
 }
 
 Task<HttpResponse> Node::get_metrics() {
-  const auto allocator_statistics = co_await run_work(loop_, WorkClass::kQuery, read_allocator_statistics);
+  const auto allocator_statistics = co_await run_work(loop_, WorkClass::kGatewayQuery, read_allocator_statistics);
   MetricSet metrics;
   add_process_metrics(metrics);
   if (allocator_statistics) add_metrics(metrics, *allocator_statistics);

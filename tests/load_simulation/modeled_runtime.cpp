@@ -98,7 +98,8 @@ Duration ModeledRuntime::take_work_cost(WorkClass work_class) {
   if (work_class == WorkClass::kSmallMerge) {
     return CostModel::get_byte_cost(costs_.merge_ns_per_byte, std::exchange(unmerged_bytes_, 0));
   }
-  const bool is_query = work_class == WorkClass::kQuery || work_class == WorkClass::kLongQuery;
+  const bool is_query = work_class == WorkClass::kQuery || work_class == WorkClass::kLongQuery ||
+                        work_class == WorkClass::kGatewayQuery || work_class == WorkClass::kLongGatewayQuery;
   return is_query ? costs_.query_slice_cost : costs_.work_item_cost;
 }
 

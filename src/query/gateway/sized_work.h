@@ -27,7 +27,7 @@ Task<ResultOf<Function>> run_sized_work(Runtime& runtime, size_t byte_count, Fun
   constexpr size_t kMaxShortBytes = size_t{4} << 20;
   if (byte_count <= kAlwaysInlineBytes || (byte_count <= kMaxInlineBytes && runtime.has_spare_time()))
     co_return capture_failure(function);
-  const WorkClass work_class = byte_count <= kMaxShortBytes ? WorkClass::kQuery : WorkClass::kLongQuery;
+  const WorkClass work_class = byte_count <= kMaxShortBytes ? WorkClass::kGatewayQuery : WorkClass::kLongGatewayQuery;
   co_return *co_await run_cancellable_work(runtime, {work_class, 0, byte_count}, kNoDeadline, std::move(function));
 }
 
