@@ -293,11 +293,12 @@ def test_batch_of_a_text_file_may_start_like_an_array(cluster):
 
 
 @known_bug("an indented object is read only if its outer braces are on lines of their own")
-def test_indented_objects_need_no_newline_between_them(cluster):
-    text = "".join(json.dumps({"message": message}, indent=2) for message in "ab")
-    cluster.run_command("insert", "--service", "concatenated", stdin=text.encode())
+@pytest.mark.parametrize(("service", "separator"), [("concatenated", ""), ("comma-separated", ",\n")])
+def test_indented_objects_need_no_newline_between_them(cluster, service, separator):
+    text = separator.join(json.dumps({"message": message}, indent=2) for message in "ab")
+    cluster.run_command("insert", "--service", service, stdin=text.encode())
     with expect_known_bug():
-        assert list_values(cluster, "concatenated") == ["a", "b"]
+        assert list_values(cluster, service) == ["a", "b"]
 
 
 def test_indented_object_may_exceed_the_batch_size(cluster):

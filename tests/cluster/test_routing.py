@@ -5,7 +5,7 @@ import json
 from local_cluster import wait_until
 from operated_cluster import OperatedCluster
 
-BASE_PORT = 8300
+BASE_PORT = 8620
 
 
 def make_body(service, line_count):

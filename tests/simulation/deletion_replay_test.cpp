@@ -4,6 +4,7 @@
 #include "coordination/placement.h"
 #include "part/service_key.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -117,6 +118,22 @@ TEST_P(DeletionReplay, DamagedFileDeletesNoRow) {
   heal_faults();
   cluster->run_for(30s);
   EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
+}
+
+TEST_P(DeletionReplay, CoversABatchThatWasStoredAgainAfterTheGiveUp) {
+  TestPiece piece = cluster->make_piece();
+  piece.service = "api";
+  insert_piece(kNodeA, piece);
+  delete_pieces(kNodeA, "", {piece.id});
+  give_up_holder();
+  insert_piece(kNodeB, piece);
+  heal_faults();
+  cluster->run_for(30s);
+  const auto pieces = read_pieces(kNodeB);
+  ASSERT_TRUE(pieces) << pieces.get_error().message;
+  ASSERT_EQ(std::ranges::count(*pieces, PieceId(1)), 0);
+  const ptrdiff_t visible_count = std::ranges::count(*pieces, piece.id);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(visible_count, 0), "visible_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(RewrittenParts, DeletionReplay, testing::Bool());

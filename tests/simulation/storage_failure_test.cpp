@@ -93,11 +93,35 @@ TEST_F(StorageFailure, ReplicaWithoutSpaceForAPartTakesNoLaterOne) {
   limit_free_bytes(kNodeC, 1500);
   limit_free_bytes(kNodeB, 0);
   limit_free_bytes(kNodeA, 1500);
-  EXPECT_FALSE(try_insert(kNodeA, cluster->make_piece()));
+  const InsertReplies replies = try_insert(kNodeA, cluster->make_piece());
+  ASSERT_FALSE(replies);
+  EXPECT_EQ(replies.get_error().code, ErrorCode::kDiskFull);
   for (const NodeId node : cluster->get_nodes()) limit_free_bytes(node, 1 << 20);
   cluster->run_for(10s);
   insert_pieces(kNodeA, 1);
   expect_convergence();
+}
+
+TEST_F(StorageFailure, OneReplicaAnswersAfterPartsThatEachFitOnAnotherPair) {
+  start_cluster();
+  set_merges_paused(true);
+  for (const auto& [node, free_bytes] : {std::pair(kNodeA, 140'000), {kNodeB, 115'000}, {kNodeC, 65'000}}) {
+    MemoryFileSystem& disk = cluster->get_disk(node);
+    disk.set_capacity(disk.get_used_bytes() + options.replica.reserved_disk_bytes + free_bytes);
+  }
+  // The pieces have 2, 3 and 1 rows, so the parts have 90, 40 and 10 kB.
+  insert_pieces(kNodeA, 1, 45'000);
+  for (const size_t byte_count : {13'300, 10'000}) {
+    cluster->run_for(5s);
+    TestPiece piece = cluster->make_piece();
+    piece.message_bytes = byte_count;
+    if (try_insert(kNodeC, piece)) acknowledged_pieces[{}].insert(piece.id);
+  }
+  cluster->run_for(20s);
+  EXPECT_TRUE(std::ranges::any_of(cluster->get_nodes(), [&](NodeId node) {
+    const auto pieces = read_pieces(node);
+    return pieces && std::ranges::equal(*pieces, acknowledged_pieces[{}]);
+  }));
 }
 
 TEST_F(StorageFailure, ExpiryFreesFullDisksAfterARestart) {

@@ -6,6 +6,7 @@
 #include "ingest/piece_splitter.h"
 #include "part/service_alias.h"
 #include "part/service_key.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -183,6 +184,16 @@ TEST(BatchKey, DependsOnTheContentTypeOnlyIfTheRowsDo) {
   EXPECT_FALSE(has_one_key("text\n{\r\n \"service\":\"a\"\r\n}\r\n"));
   EXPECT_TRUE(has_one_key("text\n{\n  name: 1\n}\n"));
   EXPECT_TRUE(has_one_key("[main] text\n{\"service\":\"a\"}"));
+}
+
+TEST(BatchKey, OfJsonSentAsTextIsRecognizedAfterAnUpgrade) {
+  for (const std::string body : {R"([{"service":"a"}])", "{\n \"service\":\"a\"\n}\n"}) {
+    const DecodedBatch batch = decode_request({.format = BodyFormat::kText, .body = body});
+    const auto old_hash = decode_request({.format = BodyFormat::kText, .body = body, .format_version = 1}).content_hash;
+    const bool is_recognized = batch.content_hash == old_hash ||
+                               std::ranges::count(batch.former_decodings, old_hash, &DecodedBatch::content_hash) > 0;
+    EXPECT_KNOWN_BUG(EXPECT_TRUE(is_recognized), "is_recognized");
+  }
 }
 
 TEST(BatchKey, OfAnIndexWithASlashIsThatOfItsPrefixOnlyAtVersion1) {

@@ -11,6 +11,7 @@
 #include "query/pipeline/regex_limits.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/work_guard.h"
+#include "support/known_bug.h"
 #include "unit/query/test_shard.h"
 
 namespace wintrail {
@@ -241,6 +242,26 @@ TEST(WorkGuardTest, ACancelledQueryStopsWithinALine) {
   LogLine line;
   line.load_row({1, "a", "", "hello"});
   EXPECT_EQ(capture_failure([&] { plan.run_all_stages(line); }).get_error().code, ErrorCode::kCancelled);
+}
+
+TEST(WorkGuardTest, ACancelledQueryStopsWithinAMatch) {
+  const RE2 regex("(.*a.{60})");
+  const std::string text(1 << 20, 'a');
+  CancellationFlag is_cancelled = false;
+  const std::clock_t start_cpu_time = std::clock();
+  std::future<bool> match = std::async(std::launch::async, [&] {
+    QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
+    const WorkGuard guard(memory, is_cancelled);
+    std::array<re2::StringPiece, 2> groups;
+    const Result<bool> result = capture_failure([&] { return match_regex(regex, text, RE2::UNANCHORED, groups); });
+    return !result;
+  });
+  // By then the match has started, however the threads are scheduled.
+  while (std::clock() - start_cpu_time < CLOCKS_PER_SEC / 10 && match.wait_for(10ms) == std::future_status::timeout) {
+  }
+  is_cancelled = true;
+  const bool is_interrupted = match.get();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_interrupted), "is_interrupted");
 }
 
 TEST(RegexLimitTest, NoMatchStartsThatMayOutlastTheTimeLimit) {
