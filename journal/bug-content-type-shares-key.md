@@ -8,7 +8,7 @@ stored 50 of its 100 events.
 **Fix.** At format version 2, a text that is an array of objects, or has the line `{`, gets a key of its own. The former key is not looked up, because
 it is also that of a JSON attempt, whose partial result would then hide the text.
 
-**Cost.** Such a text is stored twice if its retry crosses the upgrade.
+**Cost.** Such a text is stored twice if its retry crosses the upgrade, so `BatchKey.OfJsonSentAsTextIsRecognizedAfterAnUpgrade` is expected to fail.
 
 **Test.** `BatchKey.DependsOnTheContentTypeOnlyIfTheRowsDo`.
 

@@ -8,4 +8,4 @@ Found by an independent tester (a model) of the operator's tools. Queries and ba
 
 At first the refusal began only when a fetch had filled the disk, and another tester (a model) repeated the bug during a slow fetch. A new part must now leave room for the gaps.
 
-**Tests.** `StorageFailure.ReplicaWithoutSpaceForAPartTakesNoLaterOne` and `ReplicaKeepsSpaceForAPartThatItHasYetToFetch`. The tester's script now fails in its set-up, which needs those smaller batches to be acknowledged.
+**Tests.** `StorageFailure.ReplicaWithoutSpaceForAPartTakesNoLaterOne` and `ReplicaKeepsSpaceForAPartThatItHasYetToFetch`. The tester's script now fails in its set-up, which needs those smaller batches to be acknowledged. `OneReplicaAnswersAfterPartsThatEachFitOnAnotherPair` replaces it.

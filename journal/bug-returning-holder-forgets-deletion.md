@@ -12,6 +12,7 @@ rows. A replica masks the others. This deletes by inference, so it has four limi
 only the request's tenant and time range, and no more rows than the branch deleted. A damaged file deletes nothing, and a collision keeps a row.
 
 The repetition logs no `ConfirmDeletion`. It does not cover a batch that was stored anew in another block, so the list must still tell the operator to repeat the request.
+`CoversABatchThatWasStoredAgainAfterTheGiveUp` is expected to fail.
 
 **Cost.** For each such deletion the holder reads the parts twice, and a replica once, and they are rewritten again. The lines stay visible until then.
 

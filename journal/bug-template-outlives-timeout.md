@@ -36,7 +36,7 @@ lower fixed limit would refuse ordinary expressions on lines of 200 kB. A match 
 second of the query's deadline. Later rounds of a query send the remaining time instead of the whole timeout.
 
 So a query with such a match can get the time limit's error up to 10 s early, and a `--query-timeout` under 11 s lowers the limit of steps. A match that has
-started still runs to its end if the client disconnects. `NoMatchStartsThatMayOutlastTheTimeLimit` shows the bound.
+started still runs to its end if the client disconnects, so `ACancelledQueryStopsWithinAMatch` is expected to fail. `NoMatchStartsThatMayOutlastTheTimeLimit` shows the bound.
 
 ## Test
 

@@ -163,3 +163,22 @@ That fuzzer now skips files with a window over 128 MiB, which the client used to
 | `test_client_certificate_is_adopted_only_with_a_chain_to_its_authority` | `c273b86` dropped roots that have an authority key identifier. | It runs with both kinds. |
 | `LabelsThatRepeatOneValueAreCharged` | `01a0c77` lowered the memory limit. | A second test has the default limit and the old input. ThreadSanitizer skips it. |
 | `CoreGateTest` | No successor showed the share of queries on a busy machine. | `QueriesKeepTheirShareOfAMachineThatInsertsSaturate` computes it from the running items and their weights, and `BackgroundWorkHasALowerPriority` reads a query thread's nice value. |
+
+## From `3982851` to `59a5b65`
+
+An independent reader (a model) read every removed or changed line of `tests`, `tools` and `scripts`, including the restorations above. No seed, duration or rate changed, nor did
+the simulator's checker.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReplicaWithoutSpaceForAPartTakesNoLaterOne` | It stood for a tester's case, whose set-up the fix refuses. | **Was weaker:** it read nothing while the disks were full, and accepted any error. It now requires `disk_full`. `OneReplicaAnswersAfterPartsThatEachFitOnAnotherPair` has the case's proportions and its read, and fails without the fix. With those refusals allowed, the case's query and backup succeed on real processes. |
+| `ACancelledQueryStopsWithinAMatch` | Replaced by a test of the time limit | **Was weaker:** an abandoned query still finishes its match. The expected failure and its known issue are back. |
+| Two signal tests of `test_cli.py` | Exit code 1 instead of 0 while the pipe is open | As strict. CLI1 allows 0 only if every line is durable, and the stored lines are still compared. |
+| `OtlpDecoder.LimitsNestingAndExpansion` | A deep value is stored, not refused. | Documented, and a cluster test compares the whole value. |
+| `FlushedArrayIsCutBySizeLikeAFile` | The file lacks the pipe's final line feed. | As strict on the cuts. That line feed is sent at the end of the input, which has its own test. |
+| `EntryThatOnlyADivergedMemberHoldsIsNotAcknowledged` | It runs without coordinators. | Justified: their fix lies in raft terms, which a cluster test covers. |
+| `ForgottenDeletion` | Its deletion names the piece's tenant. | Justified: a repeated deletion covers only its tenant. |
+| Three checks of a node's log | They wait for the message. | As strict, since the log is asynchronous. |
+| Load simulator | New work classes for handshakes and gateways | They follow the product, at the same costs and limits. |
+| Simulator's operator | For a move, it consents to data loss only after the refusal that names empty logs. | Stricter |
+| Expected failures that became ordinary tests, shippers, and the tail of a large block | | As strict, or stricter |
