@@ -9,6 +9,7 @@ and unlinked the file under the running copy.
 
 **Fix.** A file that is shorter than the lost part, or an unknown one without a footer, is left alone until it has not grown for 5 minutes.
 
-**Cost.** While a shard has a lost part, an unreadable orphan or an obsolete mask file can delay a deletion's completion by those 5 minutes.
+**Cost.** While a shard has a lost part, an unreadable orphan can delay a deletion's completion by those 5 minutes. An intact mask file did so too after a restart,
+until an independent tester (a model) showed it (`LostPart.MaskFileDelaysNoDeletionAfterARestart`).
 
 **Tests.** `LostPart.FileIsAppendedAfterASlowCopy` and `FileIsAppendedIfTheNodeRestartsDuringItsCopy`.

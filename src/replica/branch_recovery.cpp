@@ -126,6 +126,7 @@ bool has_moved_row(const SharedBytes& rows, const ShardRouter& router, RoutingVe
 // Returns the lost part that `file` may have been merged into. A file records neither its id nor its block numbers.
 std::optional<LoggedPart> find_possible_merge_result(FileSystem& file_system, const std::shared_ptr<OwnedFile>& file,
                                                      const std::vector<LoggedPart>& lost_parts) {
+  if (is_mask_file(file_system, file->path)) return std::nullopt;
   const columnar::Footer footer =
       columnar::read_footer(PartInput(read_part_salt(*file_system.open_file(file->path)), file_system, file->path));
   const auto overlaps_file = [&](const TimeSegment& rows) {
@@ -206,7 +207,6 @@ Task<Status> BranchRecovery::inspect_file(PartId id) {
   const auto lost = co_await run_work(core_.context.runtime, WorkClass::kTransfer,
                                       std::bind_front(find_possible_merge_result, std::ref(core_.context.file_system),
                                                       file, core_.log.get_state().lost_parts));
-  // A mask file fails with kCorrupt too.
   if (!lost && lost.get_error().code != ErrorCode::kCorrupt && lost.get_error().code != ErrorCode::kNotFound)
     co_return lost.get_error();
   if (!lost && co_await may_be_growing(id, UINT64_MAX)) co_return lost.get_error();

@@ -8,6 +8,8 @@ namespace wintrail {
 namespace {
 
 constexpr char kMaskFormatVersion = 2;
+// Keeps is_mask_file from reading a large part into memory.
+constexpr uint64_t kMaxInspectedBytes = uint64_t{32} << 20;
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kFetchTimeout = 30s;
 // While merges are paused a mask may stay for long, so its file is read again like those of the parts.
@@ -26,6 +28,14 @@ MaskFile decode_mask_file(const LoggedPart& file, const SharedBytes& bytes) {
 }  // namespace
 
 std::string encode_mask_file(const MaskFile& masks) { return kMaskFormatVersion + encode_value(masks); }
+
+bool is_mask_file(FileSystem& file_system, const std::string& path) {
+  if (file_system.open_file(path)->get_size() > kMaxInspectedBytes) return false;
+  const std::string bytes = read_whole_file(file_system, path);
+  if (!bytes.starts_with(kMaskFormatVersion)) return false;
+  const auto masks = capture_failure([&] { return decode_value<MaskFile>(std::string_view(bytes).substr(1)); });
+  return masks && encode_mask_file(*masks) == bytes;
+}
 
 MaskCache::MaskCache(ShardCore& core) : core_(core) { tasks_.spawn_task(load_needed_files()); }
 

@@ -14,6 +14,8 @@ using MaskFile = std::map<PartId, RowMask>;
 
 // A version byte, then `masks` in the encoding of common/encoding.h.
 std::string encode_mask_file(const MaskFile& masks);
+// True if the file at `path` is a whole mask file. It blocks, and throws Failure.
+bool is_mask_file(FileSystem& file_system, const std::string& path);
 
 struct ReadMaskFileRequest {
   static constexpr MessageType kType = MessageType::kReadMaskFile;

@@ -16,7 +16,7 @@ std::optional<int64_t> find_lost_alias_horizon(const ShardState& state) {
   }
   for (const EpochStart& start : state.epoch_starts) {
     // The log may lack any acknowledged entry.
-    if (start.has_unknown_deletions && start.unix_time_ms > 0)
+    if ((start.has_unknown_deletions || start.is_give_up) && start.unix_time_ms > 0)
       extend_horizon((std::chrono::milliseconds(start.unix_time_ms) + kClockSkewAllowance).count());
   }
   return horizon_ns;

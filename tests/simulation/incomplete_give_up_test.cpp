@@ -1,6 +1,8 @@
-// A give-up that may lose a routing change is refused for one shard, or is interrupted.
+// A give-up that may lose entries, also if it is refused for one shard or is interrupted.
 #include <gmock/gmock.h>
 
+#include "replica/log_messages.h"
+#include "shard_state/expired_aliases.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -50,6 +52,18 @@ TEST_F(IncompleteGiveUp, RepetitionRecordsItInTheMap) {
   ASSERT_TRUE(get_status(kNodeC).accepts_inserts);
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
   EXPECT_GT(cluster->get_newest_map().restore_count, 0);
+}
+
+using GiveUp = IncompleteGiveUp;
+
+TEST_F(GiveUp, MayHaveLostAliasRows) {
+  insert_piece_and_lose_disks();
+  const int64_t loss_time_ns = cluster->get_clock().get_unix_time_ns();
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  cluster->run_for(10s);
+  const auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
+      kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
+  EXPECT_GE(find_lost_alias_horizon(checkpoint->state), loss_time_ns);
 }
 
 }  // namespace

@@ -165,6 +165,18 @@ TEST_F(LostPart, TruncatedFileIsQuarantinedOnceItHasStoppedGrowing) {
   });
 }
 
+TEST_F(LostPart, MaskFileDelaysNoDeletionAfterARestart) {
+  remove_every_copy();
+  accept_loss();
+  set_merges_paused(true);
+  delete_pieces(kNodeA, "red", {PieceId(1)});
+  cluster->run_for(2s);
+  restart_node(kNodeC);
+  cluster->run_for(5s);
+  set_merges_paused(false);
+  wait_until([&] { return !get_status(kNodeA).has_pending_deletion; });
+}
+
 TEST_F(LostPart, SourceFileThatReturnsIsQuarantinedButAnotherOrphanIsDeleted) {
   options.replica.merge_policy.fan_in = 2;
   start_with_first_block();
