@@ -15,7 +15,7 @@ the time in its `StartEpoch`. The map's `restore_count` rises to that time in se
 without them (`TwoVotersThatFrozeDuringAMoveDoNotOutrankTheirSuccessors`). Without a pending change, every acknowledgement in any epoch needs one of the two.
 
 Another tester (a model) found that the offset hid the fork from a machine that had also been drained, so it never recovered its lines. The store's mismatch now
-shows the fork, and such a node also leaves a higher epoch (`DrainAfterRepeatedGiveUp`). An added shard lacked the offset, and takes it from `restore_count`.
+shows the fork, and such a node also leaves a higher epoch or position (`DrainAfterRepeatedGiveUp`). An added shard lacked the offset, and takes it from `restore_count`.
 
 **Rejected.** Skipping epochs fails, because both give-ups would skip the same number. `1eb9553` would drop a new field when it rewrites the map.
 

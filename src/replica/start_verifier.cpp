@@ -310,8 +310,8 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
                                    checkpoint.state.previous_replicas.empty();
   const bool is_forked = log_.get_chain().relate_point(head) == ChainRelation::kForked ||
                          (has_same_membership && slice->head->point.position < own_head.position);
-  const bool is_known =
-      log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position && !(is_replaceable && is_forked);
+  const bool is_known = log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position &&
+                        !(is_replaceable && is_forked) && !is_given_up;
   if (!is_known && log_.get_state().head != own_head) {
     co_return make_error(ErrorCode::kConflict, "the log of shard {} moved during a comparison", log_.get_shard());
   }

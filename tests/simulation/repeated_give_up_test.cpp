@@ -85,19 +85,31 @@ class DrainAfterRepeatedGiveUp : public RepeatedGiveUp {
     options.node_count = 4;
     deletes_common_piece = true;
   }
+
+  void expect_recovery_after_drain(int restore_count = 0) {
+    ASSERT_TRUE(cluster->run_call(
+        cluster->update_map(kNodeB, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeA, kNodeD}); })));
+    wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+    for (int count = 0; count < restore_count; ++count) {
+      cluster->roll_back_store({});
+      cluster->run_for(15s);
+      ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+      cluster->run_for(10s);
+    }
+    cluster->start_node(kNodeA);
+    cluster->run_for(1min);
+    EXPECT_FALSE(cluster->get_replica_status(kNodeA));
+    EXPECT_TRUE(std::ranges::equal(*read_pieces(kNodeB), acknowledged_pieces[{}]));
+  }
 };
 
-TEST_P(DrainAfterRepeatedGiveUp, ReplacedNodeRecoversItsBlocksAndRetires) {
-  ASSERT_TRUE(cluster->run_call(
-      cluster->update_map(kNodeB, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeA, kNodeD}); })));
-  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
-  cluster->start_node(kNodeA);
-  cluster->run_for(1min);
-  EXPECT_FALSE(cluster->get_replica_status(kNodeA));
-  EXPECT_TRUE(std::ranges::equal(*read_pieces(kNodeB), acknowledged_pieces[{}]));
+TEST_P(DrainAfterRepeatedGiveUp, ReplacedNodeRecoversItsBlocksAndRetires) { expect_recovery_after_drain(); }
+
+TEST_P(DrainAfterRepeatedGiveUp, ReplacedNodeRecoversAfterTheShardHasReachedItsEpoch) {
+  expect_recovery_after_drain(GetParam() - 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(RestoreCount, DrainAfterRepeatedGiveUp, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(RestoreCount, DrainAfterRepeatedGiveUp, testing::Values(1, 2, 3));
 
 class GiveUpUnderFastClock : public RepeatedGiveUp {
  protected:
