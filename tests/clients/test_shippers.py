@@ -1,11 +1,13 @@
 """Real shippers against a real cluster, with a node killed in the middle of the stream."""
 
 import itertools
+import os
 import re
 import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
 from collections import Counter
 from contextlib import contextmanager, nullcontext, suppress
@@ -15,7 +17,7 @@ from pathlib import Path
 import pytest
 from failover_proxy import run_proxy
 from known_bugs import expect_known_bug, known_bug
-from local_cluster import TIMEOUT_SECONDS, LocalCluster, send_request, wait_until
+from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, send_request, wait_until
 
 BASE_PORT = 6100
 SYSLOG_PORT = 6099
@@ -27,6 +29,7 @@ CLIENTS_DIRECTORY = Path(__file__).resolve().parent
 RSYSLOG_DIRECTORY = CLIENTS_DIRECTORY.parents[1] / "build/clients/rsyslog/usr"
 NGINX = CLIENTS_DIRECTORY.parents[1] / "build/clients/nginx/usr/sbin/nginx"
 NGINX_SETTINGS_PATH = CLIENTS_DIRECTORY.parents[1] / "docs/shippers/nginx.conf"
+RSYSLOG_PROGRAM = CLIENTS_DIRECTORY.parents[1] / "docs/shippers/rsyslog_insert.py"
 
 # These resend the same bytes, so the batch key makes a retry harmless.
 EXACTLY_ONCE_CLIENTS = ["otlp_json", "otlp_protobuf", "elasticsearch"]
@@ -55,19 +58,23 @@ def is_port_open(port):
 
 
 @contextmanager
-def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None):
+def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None, uses_omprog=False):
     library_directory = next(RSYSLOG_DIRECTORY.glob("lib/*/rsyslog")).parent
     environment = {"LD_LIBRARY_PATH": library_directory, "SYSLOG_PORT": str(SYSLOG_PORT), "WINTRAIL_PORT": str(port),
                    "WORK_DIRECTORY": work_directory, "BULK_MODE": bulk_mode, "TOKEN": RSYSLOG_TOKEN,
-                   "USE_HTTPS": "on" if ca_file else "off", "CA_FILE": ca_file or "/dev/null"}
-    command = [RSYSLOG_DIRECTORY / "sbin/rsyslogd", "-n", "-f", CLIENTS_DIRECTORY / "rsyslog.conf", "-i",
+                   "USE_HTTPS": "on" if ca_file else "off", "CA_FILE": ca_file or "/dev/null",
+                   "OUTPUT_FILE": work_directory / "insert.log",
+                   "INSERT_COMMAND": f"{sys.executable} {RSYSLOG_PROGRAM} {WINTRAIL} insert --url 127.0.0.1:{port}"}
+    configuration = "rsyslog_omprog.conf" if uses_omprog else "rsyslog.conf"
+    command = [RSYSLOG_DIRECTORY / "sbin/rsyslogd", "-n", "-f", CLIENTS_DIRECTORY / configuration, "-i",
                work_directory / "rsyslog.pid", "-M", library_directory / "rsyslog"]
-    with subprocess.Popen(command, env=environment) as process:
+    with subprocess.Popen(command, env=environment, start_new_session=True) as process:
         try:
             wait_until(lambda: is_port_open(SYSLOG_PORT), "rsyslog listens")
             yield process
         finally:
-            process.kill()
+            if process.returncode is None:
+                os.killpg(process.pid, signal.SIGKILL)
 
 
 def send_syslog_lines(service, line_count=LINE_COUNT, interval_seconds=0.002, padding=""):
@@ -147,8 +154,10 @@ def test_no_line_is_lost_when_the_gateway_dies(cluster, client, tmp_path):
     assert max(counts.values()) <= 2
 
 
-@known_bug("rsyslog resends a batch line by line after a lost response, which stores the lines twice")
-def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path):
+@pytest.mark.parametrize("uses_omprog", [True, pytest.param(False, marks=known_bug(
+    "omelasticsearch resends a batch line by line after a lost response, which stores the lines twice"))])
+def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path, uses_omprog):
+    opening, regrouped, closing = (f"{name}-{uses_omprog}" for name in ("opening", "regrouped", "closing"))
     response_counter = itertools.count(1)
 
     # The lines that arrive during the first request form a batch of several.
@@ -160,19 +169,20 @@ def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path):
 
     drop_counter = itertools.count(1)
     with (run_proxy(cluster.get_process("node-0")["url"], drop_second_response) as proxy,
-          run_rsyslog(proxy.server_port, tmp_path)):
-        send_syslog_lines("opening", 1)
-        wait_until_all_stored(cluster, "opening", 1)
-        send_syslog_lines("regrouped", 5)
-        wait_until_all_stored(cluster, "regrouped", 5)
-        send_syslog_lines("closing", 1)
-        wait_until_all_stored(cluster, "closing", 1)
+          run_rsyslog(proxy.server_port, tmp_path, uses_omprog=uses_omprog)):
+        send_syslog_lines(opening, 1)
+        wait_until_all_stored(cluster, opening, 1)
+        send_syslog_lines(regrouped, 5)
+        wait_until_all_stored(cluster, regrouped, 5)
+        send_syslog_lines(closing, 1)
+        wait_until_all_stored(cluster, closing, 1)
     with expect_known_bug():
-        assert count_stored_lines(cluster, "regrouped") == Counter(range(5))
+        assert count_stored_lines(cluster, regrouped) == Counter(range(5))
 
 
-@known_bug("winston-loki resends a batch together with newer lines, which stores it twice after a lost response")
-def test_winston_loki_stores_lines_once_after_a_lost_response(cluster):
+@pytest.mark.parametrize("client", ["winston_pipe", pytest.param("winston_json", marks=known_bug(
+    "winston-loki resends a batch together with newer lines, which stores it twice after a lost response"))])
+def test_winston_stores_lines_once_after_a_lost_response(cluster, client):
     response_counter = itertools.count(1)
 
     def drop_first_response(status):
@@ -181,8 +191,11 @@ def test_winston_loki_stores_lines_once_after_a_lost_response(cluster):
 
     with run_proxy(cluster.get_process("node-0")["url"], drop_first_response) as proxy:
         url = f"http://127.0.0.1:{proxy.server_port}"
-        assert start_shipper("winston_json", url, "merged", LINE_COUNT).wait(60) == 0
-    counts = count_stored_lines(cluster, "merged")
+        with start_shipper(client, url, f"merged-{client}", LINE_COUNT, stdout=subprocess.PIPE) as shipper:
+            if client == "winston_pipe":
+                assert cluster.start_command("insert", "--url", url, stdin=shipper.stdout).wait(60) == 0
+            assert shipper.wait(60) == 0
+    counts = count_stored_lines(cluster, f"merged-{client}")
     assert sorted(counts) == list(range(LINE_COUNT))
     with expect_known_bug():
         assert counts == Counter(range(LINE_COUNT))
@@ -204,9 +217,9 @@ def get_node_port(cluster):
     return cluster.get_process("node-0")["url"].rpartition(":")[2]
 
 
-def count_refused_bulk_requests(cluster):
+def count_refused_bulk_requests(cluster, route="_bulk"):
     samples = cluster.send_request("GET", "/metrics").parse_metrics()
-    return sum(value for series, value in samples.items() if "_bulk" in series and 'status="503"' in series)
+    return sum(value for series, value in samples.items() if route in series and 'status="503"' in series)
 
 
 def is_line_queued(work_directory, index):
@@ -225,19 +238,22 @@ def test_rsyslog_loses_nothing_while_inserts_are_refused(cluster, tmp_path):
     assert count_stored_lines(cluster, "refused") == Counter(range(line_count))
 
 
-def test_rsyslog_loses_nothing_if_it_restarts_while_inserts_are_refused(cluster, tmp_path):
-    with refuse_inserts(cluster), run_rsyslog(get_node_port(cluster), tmp_path) as process:
-        old_count = count_refused_bulk_requests(cluster)
-        send_syslog_lines("restarted")
-        wait_until(lambda: count_refused_bulk_requests(cluster) > old_count, "a batch is being retried")
+@pytest.mark.parametrize("uses_omprog", [False, True])
+def test_rsyslog_loses_nothing_if_it_restarts_while_inserts_are_refused(cluster, tmp_path, uses_omprog):
+    service = f"restarted-{uses_omprog}"
+    with refuse_inserts(cluster), run_rsyslog(get_node_port(cluster), tmp_path, uses_omprog=uses_omprog) as process:
+        route = "insert" if uses_omprog else "_bulk"
+        old_count = count_refused_bulk_requests(cluster, route)
+        send_syslog_lines(service)
+        wait_until(lambda: count_refused_bulk_requests(cluster, route) > old_count, "a batch is being retried")
         wait_until(lambda: is_line_queued(tmp_path, LINE_COUNT - 1), "rsyslog has read every line")
-        process.terminate()
+        os.killpg(process.pid, signal.SIGTERM)
         # A service manager then kills it, as run_rsyslog does.
         with suppress(subprocess.TimeoutExpired):
             process.wait(5)
-    with run_rsyslog(get_node_port(cluster), tmp_path):
-        wait_until_all_stored(cluster, "restarted")
-    assert count_stored_lines(cluster, "restarted") == Counter(range(LINE_COUNT))
+    with run_rsyslog(get_node_port(cluster), tmp_path, uses_omprog=uses_omprog):
+        wait_until_all_stored(cluster, service)
+    assert count_stored_lines(cluster, service) == Counter(range(LINE_COUNT))
 
 
 @pytest.mark.parametrize("is_refused", [False, True])
@@ -279,17 +295,19 @@ def test_rsyslog_divides_a_backlog_of_wide_lines(cluster, tmp_path):
                    "every line is stored")
 
 
-@known_bug("rsyslog ignores the status into which an HTTP proxy turns a closed connection")
-def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path):
+@pytest.mark.parametrize("uses_omprog", [True, pytest.param(False, marks=known_bug(
+    "omelasticsearch ignores the status into which an HTTP proxy turns a closed connection"))])
+def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path, uses_omprog):
+    behind, marker = f"behind-{uses_omprog}", f"marker-{uses_omprog}"
     with (run_proxy(cluster.get_process("node-0")["url"], lambda status: None) as proxy,
-          run_rsyslog(proxy.server_port, tmp_path)):
+          run_rsyslog(proxy.server_port, tmp_path, uses_omprog=uses_omprog)):
         proxy.refusal_count = 1
-        send_syslog_lines("behind", 1)
+        send_syslog_lines(behind, 1)
         wait_until(lambda: proxy.refusal_count == 0, "the proxy has answered 502")
-        send_syslog_lines("marker", 1)
-        wait_until_all_stored(cluster, "marker", 1)
+        send_syslog_lines(marker, 1)
+        wait_until_all_stored(cluster, marker, 1)
     with expect_known_bug():
-        assert count_stored_lines(cluster, "behind") == Counter([0])
+        assert count_stored_lines(cluster, behind) == Counter([0])
 
 
 @contextmanager
