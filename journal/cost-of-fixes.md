@@ -25,4 +25,13 @@ The same comparison of `1eb9553` with `d016c93`, on another VM of that kind:
 
 Only the id lookup is slower in every run, by about a quarter. It now also looks for the id after escapes.
 
+And of `3982851` with `59a5b65`, which shows no further cost:
+
+| | `3982851` | `59a5b65` |
+|---|---|---|
+| Lines per server CPU-second | 182,382; 215,796; 198,256 | 211,387; 224,316; 186,197 |
+| Acknowledgement p99, ms | 1,331; 1,040; 1,077 | 1,026; 1,014; 1,083 |
+| Newest-N p99, ms | 66; 26; 43 | 25; 26; 36 |
+| Id lookup median, ms | 8.7; 7.0; 9.5 | 7.5; 7.8; 12.7 |
+
 **Not measured:** several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bug-*.md` names its own cost.
