@@ -164,7 +164,7 @@ That fuzzer now skips files with a window over 128 MiB, which the client used to
 | `LabelsThatRepeatOneValueAreCharged` | `01a0c77` lowered the memory limit. | A second test has the default limit and the old input. ThreadSanitizer skips it. |
 | `CoreGateTest` | No successor showed the share of queries on a busy machine. | `QueriesKeepTheirShareOfAMachineThatInsertsSaturate` computes it from the running items and their weights, and `BackgroundWorkHasALowerPriority` reads a query thread's nice value. |
 
-## From `3982851` to `59a5b65`
+## From `3982851` to `dff08e0`
 
 An independent reader (a model) read every removed or changed line of `tests`, `tools` and `scripts`, including the restorations above. No seed, duration or rate changed, nor did
 the simulator's checker.
@@ -182,3 +182,4 @@ the simulator's checker.
 | Load simulator | New work classes for handshakes and gateways | They follow the product, at the same costs and limits. |
 | Simulator's operator | For a move, it consents to data loss only after the refusal that names empty logs. | Stricter |
 | Expected failures that became ordinary tests, shippers, and the tail of a large block | | As strict, or stricter |
+| rsyslog and winston | Four tests also run the documented setups, and a stop signals the process group. | As strict: the old cases remain. No test runs `omprog` with a killed node, a burst or an unloaded token. |
