@@ -20,6 +20,9 @@ long. Batches that an earlier release has routed, written or merged lack the bou
 **Lost alias rows.** `--allow-data-loss` on the alias's shard hid intact lines of other shards. The horizon now also reaches the insert time of a lost
 part with alias rows, and the time of a restore that may lack entries (`tests/cluster/test_lost_alias_rows.py`).
 Another tester (a model) showed the same after a plain give-up (`GiveUp.MayHaveLostAliasRows`). So after any give-up, a service query for earlier times asks every shard.
+A tester (a model) of recovery showed the cost: such a query gets 503 while any shard is down, even after the machine has returned and nothing was lost.
+That is accepted as the cost of not missing a line, and no fix has been attempted yet. `GiveUp.LeavesNoAliasHorizonOnceTheNodeHasReturnedWithoutLostEntries`,
+which checks the horizon, is expected to fail.
 
 **Still open.** An unacknowledged batch can store a line without its alias row, until its retry. Storing alias rows first would need a second batch key
 and a second commit before each acknowledgement; it has not been tried. `LineOfAPartlyStoredBatchIsFound` is expected to fail.

@@ -4,6 +4,7 @@
 #include "replica/log_messages.h"
 #include "shard_state/expired_aliases.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -64,6 +65,25 @@ TEST_F(GiveUp, MayHaveLostAliasRows) {
   const auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
       kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
   EXPECT_GE(find_lost_alias_horizon(checkpoint->state), loss_time_ns);
+}
+
+// A service selector whose range starts before the horizon needs every shard.
+TEST_F(GiveUp, LeavesNoAliasHorizonOnceTheNodeHasReturnedWithoutLostEntries) {
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  for (const NodeId node : cluster->get_nodes()) cluster->cut_power(node);
+  cluster->roll_back_store(cluster->get_store().get_image());
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  cluster->start_node(kNodeA);
+  cluster->run_for(60s);
+  expect_convergence();
+  const auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
+      kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
+  ASSERT_TRUE(checkpoint);
+  const bool has_horizon = find_lost_alias_horizon(checkpoint->state).has_value();
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_horizon), "has_horizon");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The store and one disk are lost while the log names a replica that has never been current.
+// One disk is lost, with or without the store, while the log names a replica that has never been current.
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
@@ -59,6 +59,25 @@ TEST_F(UnstartedReplica, RestoreIsRefusedIfTheReplicaRanAndItsDiskWasRolledBack)
   cluster->replace_disk(kNodeD, old_disk);
   lose_store_and_disk();
   expect_refusal();
+}
+
+TEST_F(UnstartedReplica, ShardRecoversFromTheLossOfOneDisk) {
+  cluster->replace_disk(kNodeA);
+  heal_faults();
+  cluster->run_for(60s);
+  insert_pieces(kNodeB, 1);
+  expect_convergence();
+}
+
+TEST_F(UnstartedReplica, ShardRecoversFromTheLossOfOneDiskAndARestartOfTheStore) {
+  cluster->replace_disk(kNodeA);
+  // The current image loses no write, so this only starts a new incarnation of the store.
+  cluster->roll_back_store(cluster->get_store().get_image());
+  heal_faults();
+  cluster->run_for(60s);
+  const bool is_acknowledged = static_cast<bool>(try_insert(kNodeB, cluster->make_piece()));
+  if (!is_acknowledged) expect_refusal();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_acknowledged), "is_acknowledged");
 }
 
 }  // namespace
