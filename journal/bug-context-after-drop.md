@@ -11,3 +11,6 @@
 **Failed attempt.** The first fix looked only at the kind of stage, and so refused a `label_format` that only added a label.
 
 **Test.** `test_context_is_refused_if_a_stage_makes_a_match_equal_to_another_line` in `tests/cluster/test_exports.py`.
+
+A later tester (a model) got the wrong context after `drop a_o`, the folded spelling of `año`. A match that has lost a label which no stage names is now refused too
+(`test_context_is_refused_if_a_stage_drops_a_label_by_its_folded_name`).

@@ -6,15 +6,25 @@ lines, and their retry would not be recognised.
 """
 
 import os
+import select
 import signal
 import subprocess
 import sys
+import threading
 import time
 import uuid
 
 
+def exit_with_rsyslog() -> None:
+    """The next rsyslog resends the batch under another key, so no attempt may outlive this one."""
+    poller = select.poll()
+    poller.register(sys.stdin, select.POLLHUP)
+    poller.poll()
+    os._exit(0)
+
+
 def insert_batch(command: list[str], body: bytes) -> None:
-    command = [*command, "--idempotency-key", uuid.uuid4().hex]
+    command = ["setpriv", "--pdeathsig", "KILL", *command, "--idempotency-key", uuid.uuid4().hex]
     # Unlike a pipe, a file is cut alike in every run. This one needs no disk space.
     with open(os.memfd_create("batch"), "wb") as batch:
         batch.write(body)
@@ -29,6 +39,7 @@ def insert_batch(command: list[str], body: bytes) -> None:
 def main() -> None:
     # A service manager also signals this program, which must outlive rsyslog's last transaction.
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    threading.Thread(target=exit_with_rsyslog, daemon=True).start()
     lines: list[bytes] = []
     print("OK", flush=True)
     for line in sys.stdin.buffer:

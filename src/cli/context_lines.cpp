@@ -177,7 +177,8 @@ void check_unambiguous(const GroupMatches& located, std::span<const std::string>
   const LinesByMessage other_lines = list_other_lines(located, group);
   for (const auto& [index, text] : located) {
     const ParsedResultLine match = parse_result_line(text);
-    const int label_count = std::max(change.count_unchanged_labels(match, parse_result_line(group[index])), 0);
+    // At -1 a stage has changed a label under another spelling, so that no other line can be ruled out.
+    const int label_count = change.count_unchanged_labels(match, parse_result_line(group[index]));
     for (auto [other, end] = other_lines.equal_range(match.message); other != end; ++other) {
       const auto& [other_index, line] = other->second;
       if (group[other_index] == group[index] || change.count_unchanged_labels(match, line) < label_count) continue;

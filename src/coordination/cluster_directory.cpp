@@ -48,6 +48,17 @@ Transaction make_map_swap(std::optional<std::string> expected_version_value, con
           .reads = {{kVersionKey}}};
 }
 
+// Also true if `known` is the same map as an earlier release saves and sends it, without the fields that it lacks.
+bool supersedes_map(const ClusterMap& map, const ClusterMap& known) {
+  if (is_successor(map, known)) return true;
+  if (map.version != known.version || map == known) return false;
+  ClusterMap reduced = map;
+  reduced.first_position = {};
+  reduced.restore_time_ns.reset();
+  reduced.bootstrap_id = 0;
+  return reduced == known;
+}
+
 }  // namespace
 
 void save_cluster_map(FileSystem& file_system, const std::string& data_directory, const ClusterMap& map) {
@@ -112,7 +123,7 @@ bool ClusterDirectory::has_map_lease(TimePoint confirmation_time) const {
 }
 
 void ClusterDirectory::adopt_map(ClusterMap map) {
-  if (map.cluster_id != cluster_id_ || (map_ && !is_successor(map, *map_))) return;
+  if (map.cluster_id != cluster_id_ || (map_ && !supersedes_map(map, *map_))) return;
   if (map.retention && (!map_ || map_->retention != map.retention)) {
     spdlog::info("the cluster's retention is {}", format_duration(*map.retention));
   }
@@ -216,7 +227,7 @@ Task<Status> ClusterDirectory::refresh_map() {
   if (!stored) co_return stored.get_error();
   if (stored->map) adopt_map(*stored->map);
   is_store_behind_ =
-      known_map && (!stored->map || (!is_successor(*stored->map, *known_map) && *known_map != *stored->map));
+      known_map && (!stored->map || (!supersedes_map(*stored->map, *known_map) && *known_map != *stored->map));
   // A binary that knows other fields computes another checksum for the same map.
   if (map_ && stored->map == *map_ && stored->version_value) version_value_ = *stored->version_value;
   has_read_store_ = true;

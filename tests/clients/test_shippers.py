@@ -487,3 +487,13 @@ def test_winston_loki_divides_an_oversized_backlog(tmp_path):
     line_counts = ship_oversized_backlog("winston_json", tmp_path)
     with expect_known_bug():
         assert line_counts == Counter(range(LINE_COUNT))
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["rsyslog ends", "program ends"])
+def test_no_insert_outlives_rsyslog_or_its_program(is_killed):
+    command = [sys.executable, RSYSLOG_PROGRAM, "sh", "-c", "echo started >&2; sleep 60 2>&-; echo outlived >&2"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as program:
+        program.stdin.write(b"BEGIN TRANSACTION\nline\nCOMMIT TRANSACTION\n")
+        assert program.stderr.readline() == b"started\n"
+        (program.kill if is_killed else program.stdin.close)()
+        assert program.stderr.read() == b""

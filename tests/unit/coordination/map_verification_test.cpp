@@ -87,6 +87,17 @@ TEST_F(MapVerification, ForkThatLacksANodeIsNeitherAdoptedNorEdited) {
   EXPECT_EQ(*directory.get_map(), live_map);
 }
 
+TEST_F(MapVerification, MapThatAnEarlierReleaseSavedIsCompleted) {
+  ClusterMap complete_map = live_map;
+  complete_map.first_position = Position(5);
+  complete_map.restore_time_ns = 6;
+  complete_map.bootstrap_id = 7;
+  replace_stored_map(complete_map);
+  ASSERT_TRUE(runtime.run_task(directory.refresh_map()));
+  EXPECT_FALSE(directory.is_store_behind());
+  EXPECT_EQ(*directory.get_map(), complete_map);
+}
+
 TEST_F(MapVerification, RestoreKeepsCompletedMoveAndSupersedesFork) {
   replace_stored_map(make_fork());
   ASSERT_TRUE(runtime.run_task(directory.restore_map()));
