@@ -87,6 +87,16 @@ def test_word_is_found_after_an_escape_in_a_logfmt_value(cluster):
         assert actual == values
 
 
+@known_bug("only a complete JSON string is decoded")
+def test_word_is_found_in_a_truncated_string(cluster):
+    values = ['{"event":"denied","detail":"users:\\nalice\\nbo']
+    insert_values(cluster, "truncated", values)
+    assert find_values(cluster, "truncated", "denied") == values
+    actual = find_values(cluster, "truncated", "alice")
+    with expect_known_bug():
+        assert actual == values
+
+
 def test_deletion_finds_an_id_after_a_colour_code(cluster):
     insert_values(cluster, "deleted", [f"\x1b[36m{TRACE_ID}"])
     cluster.run_command("admin", "delete", '{service="deleted"}', "--word", TRACE_ID, "--yes")

@@ -93,7 +93,8 @@ class InsertLoad {
     std::priority_queue<DueSender, std::vector<DueSender>, std::greater<>> queue;
     for (Sender& sender : senders_) {
       const int64_t interval_ns = get_interval_ns(sender, sender.plan.batch_line_count, start_ns);
-      queue.emplace(start_ns + random_.draw_below(interval_ns), &sender);
+      // The phase decides whether a last batch fits into the run, so equal flags must give equal phases.
+      queue.emplace(start_ns + Random(0, sender.plan.home_gateway).draw_below(interval_ns), &sender);
     }
     int64_t last_yield_ns = 0;
     while (!queue.empty() && queue.top().first < end_ns && co_await wait_until_due(context_, queue.top().first)) {
