@@ -9,3 +9,5 @@ Found by an independent tester (a model) of the clients. A filter on the documen
 **Cost.** Stored lines do not change. A filter on such an action's id needs the new name.
 
 **Test.** `test_document_keeps_its_own_id_beside_that_of_its_action`.
+
+**Still open.** OTLP values with one name hide each other in the same way. No fix has been tried for them.
