@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the clients. A filter on the documen
 
 **Test.** `test_document_keeps_its_own_id_beside_that_of_its_action`.
 
-**Still open.** OTLP values with one name hide each other in the same way. No fix has been tried for them.
+OTLP values with one name [hid each other in the same way](bug-otlp-values-hide-each-other.md).

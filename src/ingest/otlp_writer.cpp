@@ -131,10 +131,22 @@ void OtlpWriter::add_record(const OtlpRecord& record) {
   if (sink.writes_version_1()) {
     list.prepend_fields(context_.shared_fields);
     list.rename_reserved_fields();
+    rename_hidden_fields(list.fields, list.arena);
     row.fields = list.fields;
     return sink.add_row(row, timestamp_ns);
   }
-  if (!std::exchange(has_stream_, true)) sink.start_stream(service_, context_.shared_fields.fields);
+  if (!std::exchange(has_stream_, true)) {
+    sink.start_stream(service_, context_.shared_fields.fields);
+    shared_paths_ = {};
+    shared_paths_.add_paths(context_.shared_fields.fields);
+  }
+  PathFilter paths = shared_paths_;
+  paths.add_paths(list.fields);
+  if (paths.may_have_repeated_path()) {
+    join_fields();
+    row.fields = all_fields_;
+    if (rename_hidden_fields(all_fields_, list.arena)) return sink.add_row(row, timestamp_ns);
+  }
   row.fields = list.fields;
   sink.add_stream_row(row, timestamp_ns);
 }
@@ -151,10 +163,14 @@ std::string_view OtlpWriter::convert_severity(const OtlpRecord& record) {
   return level;
 }
 
-// For a record without a valid severity number.
-std::string_view OtlpWriter::detect_level(const OtlpRecord& record) {
+void OtlpWriter::join_fields() {
   all_fields_ = context_.shared_fields.fields;
   all_fields_.insert(all_fields_.end(), context_.row_fields.fields.begin(), context_.row_fields.fields.end());
+}
+
+// For a record without a valid severity number.
+std::string_view OtlpWriter::detect_level(const OtlpRecord& record) {
+  join_fields();
   std::string_view text = record.severity_text;
   if (text.empty() || text.size() > kMaxLevelBytes) text = detect_label_level(all_fields_);
   if (text.empty()) text = detect_line_level(record.body.text);

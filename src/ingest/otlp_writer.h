@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ingest/decoders.h"
+#include "ingest/repeated_paths.h"
 
 namespace wintrail {
 
@@ -76,6 +77,8 @@ class OtlpWriter {
  private:
   void add_map(FieldList& list, std::string_view path, std::string_view json_text);
   std::string_view convert_severity(const OtlpRecord& record);
+  // Sets all_fields_ to the shared fields, followed by those of the record.
+  void join_fields();
   std::string_view detect_level(const OtlpRecord& record);
   void mark_stream_labels();
   std::optional<int64_t> convert_times(const OtlpRecord& record);
@@ -84,8 +87,9 @@ class OtlpWriter {
   DecodeContext& context_;
   std::string_view service_;
   size_t resource_field_count_ = 0;
-  // Whether the sink has the shared fields of the current scope.
+  // Whether the sink and shared_paths_ have the shared fields of the current scope.
   bool has_stream_ = false;
+  PathFilter shared_paths_;
   std::vector<Field> all_fields_;
 };
 

@@ -72,6 +72,26 @@ def test_document_keeps_its_own_id_beside_that_of_its_action(cluster):
     assert list_values(cluster, "own-id", "_id_raw") == ["action", None, "action"]
 
 
+def test_filters_see_each_otlp_value_of_one_name(cluster):
+    def make_attributes(value):
+        return {"attributes": [{"key": "host.name", "value": {"stringValue": value}}]}
+
+    scope_logs = {"scope": make_attributes("scope"), "logRecords": [make_attributes("record")]}
+    body = json.dumps({"resourceLogs": [{"resource": make_attributes("resource"), "scopeLogs": [scope_logs]}]})
+    cluster.send_request("POST", "/v1/logs", body, {"Content-Type": "application/json"}, service="shadowed")
+    for name, value in (("host.name", "record"), ("host.name_raw", "scope"), ("host.name_raw_2", "resource")):
+        output = cluster.run_command("query", f'{{service="shadowed"}} | {name}="{value}"').stdout
+        assert [json.loads(line)[name] for line in output.splitlines()] == [value]
+
+
+def test_otlp_attribute_named_level_is_returned_beside_the_severity_text(cluster):
+    record = {"severityText": "INFO", "attributes": [{"key": "level", "value": {"stringValue": "gold"}}]}
+    body = json.dumps({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]})
+    cluster.send_request("POST", "/v1/logs", body, {"Content-Type": "application/json"}, service="two-levels")
+    [line] = cluster.export_lines("two-levels")
+    assert (line["level"], line["level_raw"], line.get("level_raw_raw")) == ("info", "INFO", "gold")
+
+
 def test_document_keeps_its_line_breaks(cluster):
     for body in ('{\r\n "message": "a\r\nb \\"c\\"\n"\n}\n', "a\r\nb\n"):
         cluster.send_request("POST", "/breaks/_doc", body)

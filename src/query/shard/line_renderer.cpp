@@ -62,6 +62,9 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   absl::InlinedVector<Field, 32> fields;
   std::forward_list<std::string> texts;
   const bool returns_alias_fields = line.get_rules() != logql::RuleSet::kFirstVersion2;
+  // An OTLP record may have an attribute `level` beside the level_raw of its severity text.
+  const bool has_raw_level =
+      line.has_stream_labels() && std::ranges::count(line.get_labels(), "level_raw", &Label::name) > 0;
   for (const Label& label : line.get_labels()) {
     const bool is_stored = label.origin != Origin::kStage;
     Field field = is_stored ? *label.field : Field{label.name, label.value};
@@ -84,8 +87,9 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     const std::string_view name = field.path.substr(0, field.path.find(kPathSeparator));
     const bool is_built_in = get_label_source(name) != LabelSource::kField && resolve_label_alias(name) == name;
     if (is_built_in || is_provenance_key(name)) {
+      const std::string_view raw_suffix = has_raw_level && name == kLevelLabel ? "_raw_raw" : "_raw";
       field.path = texts.emplace_front(
-          std::string(field.path).insert(name.size(), is_built_in && is_stored ? "_raw" : kConflictSuffix));
+          std::string(field.path).insert(name.size(), is_built_in && is_stored ? raw_suffix : kConflictSuffix));
     }
     if (field.type == FieldType::kJson && std::ranges::any_of(field.value, is_control_character)) {
       // This is white space, which the gateway would take for a deferred escape.

@@ -133,6 +133,35 @@ TEST(OtlpDecoder, MakesStreamLabelsOfSomeResourceAttributes) {
               ElementsAre("arrival|unknown_service|warn||os='o'|k8s.pod.name='p'|cloud.region='r'|level_raw='WARN'"));
 }
 
+TEST(OtlpDecoder, RenamesValuesThatALaterOneWouldHide) {
+  const auto encode_attribute = [](int number, const std::string& name, const std::string& value) {
+    return encode_pair(number, name, encode_bytes(1, value));
+  };
+  const std::string records = encode_bytes(2, encode_attribute(6, "a", "3") + encode_attribute(6, "message", "2")) +
+                              encode_bytes(2, encode_attribute(6, "trace_id", "own") + encode_bytes(9, "\xab")) +
+                              encode_bytes(2, encode_attribute(6, "a", "1")) + encode_bytes(2, "");
+  const std::string resource =
+      encode_attribute(1, "a", "1") + encode_attribute(1, "a_raw", "taken") + encode_attribute(1, "message", "1");
+  const std::string body =
+      encode_bytes(1, encode_bytes(1, resource) + encode_bytes(2, records) +
+                          encode_bytes(2, encode_bytes(1, encode_attribute(3, "a", "2")) + encode_bytes(2, "")));
+  const std::string prefix = "arrival|unknown_service|||#service_name='unknown_service'|";
+  EXPECT_THAT(decode_rows(body, BodyFormat::kOtlpProtobuf),
+              ElementsAre(prefix + "a_raw_2='1'|a_raw='taken'|message_raw_2='1'|a='3'|message='2'",
+                          prefix + "a='1'|a_raw='taken'|message='1'|trace_id_raw='own'|trace_id='ab'",
+                          prefix + "a='1'|a_raw='taken'|message='1'|a='1'", prefix + "a='1'|a_raw='taken'|message='1'",
+                          prefix + "a_raw_2='1'|a_raw='taken'|message='1'|a='2'"));
+  const DecodedBatch former = decode_request({.format = BodyFormat::kOtlpProtobuf, .body = body, .format_version = 1});
+  EXPECT_THAT(format_rows(former).at(0), HasSubstr("|a_raw_2='1'|"));
+}
+
+TEST(OtlpDecoder, RenamesManyValuesOfOneNameInLinearTime) {
+  std::string record;
+  for (int index = 0; index <= 100'000; ++index) record += encode_pair(6, "a", encode_varint(3, index));
+  EXPECT_THAT(decode_rows(encode_bytes(1, encode_bytes(2, encode_bytes(2, record))), BodyFormat::kOtlpProtobuf),
+              ElementsAre(HasSubstr("|a_raw_100000=0|a_raw_99999=1|")));
+}
+
 TEST(OtlpDecoder, DetectsTheLevelWithoutASeverityNumber) {
   const std::string body = R"({"resourceLogs":[{"scopeLogs":[{"logRecords":[{"severityText":"SEVERE"},
     {"body":{"stringValue":"ERROR: a"},"attributes":[{"key":"loss","value":{"doubleValue":NaN}}]},
