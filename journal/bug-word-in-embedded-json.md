@@ -18,10 +18,15 @@ bare token such as `[REDACTED]` then hid a whole object, so a well-formed `"key"
 
 A deletion of `smith` also removed `Account="CORP\nsmith"`. A logfmt value is now decoded only if it has JSON text or a `\u` escape.
 
-## Still open
+## Other logfmt values
 
-`--word bob` misses `msg="a\nbob"`, as in `1eb9553`. No fix is possible, since the same bytes are an account name, and a deletion must not guess.
-`|= "bob"` finds the line. `test_word_is_found_after_an_escape_in_a_logfmt_value` is expected to fail.
+`--word bob` still missed `msg="a\nbob"`. The same bytes can be an account name, so no rule is right for both, but the two errors differ: a search that
+shows one line too many is harmless, and a deletion of one is not. The clients' expression now also accepts a `\n`, `\r` or `\t` in a quoted value
+before the word, which is how the `logfmt` stage reads it. `admin delete` leaves that alternative out, counts the lines that it would add, and
+names `--logfmt-escapes`, which deletes them. Decoding such values in `any_field` would have widened every deletion through the API.
+
+The planner knows the expression, and makes three more index lookups. A deletion with `--word` makes a second dry run.
+`test_word_after_a_logfmt_escape_is_found_but_deleted_only_on_request` shows it.
 
 ## Cost
 
@@ -29,4 +34,4 @@ An `any_field` expression scans a candidate value with a backslash up to two mor
 
 ## Test
 
-The cases `embedded`, `prefixed`, `bracketed`, `account` and `bare-token` in `tests/cluster/test_word_search.py`.
+The cases `embedded`, `prefixed`, `bracketed`, `account-name` and `bare-token` in `tests/cluster/test_word_search.py`.

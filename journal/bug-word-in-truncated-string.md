@@ -1,7 +1,13 @@
-# `--word` misses a word in a truncated JSON string
+# `--word` missed a word in a truncated JSON string
 
-Found by an independent tester (a model) of the word search. **It is open, and no fix has been tried yet.** A deletion leaves such a line too.
+**Found by** an independent tester (a model) of the word search. A deletion left such a line too.
 
-**Cause.** `decode_embedded_text` needs a string's closing quote. It could also accept the end of the text.
+**Cause.** `decode_embedded_text` needed a string's closing quote, and an array's closing bracket.
 
-**Test.** `test_word_is_found_in_a_truncated_string` is expected to fail.
+**Fix.** It also accepts the end of the text. Any closing quote would then pass for an opening one, as in `msg="expected [" user=CORP\nsmith`, and a
+deletion of `smith` would remove that line. So a truncated string must follow a key that begins like a name, or lie in an array of strings that
+begins the text, follows a key, or begins with a word. It must have no line feed, and no `key=` after an ellipsis.
+
+**Cost.** One more search in each decoded text.
+
+**Test.** The cases `truncated` and `truncated-id` in `tests/cluster/test_word_search.py`.

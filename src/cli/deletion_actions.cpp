@@ -20,9 +20,9 @@ std::string get_text(const json::value& object, std::string_view key) {
   return object.at(key).is_null() ? "-" : std::string(object.at(key).as_string());
 }
 
-std::string format_line_count(const json::value& object) {
-  return format_count(object.at("lines").to_number<uint64_t>());
-}
+uint64_t get_line_count(const json::value& object) { return object.at("lines").to_number<uint64_t>(); }
+
+std::string format_line_count(const json::value& object) { return format_count(get_line_count(object)); }
 
 // The filter travels in the body, because proxies log URLs.
 json::value post_deletion(EventLoop& loop, ApiClient& client, const NameValuePairs& form) {
@@ -30,6 +30,19 @@ json::value post_deletion(EventLoop& loop, ApiClient& client, const NameValuePai
   request.headers.emplace_back("content-type", "application/x-www-form-urlencoded");
   request.body = format_query_string(form);
   return json::parse(loop.run_task(client.send_request(std::move(request), kDeletePolicy)));
+}
+
+// `form` starts with the filter of a deletion of `line_count` lines. `query_filter` is what `query --word` sends.
+void report_ambiguous_lines(EventLoop& loop, ApiClient& client, NameValuePairs form, const std::string& query_filter,
+                            uint64_t line_count) {
+  if (std::exchange(form[0].second, query_filter) == query_filter) return;
+  form.emplace_back("dry_run", "true");
+  const uint64_t query_line_count = get_line_count(post_deletion(loop, client, form));
+  if (query_line_count <= line_count) return;
+  print_diagnostic(fmt::format(
+      R"(warning: {} more lines stay, in which --word follows \n, \r or \t in a quoted logfmt value. That may be a )"
+      R"(literal backslash, as in Account="CORP\nsmith". `wintrail query` shows them, and --logfmt-escapes deletes them.)",
+      format_count(query_line_count - line_count)));
 }
 
 Task<std::string> read_deletions(ApiClient& client, RetryPolicy policy) {
@@ -55,7 +68,9 @@ Task<Ok> wait_for_completion(EventLoop& loop, ApiClient& client, std::string id)
 ExitCode run_delete(const ConnectionOptions& connection, const DeleteCommandOptions& options) {
   EventLoop loop;
   ApiClient client(loop, connection);
-  NameValuePairs form = {{"query", add_word_filters(options.logql, options.words)}};
+  const WordScope word_scope =
+      options.includes_logfmt_escapes ? WordScope::kAnyField : WordScope::kAnyFieldWithoutLogfmtEscapes;
+  NameValuePairs form = {{"query", add_word_filters(options.logql, options.words, word_scope)}};
   std::string time_range;
   const auto add_time = [&](const std::string& name, std::string_view preposition,
                             const std::optional<std::string>& text) {
@@ -70,11 +85,12 @@ ExitCode run_delete(const ConnectionOptions& connection, const DeleteCommandOpti
   const json::value preview = post_deletion(loop, client, form);
   write_output(
       fmt::format("{} lines{} match.\n", format_line_count(preview), time_range.empty() ? " of any time" : time_range));
-  if (options.is_dry_run) return ExitCode::kSuccess;
-  if (!options.is_confirmed) require_confirmation("Delete them, irreversibly?");
   form.pop_back();
   // Limits every attempt to the lines that were counted. Earlier releases neither return nor accept it.
   if (preview.as_object().contains("scope")) form.emplace_back("scope", get_text(preview, "scope"));
+  report_ambiguous_lines(loop, client, form, add_word_filters(options.logql, options.words), get_line_count(preview));
+  if (options.is_dry_run) return ExitCode::kSuccess;
+  if (!options.is_confirmed) require_confirmation("Delete them, irreversibly?");
   const json::value result = post_deletion(loop, client, form);
   write_output(fmt::format("Deletion {} has hidden {} lines.\n", escape_control_characters(get_text(result, "id")),
                            format_line_count(result)));

@@ -43,12 +43,15 @@ std::string make_word_boundary(const std::string& word, bool is_end) {
   return is_end ? anchor + neighbour : neighbour + anchor;
 }
 
-std::string make_word_pattern(const std::string& word) {
+std::string make_word_pattern(const std::string& word, WordScope scope) {
   const std::string start = make_word_boundary(word, /*is_end=*/false);
   std::string rest = RE2::QuoteMeta(word) + make_word_boundary(word, /*is_end=*/true);
   if (start.empty()) return rest;
+  const std::string_view prefix = scope == WordScope::kAnyFieldWithoutLogfmtEscapes
+                                      ? kControlSequencePattern
+                                      : std::string_view(get_control_or_logfmt_escape_pattern());
   // The id index is used only for top-level alternatives.
-  return fmt::format("{}{}|{}{}", start, rest, kControlSequencePattern, rest);
+  return fmt::format("{}{}|{}{}", start, rest, prefix, rest);
 }
 
 HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, const std::string& cursor) {
@@ -73,9 +76,9 @@ std::string add_word_filters(std::string logql, const std::vector<std::string>& 
     }
     const bool may_end_in_comment = logql.find('#') != std::string::npos || logql.find("//") != std::string::npos;
     std::string pattern;
-    append_json_string(pattern, make_word_pattern(word));
+    append_json_string(pattern, make_word_pattern(word, scope));
     logql += may_end_in_comment ? "\n|~ " : " |~ ";
-    logql += scope == WordScope::kAnyField ? fmt::format("any_field({})", pattern) : pattern;
+    logql += scope == WordScope::kMessage ? pattern : fmt::format("any_field({})", pattern);
   }
   return logql;
 }

@@ -11,7 +11,12 @@
 
 namespace wintrail {
 
-enum class WordScope : uint8_t { kAnyField, kMessage };
+enum class WordScope : uint8_t {
+  kAnyField,
+  // Not after a backslash that may be a literal one, as in Account="CORP\nsmith".
+  kAnyFieldWithoutLogfmtEscapes,
+  kMessage,
+};
 
 // Appends a filter for each of `words` as a whole word. Throws Failure(kBadRequest) for a metric query.
 std::string add_word_filters(std::string logql, const std::vector<std::string>& words,

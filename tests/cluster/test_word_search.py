@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster
 
 TRACE_ID = "7c1e55aa90d3b2f4"
@@ -47,7 +46,14 @@ def find_values(cluster, service, word):
      [json.dumps({"a": '{"b":"C:\\\\nbob"}'})]),
     ("bracketed", "smith", ['[INFO] got {"a":"b\\nsmith"} []'],
      ['[INFO] "main" accepted CORP\\tsmith [] []', '{"a":1} C:\\Users\\bsmith {"b":"\\n"}']),
-    ("account", "smith", ['Account="CORP\\smith"'], ['Account="CORP\\nsmith"', 'a="C:\\tsmith\\" b="1"']),
+    ("truncated", "bob",
+     ['{"a":"b","c":"d\\nbob\\nali', 'stdout P {"a":{"b":"\\tbob \\', '{"a":"\\nbob \\u00', '["a\\nbob',
+      '["a\\nbob","b', '{"a":["/b\\nbob", ', 'got ["a","b\\nbob\n', '{"a":"wait...\\nbob...', ['{"a":"b\\nbob'],
+      json.dumps({"a": '{"b":"c\\nbob'}), json.dumps({"a": '{"b":"c\\nbob"}'})[:-5]],
+     ['{"a":"C:\\\\nbob', '{"a":"C:\\Users\\nbob', 'msg="expected [" user=CORP\\nbob', 'got "{" from CORP\\nbob',
+      'expected ",", ":" from CORP\\nbob', '["main"] "CORP\\nbob', 'body={"a":"b... user=CORP\\nbob',
+      '{"a":"b\nC:\\nbob']),
+    ("truncated-id", TRACE_ID, [f'{{"a":"b\\n{TRACE_ID} c'], [f'{{"a":"b n{TRACE_ID} c']),
     ("account-name", "nsmith", ['Account="CORP\\nsmith"'], ['Account="CORP\\smith"']),
     ("bare-token", "bob", ['{"a":[REDACTED],"b":"c\\nbob"}', '{"a":nan, "b":["\\tbob"]}', '{"b":"c\\nbob","trunc'],
      ['{"a":nan,"b":"C:\\\\nbob"}', 'cannot open "file": "C:\\nbob"']),
@@ -77,24 +83,22 @@ def test_word_is_found_after_an_escape_in_a_json_message(cluster, word):
     assert find_values(cluster, "body", word) == [word[0]]
 
 
-@known_bug("a backslash in a quoted logfmt value may be a literal one")
-def test_word_is_found_after_an_escape_in_a_logfmt_value(cluster):
-    values = ['msg="denied for\\nbob"']
-    insert_values(cluster, "logfmt", values)
-    assert find_values(cluster, "logfmt", "denied") == values
-    actual = find_values(cluster, "logfmt", "bob")
-    with expect_known_bug():
-        assert actual == values
-
-
-@known_bug("only a complete JSON string is decoded")
-def test_word_is_found_in_a_truncated_string(cluster):
-    values = ['{"event":"denied","detail":"users:\\nalice\\nbo']
-    insert_values(cluster, "truncated", values)
-    assert find_values(cluster, "truncated", "denied") == values
-    actual = find_values(cluster, "truncated", "alice")
-    with expect_known_bug():
-        assert actual == values
+@pytest.mark.parametrize("word", ["smith", TRACE_ID])
+def test_word_after_a_logfmt_escape_is_found_but_deleted_only_on_request(cluster, word):
+    service = f"logfmt-{word}"
+    certain = [f'Account="CORP\\{word}"']
+    ambiguous = [f'msg="denied for\\n{word}"', f'Account="CORP\\n{word}"', f'a="C:\\t{word}\\" b="1"',
+                 f'a=1 err="\\"b\\"\\r{word} c']
+    others = [f'a="C:\\\\n{word}"', f'a="b" CORP\\n{word}', f'a="C:\\Users\\n{word}"', f'a="\\n{word}s"']
+    # Without the certain line, only the index entries of the escapes lead to this part.
+    insert_values(cluster, service, ambiguous + others)
+    assert find_values(cluster, service, word) == ambiguous
+    insert_values(cluster, service, certain)
+    deletion = ["admin", "delete", f'{{service="{service}"}}', "--word", word, "--yes"]
+    assert b"4 more lines stay" in cluster.run_command(*deletion).stderr
+    assert [line["value"] for line in cluster.export_lines(service)] == ambiguous + others
+    assert cluster.run_command(*deletion, "--logfmt-escapes").stderr == b""
+    assert [line["value"] for line in cluster.export_lines(service)] == others
 
 
 def test_deletion_finds_an_id_after_a_colour_code(cluster):

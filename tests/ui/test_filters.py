@@ -55,7 +55,7 @@ def test_fields_are_searched_if_a_replica_refuses_the_service_and_the_level(clus
 
 def test_an_id_is_found_after_an_escape_or_a_colour_code(cluster, open_search, browser):
     identifier = "7c1e55aa90b3d2f4"
-    prefixes = ["a\n", "\t", "\x01", "\x1b[31m", "\x1b[1;38;5;208m", "\x1b[K"]
+    prefixes = ["a\n", "\t", "\x01", "\x1b[31m", "\x1b[1;38;5;208m", "\x1b[K", 'msg="a\\n']
     texts = [f"{prefix}{identifier}\x1b[0m" for prefix in prefixes]
     insert_lines(cluster, [line for text in [*texts, f"31m{identifier}"]
                            for line in ({"message": text}, {"detail": text}, {"errors": [text]})])

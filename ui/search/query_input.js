@@ -13,9 +13,10 @@ const METRIC_QUERY_START = new RegExp(`^[\\s\\d(.*/+-]*(?:${FUNCTION_NAME})\\s*(
 const METRIC_QUERY_ELEMENT = /\{\s*\}|(=~?|![=~])\s*["`]|\{[^}:]*[=~]|\[\s*\d+[a-z]|\b(by|without)\s*\(/i;
 const UNOPENED_SELECTOR = new RegExp(`^(\\s*${NAME}\\s*(=~?|![=~])\\s*(${STRING})\\s*,?)+\\s*\\}`);
 const ANY_FIELD_CALL = new RegExp(`any_field\\((${STRING}), service, level\\)`, "g");
-// kControlSequencePattern of the node, which uses the id index only after this exact text.
 const CONTROL_SEQUENCE =
   String.raw`(?:(?:\x1b|\\u001b)\[(?:(?:[\d;:]*[;:])?(?:[01]?\d?\d|2[0-4]\d|25[0-5])?m|[0-2]?K)|\\u00[01][\da-f])`;
+// get_control_or_logfmt_escape_pattern of the node, which uses the id index only after this exact text.
+const CONTROL_OR_LOGFMT_ESCAPE = String.raw`(?:${CONTROL_SEQUENCE}|\w="(?:[^"\\]|\\["\\/bfnrtux])*\\[nrt])`;
 // What the node normalises to each level.
 const LEVEL_SPELLINGS = {
   trace: /^(trace|trc|verbose|vrb|silly|finest|finer|10)$/i,
@@ -61,13 +62,14 @@ export function makeTextQuery(input) {
 }
 
 /**
- * The id index holds whole words and is case-sensitive, so each usual spelling is an alternative. A colour code ends in
- * a letter, so \b does not match after it.
+ * The id index holds whole words and is case-sensitive, so each usual spelling is an alternative. A colour code or an
+ * escape ends in a letter, so \b does not match after it.
  * @param {string} id
  */
 function makeIdQuery(id) {
   const operands = [...new Set([id, id.toLowerCase(), id.toUpperCase()])]
-    .flatMap((spelling) => ["\\b", CONTROL_SEQUENCE].map((start) => `${start}${escapeRegularExpression(spelling)}\\b`))
+    .flatMap((spelling) => ["\\b", CONTROL_OR_LOGFMT_ESCAPE]
+      .map((start) => `${start}${escapeRegularExpression(spelling)}\\b`))
     .map((pattern) => `any_field(\`${pattern}\`, service, level)`);
   return `{} |~ ${operands.join(" or ")}`;
 }

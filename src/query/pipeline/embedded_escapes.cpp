@@ -1,5 +1,6 @@
 #include "query/pipeline/embedded_escapes.h"
 
+#include <fmt/format.h>
 #include <re2/re2.h>
 
 #include "query/pipeline/json_scanner.h"
@@ -51,15 +52,28 @@ std::string decode_strings(std::string_view json_text, int depth) {
   }
 }
 
+// Matches JSON text, and the quoted logfmt values whose backslashes are certain to be escapes.
+std::string make_escaped_text_pattern() {
+  // A string or an array that the text's end truncates needs more evidence than a complete one, because the closing
+  // quote of `msg="expected [" user=CORP\nsmith` would pass for an opening one.
+  return fmt::format(
+      R"re((?:^\s*\[+\s*"|"\s*:\s*\[+\s*"|\[\s*"\w)(?:{content}"\s*,\s*")*(?:{content}"[\s,]*$|{truncated}))re"
+      // JSON tokens between brackets.
+      R"re(|[\[{{](?:[\s,:\[\]{{}}]|"{content}"|[-+.\deE]|true|false|null|NaN|Infinity)*[\]}}])re"
+      // A member of a malformed or truncated object.
+      R"re(|[{{,]\s*"[^"\\]*"\s*:\s*"{content}"|[{{,]\s*"[\w@$\x80-\xff][^"\\]*"\s*:\s*"{truncated})re"
+      // A logfmt value with a \u escape or JSON text. Any other may hold a literal backslash: Account="CORP\nsmith".
+      R"re(|\w="{content}(?:\\u[[:xdigit:]]{{4}}|[\[{{]\s*\\")(?:{content}"|{truncated}))re",
+      fmt::arg("content", R"((?:[^"\\]|\\["\\/bfnrtu])*)"),
+      fmt::arg("truncated", R"((?:[^"\\\n]|\\["\\/bfnrtu])*\\?\s*$)"));
+}
+
 std::optional<std::string> decode_embedded_text(std::string_view text, int depth) {
   if (depth == kMaxDepth || text.find('\\') == std::string_view::npos) return std::nullopt;
-  // JSON tokens between brackets, a member of a malformed object, or a quoted logfmt value with a \u escape or JSON
-  // text. Any other logfmt value may hold a literal backslash, as in Account="CORP\nsmith".
-  static const re2::LazyRE2 kEscapedText = {
-      R"re([\[{](?:[\s,:\[\]{}]|"(?:[^"\\]|\\["\\/bfnrtu])*"|[-+.\deE]|true|false|null|NaN|Infinity)*[\]}])re"
-      R"re(|[{,]\s*"[^"\\]*"\s*:\s*"(?:[^"\\]|\\["\\/bfnrtu])*")re"
-      R"re(|\w="(?:[^"\\]|\\["\\/bfnrtu])*(?:\\u[[:xdigit:]]{4}|[\[{]\s*\\")(?:[^"\\]|\\["\\/bfnrtu])*")re",
-      RE2::Latin1};
+  static const std::string kPattern = make_escaped_text_pattern();
+  static const re2::LazyRE2 kEscapedText = {kPattern.c_str(), RE2::Latin1};
+  // A string that was abbreviated within the text, as in `body={"a":"b... user=CORP\nsmith`.
+  static const re2::LazyRE2 kPairAfterEllipsis = {R"((?:\.\.\.|\xe2\x80\xa6)[^"]*\s[\w.]+=[^"]*$)", RE2::Latin1};
   std::string decoded;
   size_t decoded_end = 0;
   size_t offset = 0;
@@ -67,7 +81,7 @@ std::optional<std::string> decode_embedded_text(std::string_view text, int depth
     WorkGuard::count_work(text.size() - offset);
     const auto start = static_cast<size_t>(match.data() - text.data());
     offset = start + match.size();
-    if (match.find('\\') == re2::StringPiece::npos) continue;
+    if (match.find('\\') == re2::StringPiece::npos || RE2::PartialMatch(match, *kPairAfterEllipsis)) continue;
     decoded += text.substr(decoded_end, start - decoded_end);
     decoded += decode_strings(text.substr(start, match.size()), depth);
     decoded_end = offset;

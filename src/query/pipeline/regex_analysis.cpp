@@ -61,8 +61,10 @@ class RegexAnalyzer {
         ++offset_;
         return true;
       case '(':
-        if (expression_.substr(offset_).starts_with(kControlSequencePattern)) {
-          skip_operator(offset_ + kControlSequencePattern.size());
+        for (const std::string_view pattern :
+             {kControlSequencePattern, std::string_view(get_control_or_logfmt_escape_pattern())}) {
+          if (!expression_.substr(offset_).starts_with(pattern)) continue;
+          skip_operator(offset_ + pattern.size());
           literal_.follows_control_sequence = !ignores_case_ && !is_quantified(offset_);
           return true;
         }
@@ -149,8 +151,14 @@ class RegexAnalyzer {
 
 }  // namespace
 
+const std::string& get_control_or_logfmt_escape_pattern() {
+  static const std::string kPattern =
+      fmt::format(R"((?:{}|\w="(?:[^"\\]|\\["\\/bfnrtux])*\\[nrt]))", kControlSequencePattern);
+  return kPattern;
+}
+
 std::vector<std::string> list_control_sequence_suffixes() {
-  std::vector<std::string> suffixes = {"m", "K", "0K", "1K", "2K"};
+  std::vector<std::string> suffixes = {"m", "K", "0K", "1K", "2K", "n", "r", "t"};
   for (int number = 0; number <= 255; ++number) {
     for (std::string digits = fmt::to_string(number); digits.size() <= 3; digits.insert(0, "0")) {
       suffixes.push_back(digits + 'm');

@@ -13,7 +13,11 @@ namespace wintrail {
 inline constexpr std::string_view kControlSequencePattern =
     R"((?:(?:\x1b|\\u001b)\[(?:(?:[\d;:]*[;:])?(?:[01]?\d?\d|2[0-4]\d|25[0-5])?m|[0-2]?K)|\\u00[01][\da-f]))";
 
-// Returns every word that a match of kControlSequencePattern can end with.
+// Matches kControlSequencePattern, or a quoted logfmt value up to a \n, \r or \t. The backslash of the latter may be a
+// literal one, as in Account="CORP\nsmith". analyze_regex knows this exact text too.
+const std::string& get_control_or_logfmt_escape_pattern();
+
+// Returns every word that a match of those patterns can end with.
 std::vector<std::string> list_control_sequence_suffixes();
 
 struct RequiredLiteral {
@@ -23,7 +27,7 @@ struct RequiredLiteral {
   bool ends_at_boundary = false;
   // The text is in lower case, and a match contains it in any ASCII case.
   bool ignores_case = false;
-  // The text directly follows kControlSequencePattern.
+  // The text directly follows a match of one of those patterns.
   bool follows_control_sequence = false;
 };
 

@@ -65,7 +65,8 @@ TEST(QueryOutputTest, SeriesKeepEveryDigit) {
 constexpr std::string_view kNonLetter =
     R"([^\\p{Lu}\\p{Ll}\\p{Lt}\\p{Latin}\\p{Nd}_\\x{2b0}-\\x{36f}\\x{483}-\\x{489}\\x{1ab0}-\\x{1aff}\\x{1dc0}-\\x{1dff}])";
 constexpr std::string_view kControlSequence =
-    R"((?:(?:\\x1b|\\\\u001b)\\[(?:(?:[\\d;:]*[;:])?(?:[01]?\\d?\\d|2[0-4]\\d|25[0-5])?m|[0-2]?K)|\\\\u00[01][\\da-f]))";
+    R"((?:(?:(?:\\x1b|\\\\u001b)\\[(?:(?:[\\d;:]*[;:])?(?:[01]?\\d?\\d|2[0-4]\\d|25[0-5])?m|[0-2]?K)|\\\\u00[01][\\da-f]))"
+    R"(|\\w=\"(?:[^\"\\\\]|\\\\[\"\\\\/bfnrtux])*\\\\[nrt]))";
 
 std::string make_expected_pattern(std::string_view escaped_word) {
   return fmt::format(R"re("(?:^|{0})\\b{1}\\b(?:$|{0})|{2}{1}\\b(?:$|{0})")re", kNonLetter, escaped_word,
