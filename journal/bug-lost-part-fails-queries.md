@@ -18,9 +18,8 @@ earlier release refuses. The state remembers the lost part, so that a copy becom
 the entry, installs a checkpoint, or finds the file. The keys of a lost block no longer count, and no replica confirms it, since
 a running writer would otherwise acknowledge a retry against the empty part.
 
-**Cost and limits.** A copy that returns soon after the consent used to take its old place, and is now appended or quarantined. A
-node of an earlier release that returns after a trim deletes its copy, which no later release can prevent
-(`HolderOfAnEarlierReleaseKeepsItsCopyAfterATrim` gives a replica the checkpoint as that release decodes it, and is expected to fail).
+**Cost and limits.** A copy that returns soon after the consent used to take its old place, and is now appended or quarantined.
+A node of an earlier release [keeps its copy](bug-downgrade-after-lost-part.md).
 
 **Second fix.** A source of the part that returned without its log was deleted as an orphan. While the log has a lost part, a file of unknown origin
 is now quarantined first if its timestamps overlap that part's. It records no block numbers, so it cannot be appended, and an unrelated orphan with

@@ -28,4 +28,4 @@ cause the same start, which only skips positions. A shard that `1eb9553` itself 
 The test found that a replica kept such a log when a rollback made `add-shards` place the shard again on other nodes, because only a log at position 0 counted
 as empty. One without a block and with only its `StartEpoch` now does too. Test: `AddedShard` in `tests/simulation/routing_test.cpp`.
 
-**Still open.** The map of `1eb9553` has no `first_position`, so `add-shards` at a node that was downgraded to it drops the field. There is no test, and no fix has been attempted yet.
+`1eb9553` would drop `first_position`, so it [refuses such a map](bug-downgrade-after-lost-part.md).

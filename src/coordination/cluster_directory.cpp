@@ -24,11 +24,17 @@ constexpr const char* kVersionKey = ClusterDirectory::kVersionKey;
 constexpr const char* kMapKey = "map";
 constexpr const char* kMapFileName = "cluster_map";
 
+// Set in the version byte of a map with fields that 1eb9553 would drop when it changes the map.
+constexpr uint8_t kRestoredMapFlag = 0x80;
+
 // The leading byte keeps a binary that does not read the cluster's format version from ever getting a map.
-std::string encode_map(const ClusterMap& map) { return static_cast<char>(map.format_version) + encode_value(map); }
+std::string encode_map(const ClusterMap& map) {
+  const bool is_restored = map.first_position != Position(0) || map.restore_time_ns || map.bootstrap_id != 0;
+  return static_cast<char>(map.format_version | (is_restored ? kRestoredMapFlag : 0U)) + encode_value(map);
+}
 
 ClusterMap decode_map(std::string_view bytes) {
-  const uint32_t version = bytes.empty() ? 0 : static_cast<uint8_t>(bytes[0]);
+  const uint32_t version = bytes.empty() ? 0 : static_cast<uint8_t>(bytes[0] & ~kRestoredMapFlag);
   if (version == 0 || version > kClusterFormatVersion) {
     throw_failure(ErrorCode::kUnsupported, "the cluster has format version {}, but this binary reads only 1 to {}",
                   version, kClusterFormatVersion);

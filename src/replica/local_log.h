@@ -2,6 +2,7 @@
 // entry (see common/record.h). It blocks, for worker threads, and throws Failure.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -61,6 +62,10 @@ struct LogFileHeader {
   RetentionSetting abandoned_retention;
 };
 
+// True if release 1eb9553, which drops the fields that it does not know, would lose or duplicate lines, or revive
+// deleted ones, after reading `header`.
+bool has_recovery_state(const LogFileHeader& header);
+
 struct LogFileContents {
   LogFileHeader header;
   std::vector<std::string> entries;
@@ -74,8 +79,14 @@ LogFileContents parse_log_file(std::string_view bytes);
 
 class LocalLog {
  public:
-  LocalLog(FileSystem& file_system, std::string directory, ChainPoint genesis)
-      : file_system_(file_system), directory_(std::move(directory)), genesis_(genesis) {}
+  // `prevent_downgrade` runs before each header with has_recovery_state is written. It durably makes earlier releases
+  // refuse the data directory, or throws Failure.
+  LocalLog(FileSystem& file_system, std::string directory, ChainPoint genesis,
+           std::function<void()> prevent_downgrade = {})
+      : file_system_(file_system),
+        directory_(std::move(directory)),
+        genesis_(genesis),
+        prevent_downgrade_(std::move(prevent_downgrade)) {}
 
   // A missing file reads as an empty log. So does another shard's, which is kept as `log.foreign`; only that needs free
   // space.
@@ -94,6 +105,7 @@ class LocalLog {
   FileSystem& file_system_;
   std::string directory_;
   ChainPoint genesis_;
+  std::function<void()> prevent_downgrade_;
   std::mutex mutex_;
   std::unique_ptr<WritableFile> file_;
   // Absent while the contents are undefined.

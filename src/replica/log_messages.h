@@ -68,6 +68,8 @@ struct ReadCheckpointRequest {
   using Reply = Checkpoint;
 
   ShardId shard;
+  // An earlier release drops ShardState::lost_parts, and would then delete its copy of such a part.
+  bool reads_lost_parts = false;
 };
 
 // Makes the receiver record durably that it applies and confirms nothing more in any epoch before `epoch`. So the reply

@@ -18,11 +18,13 @@ struct NodeContext : NodeEnvironment {
   static constexpr size_t kMaxChunksInFlight = 16;
   static constexpr uint64_t kMinChunksPerSecond = 32;
 
-  NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string data_path)
+  NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string data_path,
+              std::function<void()> downgrade_guard)
       : NodeEnvironment(environment),
         options(replica_options),
         data_directory(std::move(data_path)),
         shards_directory(data_directory + "/shards"),
+        prevent_downgrade(std::move(downgrade_guard)),
         quarantine(environment, data_directory, statistics.quarantined_block_count),
         send_budget(runtime, options.send_bytes_per_second),
         insert_budget(options.insert_buffer_bytes),
@@ -49,6 +51,8 @@ struct NodeContext : NodeEnvironment {
   ReplicaOptions options;
   std::string data_directory;
   std::string shards_directory;
+  // See LocalLog.
+  std::function<void()> prevent_downgrade;
   ReplicaStatistics statistics;
   BlockQuarantine quarantine;
   RouterCache routers;

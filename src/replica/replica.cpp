@@ -63,7 +63,14 @@ Task<Result<HeldKeys>> Replica::serve_request(NodeId sender, ReadKeysRequest req
   return deduplicator_.serve_keys(sender, std::move(request));
 }
 
-Task<Result<Checkpoint>> Replica::serve_request(NodeId /*sender*/, ReadCheckpointRequest /*request*/) {
+Task<Result<Checkpoint>> Replica::serve_request(NodeId sender, ReadCheckpointRequest request) {
+  if (!request.reads_lost_parts && !core_.log.get_state().lost_parts.empty()) {
+    const Error error =
+        make_error(ErrorCode::kUnsupported,
+                   "node {} must be upgraded before it rebuilds shard {}, which has a lost part", sender, core_.shard);
+    if (outdated_nodes_.insert(sender).second) spdlog::warn("{}", error.message);
+    co_return error;
+  }
   co_return core_.log.get_chain().make_checkpoint();
 }
 
@@ -113,7 +120,9 @@ Task<Result<KeyFilter>> Replica::serve_request(NodeId /*sender*/, ReadKeyFilterR
 }
 
 Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaStatusRequest request) {
-  co_return get_status(request.detail);
+  ReplicaStatus status = get_status(request.detail);
+  if (!request.reads_lost_parts && !core_.log.get_state().lost_parts.empty()) status.replicas.clear();
+  co_return status;
 }
 
 Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/, InsertShardRequest request) {

@@ -75,6 +75,8 @@ class Replica {
   DeletionVerifier deletion_verifier_;
   DeletionReplay deletion_replay_;
   Status open_status_;
+  // The nodes that were refused a checkpoint, so that each is reported once.
+  std::set<NodeId> outdated_nodes_;
   TaskScope tasks_;
 };
 

@@ -40,8 +40,9 @@ Task<> maintain_heartbeat(NodeContext& context) {
 
 }  // namespace
 
-ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory)
-    : context_(std::make_shared<NodeContext>(environment, options, data_directory)),
+ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory,
+                         std::function<void()> prevent_downgrade)
+    : context_(std::make_shared<NodeContext>(environment, options, data_directory, std::move(prevent_downgrade))),
       registry_(std::make_unique<ReplicaRegistry>(context_)),
       spread_controller_(std::make_unique<SpreadController>(*context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,

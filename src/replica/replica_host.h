@@ -3,6 +3,7 @@
 // For the event loop thread. A method that names a shard fails with kNotReplica if the node does not hold it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -33,8 +34,10 @@ struct ShardDeletions {
 
 class ReplicaHost {
  public:
-  // environment.directory must have a map. Replicas live in `data_directory`/shards/<shard>.
-  ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory);
+  // environment.directory must have a map. Replicas live in `data_directory`/shards/<shard>. For
+  // `prevent_downgrade`, see LocalLog.
+  ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory,
+              std::function<void()> prevent_downgrade = {});
   ~ReplicaHost();
 
   // The same as sending `request` to this node, without encoding it.

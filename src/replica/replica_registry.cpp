@@ -114,7 +114,8 @@ Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId sha
   size_t fork_count = 0;
   size_t unfenced_count = 0;
   for (const NodeId node : replicas) {
-    const auto status = co_await call_node(context_->network, node, ReplicaStatusRequest{shard});
+    const ReplicaStatusRequest request{.shard = shard, .reads_lost_parts = true};
+    const auto status = co_await call_node(context_->network, node, request);
     if (!status || status->state != ReplicaState::kActive || !have_same_nodes(status->replicas, replicas)) continue;
     unfenced_count += !status->needs_restore && status->epoch < log.get_fenced_epoch() ? 1 : 0;
     // This succeeds only if the peer's head lies on this chain.

@@ -74,6 +74,9 @@ struct ReplicaStatusRequest {
 
   ShardId shard;
   StatusDetail detail = StatusDetail::kSummary;
+  // See ReadCheckpointRequest. Without it, the reply names no replicas while the shard has a lost part, so that a
+  // replaced node of an earlier release keeps its files.
+  bool reads_lost_parts = false;
 };
 
 enum class TransferPurpose : uint8_t { kStage, kCatchUp, kMerge, kClone, kBackup };  // In descending priority.

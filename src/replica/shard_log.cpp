@@ -29,7 +29,8 @@ ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& direc
       shard_(shard),
       changed_(changed),
       file_(std::make_shared<LocalLog>(context.file_system, directory,
-                                       make_genesis_point(context.directory.get_map()->cluster_id, shard))) {}
+                                       make_genesis_point(context.directory.get_map()->cluster_id, shard),
+                                       context.prevent_downgrade)) {}
 
 Task<Status> ShardLog::open_log(LogObserver& observer) {
   auto contents = co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->read_file(); });
@@ -271,6 +272,8 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
   if (entry.entry.type == EntryType::kReplaceLostPart) {
     const LoggedPart& lost = find_target_parts(get_state(), entry.entry.part.blocks).front();
     for (const LoggedPart& copy : observer_->list_copies(lost.blocks)) abandon_lost_copy(copy, lost);
+    // Only a rewrite keeps an earlier release, which cannot apply this entry, from opening the file.
+    request_rewrite();
   }
   chain_.append_entry(std::move(entry), std::max(context_.options.log_retention_entries, kMinKeptEntryCount));
   for (const NodeId node : get_state().previous_replicas) {

@@ -246,7 +246,8 @@ Task<Status> StartVerifier::rebuild_log() {
   });
   for (const auto& [node, status] : peers) {
     auto checkpoint =
-        co_await call_node(context_.network, node, ReadCheckpointRequest{shard}, {.timeout = kCheckpointTimeout});
+        co_await call_node(context_.network, node, ReadCheckpointRequest{shard, /*reads_lost_parts=*/true},
+                           {.timeout = kCheckpointTimeout});
     if (checkpoint && co_await install_checkpoint(std::move(*checkpoint))) co_return Ok{};
   }
   const Status status = co_await install_genesis();

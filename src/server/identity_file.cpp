@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "common/result.h"
-#include "coordination/cluster_map.h"
 
 namespace wintrail {
 namespace {
@@ -22,9 +21,9 @@ void check_identity(const std::string& path, std::string_view text, const json::
     throw_failure(ErrorCode::kCorrupt, "{} is damaged; remove that file if the directory belongs to this node", path);
   }
   if (const int64_t version = actual->at("format_version").get_int64();
-      version < 1 || version > kClusterFormatVersion) {
+      version < 1 || version > kRecoveryDirectoryFormat) {
     throw_failure(ErrorCode::kUnsupported, "{} has format version {}, but this version of wintrail reads only 1 to {}",
-                  path, version, kClusterFormatVersion);
+                  path, version, kRecoveryDirectoryFormat);
   }
   for (const auto& member : expected) {
     const json::value& value = (*actual)[member.key()];
@@ -51,7 +50,7 @@ bool claim_data_directory(FileSystem& file_system, const std::string& data_direc
   return true;
 }
 
-void raise_directory_format(FileSystem& file_system, const std::string& data_directory) {
+void raise_directory_format(FileSystem& file_system, const std::string& data_directory, uint32_t version) {
   // Concurrent replacements would share one temporary file.
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
@@ -59,7 +58,9 @@ void raise_directory_format(FileSystem& file_system, const std::string& data_dir
   json::error_code error;
   json::value identity = json::parse(read_whole_file(file_system, path), error);
   if (!identity.is_object()) throw_failure(ErrorCode::kCorrupt, "{} is damaged", path);
-  if (std::exchange(identity.get_object()["format_version"], kClusterFormatVersion) == kClusterFormatVersion) return;
+  json::value& saved_version = identity.get_object()["format_version"];
+  if (saved_version.is_int64() && saved_version.get_int64() >= version) return;
+  saved_version = version;
   replace_file(file_system, data_directory, kFileName, json::serialize(identity) + '\n');
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/ids.h"
+#include "coordination/cluster_map.h"
 #include "disk/file_system.h"
 
 namespace wintrail {
@@ -15,7 +16,11 @@ namespace wintrail {
 bool claim_data_directory(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
                           const std::string& node_name);
 
-// Sets the file's format_version to kClusterFormatVersion, so that older binaries refuse to start. Throws Failure.
-void raise_directory_format(FileSystem& file_system, const std::string& data_directory);
+// A directory has the cluster's format version, or this one once a local log has needed it; see has_recovery_state.
+inline constexpr uint32_t kRecoveryDirectoryFormat = 3;
+
+// Raises the file's format_version to at least `version`, so that older binaries refuse to start. Throws Failure.
+void raise_directory_format(FileSystem& file_system, const std::string& data_directory,
+                            uint32_t version = kClusterFormatVersion);
 
 }  // namespace wintrail

@@ -55,7 +55,10 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       network_(make_network(options, node, loop, directory, [this] { return list_expected_peers(); })),
       flow_control_(node, loop, *network_, [&directory] { return directory.get_map(); }),
       environment_{node, loop, file_system, *network_, store, directory, flow_control_},
-      replicas_(environment_, options.replica, options.data_directory),
+      replicas_(environment_, options.replica, options.data_directory,
+                [&file_system, path = options.data_directory] {
+                  raise_directory_format(file_system, path, kRecoveryDirectoryFormat);
+                }),
       gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
       deletions_(environment_, replicas_, [this] { return disk_monitor_.find_problem(); }),

@@ -310,10 +310,10 @@ TEST_F(LostPart, HolderOfAnEarlierReleaseKeepsItsCopyAfterATrim) {
   accept_loss();
   insert_pieces(kNodeB, 100);
   cluster->run_for(5s);
-  // An earlier release decodes the checkpoint without this field.
+  // An earlier release sends its request, and decodes the checkpoint, without the later fields.
   auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
       kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
-  ASSERT_THAT(std::exchange(checkpoint->state.lost_parts, {}), testing::Not(testing::IsEmpty()));
+  if (checkpoint) checkpoint->state.lost_parts.clear();
   for (const NodeId node : {kNodeB, kNodeC}) {
     serve_requests<ReadCheckpointRequest>(*cluster->find_process(node)->network, [checkpoint](NodeId, auto) {
       return [](Result<Checkpoint> reply) -> Task<Result<Checkpoint>> { co_return reply; }(checkpoint);
@@ -329,7 +329,24 @@ TEST_F(LostPart, HolderOfAnEarlierReleaseKeepsItsCopyAfterATrim) {
   cluster->run_for(10s);
   insert_pieces(kNodeB, 100);
   cluster->run_for(10s);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_copy()), "has_copy");
+  EXPECT_TRUE(has_copy());
+  // A restart restores the handlers, as if A had been upgraded.
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  expect_acknowledged_pieces();
+}
+
+// Such a node deletes its files once every replica names the placed nodes, although it cannot apply ReplaceLostPart.
+TEST_F(LostPart, ReplacedHolderOfAnEarlierReleaseSeesNoReplacement) {
+  const auto read_replicas = [&](ReplicaStatusRequest request) {
+    const auto status = cluster->run_call(cluster->run_on_node<ReplicaStatus>(
+        kNodeB, [request](NodeProcess& process) { return call_node(*process.network, kNodeC, request); }));
+    return status->replicas;
+  };
+  stop_only_holder();
+  EXPECT_THAT(read_replicas({}), testing::SizeIs(3));
+  accept_loss();
+  EXPECT_THAT(read_replicas({}), testing::IsEmpty());
+  EXPECT_THAT(read_replicas({.reads_lost_parts = true}), testing::SizeIs(3));
 }
 
 TEST_F(LostPart, RecoveredSourceIsNotQuarantinedAfterARestart) {

@@ -98,6 +98,22 @@ TEST_F(MapVerification, MapThatAnEarlierReleaseSavedIsCompleted) {
   EXPECT_EQ(*directory.get_map(), complete_map);
 }
 
+TEST_F(MapVerification, EarlierReleaseRefusesOnlyAMapWithFieldsThatItWouldDrop) {
+  const auto is_refused = [this](const ClusterMap& map) {
+    SimulatedStore other_store(runtime);
+    runtime.run_task(claim_store(other_store, map)).throw_if_error();
+    ClusterDirectory other(runtime, disk, other_store, map.cluster_id, "/other");
+    EXPECT_TRUE(runtime.run_task(other.refresh_map()) && *other.get_map() == map);
+    return static_cast<uint8_t>(other_store.get_image().at("map").at(0)) > 2;
+  };
+  std::vector<ClusterMap> maps(3, live_map);
+  maps[0].first_position = Position(5);
+  maps[1].restore_time_ns = 6;
+  maps[2].bootstrap_id = 7;
+  for (const ClusterMap& map : maps) EXPECT_TRUE(is_refused(map));
+  EXPECT_FALSE(is_refused(live_map));
+}
+
 TEST_F(MapVerification, RestoreKeepsCompletedMoveAndSupersedesFork) {
   replace_stored_map(make_fork());
   ASSERT_TRUE(runtime.run_task(directory.restore_map()));

@@ -69,8 +69,15 @@ TEST_F(IdentityFileTest, RaisedFormatKeepsTheIdentity) {
   EXPECT_EQ(claim_directory(1, "node-1").get_error().code, ErrorCode::kConflict);
 }
 
+TEST_F(IdentityFileTest, RecoveryFormatIsReadAndNeverLowered) {
+  raise_directory_format(file_system, "/data", kRecoveryDirectoryFormat);
+  raise_directory_format(file_system, "/data");
+  EXPECT_TRUE(read_whole_file(file_system, "/data/identity.json").starts_with(R"({"format_version":3,)"));
+  EXPECT_FALSE(*claim_directory(1, "node-0"));
+}
+
 TEST_F(IdentityFileTest, RefusesNewerVersionAndDamage) {
-  replace_file(file_system, "/data", "identity.json", R"({"format_version": 3})");
+  replace_file(file_system, "/data", "identity.json", R"({"format_version": 4})");
   EXPECT_EQ(claim_directory(1, "node-0").get_error().code, ErrorCode::kUnsupported);
   replace_file(file_system, "/data", "identity.json", "{");
   EXPECT_EQ(claim_directory(1, "node-0").get_error().code, ErrorCode::kCorrupt);
