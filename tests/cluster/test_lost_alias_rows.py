@@ -1,8 +1,9 @@
-"""A shard that loses data does not hide the lines of other shards."""
+"""A shard that loses data or refuses a batch does not hide the lines of other shards."""
 
 import itertools
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import wait_until
 from operated_cluster import NODES, OperatedCluster
@@ -27,3 +28,40 @@ def test_selector_finds_a_line_whose_alias_row_was_given_up(tmp_path):
         wait_until(lambda: cluster.run_command("admin", "restore-log", "--allow-data-loss", expected_exit_code=None) and
                    send_query("alias").status == 200, "the shard answers again")
         assert len(send_query("alias").parse_json()["lines"]) == 1
+
+
+def test_selector_finds_every_stored_line_of_an_unacknowledged_batch(tmp_path):
+    options = ["--nodes", 6, "--shards", 6, "--shards-per-group", 1]
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, options, ["--part-interval", "10ms"]) as cluster:
+        cluster.wait_until_settled()
+        placements = {str(shard["shard"]): shard["placement"] for shard in cluster.get_status()["shards"]}
+
+        def send_query(query):
+            return cluster.send_request("GET", "/api/v1/query", query=query)
+
+        def find_shard(service):
+            [shard] = send_query(f'{{service="{service}"}}').parse_json()["positions"]
+            return shard
+
+        def insert_line(service, message):
+            line = {"service": service, "service_name": "alias", "message": message}
+            return cluster.send_request("POST", "/api/v1/insert", json.dumps(line).encode())
+
+        def list_messages(query):
+            wait_until(lambda: send_query(query).status == 200, "every shard answers")
+            return {line["message"] for line in send_query(query).parse_json()["lines"]}
+
+        last_node, *stopped_nodes = sorted(placements[find_shard("alias")])
+        services = {find_shard(f"service-{index}"): f"service-{index}" for index in range(40)}
+        known_service, new_service, *_ = (service for shard, service in services.items()
+                                          if not set(placements[shard]).issuperset(stopped_nodes))
+        insert_line(known_service, "acknowledged").require_success()
+        cluster.kill_processes(*stopped_nodes)
+        with ThreadPoolExecutor() as executor:
+            responses = executor.map(insert_line, [known_service, new_service], ["known alias", "new alias"])
+            assert [response.status for response in responses] == [503, 503]
+        # No buffered piece survives at the third replica of the alias's shard.
+        cluster.kill_processes(last_node)
+        cluster.start_processes(*stopped_nodes, last_node)
+        cluster.wait_until_settled()
+        assert list_messages('{service_name="alias"}') == list_messages("{}") >= {"acknowledged", "known alias"}

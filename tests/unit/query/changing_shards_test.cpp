@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "part/service_alias.h"
-#include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -118,14 +117,6 @@ TEST_F(ChangingShardsTest, LineFarAheadOfItsInsertIsFoundAfterItsAliasRowHasExpi
   insert_lines(2000);
   expire_first_part();
   EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
-}
-
-TEST_F(ChangingShardsTest, LineOfAPartlyStoredBatchIsFound) {
-  cluster.insert_rows(
-      {{1000, "stored", "", "aliased", {{"service_name", "alias"}}}, make_alias_row("alias", "stored", "stored")});
-  ASSERT_EQ(query_logs(scan, {.shard = kStoredShard})->lines.size(), 1);
-  const size_t line_count = query_logs(scan)->lines.size();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(line_count, 1), "line_count");
 }
 
 TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
