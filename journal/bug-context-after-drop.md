@@ -14,3 +14,4 @@
 
 A later tester (a model) got the wrong context after `drop a_o`, the folded spelling of `año`. A match that has lost a label which no stage names is now refused too
 (`test_context_is_refused_if_a_stage_drops_a_label_by_its_folded_name`).
+That still guessed if the other line lacked the field, as a third tester (a model) showed. The client now compares folded names, as the nodes do.

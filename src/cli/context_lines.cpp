@@ -162,7 +162,10 @@ class LabelChange {
 
   // A field may be an object, whose labels start with its name.
   bool may_change(const std::string& field_name) const {
-    const auto is_in_field = [&](const std::string& name) { return (name + '_').starts_with(field_name + '_'); };
+    const std::string folded_name = logql::fold_label_name(field_name);
+    const auto is_in_field = [&](const std::string& name) {
+      return (logql::fold_label_name(name) + '_').starts_with(folded_name + '_');
+    };
     return std::ranges::any_of(names_, is_in_field) ||
            std::ranges::any_of(kept_names_, [&](const auto& names) { return !names.contains(field_name); });
   }

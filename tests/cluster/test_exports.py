@@ -149,8 +149,10 @@ def test_death_of_a_node_resets_an_unchunked_response(cluster):
                 pass
 
 
-def test_context_is_refused_if_a_stage_drops_a_label_by_its_folded_name(cluster):
-    events = [(0, {"message": "same", "host": "a", "año": year}) for year in "12"]
-    query_context(cluster, "folded", events, '| a_o = "2"')
-    result = cluster.run_command("query", '{service="folded"} | a_o = "2" | drop a_o', "-A", 1, expected_exit_code=2)
+@pytest.mark.parametrize(("service", "other_fields"), [("folded", {"año": "1"}), ("folded-absent", {})])
+def test_context_is_refused_if_a_stage_drops_a_label_by_its_folded_name(cluster, service, other_fields):
+    events = [(0, {"message": "same", "host": "a", **fields}) for fields in (other_fields, {"año": "2"})]
+    query_context(cluster, service, events, '| a_o = "2"')
+    result = cluster.run_command("query", f'{{service="{service}"}} | a_o = "2" | drop a_o', "-A", 1,
+                                 expected_exit_code=2)
     assert b"keeps the labels" in result.stderr
