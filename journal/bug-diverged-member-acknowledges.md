@@ -25,7 +25,7 @@ because etcd dials its peers and votes as soon as it starts.
 3. It acknowledges entries up to its own commit index without storing them, and votes, so an election can lose a write. The heartbeat now names its raft term
    until every member has applied a write, and the incarnation ends with that term. This was found by reasoning, and not reproduced on real processes.
 
-**Cost.** The supervisor knows the format of etcd's log, of which only 3.4's is tested. A member that starts late after a power cut causes one more election.
+**Cost.** The supervisor knows the format of etcd's log, which is [tested](bug-unknown-wal-layout.md) with 3.4 and 3.5. A member that starts late after a power cut causes one more election.
 Each process sends an empty write at its start and after an outage of the store. While a coordinator stays away after a cold start, an election
 stops a lone replica's fresh reads until a peer returns.
 

@@ -32,9 +32,11 @@ constexpr size_t kMinFreeBytes = size_t{8} << 20;
 // Of walpb.Record and raftpb.HardState.
 enum RecordField : uint8_t { kType = 1, kChecksum = 2, kData = 3 };
 enum StateField : uint8_t { kTerm = 1, kCommitIndex = 3 };
+constexpr uint32_t kMaxField = 3;
 constexpr uint64_t kStateType = 3;
 // Carries the running checksum over from the previous segment.
 constexpr uint64_t kChecksumType = 4;
+constexpr uint64_t kMaxType = 5;
 
 uint32_t extend_checksum(uint32_t checksum, std::string_view bytes) {
   boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true> crc32c(__builtin_bitreverse32(~checksum));
@@ -47,6 +49,22 @@ uint64_t read_integer(std::string_view message, uint32_t field) {
   return reader.next(field, protozero::pbf_wire_type::varint) ? reader.get_uint64() : 0;
 }
 
+uint64_t make_frame_header(uint64_t record_bytes) {
+  const uint64_t padding_bytes = -record_bytes % kHeaderBytes;
+  return record_bytes | (padding_bytes == 0 ? 0 : (kPaddingFlag | padding_bytes) << kSizeBits);
+}
+
+bool has_unknown_field(std::string_view message) {
+  for (protozero::pbf_reader reader(message.data(), message.size()); reader.next(); reader.skip()) {
+    if (reader.tag() > kMaxField) return true;
+  }
+  return false;
+}
+
+[[noreturn]] void throw_unknown_layout(size_t offset) {
+  throw_failure(ErrorCode::kUnsupported, "etcd's write-ahead log has an unknown layout at offset {}", offset);
+}
+
 // Returns false, and leaves `segment` unchanged, if `record` is invalid.
 bool apply_record(WalSegment& segment, std::string_view record) {
   try {
@@ -55,6 +73,8 @@ bool apply_record(WalSegment& segment, std::string_view record) {
     const uint64_t type = read_integer(record, kType);
     const auto checksum = static_cast<uint32_t>(read_integer(record, kChecksum));
     if (type != kChecksumType && checksum != extend_checksum(segment.checksum, data)) return false;
+    if (type > kMaxType || has_unknown_field(record) || (type == kStateType && has_unknown_field(data)))
+      throw_unknown_layout(segment.end_offset);
     if (type == kStateType) segment.state = {read_integer(data, kTerm), read_integer(data, kCommitIndex)};
     segment.checksum = checksum;
     return true;
@@ -84,11 +104,9 @@ std::string encode_state_frame(RaftState state, uint32_t previous_checksum) {
   record_writer.add_uint64(kType, kStateType);
   record_writer.add_uint32(kChecksum, extend_checksum(previous_checksum, data));
   record_writer.add_bytes(kData, data);
-  const uint64_t padding_bytes = -frame.size() % kHeaderBytes;
-  boost::endian::store_little_u64(
-      reinterpret_cast<uint8_t*>(frame.data()),
-      (frame.size() - kHeaderBytes) | (padding_bytes == 0 ? 0 : (kPaddingFlag | padding_bytes) << kSizeBits));
-  frame.append(padding_bytes, '\0');
+  boost::endian::store_little_u64(reinterpret_cast<uint8_t*>(frame.data()),
+                                  make_frame_header(frame.size() - kHeaderBytes));
+  frame.append(-frame.size() % kHeaderBytes, '\0');
   return frame;
 }
 
@@ -116,6 +134,8 @@ WalSegment parse_wal_segment(std::string_view bytes) {
     const size_t record_bytes = header & ((uint64_t{1} << kSizeBits) - 1);
     const size_t end_offset = record_offset + record_bytes + ((header >> kSizeBits) % kHeaderBytes);
     if (header == 0) break;
+    // A header is aligned, so it is never torn.
+    if (header != make_frame_header(record_bytes)) throw_unknown_layout(segment.end_offset);
     if (end_offset > bytes.size() || !apply_record(segment, bytes.substr(record_offset, record_bytes))) {
       const bool is_torn = end_offset > bytes.size() ? record_bytes < kSegmentBytes
                                                      : has_unwritten_sector(bytes.substr(0, end_offset), record_offset);

@@ -25,11 +25,12 @@ struct WalSegment {
   std::optional<RaftState> state;
 };
 
-// Ends at a torn record, as etcd does. Throws Failure(kCorrupt) at a damaged one.
+// Ends at a torn record, as etcd does. Throws Failure: kCorrupt at a damaged one, and kUnsupported at a frame, record
+// type or field that etcd 3.4 and 3.5 do not write.
 WalSegment parse_wal_segment(std::string_view bytes);
 
 // Durably sets the term to `increment` more than the higher of itself and `min_term`. A higher term is always safe in
-// raft. Blocks, and throws Failure; with kCorrupt, no file has changed.
+// raft. Blocks, and throws Failure; with kCorrupt or kUnsupported, no file has changed.
 void raise_raft_term(const std::string& wal_directory, uint64_t min_term, uint64_t increment);
 
 // etcd preallocates its next segment at each start, and frees it at its end. On a full disk a node would take that

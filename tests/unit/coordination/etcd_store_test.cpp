@@ -7,6 +7,7 @@
 #include <boost/json/value.hpp>
 #include <filesystem>
 #include <fstream>
+#include <protozero/pbf_writer.hpp>
 
 #include "coordination/etcd_command.h"
 #include "coordination/etcd_protocol.h"
@@ -222,6 +223,34 @@ TEST_F(RaftTerm, LeavesADamagedLogUnchanged) {
   const std::string bytes = read_segment();
   EXPECT_THROW(etcd::raise_raft_term(get_wal_directory(options), kMinTerm, 100), Failure);
   EXPECT_TRUE(read_segment() == bytes);
+}
+
+// Each frame could be valid in a later release of etcd.
+TEST_F(RaftTerm, LeavesALogWithAnUnknownLayoutUnchanged) {
+  const etcd::WalSegment segment = etcd::parse_wal_segment(read_segment());
+  // The running checksum covers only a record's data, so it continues over a record without any.
+  const auto make_frame = [&](uint64_t type, std::optional<uint32_t> extra_field, uint64_t flags = 0) {
+    std::string record;
+    protozero::pbf_writer writer(record);
+    writer.add_uint64(1, type);
+    writer.add_uint32(2, segment.checksum);
+    if (extra_field) writer.add_uint64(*extra_field, 1);
+    const uint64_t padding_bytes = -record.size() % 8;
+    const uint64_t header = record.size() | ((padding_bytes == 0 ? 0 : 0x80 | padding_bytes) | flags) << 56;
+    return std::string(reinterpret_cast<const char*>(&header), 8) + record + std::string(padding_bytes, '\0');
+  };
+  const auto is_changed = [&](std::string frame) {
+    frame.resize(128);
+    overwrite_segment(segment.end_offset, frame);
+    const std::string bytes = read_segment();
+    (void)capture_failure([&] { etcd::raise_raft_term(get_wal_directory(options), kMinTerm, 100); });
+    return read_segment() != bytes;
+  };
+  EXPECT_FALSE(is_changed(make_frame(6, std::nullopt))) << "record type 6";
+  EXPECT_FALSE(is_changed(make_frame(2, 4))) << "record field 4";
+  EXPECT_FALSE(is_changed(make_frame(2, std::nullopt, 0x40))) << "header flag 0x40";
+  EXPECT_FALSE(is_changed(std::string("\x01\x10\0\0\0\0\0\0", 8) + "x")) << "unaligned frame that seems torn";
+  EXPECT_TRUE(is_changed(make_frame(2, std::nullopt)));
 }
 
 TEST_F(RaftTerm, ContinuesTheChecksumOfALaterSegment) {
