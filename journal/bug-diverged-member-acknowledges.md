@@ -26,8 +26,7 @@ because etcd dials its peers and votes as soon as it starts.
    until every member has applied a write, and the incarnation ends with that term. This was found by reasoning, and not reproduced on real processes.
 
 **Cost.** The supervisor knows the format of etcd's log, which is [tested](bug-unknown-wal-layout.md) with 3.4 and 3.5. A member that starts late after a power cut causes one more election.
-Each process sends an empty write at its start and after an outage of the store. While a coordinator stays away after a cold start, an election
-stops a lone replica's fresh reads until a peer returns.
+Each process sends an empty write at its start and after an outage of the store. The third rule at first [stopped a lone replica](bug-election-stops-lone-replica.md).
 
 **Still open.** Nothing raises the terms of an external etcd. `UnnoticedRollback.EntryThatOnlyADivergedMemberHoldsIsNotAcknowledged` now runs without coordinators, and is expected to fail.
 

@@ -33,5 +33,10 @@ a cluster whose addresses changed during a power cut, which must resume unaided.
 every query of a shard with one dead replica while the store had no quorum, which the guarantees promise and `PausedReplicasAnswerWithoutTheStoreOnceAllHaveMet` checks.
 The two old processes receive the same messages in both cases, so no rule of theirs can pass both tests. It was undone.
 
+**No fix for the pause.** The guarantees promise queries with two coordinators down. With a replica down too, they stop once both other replicas have paused for over 5 s, or one has restarted. Take A and B, which then
+hear only each other. In a second run C and the store are healthy behind a partition, and during the pause the operator gave up B and started A elsewhere, so that A's successor and C acknowledge inserts. A and B receive the same
+messages at the same times in both runs, so if they answer in the first, they answer stale in the second. The new processes cannot wait for them, because a give-up exists for a machine that never answers. A restarted A
+is in the same position as one whose disk went back after it had acknowledged an insert with C. Replicas that run without a pause do answer, which is the stale answer above: there the outage of the store alone would stop them.
+
 **Test.** `tests/cluster/test_superseded_process.py`, `tests/cluster/test_pause_in_store_outage.py` and
-`tests/simulation/address_change_test.cpp`, of which the first and the last have tests that are expected to fail.
+`tests/simulation/address_change_test.cpp`, each of which has tests that are expected to fail.

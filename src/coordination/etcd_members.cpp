@@ -28,6 +28,8 @@ constexpr Duration kMemberCheckInterval = 45s;
 constexpr Duration kFailedMemberCheckInterval = 15s;
 // After the leader was too slow to answer, it is left alone for this long.
 constexpr Duration kLeaderAvoidanceTime = 10s;
+// More elections than fit into kStoreLeaseTime.
+constexpr size_t kMaxWriteTermCount = 16;
 
 // The term of the last entry that the member has applied.
 Result<uint64_t> get_applied_term(const boost::json::object& response) {
@@ -114,7 +116,10 @@ Task<Result<boost::json::object>> MemberSet::call_verified_member(size_t member_
     auto probe = co_await call_verified_member(member_index, make_commit_probe(), /*is_write=*/true, timeout);
     co_return std::move(probe ? response : probe);
   }
-  if (is_write) members_[member_index].write_term = *term;
+  if (Member& member = members_[member_index]; is_write && !member.has_applied_write(*term)) {
+    if (member.write_terms.size() == kMaxWriteTermCount) member.write_terms.erase(member.write_terms.begin());
+    member.write_terms.push_back(*term);
+  }
   // Only a request that was sent after the last answer shows that the term has gone back.
   if (*term > verified_term_ || send_time >= answer_time_) verified_term_ = *term;
   answer_time_ = runtime_.get_time();
@@ -123,18 +128,26 @@ Task<Result<boost::json::object>> MemberSet::call_verified_member(size_t member_
 }
 
 bool MemberSet::verify_members() {
-  const auto is_verified = [this](const Member& member) { return member.write_term == verified_term_; };
-  if (verifications_.get_task_count() == 0) {
-    for (size_t index = 0; index < members_.size(); ++index) {
-      if (!is_verified(members_[index])) verifications_.spawn_task(verify_member(index));
-    }
+  const auto is_verified = [this](const Member& member) { return member.has_applied_write(verified_term_); };
+  for (size_t index = 0; index < members_.size(); ++index) {
+    if (!is_verified(members_[index]) && !std::exchange(members_[index].is_being_verified, true))
+      tasks_.spawn_task(verify_member(index));
   }
   return std::ranges::all_of(members_, is_verified);
+}
+
+bool MemberSet::verify_members_since(uint64_t earlier_term) {
+  verify_members();
+  const auto verified_count = std::ranges::count_if(members_, [&](const Member& member) {
+    return member.has_applied_write(earlier_term) && member.has_applied_write(verified_term_);
+  });
+  return verified_count >= std::max(std::ssize(members_) - 1, (std::ssize(members_) / 2) + 1);
 }
 
 Task<> MemberSet::verify_member(size_t member_index) {
   ++request_count_;
   (void)co_await call_verified_member(member_index, make_commit_probe(), /*is_write=*/true, kStatusTimeout);
+  members_[member_index].is_being_verified = false;
 }
 
 void MemberSet::start_attempt(Exchange& exchange) {

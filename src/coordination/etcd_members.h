@@ -9,6 +9,7 @@
 // counts only in a term in which a write was applied, and only if the store has had no time for a rollback since.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <string>
 #include <vector>
@@ -42,8 +43,9 @@ class MemberSet {
   // See KeyValueStore::get_connection_time. It also reconnects to restarted members, so that a rolling restart leaves
   // connections to a majority.
   TimePoint get_connection_time();
-  // See KeyValueStore::verify_members and KeyValueStore::get_raft_term.
+  // See the functions of KeyValueStore with these names, and get_raft_term.
   bool verify_members();
+  bool verify_members_since(uint64_t earlier_term);
   uint64_t get_verified_term() const { return verified_term_; }
   // Of the last response, which may be a late one.
   uint64_t get_raft_term() const { return raft_term_; }
@@ -59,8 +61,11 @@ class MemberSet {
     TimePoint next_probe_time = TimePoint::min();
     // When the first request to it ended, even with an error.
     std::optional<TimePoint> first_contact_time;
-    // The term in which it last applied a write for this client.
-    uint64_t write_term = 0;
+    // The last few terms in which it applied a write for this client, oldest first.
+    std::vector<uint64_t> write_terms;
+    bool is_being_verified = false;
+
+    bool has_applied_write(uint64_t term) const { return std::ranges::count(write_terms, term) > 0; }
   };
   struct Exchange;
 
@@ -110,7 +115,6 @@ class MemberSet {
   // Notified when an attempt or a probe ends.
   Signal progressed_;
   Signal member_check_scheduled_;
-  TaskScope verifications_;
   TaskScope tasks_;
 };
 

@@ -162,6 +162,10 @@ uint64_t EtcdStore::get_raft_term() const { return implementation_->get_members(
 
 bool EtcdStore::verify_members() { return implementation_->get_members().verify_members(); }
 
+bool EtcdStore::verify_members_since(uint64_t earlier_term) {
+  return implementation_->get_members().verify_members_since(earlier_term);
+}
+
 EtcdStatistics EtcdStore::get_statistics() const { return implementation_->get_statistics(); }
 
 }  // namespace wintrail

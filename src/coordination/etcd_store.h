@@ -47,6 +47,7 @@ class EtcdStore : public KeyValueStore {
   TimePoint get_connection_time() override;
   uint64_t get_raft_term() const override;
   bool verify_members() override;
+  bool verify_members_since(uint64_t earlier_term) override;
 
   EtcdStatistics get_statistics() const;
 

@@ -63,6 +63,8 @@ class KeyValueStore {
   virtual uint64_t get_raft_term() const { return 0; }
   // True if every member has applied a write in that term, so that none has diverged. Asks the others meanwhile.
   virtual bool verify_members() { return true; }
+  // The same, but one member may be absent, and the others must have applied a write in `earlier_term` too.
+  virtual bool verify_members_since(uint64_t /*earlier_term*/) { return false; }
 };
 
 }  // namespace wintrail

@@ -16,6 +16,7 @@ constexpr Duration kStoreTimeout = 1s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kAcquisitionTimeout = 2 * kHeartbeatInterval;
 constexpr Duration kAcquisitionPollInterval = 100ms;
+constexpr const char* kAbsentKey = "absent";
 
 }  // namespace
 
@@ -43,6 +44,8 @@ void StoreLease::record_read(TimePoint send_time, const std::vector<KeyValue>& v
     expiry_time_ = {};
     changed_.notify_all();
   } else if (heartbeat.sequence > heartbeat_->sequence) {
+    // The advance may be the one that verifies an election.
+    heartbeat_->raft_term = heartbeat.raft_term;
     if (is_held()) expiry_time_ = std::max(expiry_time_, read_time_ + kStoreLeaseTime);
     sequence_time_ = now;
   } else if (heartbeat.sequence < heartbeat_->sequence) {
@@ -79,6 +82,7 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
     while (!is_writer && !co_await read_heartbeat()) co_await sleep_for(runtime_, kRetryDelay);
     if (writer == HeartbeatWriter::kNode && !is_written_by_coordinator()) co_await wait_for_connections();
     if (writer == HeartbeatWriter::kNode && is_written_by_coordinator() && !is_stalled()) co_return;
+    if (writer == HeartbeatWriter::kCoordinator) co_await verify_election();
     if (is_held()) {
       // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
       while (is_held() && (is_challenged_ || (heartbeat_->raft_term != 0 && store_.verify_members()) ||
@@ -92,14 +96,39 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
         if (!has_written) co_await sleep_for(runtime_, 10ms);
       }
     } else if (starts_incarnation || heartbeat_->incarnation == StoreIncarnation(0) || heartbeat_->writer != writer ||
-               is_stalled() || has_term_ended()) {
+               is_stalled()) {
       starts_incarnation = false;
       co_await start_incarnation(writer);
       has_written = is_held();
+      if (has_written && heartbeat_->raft_term != 0) store_.verify_members();
     } else {
       co_await prove_incarnation(heartbeat_->incarnation);
     }
   }
+}
+
+Task<> StoreLease::verify_election() {
+  while (has_term_ended() && runtime_.get_time() < expiry_time_) {
+    if (store_.verify_members_since(heartbeat_->raft_term)) {
+      Heartbeat next = *heartbeat_;
+      ++next.sequence;
+      next.challenge = runtime_.draw_random();
+      next.raft_term = store_.get_raft_term();
+      if (co_await swap_heartbeat(next)) continue;
+    }
+    co_await sleep_for(runtime_, kRetryDelay);
+    co_await read_heartbeat();
+  }
+}
+
+Task<bool> StoreLease::confirm_raft_term() {
+  const TimePoint send_time = runtime_.get_time();
+  // The comparison fails, but a leader that is alive has to commit it.
+  const auto result = co_await store_.execute_transaction(
+      {.comparisons = {{kAbsentKey, kAbsentKey}}, .deletions = {{kAbsentKey}}, .reads = {{kHeartbeatKey}}},
+      kStoreTimeout);
+  if (result) record_read(send_time, result->reads.at(0));
+  co_return result && !has_term_ended();
 }
 
 bool StoreLease::has_term_ended() const {

@@ -7,7 +7,10 @@
 // so there a lease also ends with the connection to the store.
 //
 // A member that has diverged in a rollback acknowledges entries without storing them, and still votes, so an election
-// can then lose a write. Until every member has applied one, a coordinators' incarnation ends with its raft term.
+// can then lose a write. Until every member has applied one, a coordinators' incarnation therefore counts only in the
+// raft term that the heartbeat names. A holder names the next term once the other two members have applied a write in
+// it: a running member whose applied entry was overwritten applies no further one. A restart can make it forget what it
+// applied, so a member that starts after such an election first waits for the lease time.
 #pragma once
 
 #include <optional>
@@ -52,6 +55,8 @@ class StoreLease {
   // Advances the heartbeat, and starts an incarnation when nobody holds the lease. With `starts_incarnation`, it does
   // not first wait for another holder. Returns only for kNode, once a coordinator writes the heartbeat.
   Task<> maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation);
+  // Yields true if the store shows that no election awaits a holder's verification.
+  Task<bool> confirm_raft_term();
   // True once another process has asked for the lease. maintain_heartbeat answers within a second.
   bool was_challenged() const { return was_challenged_; }
 
@@ -63,7 +68,7 @@ class StoreLease {
     // Random. A write that compares it was sent after it was drawn, and so is not a delayed copy of an old write.
     uint64_t challenge = 0;
     HeartbeatWriter writer = HeartbeatWriter::kNode;
-    // Unless it is 0, the incarnation lasts only in this raft term.
+    // Unless it is 0, the incarnation counts only in this raft term.
     uint64_t raft_term = 0;
   };
 
@@ -75,6 +80,7 @@ class StoreLease {
   // Replaces the value that was last read. Yields false if it has changed, or on an error.
   Task<bool> swap_heartbeat(Heartbeat heartbeat);
   Task<> acquire_lease();
+  Task<> verify_election();
   Task<> start_incarnation(HeartbeatWriter writer);
 
   Runtime& runtime_;

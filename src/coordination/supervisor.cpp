@@ -62,6 +62,7 @@ class Supervisor {
   Task<> supervise_member() {
     co_await check_etcd_flags();
     while (true) {
+      const TimePoint stop_time = loop_.get_time();
       std::optional<InitialCluster> cluster;
       try {
         cluster = co_await prepare_start();
@@ -69,6 +70,7 @@ class Supervisor {
         reporter_.report_state("cannot start yet: {}", failure.what());
       }
       if (cluster) {
+        if (origin_ != MemberOrigin::kNewStore) co_await wait_after_unverified_election(stop_time + kStoreLeaseTime);
         etcd::reserve_spare_segment(get_wal_directory(options_), /*is_starting=*/true);
         etcd_.emplace(make_etcd_command(options_, *cluster));
         co_await monitor_member();
@@ -152,6 +154,14 @@ class Supervisor {
     co_return InitialCluster{{fmt::format("{}={}", options_.name, options_.get_peer_url())}};
   }
 
+  // This member may have been the leader, and the only one to store a committed entry; see store_lease.h.
+  Task<> wait_after_unverified_election(TimePoint lease_expiry_time) {
+    if (loop_.get_time() >= lease_expiry_time) co_return;
+    EtcdStore store(loop_, *http_client_, {options_.endpoints});
+    StoreLease lease(loop_, store);
+    if (!co_await lease.confirm_raft_term()) co_await sleep_until(loop_, lease_expiry_time);
+  }
+
   // The disk may be old, and another member may hold a history that continued from it. The clock puts the term beyond
   // that history's, and the random part keeps the two apart even if a clock is wrong.
   void skip_used_terms() {
@@ -159,7 +169,7 @@ class Supervisor {
       etcd::raise_raft_term(get_wal_directory(options_), loop_.get_unix_time_ns() / 1000,
                             etcd::kMinTermIncrement + (loop_.draw_random() % kRandomTermCount));
     });
-    // etcd exits on such a log, which makes the disk suspect.
+    // etcd exits on a damaged log, which makes the disk suspect. An unknown layout must not prevent every cold start.
     if (!status) spdlog::warn("cannot raise the raft term: {}", status.get_error().message);
   }
 

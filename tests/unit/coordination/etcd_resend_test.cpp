@@ -206,7 +206,7 @@ class DivergingMembers : public HttpClient {
   explicit DivergingMembers(Runtime& runtime) : runtime_(runtime) {}
 
   Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) override {
-    const bool is_diverged = base_url == "0" && term_ != kFirstTerm;
+    const bool is_diverged = (base_url == "0" && term_ != kFirstTerm) || (base_url == "1" && is_second_member_diverged);
     const bool is_write = request.path == etcd::make_commit_probe().path;
     write_count += is_write;
     if (is_diverged ? is_write : is_quorum_silent) {
@@ -221,7 +221,9 @@ class DivergingMembers : public HttpClient {
   }
 
   void roll_back_quorum() { term_ += etcd::kMinTermIncrement; }
+  void elect_leader() { ++term_; }
 
+  bool is_second_member_diverged = false;
   bool is_quorum_silent = false;
   int write_count = 0;
 
@@ -272,6 +274,29 @@ TEST_F(DivergedMember, IsNeverVerified) {
   EXPECT_TRUE(verify_members());
   members.roll_back_quorum();
   EXPECT_FALSE(verify_members());
+}
+
+TEST_F(DivergedMember, ElectionIsVerifiedOnlyByTwoMembersThatAppliedAWriteInBothTerms) {
+  const auto verify_members_since = [this](uint64_t term) {
+    for (int count = 0; count < 2; ++count) {
+      (void)store.verify_members_since(term);
+      runtime.run_for(kStoreLeaseTime);
+    }
+    return store.verify_members_since(term);
+  };
+  members.roll_back_quorum();
+  ASSERT_EQ(read_value(), "kept");
+  const uint64_t term = store.get_raft_term();
+  EXPECT_TRUE(verify_members_since(term));
+  members.elect_leader();
+  ASSERT_EQ(read_value(), "kept");
+  EXPECT_TRUE(verify_members_since(term));
+  EXPECT_FALSE(verify_members_since(term - 1));
+  members.elect_leader();
+  members.is_second_member_diverged = true;
+  runtime.run_for(kStoreLeaseTime);
+  ASSERT_EQ(read_value(), "kept");
+  EXPECT_FALSE(verify_members_since(term));
 }
 
 TEST_F(DivergedMember, RegularPollsOfAHealthyStoreCostOneWrite) {

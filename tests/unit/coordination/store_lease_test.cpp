@@ -123,18 +123,27 @@ TEST_F(StoreLeaseTest, DelayedCopiesOfOldHeartbeatsProveNothing) {
 
 class RaftStore : public KeyValueStore {
  public:
-  explicit RaftStore(SimulatedRuntime& clock) : store_(clock) {}
+  explicit RaftStore(SimulatedRuntime& clock) : runtime_(clock), store_(clock) {}
+
+  void interrupt_store(Duration duration) {
+    store_.set_quorum(false);
+    runtime_.run_for(duration);
+    store_.set_quorum(true);
+  }
 
   Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) override {
     return store_.execute_transaction(std::move(transaction), timeout);
   }
   uint64_t get_raft_term() const override { return term; }
   bool verify_members() override { return are_members_verified; }
+  bool verify_members_since(uint64_t /*earlier_term*/) override { return are_other_members_verified; }
 
   uint64_t term = 2;
   bool are_members_verified = false;
+  bool are_other_members_verified = false;
 
  private:
+  SimulatedRuntime& runtime_;
   SimulatedStore store_;
 };
 
@@ -165,6 +174,37 @@ TEST_F(UnverifiedMember, ElectionEndsTheIncarnationUntilEveryMemberHasAppliedAWr
   store.are_members_verified = true;
   clock.run_for(2s);
   EXPECT_TRUE(does_lease_survive_election());
+}
+
+TEST_F(UnverifiedMember, IncarnationSurvivesElectionsAfterWhichTheOtherMembersApplyAWrite) {
+  StoreLease second(clock, store);
+  TaskScope holders;
+  holders.spawn_task(second.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
+  clock.run_for(3s);
+  store.are_other_members_verified = true;
+  const StoreIncarnation incarnation = *coordinator.get_incarnation();
+  for (int election = 0; election < 20; ++election) {
+    ++store.term;
+    store.interrupt_store(2s);
+    clock.run_for(3s + (election * 47ms));
+    EXPECT_TRUE(clock.run_task(reader.prove_incarnation(incarnation))) << "election " << election;
+  }
+  store.are_other_members_verified = false;
+  EXPECT_FALSE(does_lease_survive_election());
+}
+
+// A member that restarts waits for this long, and may then have lost an entry without showing it.
+TEST_F(UnverifiedMember, WritesAfterTheLeaseTimeVerifyNoElection) {
+  const StoreIncarnation incarnation = *coordinator.get_incarnation();
+  StoreLease restarted(clock, store);
+  EXPECT_TRUE(clock.run_task(restarted.confirm_raft_term()));
+  ++store.term;
+  EXPECT_FALSE(clock.run_task(restarted.confirm_raft_term()));
+  clock.run_for(kStoreLeaseTime);
+  store.are_other_members_verified = true;
+  clock.run_for(5s);
+  EXPECT_NE(coordinator.get_incarnation(), incarnation);
+  EXPECT_TRUE(clock.run_task(restarted.confirm_raft_term()));
 }
 
 // Its connections to a majority open 50 ms after they are first asked for.
