@@ -36,7 +36,7 @@ void check_retention(const Manifest& manifest, Duration retention) {
   for (const ShardImage& image : manifest.shards) {
     const auto state = decode_value<ShardState>(image.state);
     for (const LoggedPart& part : select_expired_parts(state.parts, retention, {now_ns, now_ns})) {
-      expired_row_count += part.get_visible_row_count();
+      expired_row_count += part.get_visible_line_count();
       oldest_time_ns = std::min(oldest_time_ns, part.max_insert_time_ns);
     }
   }

@@ -48,7 +48,10 @@ struct PartSummary {
   bool may_have_id_after_escape = true;
   // By get_alias_slot: a bound on the timestamps of the lines of its alias rows, if that is ahead of their insert.
   std::map<uint32_t, int64_t> future_alias_times;
+  // Included in `row_count`. No deletion masks an alias row.
+  uint64_t alias_row_count = 0;
 
+  uint64_t get_line_count() const { return row_count - alias_row_count; }
   bool operator==(const PartSummary& other) const {
     const auto tie_fields = [](const PartSummary& part) {
       return std::tie(part.checksum, part.byte_count, part.row_count, part.min_timestamp_ns, part.max_timestamp_ns,

@@ -1,5 +1,7 @@
 #include "part/part_writer.h"
 
+#include "part/service_alias.h"
+
 namespace wintrail::columnar {
 
 PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& options, uint32_t format_version)
@@ -62,6 +64,9 @@ uint32_t PartWriter::record_granule(const Granule& granule, const GranuleLocatio
   if (segment_.row_count == 0) segment_ = {granule.min_timestamp_ns, granule.max_timestamp_ns};
   segment_ = {std::min(segment_.min_timestamp_ns, granule.min_timestamp_ns),
               std::max(segment_.max_timestamp_ns, granule.max_timestamp_ns), segment_.row_count + granule.row_count};
+  for (const ServiceRun& run : granule.runs) {
+    if (is_alias_key(run.service)) summary_.alias_row_count += run.row_count;
+  }
   footer_.trait_bits |= encode_traits(granule.traits);
   if (!location.has_field_table) footer_.unindexed_granules.push_back(get_granule_count());
   return index_.add_granule(granule, location);

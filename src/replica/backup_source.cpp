@@ -17,7 +17,7 @@ ShardImage make_image(const ShardLog& log) {
   const ShardState& state = log.get_state();
   ShardImage image{.epoch = log.get_epoch(), .position = state.head.position, .state = encode_value(state)};
   for (const LoggedPart& part : state.parts) {
-    image.row_count += part.get_visible_row_count();
+    image.row_count += part.get_visible_line_count();
     image.files.push_back({part.id, part.summary.byte_count, part.summary.checksum});
   }
   for (const auto& [id, file] : list_mask_files(state.parts)) {

@@ -472,8 +472,8 @@ Task<Status> BranchRecovery::append_proposal(Proposal& proposal, TimePoint deadl
       co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part, .is_recovered = true});
   if (!is_appended) co_return is_appended.get_error();
   if (*is_appended) {
-    spdlog::info("shard {}: recovered {} lines of an abandoned branch as block {}", core_.shard, part.summary.row_count,
-                 part.blocks.first);
+    spdlog::info("shard {}: recovered {} lines of an abandoned branch as block {}", core_.shard,
+                 part.summary.get_line_count(), part.blocks.first);
   }
   co_return Ok{};
 }

@@ -344,7 +344,7 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
     std::ranges::transform(pieces, keys.begin(), [](const Piece& piece) { return piece.batch.key; });
     deduplicator_.add_own_block(part.blocks.first, part.max_insert_time_ns, keys);
     ++context.statistics.sealed_part_count;
-    context.statistics.inserted_row_count += part.summary.row_count;
+    context.statistics.inserted_row_count += part.summary.get_line_count();
   }
   co_return is_appended;
 }

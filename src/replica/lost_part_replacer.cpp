@@ -89,7 +89,7 @@ Task<Status> LostPartReplacer::replace_part(LoggedPart lost) {
   if (!is_appended) co_return is_appended.get_error();
   if (*is_appended) {
     spdlog::error("shard {}: queries now omit the {} lines of the lost part {}", core_.shard,
-                  lost.get_visible_row_count(), format_part_name(lost));
+                  lost.get_visible_line_count(), format_part_name(lost));
     quorum_.announce_entries();
   }
   co_return Ok{};

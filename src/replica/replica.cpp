@@ -171,7 +171,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.awaited_nodes = core_.start_verifier.get_awaited_nodes();
   for (const LoggedPart& part : state.parts) {
     status.target_byte_count += part.summary.byte_count;
-    status.target_row_count += part.get_visible_row_count();
+    status.target_row_count += part.get_visible_line_count();
     status.masked_row_count += part.get_masked_row_count();
   }
   status.has_pending_deletion = state.deletion_log.is_pending();

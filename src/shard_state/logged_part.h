@@ -49,6 +49,7 @@ struct LoggedPart {
 
   uint64_t get_masked_row_count() const { return mask ? mask->row_count : 0; }
   uint64_t get_visible_row_count() const { return summary.row_count - get_masked_row_count(); }
+  uint64_t get_visible_line_count() const { return summary.get_line_count() - get_masked_row_count(); }
   uint64_t get_deleted_row_count() const { return omitted_row_count + get_masked_row_count(); }
   bool operator==(const LoggedPart&) const = default;
 };

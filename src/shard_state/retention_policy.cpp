@@ -28,7 +28,7 @@ PartTotals& PartTotals::operator+=(const PartTotals& other) {
 
 PartTotals sum_parts(std::span<const LoggedPart> parts) {
   PartTotals totals;
-  for (const LoggedPart& part : parts) totals += {1, part.get_visible_row_count(), part.summary.byte_count};
+  for (const LoggedPart& part : parts) totals += {1, part.get_visible_line_count(), part.summary.byte_count};
   return totals;
 }
 

@@ -438,6 +438,24 @@ def test_selector_asks_only_its_shards_after_a_restore_without_aliases(cluster, 
         assert list_read_shards(restored, '{service="api"}') == expected
 
 
+def test_line_counts_leave_out_alias_rows(tmp_path):
+    with OperatedCluster(tmp_path / "source", LOADED_BASE_PORT, SHARD_OPTIONS, NODE_FLAGS) as source:
+        source.run_command("admin", "merges", "pause")
+        for index in range(40):
+            line = {"service": "stored", "service_name": f"alias-{index}", "message": f"line-{index}"}
+            assert source.send_request("POST", "/api/v1/insert", json.dumps(line)).status == 200
+
+        def sum_shards(field):
+            return sum(shard[field] for shard in source.get_status()["shards"])
+
+        assert back_up(source, tmp_path / "backup")["lines"] == 40
+        part_count = sum_shards("part_count")
+        source.run_command("admin", "merges", "resume")
+        wait_until(lambda: sum_shards("part_count") < part_count - 5, "parts are merged")
+        assert back_up(source, tmp_path / "backup")["lines"] == 40
+        wait_until(lambda: sum_shards("rows") == 40, "the status counts only lines")
+
+
 def test_selector_finds_an_aliased_line_that_arrived_during_the_backup(cluster, tmp_path):
     location = tmp_path / "backup"
     with run_background_backup(cluster, location, "--concurrency", 1, "--bandwidth", "100kB") as process:
