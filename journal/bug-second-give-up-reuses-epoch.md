@@ -19,7 +19,6 @@ shows the fork, and such a node also leaves a higher epoch or position (`DrainAf
 
 **Rejected.** Skipping epochs fails, because both give-ups would skip the same number. `1eb9553` would drop a new field when it rewrites the map.
 
-**Cost and limits.** Positions have more digits. The two give-ups are ordered wrongly if a clock is off by more than the time between them, so
-`GiveUpUnderFastClock` is expected to fail.
+**Cost and limits.** Positions have more digits. [A wrong clock](bug-wrong-clock-orders-give-ups.md) could order the two give-ups wrongly.
 
 **Test.** `tests/simulation/repeated_give_up_test.cpp`.

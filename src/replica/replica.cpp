@@ -96,6 +96,7 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
         (blocks.get_error().code == ErrorCode::kDiskFailure || blocks.get_error().code == ErrorCode::kOverloaded))
       co_return blocks.get_error();
   }
+  report.unix_time_ns = context_->runtime.get_unix_time_ns();
   co_return report;
 }
 

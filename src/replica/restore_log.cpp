@@ -21,6 +21,8 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
 // Keeps a wrong clock from overflowing ClusterMap::restore_count.
 constexpr uint64_t kMaxTimedRestoreCount = 4'000'000'000;
+// Less than the time between two give-ups, each of which follows the loss of a machine.
+constexpr Duration kMaxClockDifference = 1min;
 
 // Returns the changes up to the last fence that `map` lacks, or none unless all of them can be restored. Lines are
 // stored under those versions, so no other change may take them, even if shard 0 has lost them too.
@@ -37,6 +39,11 @@ std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const 
 uint64_t find_give_up_time(const ShardState& state) {
   return !state.epoch_starts.empty() && state.epoch_starts.back().is_give_up ? state.epoch_starts.back().unix_time_ms
                                                                              : 0;
+}
+
+// The given-up machine may have counted any number of restores, so the count rises to the time in seconds.
+uint32_t convert_to_restore_count(uint64_t give_up_time_ms) {
+  return static_cast<uint32_t>(std::min(give_up_time_ms / 1000, kMaxTimedRestoreCount));
 }
 
 // Restores one shard. Its coroutines throw Failure.
@@ -70,6 +77,9 @@ class ShardRestore {
           shard_, false, head->epoch, head->point.position, "", find_give_up_time(chain.get_state())};
     }
     check_consent(preview);
+    const Result<Duration> clock_offset = find_agreed_clock_offset();
+    if (!clock_offset && !consent_.allows_data_loss && !preview.list_missing_nodes().empty())
+      throw Failure(clock_offset.get_error());
     if (is_dry_run) co_return ShardRestoreReport{shard_, may_give_up_move(preview)};
 
     const Epoch epoch = std::max(get_highest_epoch(), head ? head->epoch : Epoch(0)) + 1;
@@ -84,9 +94,9 @@ class ShardRestore {
         (replaced.head && replaced.head->epoch >= epoch)) {
       throw_failure(ErrorCode::kConflict, "another restore-log is running");
     }
-    Checkpoint checkpoint =
-        plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2, consent_.allows_data_loss,
-                             Duration(environment_.runtime.get_unix_time_ns()) / 1ms);
+    Checkpoint checkpoint = plan.make_checkpoint(
+        epoch, environment_.directory.get_map()->format_version >= 2, consent_.allows_data_loss,
+        (Duration(environment_.runtime.get_unix_time_ns()) + (clock_offset ? *clock_offset : 0s)) / 1ms);
     if (const RoutingState& routing = checkpoint.state.routing;
         !list_restorable_changes(*environment_.directory.get_map(), routing).empty()) {
       const auto restore_routing = [&routing](ClusterMap& map) {
@@ -112,6 +122,29 @@ class ShardRestore {
  private:
   // If not, add-shards was interrupted, and the shard has never held a line.
   bool is_routed() const { return shard_.value < ShardRouter(*environment_.directory.get_map()).get_shard_count(); }
+
+  // Only their times order two give-ups of which neither saw the other's log, so no single clock may date one. Yields
+  // what to add to this node's clock.
+  Result<Duration> find_agreed_clock_offset() const {
+    const ClusterMap& map = *environment_.directory.get_map();
+    std::vector<std::pair<std::string, Duration>> clocks{{map.nodes.at(environment_.node.value).machine, 0s}};
+    for (const auto& [node, offset] : clock_offsets_) {
+      if (node.value < map.nodes.size()) clocks.emplace_back(map.nodes[node.value].machine, offset);
+    }
+    Result<Duration> result = Duration();
+    for (const auto& [machine, offset] : clocks) {
+      for (const auto& [other_machine, other_offset] : clocks) {
+        if (machine == other_machine) continue;
+        if (std::chrono::abs(offset - other_offset) <= kMaxClockDifference) return offset;
+        result =
+            make_error(ErrorCode::kConflict,
+                       "the clocks of machines {} and {} differ by more than {} s, and a give-up needs two that "
+                       "agree; correct the wrong clock, and repeat the command",
+                       std::min(machine, other_machine), std::max(machine, other_machine), kMaxClockDifference / 1s);
+      }
+    }
+    return result;
+  }
 
   bool has_log() const {
     return std::ranges::any_of(reports_, [](const auto& pair) { return pair.second.checkpoint.epoch != Epoch(0); });
@@ -178,6 +211,7 @@ class ShardRestore {
       const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
       if (reply || code == ErrorCode::kNotReplica) {
         LogReport& report = reports_[node] = reply ? std::move(*reply) : LogReport{};
+        if (report.unix_time_ns != 0) clock_offsets_[node] = Duration(report.unix_time_ns - runtime.get_unix_time_ns());
         // A node without a replica may have retired, and then the placed nodes hold what it confirmed.
         if (!reply || (report.run_id == 0 && report.retirement != EpochPosition()))
           report.predecessors = list_placed_nodes();
@@ -342,6 +376,8 @@ class ShardRestore {
   RestoreConsent consent_;
   LogStore store_;
   std::map<NodeId, LogReport> reports_;
+  // How far each answering node's clock is ahead of this node's.
+  std::map<NodeId, Duration> clock_offsets_;
   // The store matches every report, and has no entry since the bootstrap.
   bool is_store_log_initial_ = false;
   // From the nodes that are running, but cannot read or write their log.
@@ -374,6 +410,12 @@ Task<std::vector<ShardRestoreReport>> restore_shards(NodeEnvironment environment
 bool has_error(const ShardRestoreReport& report) { return !report.error.empty(); }
 
 }  // namespace
+
+Status check_give_up_recorded(const ShardState& state, const ClusterMap& map) {
+  if (map.restore_count >= convert_to_restore_count(find_give_up_time(state))) return Ok{};
+  return make_error(ErrorCode::kLogDiverged,
+                    "the routing cannot change after an incomplete give-up; repeat wintrail admin restore-log");
+}
 
 bool is_initial_log(const LogChain& chain, const ClusterMap& map) {
   for (const EncodedEntry& encoded : chain.get_recent_entries() | std::views::reverse) {
@@ -425,10 +467,8 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
   }
   const auto reports = co_await restore_shards(environment, consent, /*is_dry_run=*/false);
   const bool is_complete = std::ranges::none_of(reports, has_error);
-  // The given-up machine may have counted any number of restores, so the count rises to the time in seconds.
-  const auto min_restore_count = static_cast<uint32_t>(
-      std::min(std::ranges::max(reports, {}, &ShardRestoreReport::give_up_time_ms).give_up_time_ms / 1000,
-               kMaxTimedRestoreCount));
+  const uint32_t min_restore_count =
+      convert_to_restore_count(std::ranges::max(reports, {}, &ShardRestoreReport::give_up_time_ms).give_up_time_ms);
   if (std::ranges::any_of(reports, &ShardRestoreReport::is_restored) ||
       (is_complete && environment.directory.get_map()->restore_count < min_restore_count)) {
     // The map is all that knows a shard's epoch once its logs are lost.

@@ -23,7 +23,10 @@ Task<Status> send_change(NodeEnvironment environment, ChangeRoutingRequest reque
   while (true) {
     Result<RoutingVersion> version = Error{};
     for (const NodeId node : environment.flow_control.health.rank_replicas(request.shard, ReplicaUse::kInsert)) {
-      if (!version) version = co_await call_node(environment.network, node, request, {.timeout = call_timeout});
+      if (version) break;
+      Result<RoutingVersion> reply = co_await call_node(environment.network, node, request, {.timeout = call_timeout});
+      // A refusal that asks for restore-log says more than the silence of a later replica.
+      if (reply || version.get_error().code != ErrorCode::kLogDiverged) version = std::move(reply);
     }
     if (version)
       co_return co_await environment.directory.wait_for_routing(*version,

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/restore_log.h"
+
 namespace wintrail {
 namespace {
 
@@ -101,6 +103,8 @@ Task<Result<RoutingVersion>> RoutingLog::serve_change(ChangeRoutingRequest reque
                            "node {} has not saved the cluster map that routing version {} needs", core_.context.node,
                            request.version);
     }
+    if (const Status recorded = check_give_up_recorded(core_.log.get_state(), *map); !is_in_map && !recorded)
+      co_return recorded.get_error();
     status = co_await propose_entry(
         core_.log.get_state().head, EntryType::kRecordRouting,
         {{.change_version = version}, is_in_map ? map->routing_changes[version.value - 1] : *request.change}, deadline);

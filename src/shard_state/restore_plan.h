@@ -31,6 +31,8 @@ struct LogReport {
   ReplicaSet predecessors;
   // See read_retirement.
   EpochPosition retirement;
+  // 0 from an earlier release.
+  int64_t unix_time_ns = 0;
 };
 
 // The acknowledged lines that the operator accepts to do without.

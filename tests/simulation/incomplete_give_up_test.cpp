@@ -3,6 +3,7 @@
 
 #include "replica/log_messages.h"
 #include "shard_state/expired_aliases.h"
+#include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -26,6 +27,17 @@ class IncompleteGiveUp : public Scenario {
     cluster->kill_node(kNodeA);
     cluster->run_for(15s);
   }
+
+  void give_up_without_last_step() {
+    cluster->intercept_transactions([&](NodeId /*node*/, const Transaction& transaction) {
+      const bool is_last_step =
+          cluster->get_store_head({}) && std::ranges::count(transaction.puts, "map", &KeyValue::key) > 0;
+      return is_last_step ? TransactionDelays{1h} : TransactionDelays{};
+    });
+    ASSERT_FALSE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+    cluster->intercept_transactions({});
+    cluster->run_for(10s);
+  }
 };
 
 TEST_F(IncompleteGiveUp, NoShardTakesInsertsWhileAnotherWaitsForTheMachine) {
@@ -42,17 +54,22 @@ TEST_F(IncompleteGiveUp, NoShardTakesInsertsWhileAnotherWaitsForTheMachine) {
 
 TEST_F(IncompleteGiveUp, RepetitionRecordsItInTheMap) {
   insert_piece_and_lose_disks();
-  cluster->intercept_transactions([&](NodeId /*node*/, const Transaction& transaction) {
-    const bool is_last_step =
-        cluster->get_store_head({}) && std::ranges::count(transaction.puts, "map", &KeyValue::key) > 0;
-    return is_last_step ? TransactionDelays{1h} : TransactionDelays{};
-  });
-  ASSERT_FALSE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
-  cluster->intercept_transactions({});
-  cluster->run_for(10s);
+  give_up_without_last_step();
   ASSERT_TRUE(get_status(kNodeC).accepts_inserts);
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
   EXPECT_GT(cluster->get_newest_map().restore_count, 0);
+}
+
+// The given-up node may hold another change of that version, and only restore_count tells the two apart.
+TEST_F(IncompleteGiveUp, RoutingChangesOnlyOnceTheMapRecordsIt) {
+  insert_piece_and_lose_disks();
+  give_up_without_last_step();
+  const Status status = cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, testing::HasSubstr("restore-log"));
+  EXPECT_EQ(cluster->get_newest_map().get_routing_version(), RoutingVersion(0));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  EXPECT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2)));
 }
 
 using GiveUp = IncompleteGiveUp;

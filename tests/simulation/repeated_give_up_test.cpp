@@ -3,7 +3,6 @@
 
 #include "coordination/placement.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -31,6 +30,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     cluster->roll_back_store({});
     cluster->start_node(kNodeB);
     cluster->start_node(kNodeC);
+    cluster->set_wall_clock_offset(kNodeC, second_clock_offset);
     give_up_node(kNodeA);
     insert_pieces(kNodeB, 10);
   }
@@ -38,7 +38,15 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
   void give_up_node(NodeId node) {
     cluster->roll_back_store({});
     cluster->run_for(15s);
-    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(node == kNodeA ? kNodeC : kNodeA, {{node}})));
+    const auto restore_logs = [&] {
+      return cluster->run_call(cluster->restore_logs(node == kNodeA ? kNodeC : kNodeA, {{node}}));
+    };
+    if (const Status status = restore_logs(); !status) {
+      ASSERT_THAT(status.get_error().message, testing::HasSubstr("correct the wrong clock"));
+      ASSERT_NE(first_clock_offset + second_clock_offset, 0s);
+      cluster->set_wall_clock_offset(node == kNodeA ? kNodeC : kNodeA, 0s);
+      ASSERT_TRUE(restore_logs());
+    }
     cluster->run_for(10s);
   }
 
@@ -56,7 +64,9 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     EXPECT_EQ(*read_pieces(kNodeA), *expected_pieces);
   }
 
+  // Of the node that runs each history's give-up.
   Duration first_clock_offset{};
+  Duration second_clock_offset{};
   bool deletes_common_piece = false;
   Position old_position;
 };
@@ -121,10 +131,34 @@ TEST_P(GiveUpUnderFastClock, ReturningMachineAdoptsTheLaterMap) {
   cluster->start_node(kNodeA);
   cluster->run_for(10s);
   const bool has_later_map = cluster->find_process(kNodeA)->directory->get_map()->are_merges_paused;
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_map), "has_later_map");
+  EXPECT_TRUE(has_later_map);
 }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpUnderFastClock, testing::Values(1));
+
+class GiveUpUnderSlowClock : public RepeatedGiveUp {
+ protected:
+  GiveUpUnderSlowClock() { second_clock_offset = -1h; }
+};
+
+TEST_P(GiveUpUnderSlowClock, RestoreKeepsTheLogOfTheLaterGiveUp) { expect_second_history({kNodeB, kNodeC}); }
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpUnderSlowClock, testing::Values(1));
+
+using GiveUpBesideThirdClock = Scenario;
+
+TEST_F(GiveUpBesideThirdClock, TakesTheTimeOfTheTwoThatAgree) {
+  options.node_count = 4;
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  cluster->set_wall_clock_offset(kNodeD, 1h);
+  cluster->kill_node(kNodeC);
+  cluster->roll_back_store({});
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeD, {{kNodeC}})));
+  EXPECT_NEAR(cluster->get_newest_map().restore_count, Duration(cluster->get_clock().get_unix_time_ns()) / 1s, 30);
+}
 
 }  // namespace
 }  // namespace wintrail

@@ -1,0 +1,18 @@
+# One wrong clock made an earlier give-up outrank the live history
+
+**Found by** a model, as the remainder of [the second give-up](bug-second-give-up-reuses-epoch.md).
+
+**How it showed.** In scripted simulations. A give-up ran on a machine whose clock was an hour fast. That machine was later given up itself, with the only record of the first. When it returned, its map replaced the live one.
+With a slow clock at the second give-up, `restore-log` also kept the abandoned log, and deleted lines returned.
+
+**Cause.** Only their times order two give-ups of which neither saw the other, and the clock of the node that ran the command supplied the time.
+
+**Rejected.** Letting the map in the store, or that of two nodes, win over the later time fails in the mirror case: the store and one disk go back to the earlier history. Both cases leave the same disks, so only the times tell them apart.
+Taking the earlier of two clocks only moves the bug to a slow one.
+
+**Fix.** Each replica reports its time. A restore takes one on which two machines agree within a minute, so with one wrong clock it is right. If the clocks disagree and there is no third, a give-up is refused before
+any fence, and names the machines.
+
+**Cost and limits.** The operator must correct the clock first. `--allow-data-loss` and replicas of earlier releases leave the node's own clock. Two give-ups within two minutes can still be ordered wrongly.
+
+**Test.** `GiveUpUnderFastClock`, which was expected to fail, `GiveUpUnderSlowClock` and `GiveUpBesideThirdClock`. Their operator now corrects the clock when the command asks for that.
