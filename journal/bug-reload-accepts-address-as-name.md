@@ -6,4 +6,7 @@ Found by an independent tester (a model) of the operator's tools. Clients then r
 
 **Fix.** An address must be an IP entry, and a name a DNS entry.
 
-**Test.** `test_certificate_that_clients_would_reject_is_not_adopted`.
+**Second fix.** A tester of that change found that a working certificate with only a common name now had the defect already, which excused it in any successor.
+A missing name and a missing DNS entry are now two defects.
+
+**Tests.** `test_certificate_that_clients_would_reject_is_not_adopted` and `TlsContext.ReloadRefusesTheLossOfANameThatWasOnlyTheCommonName`.

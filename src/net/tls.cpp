@@ -164,14 +164,15 @@ std::set<std::string> list_certificate_defects(SSL_CTX* context, const TlsOption
   const int purpose = role == TlsRole::kServer ? X509_PURPOSE_SSL_SERVER : X509_PURPOSE_SSL_CLIENT;
   if (X509_check_purpose(certificate, purpose, 0) != 1) defects.emplace("its key usage excludes this side of TLS");
   for (const std::string& host : options.advertised_hosts) {
-    // As clients do: an address matches no name, and etcd ignores the common name.
+    // As clients do: an address matches no name, and some, such as etcd, ignore the common name.
     constexpr int kNotAnAddress = -2;
-    int match = X509_check_ip_asc(certificate, host.c_str(), 0);
-    if (match == kNotAnAddress)
-      match = X509_check_host(certificate, host.c_str(), 0, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr);
-    if (match != 1) {
-      defects.insert("it does not name " + host);
-    }
+    const int address_match = X509_check_ip_asc(certificate, host.c_str(), 0);
+    const auto is_named = [&](unsigned int flags) {
+      return (address_match == kNotAnAddress ? X509_check_host(certificate, host.c_str(), 0, flags, nullptr)
+                                             : address_match) == 1;
+    };
+    if (!is_named(0)) defects.insert("it does not name " + host);
+    if (!is_named(X509_CHECK_FLAG_NEVER_CHECK_SUBJECT)) defects.insert("its subjectAltName lacks " + host);
   }
   ERR_clear_error();
   return defects;

@@ -32,11 +32,14 @@ TlsOptions create_certificate(const TemporaryDirectory& directory, const std::st
   X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
   X509_set_pubkey(certificate.get(), key.get());
   X509_NAME* subject = X509_get_subject_name(certificate.get());
-  X509_NAME_add_entry_by_txt(subject, "O", MBSTRING_ASC, reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1, 0);
+  X509_NAME_add_entry_by_txt(subject, alternative_name.empty() ? "CN" : "O", MBSTRING_ASC,
+                             reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1, 0);
   X509_set_issuer_name(certificate.get(), subject);
-  X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, alternative_name.c_str());
-  X509_add_ext(certificate.get(), extension, -1);
-  X509_EXTENSION_free(extension);
+  if (!alternative_name.empty()) {
+    X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, alternative_name.c_str());
+    X509_add_ext(certificate.get(), extension, -1);
+    X509_EXTENSION_free(extension);
+  }
   X509_sign(certificate.get(), key.get(), EVP_sha256());
 
   const std::string path = directory.get_path() + "/" + name + ".pem";

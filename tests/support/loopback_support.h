@@ -24,6 +24,7 @@ class TemporaryDirectory {
 };
 
 // Writes a self-signed certificate that is its own CA. `alternative_name` is, for example, "IP:127.0.0.1".
+// If it is empty, `name` becomes the common name.
 TlsOptions create_certificate(const TemporaryDirectory& directory, const std::string& name,
                               const std::string& alternative_name = "IP:127.0.0.1");
 

@@ -66,6 +66,18 @@ class TlsSessionTest : public testing::TestWithParam<PeerSettings> {
   std::string buffer = std::string(600'000, 0);
 };
 
+TEST(TlsContext, ReloadRefusesTheLossOfANameThatWasOnlyTheCommonName) {
+  const TemporaryDirectory directory;
+  TlsOptions options = create_certificate(directory, "localhost", "");
+  options.advertised_hosts = {"localhost"};
+  TlsContext context(TlsRole::kServer, options);
+  create_certificate(directory, "localhost", "");
+  context.reload_files();
+  create_certificate(directory, "localhost", "DNS:other.example");
+  EXPECT_THAT([&] { context.reload_files(); },
+              testing::ThrowsMessage<Failure>(testing::HasSubstr("does not name localhost")));
+}
+
 INSTANTIATE_TEST_SUITE_P(
     VersionsAndCiphers, TlsSessionTest,
     testing::Values(PeerSettings{TLS1_3_VERSION}, PeerSettings{TLS1_2_VERSION, "ECDHE-ECDSA-AES128-GCM-SHA256"},
