@@ -6,4 +6,6 @@ Found by two independent testers (models) of the `omprog` setup, by killing rsys
 
 **Fix.** The program exits when rsyslog closes its input, and the kernel then kills the insert.
 
-**Test.** `test_no_insert_outlives_rsyslog_or_its_program`.
+Since [the spool](bug-rsyslog-replays-main-queue.md), an orphan and its successor send the same batch under one key, and the orphan ends within 20 s.
+
+**Test.** `test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key`.

@@ -1,7 +1,32 @@
-# rsyslog replays a saved main queue after a kill
+# rsyslog replayed a saved main queue after a kill
 
-Found by an independent tester (a model) of the shippers: 30,000 lines were stored as 34,000 to 58,000. **It is open, and has no test.**
+Found by an independent tester (a model) of the shippers: 30,000 lines were stored as 34,000 to 58,000.
 
-**Cause**, inferred. The main queue has no checkpoint, so its saved position is that of the last completed stop.
+## Cause
 
-**Attempt.** With `queue.checkpointInterval="1"`, one run had not stored every line after 60 s. Whether it was slow or had lost them was not determined.
+The main queue has no checkpoint, so its saved position is that of the last completed stop. No checkpoint would suffice: the handover between two queues on disk
+is not atomic, nor is that from a queue to the cluster, and each repetition got a new key.
+
+## Fix
+
+rsyslog keeps no queue on disk. Its program appends each transaction to an SQLite spool and confirms it, and a second thread sends the spool. A batch's bounds and key are
+durable before its first attempt, so any later process repeats the same request. That also ends three other faults: a batch that was stored but not confirmed at a kill
+is no longer stored twice, an outage no longer fills the queue of a million lines, which discards, and a stop during an outage takes 20 s instead of 90.
+
+In one run, a backlog of 950,000 lines was stored once through four kills while it was being sent. In another, 900,000 lines passed a spool whose disk was at its reserve.
+
+## Failed attempts
+
+- With `queue.checkpointInterval="1"` on the main queue, one run had not stored every line after 60 s.
+- A file for each transaction was rejected unbuilt: a day's outage would take a million inodes.
+- A stop right after a burst of 1,500,000 lines lost the last 28,000 to 50,000, also with a long `queue.timeoutShutdown`. The action's queue was full, and rsyslog seems
+  not to wait for room during a stop. Without that queue, a full disk would block every other output. The page names this limit.
+
+## Cost
+
+The spool can grow until 256 MiB of its disk are left. A kill of the program alone between its commit and its confirmation repeats one transaction. `omelasticsearch` keeps the bug.
+
+## Test
+
+`test_rsyslog_stores_lines_once_if_it_is_killed_while_it_drains_a_saved_backlog`, which is expected to fail with `omelasticsearch`, and
+`test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key`.

@@ -6,11 +6,12 @@ import re
 import shutil
 import signal
 import socket
+import sqlite3
 import subprocess
 import sys
 import time
 from collections import Counter
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, send_request,
 BASE_PORT = 6100
 SYSLOG_PORT = 6099
 NGINX_PORT = 6098
+CLOSED_PORT = 6096
 TOKEN_CLUSTER_BASE_PORT = 6300
 LINE_COUNT = 600
 RSYSLOG_TOKEN = "rsyslog-secret-0123456789"
@@ -64,7 +66,8 @@ def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None, uses_omprog=
                    "WORK_DIRECTORY": work_directory, "BULK_MODE": bulk_mode, "TOKEN": RSYSLOG_TOKEN,
                    "USE_HTTPS": "on" if ca_file else "off", "CA_FILE": ca_file or "/dev/null",
                    "OUTPUT_FILE": work_directory / "insert.log",
-                   "INSERT_COMMAND": f"{sys.executable} {RSYSLOG_PROGRAM} {WINTRAIL} insert --url 127.0.0.1:{port}"}
+                   "INSERT_COMMAND": f"{sys.executable} {RSYSLOG_PROGRAM} {work_directory}/wintrail.db"
+                                     f" {WINTRAIL} insert --url 127.0.0.1:{port}"}
     configuration = "rsyslog_omprog.conf" if uses_omprog else "rsyslog.conf"
     command = [RSYSLOG_DIRECTORY / "sbin/rsyslogd", "-n", "-f", CLIENTS_DIRECTORY / configuration, "-i",
                work_directory / "rsyslog.pid", "-M", library_directory / "rsyslog"]
@@ -83,6 +86,15 @@ def send_syslog_lines(service, line_count=LINE_COUNT, interval_seconds=0.002, pa
             timestamp = datetime.now(timezone.utc).isoformat()
             connection.sendall(f"<12>1 {timestamp} host {service} - - - line {index}{padding}\n".encode())
             time.sleep(interval_seconds)
+
+
+def send_syslog_burst(service, line_count):
+    timestamp = datetime.now(timezone.utc).isoformat()
+    lines = "".join(f"<12>1 {timestamp} host {service} - - - line {index}\n" for index in range(line_count))
+    with socket.create_connection(("127.0.0.1", SYSLOG_PORT), TIMEOUT_SECONDS) as connection:
+        connection.sendall(lines.encode())
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.recv(1) == b""  # rsyslog has read every line.
 
 
 def wait_until_all_stored(cluster, service, line_count=LINE_COUNT):
@@ -157,11 +169,13 @@ def test_no_line_is_lost_when_the_gateway_dies(cluster, client, tmp_path):
 @pytest.mark.parametrize("uses_omprog", [True, pytest.param(False, marks=known_bug(
     "omelasticsearch resends a batch line by line after a lost response, which stores the lines twice"))])
 def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path, uses_omprog):
-    opening, regrouped, closing = (f"{name}-{uses_omprog}" for name in ("opening", "regrouped", "closing"))
+    opening, regrouped, last = (f"{name}-{uses_omprog}" for name in ("opening", "regrouped", "closing"))
     response_counter = itertools.count(1)
 
-    # The lines that arrive during the first request form a batch of several.
+    # The lines that arrive during the request with the opening line form a batch of several.
     def drop_second_response(status):
+        if not count_stored_lines(cluster, opening):
+            return
         if next(response_counter) == 1:
             wait_until(lambda: is_line_queued(tmp_path, 4), "rsyslog has read every line")
         elif next(drop_counter) == 1:
@@ -174,8 +188,8 @@ def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path, uses
         wait_until_all_stored(cluster, opening, 1)
         send_syslog_lines(regrouped, 5)
         wait_until_all_stored(cluster, regrouped, 5)
-        send_syslog_lines(closing, 1)
-        wait_until_all_stored(cluster, closing, 1)
+        send_syslog_lines(last, 1)
+        wait_until_all_stored(cluster, last, 1)
     with expect_known_bug():
         assert count_stored_lines(cluster, regrouped) == Counter(range(5))
 
@@ -223,6 +237,9 @@ def count_refused_bulk_requests(cluster, route="_bulk"):
 
 
 def is_line_queued(work_directory, index):
+    if (work_directory / "wintrail.db").exists():
+        with closing(sqlite3.connect(work_directory / "wintrail.db")) as spool, suppress(sqlite3.OperationalError):
+            return any(spool.execute("SELECT 1 FROM transactions WHERE instr(lines, ?)", (b'line %d"' % index,)))
     paths = sorted(work_directory.glob("wintrail.0*"))[-2:]
     return any(f"line {index}".encode() in path.read_bytes() for path in paths)
 
@@ -259,14 +276,9 @@ def test_rsyslog_loses_nothing_if_it_restarts_while_inserts_are_refused(cluster,
 @pytest.mark.parametrize("is_refused", [False, True])
 def test_rsyslog_loses_nothing_if_it_restarts_after_a_burst(cluster, tmp_path, is_refused):
     line_count, service = 40_000, f"burst-{is_refused}"
-    timestamp = datetime.now(timezone.utc).isoformat()
-    lines = "".join(f"<12>1 {timestamp} host {service} - - - line {index}\n" for index in range(line_count))
     with (refuse_inserts(cluster) if is_refused else nullcontext(),
           run_rsyslog(get_node_port(cluster), tmp_path) as process):
-        with socket.create_connection(("127.0.0.1", SYSLOG_PORT), TIMEOUT_SECONDS) as connection:
-            connection.sendall(lines.encode())
-            connection.shutdown(socket.SHUT_WR)
-            assert connection.recv(1) == b""  # rsyslog has read every line.
+        send_syslog_burst(service, line_count)
         process.terminate()
         if is_refused:
             # rsyslog waits to be killed, and must save its backlog before that.
@@ -280,6 +292,37 @@ def test_rsyslog_loses_nothing_if_it_restarts_after_a_burst(cluster, tmp_path, i
             wait_until(lambda count=count: len(count_stored_lines(cluster, service)) >= count,
                        f"{count} lines are stored")
     assert count_stored_lines(cluster, service) == Counter(range(line_count))
+
+
+@pytest.mark.parametrize("uses_omprog", [True, pytest.param(False, marks=known_bug(
+    "a killed rsyslog repeats what it has passed to omelasticsearch from a saved queue"))])
+def test_rsyslog_stores_lines_once_if_it_is_killed_while_it_drains_a_saved_backlog(cluster, tmp_path, uses_omprog):
+    line_count, service = 30_000, f"drained-{uses_omprog}"
+
+    def kill_before_confirmation(status):
+        if status < 300 and count_stored_lines(cluster, service):
+            os.killpg(process.pid, signal.SIGKILL)
+            raise ConnectionResetError
+
+    def has_duplicate_or_every_line():
+        counts = count_stored_lines(cluster, service)
+        return len(counts) == line_count or counts.total() > len(counts)
+
+    with run_rsyslog(CLOSED_PORT, tmp_path, uses_omprog=uses_omprog) as process:
+        send_syslog_burst(service, line_count)
+        process.terminate()
+        wait_until(lambda: (tmp_path / "main.qi").exists() or is_line_queued(tmp_path, line_count - 1),
+                   "the backlog is on disk")
+    with (run_proxy(cluster.get_process("node-0")["url"], kill_before_confirmation) as proxy,
+          run_rsyslog(proxy.server_port, tmp_path, uses_omprog=uses_omprog) as process):
+        assert process.wait(TIMEOUT_SECONDS) == -signal.SIGKILL
+    with run_rsyslog(get_node_port(cluster), tmp_path, uses_omprog=uses_omprog):
+        if uses_omprog:
+            send_syslog_lines("after-drain", 1)
+            wait_until_all_stored(cluster, "after-drain", 1)
+        wait_until(has_duplicate_or_every_line, "the backlog is drained")
+    with expect_known_bug():
+        assert count_stored_lines(cluster, service) == Counter(range(line_count))
 
 
 def test_rsyslog_divides_a_backlog_of_wide_lines(cluster, tmp_path):
@@ -301,6 +344,8 @@ def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path, uses_ompr
     behind, marker = f"behind-{uses_omprog}", f"marker-{uses_omprog}"
     with (run_proxy(cluster.get_process("node-0")["url"], lambda status: None) as proxy,
           run_rsyslog(proxy.server_port, tmp_path, uses_omprog=uses_omprog)):
+        send_syslog_lines(f"before-{behind}", 1)  # It follows rsyslog's own lines.
+        wait_until_all_stored(cluster, f"before-{behind}", 1)
         proxy.refusal_count = 1
         send_syslog_lines(behind, 1)
         wait_until(lambda: proxy.refusal_count == 0, "the proxy has answered 502")
@@ -489,11 +534,22 @@ def test_winston_loki_divides_an_oversized_backlog(tmp_path):
         assert line_counts == Counter(range(LINE_COUNT))
 
 
-@pytest.mark.parametrize("is_killed", [False, True], ids=["rsyslog ends", "program ends"])
-def test_no_insert_outlives_rsyslog_or_its_program(is_killed):
-    command = [sys.executable, RSYSLOG_PROGRAM, "sh", "-c", "echo started >&2; sleep 60 2>&-; echo outlived >&2"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as program:
-        program.stdin.write(b"BEGIN TRANSACTION\nline\nCOMMIT TRANSACTION\n")
-        assert program.stderr.readline() == b"started\n"
-        (program.kill if is_killed else program.stdin.close)()
+def start_rsyslog_program(directory, script):
+    """In place of `wintrail insert`, it runs the shell `script`, whose $1 is the key."""
+    command = [sys.executable, RSYSLOG_PROGRAM, directory / "wintrail.db", "sh", "-c", script]
+    return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+
+
+def test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key(tmp_path):
+    with start_rsyslog_program(tmp_path, "echo $1 $(cat) >&2; sleep 60 2>&-; echo outlived >&2") as program:
+        program.stdin.write(b"BEGIN TRANSACTION\nfirst\nCOMMIT TRANSACTION\n")
+        first_batch = program.stderr.readline()
+        # It keeps taking lines, so that rsyslog's queue does not fill.
+        program.stdin.write(b"BEGIN TRANSACTION\nsecond\nCOMMIT TRANSACTION\nBEGIN TRANSACTION\nuncommitted\n")
+        assert [program.stdout.readline() for _ in range(9)][-3:] == [b"OK\n", b"OK\n", b"DEFER_COMMIT\n"]
+        program.kill()
         assert program.stderr.read() == b""
+    with start_rsyslog_program(tmp_path, "echo $1 $(cat) >&2") as program:
+        batches = program.communicate(timeout=TIMEOUT_SECONDS)[1].splitlines(keepends=True)
+    assert batches[0] == first_batch and [batch.split()[1:] for batch in batches] == [[b"first"], [b"second"]]
+    assert len({batch.split()[0] for batch in batches}) == 2
