@@ -130,7 +130,7 @@ class Merger {
     }
     const int64_t key_window_end_ns = parts_.back().footer.key_window_end_ns;
     copy_batch_keys(key_window_end_ns);
-    return writer_.finish(block_count_, key_window_end_ns);
+    return writer_.finish(block_count_, key_window_end_ns, collect_tie_gaps());
   }
 
  private:
@@ -255,6 +255,17 @@ class Merger {
                          keys.add_block(block);
                        });
     }
+  }
+
+  TieGaps collect_tie_gaps() const {
+    TieGaps gaps;
+    for (const SourcePart& part : parts_) {
+      if (!add_source_tie_gaps(gaps, part.file, part.footer, part.block_index_offset, part.omitted_rows,
+                               [this] { check_cancellation(); })) {
+        return {};
+      }
+    }
+    return gaps;
   }
 
   std::vector<SourcePart> parts_;

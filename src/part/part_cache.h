@@ -13,10 +13,11 @@ namespace wintrail {
 
 // Evicted values stay alive for the queries that hold them.
 struct PartCache::State {
-  // The second member is the index of an index page, or one of the two constants.
+  // The second member is the index of an index page, or one of the constants.
   using Key = std::pair<PartId, uint32_t>;
   static constexpr uint32_t kFooterSlot = UINT32_MAX;
   static constexpr uint32_t kTimeHistogramSlot = UINT32_MAX - 1;
+  static constexpr uint32_t kTieGapsSlot = UINT32_MAX - 2;
 
   // Returns null if absent.
   std::shared_ptr<const void> find_value(Key key);

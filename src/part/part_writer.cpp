@@ -91,13 +91,14 @@ BatchKeyWriter& PartWriter::begin_batch_keys() {
   return batch_keys_;
 }
 
-PartSummary PartWriter::finish(uint32_t block_count, int64_t key_window_end_ns) {
+PartSummary PartWriter::finish(uint32_t block_count, int64_t key_window_end_ns, const TieGaps& tie_gaps) {
   footer_.block_count = block_count;
   footer_.key_window_end_ns = key_window_end_ns;
   footer_.granule_count = get_granule_count();
   footer_.key_pages = batch_keys_.finish();
   footer_.time_histogram = histogram_.finish(output_);
   footer_.time_histogram_version = kTimeHistogramVersion;
+  if (footer_.format_version > 1) write_tie_gaps(output_, tie_gaps, footer_);
   write_footer(output_, footer_);
   if (summary_.segments.size() == 1) summary_.segments.clear();
   summary_.byte_count = output_.get_offset();

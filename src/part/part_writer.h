@@ -6,6 +6,7 @@
 #include "part/file/batch_keys.h"
 #include "part/file/id_index.h"
 #include "part/file/index_page.h"
+#include "part/file/tie_gap_section.h"
 #include "part/file/time_histogram.h"
 #include "part/granule/granule_encoder.h"
 #include "part/part.h"
@@ -62,7 +63,7 @@ class PartWriter {
   // Ends the rows and the id index.
   BatchKeyWriter& begin_batch_keys();
 
-  PartSummary finish(uint32_t block_count, int64_t key_window_end_ns);
+  PartSummary finish(uint32_t block_count, int64_t key_window_end_ns, const TieGaps& tie_gaps = {});
   void reserve_bytes(size_t byte_count) { output_.get_buffer().reserve_tail(byte_count); }
   ByteBuffer take_bytes() { return std::move(output_.get_buffer()); }
 

@@ -5,6 +5,7 @@
 
 #include "common/result.h"
 #include "part/file/id_index.h"
+#include "part/file/tie_gap_section.h"
 #include "part/file/time_histogram.h"
 #include "part/granule/column_reader.h"
 #include "part/granule/field_search.h"
@@ -189,6 +190,11 @@ std::shared_ptr<const TimeHistogram> PartReader::load_time_histogram(std::string
   const auto found = histograms->find(tenant);
   if (found == histograms->end()) return std::make_shared<const TimeHistogram>();
   return {histograms, &found->second};
+}
+
+std::shared_ptr<const TieGaps> PartReader::load_tie_gaps() const {
+  const Footer& footer = state_->load_footer();
+  return state_->load_value(PartCache::State::kTieGapsSlot, [&] { return read_tie_gaps(state_->file, footer); });
 }
 
 struct GranuleReader::State {

@@ -23,6 +23,7 @@
 #include "part/id_token.h"
 #include "part/part_input.h"
 #include "part/row.h"
+#include "part/tie_gaps.h"
 
 namespace wintrail {
 
@@ -151,6 +152,7 @@ class PartReader {
   RowTraits load_traits() const;
   // Returns the entries of `tenant`, or null if the part has no histogram because it would be too large.
   std::shared_ptr<const TimeHistogram> load_time_histogram(std::string_view tenant = {}) const;
+  std::shared_ptr<const TieGaps> load_tie_gaps() const;
 
  private:
   friend class GranuleReader;

@@ -44,6 +44,9 @@ struct LineKey {
   std::optional<Position> mask_position;
   // Set with mask_position, except by older releases: a hash of the stored row.
   uint64_t row_hash = 0;
+  // Like row_number, but also counts the rows that deletions have removed, so it never changes. Unless the part lacks
+  // that record, it is set wherever a TieHistory may be incomplete, and is otherwise 0.
+  uint64_t original_row_number = 0;
 };
 
 // The contents of the lines that have been delivered among those that equal a key but for its ordinal. They locate the

@@ -6,12 +6,14 @@
 #include <bit>
 
 #include "common/checksum.h"
+#include "part/tie_gaps.h"
 
 namespace wintrail {
 namespace {
 
 // Each adds 11 characters to a cursor.
 constexpr size_t kMaxHashCount = 128;
+static_assert(kMaxHashCount >= kMaxUnrecordedTieCount);
 constexpr int kHashBitCount = 49;
 
 void add_line(TieHistory& history, const LineKey& key) {

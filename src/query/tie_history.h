@@ -1,6 +1,6 @@
-// Lines of one service, block and timestamp differ only in their ordinal, which a deletion among them changes, and its
-// rewrite leaves no record of the removed rows. But a deletion removes either all of their rows with one content, or
-// none. So the contents of the last delivered lines tell where to continue.
+// Lines of one service, block and timestamp differ only in their ordinal, which a deletion among them changes. But a
+// deletion removes either all of their rows with one content, or none. So the contents of the last delivered lines tell
+// where to continue. Where they do not, LineKey::original_row_number does, unless an earlier release rewrote the part.
 #pragma once
 
 #include <optional>

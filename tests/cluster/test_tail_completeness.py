@@ -85,14 +85,17 @@ def test_deletion_between_two_reads_skips_and_repeats_no_line(cluster, content_c
                 [index for index in ordered_indexes[1000:] if index % 3])
 
 
-@known_bug("a cursor is refused if a deletion removes the last 128 of the tied lines that it has passed")
-def test_cursor_outlives_the_deletion_of_the_tied_lines_around_it(cluster):
-    path, parameters = read_first_tied_pages(cluster, "surrounded", range(2000))[0]
-    cluster.run_command("admin", "delete", '{service="surrounded"} | index >= 500 | index < 1500', "--yes", "--wait")
-    response = cluster.send_request("GET", path, **parameters)
-    assert response.status == 200 or b"a deletion may have moved the cursor" in response.body
-    with expect_known_bug():
-        assert [line["index"] for line in response.parse_json().get("lines", [])] == list(range(1500, 2000))
+@pytest.mark.parametrize("flags", [[], ["--wait"]])
+@pytest.mark.parametrize(("content_count", "first_deleted", "last_deleted"), [(2000, 500, 1499), (300, 50, 99)])
+def test_cursor_outlives_the_deletion_of_the_tied_lines_around_it(cluster, content_count, first_deleted, last_deleted,
+                                                                  flags):
+    service, indexes = f"surrounded-{content_count}-{len(flags)}", [index % content_count for index in range(2000)]
+    readers = read_first_tied_pages(cluster, service, indexes)
+    query = f'{{service="{service}"}} | index >= {first_deleted} | index <= {last_deleted}'
+    cluster.run_command("admin", "delete", query, "--yes", *flags)
+    for reader, ordered_indexes in zip(readers, (indexes, indexes, indexes[::-1])):
+        assert read_page(cluster, *reader) == [index for index in ordered_indexes[1000:]
+                                               if not first_deleted <= index <= last_deleted]
 
 
 def test_streamed_answer_reflects_its_positions_through_a_deletion(cluster):

@@ -26,6 +26,16 @@ Trailer read_trailer(const ReadableFile& file) {
   return trailer;
 }
 
+std::string encode_extension(const VersionTwoFooter& footer) {
+  if (footer.recorded_omitted_row_count > 0) return encode_value(footer);
+  struct LeadingFields {
+    std::vector<SegmentEntry> segments;
+    uint32_t trait_bits = 0;
+    std::vector<uint32_t> unindexed_granules;
+  };
+  return encode_value(LeadingFields{footer.segments, footer.trait_bits, footer.unindexed_granules});
+}
+
 void describe_version_one_part(Footer& footer) {
   footer.trait_bits = encode_traits({});
   const std::vector<IndexPageEntry>& pages = footer.index_pages;
@@ -61,7 +71,7 @@ void check_footer(const Footer& footer, uint64_t file_size) {
 
 void write_footer(SectionWriter& output, const Footer& footer) {
   write_varint(output.get_buffer(), footer.format_version);
-  if (footer.format_version > 1) write_text(output.get_buffer(), encode_value<VersionTwoFooter>(footer));
+  if (footer.format_version > 1) write_text(output.get_buffer(), encode_extension(footer));
   output.get_buffer().append(encode_value<VersionOneFooter>(footer));
   const Trailer trailer{output.get_salt(), static_cast<uint32_t>(output.end_section().byte_count), kMagic};
   output.append_verbatim({reinterpret_cast<const char*>(&trailer), sizeof trailer});

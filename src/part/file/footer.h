@@ -67,6 +67,9 @@ struct VersionTwoFooter {
   uint32_t trait_bits = 0;
   // The granules without a field table, whose fields are not in the id index. Ascending.
   std::vector<uint32_t> unindexed_granules;
+  // See TieGaps. Both are left out if the first is 0, so that nodes of two releases reproduce each other's merges.
+  uint64_t recorded_omitted_row_count = 0;
+  FileRange tie_gaps;  // Empty if the part has none.
 };
 
 // The version comes first. From version 2 on, a VersionTwoFooter follows it, after its size.

@@ -378,6 +378,22 @@ void LineSearch::keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<co
   if (tied_count > 0) context_.memory.add_working_bytes(tied_count * sizeof(Hit));
 }
 
+// Returns how many of `tied_hits` the cursor's original row number covers, or std::nullopt if that is unknown.
+std::optional<uint64_t> LineSearch::count_passed_hits(std::span<const Hit> tied_hits, GranuleScanner& scanner) const {
+  const LineKey& cursor = *scan_.after;
+  if (cursor.original_row_number == 0 || tied_hits.empty()) return std::nullopt;
+  const ScannedGranule& granule = *tied_hits.front().granule;
+  const OriginalRowNumbers numbers(*granule.part, context_.tenant, cursor, scan_.is_forward);
+  if (!numbers.are_known()) return std::nullopt;
+  const TiedRows rows(scanner.get_granule(), *granule.part, granule.match.granule->segment_index, cursor,
+                      scan_.is_forward);
+  const auto is_passed = [&](const Hit& hit) {
+    return numbers.convert_row_number(rows.get_row_number(orient_value(hit.rank.location))) <=
+           cursor.original_row_number;
+  };
+  return std::ranges::partition_point(tied_hits, is_passed) - tied_hits.begin();
+}
+
 // The hits begin with the remaining lines that tie with the cursor, and include every one that it had passed.
 void LineSearch::relocate_cursor(GranuleScanner& scanner) {
   LineKey& cursor = *scan_.after;
@@ -394,7 +410,8 @@ void LineSearch::relocate_cursor(GranuleScanner& scanner) {
     }
     row_hashes.push_back(hash_row_content(scanner.get_granule().read_row(hit.row)));
   }
-  const std::optional<uint64_t> delivered_count = count_delivered_lines(scan_.tie_history, row_hashes);
+  std::optional<uint64_t> delivered_count = count_delivered_lines(scan_.tie_history, row_hashes);
+  if (!delivered_count) delivered_count = count_passed_hits(std::span(hits_).first(row_hashes.size()), scanner);
   if (!delivered_count) refuse_moved_cursor(scan_);
   cursor.ordinal = *delivered_count;
 }
@@ -411,7 +428,7 @@ FoundLines LineSearch::take_lines(GranuleScanner& scanner) {
   const std::optional<LineKey>& cursor = scan_.after;
   // After a cursor with a row number, the ordinals continue from its own.
   LineKey key = cursor && cursor->row_number > 0 ? *cursor : LineKey{.shard = context_.snapshot->shard};
-  key.row_number = 0;
+  key.row_number = key.original_row_number = 0;
   for (Hit& hit : hits_) {
     const auto identity = std::tuple(
         orient_value(hit.rank.time), BlockNumber(orient_value(hit.rank.block)),

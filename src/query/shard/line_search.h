@@ -104,6 +104,7 @@ class LineSearch {
   uint32_t get_last_row(std::span<const ServiceRun> runs) const;
 
   bool start_after_cursor();
+  std::optional<uint64_t> count_passed_hits(std::span<const Hit> tied_hits, GranuleScanner& scanner) const;
   void relocate_cursor(GranuleScanner& scanner);
   bool may_tie_with_next(std::span<const int64_t> timestamps, const ServiceRun& run, uint32_t row) const;
   void push_segments(const VisiblePart& visible, Scope scope);

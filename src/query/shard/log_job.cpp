@@ -127,11 +127,21 @@ class LogJob : public ScanJob {
           result_.lines.back().key.timestamp_ns + (is_last_timestamp_complete_ && !result_.next_key ? 0 : 1);
     }
     // Only its granule gives a line's row number.
-    const auto is_numbered = [](const ResultLine& line) { return line.key.ordinal >= kMinNumberedOrdinal; };
+    const auto is_numbered = [this](const ResultLine& line) { return needs_row_numbers(line.key); };
     if (result.size() > cache.get_capacity_bytes() / kMinCachedResultCount ||
         std::ranges::any_of(result_.lines, is_numbered))
       return;
     cache.insert_value(*cache_key_, {ResultOrigin(*context_.snapshot, scan_.time_range.min_ns), time_range, result});
+  }
+
+  // True if a TieHistory may not locate the line after a deletion. One that has been incomplete stays so, even if a
+  // deletion has lowered the ordinals.
+  bool needs_row_numbers(const LineKey& key) const {
+    const std::optional<LineKey>& cursor = scan_.after;
+    return key.ordinal > kMaxUnrecordedTieCount ||
+           (cursor && cursor->original_row_number > 0 &&
+            std::tie(key.timestamp_ns, key.shard, key.block, key.service) ==
+                std::tie(cursor->timestamp_ns, cursor->shard, cursor->block, cursor->service));
   }
 
   // Lets the next phase render up to `line_count` more lines.
@@ -151,9 +161,9 @@ class LogJob : public ScanJob {
           {line.granule->part.get(), line.granule->match.granule->index}, render_tasks_.size());
       if (is_new) render_tasks_.emplace_back();
       render_tasks_[entry->second].push_back(index);
-      // A row number would count masked rows, which the part's rewrite removes.
-      if (line.key.ordinal < kMinNumberedOrdinal || line.granule->part->logged.mask) continue;
-      if (index == first || line.key.ordinal == kMinNumberedOrdinal) numbering_tasks_.emplace_back(index, index);
+      if (!needs_row_numbers(line.key)) continue;
+      if (numbering_tasks_.empty() || numbering_tasks_.back().second != index)
+        numbering_tasks_.emplace_back(index, index);
       numbering_tasks_.back().second = index + 1;
     }
     drop_excess_lines();
@@ -178,9 +188,14 @@ class LogJob : public ScanJob {
     const ScannedGranule& granule = *found_[first].granule;
     const TiedRows rows(scanner.get_granule(), *granule.part, granule.match.granule->segment_index, found_[first].key,
                         scan_.is_forward);
+    const OriginalRowNumbers numbers(*granule.part, context_.tenant, found_[first].key, scan_.is_forward);
     for (size_t index = first; index < end; ++index) {
-      result_.lines[index].key.row_number =
+      LineKey& key = result_.lines[index].key;
+      const uint64_t row_number =
           rows.get_row_number(make_row_location(found_[index].granule->match.granule->index, found_[index].row));
+      key.original_row_number = numbers.convert_row_number(row_number);
+      // A row number would count masked rows, which the part's rewrite removes.
+      if (key.ordinal >= kMinNumberedOrdinal && !granule.part->logged.mask) key.row_number = row_number;
     }
     return true;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "part/service_key.h"
 
 namespace wintrail {
@@ -53,6 +54,30 @@ std::optional<uint64_t> TiedRows::find_location(uint64_t row_number) const {
   const auto [index, row] =
       resolve_offset(is_forward_ ? boundary_offset_ + row_number - 1 : boundary_offset_ - row_number);
   return make_row_location(matches_[index].granule->index, row);
+}
+
+OriginalRowNumbers::OriginalRowNumbers(const ScannedPart& part, std::string_view tenant, const LineKey& key,
+                                       bool is_forward) {
+  if (part.logged.omitted_row_count == 0) return;
+  const std::shared_ptr<const TieGaps> gaps = part.reader->load_tie_gaps();
+  are_known_ = gaps->omitted_row_count == part.logged.omitted_row_count;
+  const auto group =
+      gaps->run_lengths.find({static_cast<uint32_t>(key.block.value - part.logged.blocks.first.value), key.timestamp_ns,
+                              compute_checksum(make_service_key(tenant, key.service))});
+  if (group == gaps->run_lengths.end()) return;
+  const std::vector<uint32_t>& lengths = group->second;
+  Gap gap;
+  for (size_t step = 0; step < lengths.size(); ++step) {
+    const size_t index = is_forward ? step : lengths.size() - 1 - step;
+    (index % 2 == 0 ? gap.previous_row_count : gap.omitted_row_count) += lengths[index];
+    if (index % 2 == 1) gaps_.push_back(gap);
+  }
+}
+
+uint64_t OriginalRowNumbers::convert_row_number(uint64_t row_number) const {
+  if (!are_known_) return 0;
+  const auto next_gap = std::ranges::lower_bound(gaps_, row_number, {}, &Gap::previous_row_count);
+  return row_number + (next_gap == gaps_.begin() ? 0 : next_gap[-1].omitted_row_count);
 }
 
 }  // namespace wintrail

@@ -35,4 +35,24 @@ class TiedRows {
   uint64_t boundary_offset_ = 0;
 };
 
+// Converts the row numbers of TiedRows to LineKey::original_row_number.
+class OriginalRowNumbers {
+ public:
+  OriginalRowNumbers(const ScannedPart& part, std::string_view tenant, const LineKey& key, bool is_forward);
+
+  // False if the part does not record all rows that deletions have removed from it.
+  bool are_known() const { return are_known_; }
+  // Returns 0 unless are_known.
+  uint64_t convert_row_number(uint64_t row_number) const;
+
+ private:
+  struct Gap {
+    uint64_t previous_row_count = 0;  // Of the remaining rows.
+    uint64_t omitted_row_count = 0;   // Including those of earlier gaps.
+  };
+
+  bool are_known_ = true;
+  std::vector<Gap> gaps_;  // In the direction of the scan.
+};
+
 }  // namespace wintrail

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/checksum.h"
 #include "common/json_text.h"
 #include "part/service_key.h"
 #include "unit/query/test_shard.h"
@@ -343,8 +344,8 @@ void check_log_scan(TestShard& shard, const LogScan& scan, const std::string& te
 }
 
 // Some scans repeat over sliding windows, as those of a dashboard do, while blocks arrive, merge and expire.
-void check_seed(uint64_t seed, bool has_edge_cases = false) {
-  SCOPED_TRACE(fmt::format("seed {}, has_edge_cases {}", seed, has_edge_cases));
+void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions = false) {
+  SCOPED_TRACE(fmt::format("seed {}, has_edge_cases {}, has_deletions {}", seed, has_edge_cases, has_deletions));
   ScanGenerator generator(seed, has_edge_cases);
   SeededRandom& random = generator.random;
   TestShard shard(random.draw_bool(0.2)
@@ -365,6 +366,12 @@ void check_seed(uint64_t seed, bool has_edge_cases = false) {
       shard.merge_parts(first, random.draw_integer(first + 2, count));
     }
     if (shard.get_part_count() > 1 && random.draw_bool(0.1)) shard.drop_first_part();
+    if (has_deletions && random.draw_bool(0.5)) {
+      const uint64_t salt = random.draw_bits();
+      const auto deleted_percent = random.draw_element<uint64_t>({1, 1, 30, 97});
+      shard.delete_rows(
+          [=](std::string_view message) { return (compute_checksum(message) ^ salt) % 100 < deleted_percent; });
+    }
     for (CountScan& scan : repeated_scans) {
       const int64_t offset_ns = random.draw_element<int64_t>(
           {0, shift_ns, shift_ns, shift_ns, scan.step.count(), generator.draw_time(shift_ns) - kSecondNs});
@@ -388,6 +395,11 @@ TEST(ScanPropertyTest, ScansOfEdgeCasesAgreeWithTheStages) {
   for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) check_seed(seed, /*has_edge_cases=*/true);
 }
 
+TEST(ScanPropertyTest, ScansOfPartsWithDeletedRowsAgreeWithTheStages) {
+  for (uint64_t seed = 41; seed <= 52 && !HasFailure(); ++seed)
+    check_seed(seed, /*has_edge_cases=*/true, /*has_deletions=*/true);
+}
+
 TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
   TestShard shard;
   const std::string path = fmt::format("{}service_name", kStreamLabelPrefix);
@@ -403,7 +415,7 @@ TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
 TEST(ScanPropertyTest, DISABLED_Soak) {
   const uint64_t first_seed = uint64_t{1000} * testing::UnitTest::GetInstance()->random_seed();
   for (uint64_t seed = first_seed; seed < first_seed + 200 && !HasFailure(); ++seed)
-    check_seed(seed, /*has_edge_cases=*/seed % 4 != 0);
+    check_seed(seed, /*has_edge_cases=*/seed % 4 != 0, /*has_deletions=*/seed % 3 == 0);
 }
 
 }  // namespace

@@ -106,16 +106,51 @@ void TestShard::merge_parts(size_t first_index, size_t end_index) {
   const auto first = snapshot_.parts.begin() + static_cast<ptrdiff_t>(first_index);
   const auto end = snapshot_.parts.begin() + static_cast<ptrdiff_t>(end_index);
   std::vector<std::unique_ptr<PartInput>> sources;
-  for (const VisiblePart& source : std::span(first, end)) sources.push_back(source.make_input(file_system_));
+  MergeOptions options;
+  uint64_t omitted_row_count = 0;
+  for (const VisiblePart& source : std::span(first, end)) {
+    sources.push_back(source.make_input(file_system_));
+    options.omitted_rows.push_back(source.mask);
+    omitted_row_count += source.part.get_deleted_row_count();
+  }
   const PartId id(++last_part_id_);
   const auto file = std::make_shared<const PartFile>(fmt::format("parts/{}", id));
   const auto output = file_system_.create_file(file->path, WriteMode::kBulk);
-  const LoggedPart merged{id,
-                          wintrail::merge_parts(sources, *output, std::atomic<bool>(false)),
-                          {first->part.blocks.first, end[-1].part.blocks.last}};
+  const LoggedPart merged{.id = id,
+                          .summary = wintrail::merge_parts(sources, *output, std::atomic<bool>(false), options),
+                          .blocks = {first->part.blocks.first, end[-1].part.blocks.last},
+                          .omitted_row_count = omitted_row_count};
   output->sync_data();
   snapshot_.parts.insert(snapshot_.parts.erase(first, end), {merged, file});
   snapshot_.position = snapshot_.position + 1;
+}
+
+void TestShard::delete_rows(const std::function<bool(std::string_view)>& is_deleted) {
+  const Position position = snapshot_.position = snapshot_.position + 1;
+  PartCache cache(0);
+  GranuleReader granule_reader;
+  for (VisiblePart& visible : snapshot_.parts) {
+    RowMask mask = visible.mask ? *visible.mask : RowMask();
+    const PartReader reader(cache, visible.part.id, visible.make_input(file_system_));
+    for (const GranuleMatch& match : reader.find_granules({})) {
+      granule_reader.open_granule(reader, match.granule);
+      std::vector<uint32_t> rows;
+      for (uint32_t index = 0; index < match.granule->row_count; ++index) {
+        const Row row = granule_reader.read_row(index);
+        if (is_alias_key(row.service) || !is_deleted(row.message)) continue;
+        rows.push_back(index);
+        snapshot_.tenant_mask_positions[get_tenant_slot(get_key_tenant(row.service))] = position;
+      }
+      mask.add_rows(match.granule->index, rows);
+    }
+    if (mask.row_count == visible.part.get_masked_row_count()) continue;
+    visible.part.mask = {.file_id = PartId(++last_part_id_),
+                         .row_count = mask.row_count,
+                         .first_position = visible.part.mask ? visible.part.mask->first_position : position};
+    visible.mask = std::make_shared<const RowMask>(std::move(mask));
+  }
+  snapshot_.mask_horizons = {{position, INT64_MAX}};
+  std::erase_if(rows_, [&](const TestRow& row) { return is_deleted(row.message); });
 }
 
 void TestShard::drop_first_part() {

@@ -19,6 +19,10 @@ class TestShard {
   void insert_rows(std::vector<TestRow> rows, uint32_t format_version = kPartFormatVersion);
   void merge_parts(size_t first_index, size_t end_index);
   void merge_all_parts() { merge_parts(0, get_part_count()); }
+  // Masks the rows of every tenant whose message passes `is_deleted`, until a merge omits them.
+  void delete_rows(const std::function<bool(std::string_view)>& is_deleted);
+  // As if an earlier release had omitted a row of the first part.
+  void add_unrecorded_deletion() { ++snapshot_.parts.front().part.omitted_row_count; }
   void drop_first_part();
   void change_history() { ++snapshot_.history_id; }
   ScanCaches& get_caches() { return *caches_; }
