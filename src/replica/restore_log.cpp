@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kFenceTimeout = 5s;
 // A node that has only just started must not be taken for a lost one.
 constexpr Duration kAbsenceTime = 2s;
+constexpr Duration kFirstLogTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
 // Keeps a wrong clock from overflowing ClusterMap::restore_count.
@@ -61,7 +62,14 @@ class ShardRestore {
                                                     [this](NodeId node) { return reports_.contains(node); });
     if (!has_log() && (!is_routed() || (consent_.allows_data_loss && answer_count >= 2))) {
       if (is_dry_run) co_return ShardRestoreReport{shard_};
-      co_return co_await create_missing_log();
+      const ShardRestoreReport report = co_await create_missing_log();
+      const bool has_consent = consent_.allows_data_loss || !consent_.given_up_nodes.empty();
+      if (is_routed() || answer_count != 2 || !has_consent) co_return report;
+      // The two replicas take the empty log, and would then wait for the third.
+      co_await wait_for_log();
+      ShardRestoreReport start_report = co_await run_restore(/*is_dry_run=*/false);
+      start_report.is_restored |= report.is_restored;
+      co_return start_report;
     }
     if (!has_log()) (co_await check_seeded(store_, environment_.directory.get_map(), shard_)).throw_if_error();
     const RestorePlan preview(reports_);
@@ -178,6 +186,15 @@ class ShardRestore {
     co_return ShardRestoreReport{shard_, true, epoch};
   }
 
+  Task<> wait_for_log() {
+    for (const TimePoint deadline = environment_.runtime.get_time() + kFirstLogTimeout; !has_log();) {
+      if (environment_.runtime.get_time() >= deadline)
+        throw_failure(ErrorCode::kNotEnoughReplicas, "no replica has read the new log yet; repeat the command");
+      co_await sleep_for(environment_.runtime, kRetryDelay);
+      co_await collect_reports({shard_});
+    }
+  }
+
   // Replicas rebuild only from the nodes that the map lists, so a retired node that they need becomes a retiring one.
   Task<> place_sources(const RestorePlan& plan) {
     const ReplicaSet sources = plan.list_other_sources(list_placed_nodes());
@@ -209,13 +226,18 @@ class ShardRestore {
     while (true) {
       auto reply = co_await call_node(environment_.network, node, request, {.timeout = kFenceTimeout});
       const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
-      if (reply || code == ErrorCode::kNotReplica) {
+      const bool lacks_replica =
+          reply ? reply->run_id == 0 && reply->retirement != EpochPosition() : code == ErrorCode::kNotReplica;
+      // A node opens its replica of an added shard once it has saved the map. A give-up starts only those that it
+      // names.
+      const bool is_opening = lacks_replica && !consent_.given_up_nodes.empty() && runtime.get_time() < deadline &&
+                              contains_node(get_placement(*environment_.directory.get_map(), shard_).replicas, node);
+      if ((reply || lacks_replica) && !is_opening) {
         LogReport& report = reports_[node] = reply ? std::move(*reply) : LogReport{};
         if (report.unix_time_ns != 0) clock_offsets_[node] = Duration(report.unix_time_ns - runtime.get_unix_time_ns());
         // A node without a replica may have retired, and then the placed nodes hold what it confirmed.
-        if (!reply || (report.run_id == 0 && report.retirement != EpochPosition()))
-          report.predecessors = list_placed_nodes();
-      } else if (runtime.get_time() < deadline) {
+        if (lacks_replica) report.predecessors = list_placed_nodes();
+      } else if (is_opening || runtime.get_time() < deadline) {
         co_await sleep_for(runtime, kRetryDelay);
         continue;
       } else if (code == ErrorCode::kReplicaStarting || code == ErrorCode::kDiskFailure) {

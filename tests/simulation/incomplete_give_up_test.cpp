@@ -1,6 +1,7 @@
 // A give-up that may lose entries, also if it is refused for one shard or is interrupted.
 #include <gmock/gmock.h>
 
+#include "coordination/placement.h"
 #include "replica/log_messages.h"
 #include "shard_state/expired_aliases.h"
 #include "simulation/routed_client.h"
@@ -70,6 +71,62 @@ TEST_F(IncompleteGiveUp, RoutingChangesOnlyOnceTheMapRecordsIt) {
   EXPECT_EQ(cluster->get_newest_map().get_routing_version(), RoutingVersion(0));
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
   EXPECT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2)));
+}
+
+class GiveUpOfAddedShard : public Scenario {
+ protected:
+  void SetUp() override {
+    options.max_shard_count = 2;
+    start_cluster();
+    cluster->disable_checks();
+    insert_pieces(kNodeA, 1);
+    cluster->run_for(2s);
+  }
+
+  void expect_start_after_give_up() {
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+    cluster->intercept_transactions({});
+    cluster->run_for(30s);
+    for (const NodeId node : {kNodeB, kNodeC}) EXPECT_TRUE(get_status(node, ShardId(1)).accepts_inserts);
+  }
+};
+
+TEST_F(GiveUpOfAddedShard, StartsAnUnroutedShardWithoutAnyLog) {
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->kill_node(node);
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) { append_shards(map, 2, {}); })));
+  cluster->roll_back_store({});
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+  cluster->run_for(15s);
+  cluster->kill_node(kNodeA);
+  expect_start_after_give_up();
+}
+
+TEST_F(GiveUpOfAddedShard, StartsAReplicaThatItsNodeIsAboutToOpen) {
+  const StoreImage old_store = cluster->get_store().get_image();
+  ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, 1)));
+  cluster->run_for(3s);
+  for (const NodeId node : cluster->get_nodes()) cluster->cut_power(node);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store(old_store);
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+  int failed_save_count = 0;
+  cluster->get_disk(kNodeB).set_fault_hook([&](FileOperation, const std::string& path) -> std::optional<ErrorCode> {
+    if (path.find("cluster_map.") == std::string::npos) return std::nullopt;
+    ++failed_save_count;
+    return ErrorCode::kDiskFailure;
+  });
+  // As just after the store's return, the evidence of the restore names the lost incarnation.
+  cluster->intercept_transactions([](NodeId /*node*/, const Transaction& transaction) {
+    return std::ranges::count(transaction.puts, kHeartbeatKey, &KeyValue::key) > 0 ? TransactionDelays{1h}
+                                                                                   : TransactionDelays{};
+  });
+  cluster->run_for(10s);
+  // B opens its replica with its next attempt to save the map, a second after the command begins.
+  failed_save_count = 0;
+  wait_until([&] { return failed_save_count > 0; });
+  cluster->get_disk(kNodeB).set_fault_hook({});
+  cluster->run_for(4s);
+  expect_start_after_give_up();
 }
 
 using GiveUp = IncompleteGiveUp;
