@@ -1,5 +1,5 @@
 // Sends "line 0" to "line COUNT-1" through a real client library, with its default retry behaviour.
-// The clients named _retrying and _pipe have the settings of docs/shippers.
+// The clients named _retrying, _timeout and _pipe have the settings of docs/shippers.
 // usage: node ship.js CLIENT URL SERVICE COUNT
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -58,10 +58,10 @@ async function createOtelShipper(exporterPackage, isRetrying = false) {
   };
 }
 
-async function createWinstonShipper(json) {
+async function createWinstonShipper(json, timeout) {
   const { default: winston } = await import("winston");
   const { default: LokiTransport } = await import("winston-loki");
-  const transport = new LokiTransport({ host: url, labels: { service_name: service }, interval: 0.2, json });
+  const transport = new LokiTransport({ host: url, labels: { service_name: service }, interval: 0.2, json, timeout });
   if (transport.batcher.options.json !== json) throw new Error("winston-loki could not load snappy");
   const logger = winston.createLogger({ transports: [transport] });
   return {
@@ -124,6 +124,7 @@ const shipperFactories = {
   otlp_retrying: () => createOtelShipper("@opentelemetry/exporter-logs-otlp-proto", true),
   winston_protobuf: () => createWinstonShipper(false),
   winston_json: () => createWinstonShipper(true),
+  winston_timeout: () => createWinstonShipper(true, 120_000),
   winston_pipe: createWinstonPipeShipper,
   pino: createPinoShipper,
   pino_pipe: createPinoPipeShipper,

@@ -1,8 +1,10 @@
 """Real shippers against a real cluster, with a node killed in the middle of the stream."""
 
+import http.client
 import itertools
 import os
 import re
+import select
 import shutil
 import signal
 import socket
@@ -26,6 +28,7 @@ NGINX_PORT = 6098
 CLOSED_PORT = 6096
 TOKEN_CLUSTER_BASE_PORT = 6300
 LINE_COUNT = 600
+PINO_LOKI_TIMEOUT_SECONDS = 30
 RSYSLOG_TOKEN = "rsyslog-secret-0123456789"
 CLIENTS_DIRECTORY = Path(__file__).resolve().parent
 RSYSLOG_DIRECTORY = CLIENTS_DIRECTORY.parents[1] / "build/clients/rsyslog/usr"
@@ -356,9 +359,10 @@ def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path, uses_ompr
 
 
 @contextmanager
-def run_nginx(upstream_port, directory):
-    """Uses the documented settings, with `upstream_port` for every node."""
-    settings = re.sub(r":310\d", f":{upstream_port}", NGINX_SETTINGS_PATH.read_text())
+def run_nginx(upstream_port, directory, first_port=None):
+    """Uses the documented settings, with `upstream_port` for every node, or for all but the one at `first_port`."""
+    settings = re.sub(r":310(\d)", lambda node: f":{first_port if first_port and node[1] == '0' else upstream_port}",
+                      NGINX_SETTINGS_PATH.read_text())
     settings = re.sub(r"\b309[89]\b", lambda port: str(NGINX_PORT + 3098 - int(port[0])), settings)
     paths = "".join(f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (directory / "nginx.conf").write_text(
@@ -396,6 +400,29 @@ def test_every_line_is_stored_once_behind_nginx_after_a_lost_response(cluster, c
         ship_lines(cluster, client, NGINX_PORT, f"nginx-{client}", tmp_path)
     assert next(response_counter) > 2
     assert count_stored_lines(cluster, f"nginx-{client}") == Counter(range(LINE_COUNT))
+
+
+def test_nginx_leaves_a_node_that_reads_nothing_before_pino_loki_gives_up(cluster, tmp_path):
+    body = b'{"service":"unread","message":"%s"}\n' % (b"x" * 1000) * 16_000  # More than the sockets' buffers hold.
+    with (socket.create_server(("127.0.0.1", 0)) as frozen_node,
+          run_nginx(get_node_port(cluster), tmp_path, frozen_node.getsockname()[1]),
+          closing(http.client.HTTPConnection("127.0.0.1", NGINX_PORT, timeout=PINO_LOKI_TIMEOUT_SECONDS)) as client):
+        client.request("POST", "/api/v1/insert", body)
+        assert client.getresponse().status == 200
+        assert select.select([frozen_node], [], [], 0)[0], "nginx has not tried the frozen node"
+
+
+def test_winston_loki_with_the_documented_timeout_waits_for_a_paused_node(cluster, tmp_path):
+    response_counter = itertools.count(1)
+
+    def delay_first_response(status):
+        if status < 300 and next(response_counter) == 1:
+            time.sleep(6)  # By default, it resends after 5 s.
+
+    with (run_proxy(cluster.get_process("node-0")["url"], delay_first_response) as proxy,
+          run_nginx(proxy.server_port, tmp_path)):
+        assert start_shipper("winston_timeout", f"http://127.0.0.1:{NGINX_PORT}", "paused", LINE_COUNT).wait(90) == 0
+    assert count_stored_lines(cluster, "paused") == Counter(range(LINE_COUNT))
 
 
 def test_nginx_reports_no_outcome_as_refused(cluster, tmp_path):
@@ -525,6 +552,29 @@ def ship_oversized_backlog(client, directory):
 
 def test_opentelemetry_wrapper_divides_an_oversized_backlog(tmp_path):
     assert ship_oversized_backlog("otlp_retrying", tmp_path) == Counter(range(LINE_COUNT))
+
+
+def test_documented_opentelemetry_exporter_sends_a_burst_in_few_requests(cluster):
+    """It sends one request at a time, and each takes up to a second. So the batch size limits its rate."""
+    if not has_javascript_runtime():
+        pytest.skip("Node.js 20 or later and npm are not installed")
+    line_count, statuses = 20_000, []
+    example = re.search(r"```js\n(.*?)```", (NGINX_SETTINGS_PATH.parent / "opentelemetry.md").read_text(), re.DOTALL)[1]
+    with run_proxy(cluster.get_process("node-0")["url"], statuses.append) as proxy:
+        example = example.replace(":3100/v1/logs", f":{proxy.server_port}/v1/logs")
+        program = example.replace("new BatchLog", "const processor = new BatchLog") + f"""
+            import {{ resourceFromAttributes }} from "@opentelemetry/resources";
+            import {{ BatchLogRecordProcessor, LoggerProvider }} from "@opentelemetry/sdk-logs";
+            const resource = resourceFromAttributes({{ "service.name": "otlp-burst" }});
+            const logger = new LoggerProvider({{ resource, processors: [processor] }}).getLogger("test");
+            for (let index = 0; index < {line_count}; ++index) {{
+              logger.emit({{ body: `line ${{index}}`, severityText: "WARN" }});
+            }}
+            await processor.shutdown();"""
+        subprocess.run(["node", "--input-type=module"], input=program.encode(), cwd=CLIENTS_DIRECTORY, check=True,
+                       timeout=TIMEOUT_SECONDS)
+    assert count_stored_lines(cluster, "otlp-burst") == Counter(range(line_count))
+    assert statuses.count(200) <= 2
 
 
 @known_bug("winston-loki never divides its backlog")
