@@ -12,7 +12,7 @@ Every refusal renews the keys of bodies with the same checksum. Bodies of over 4
 before the upload counts too. So are compressed ones, whose header may differ in each attempt.
 
 A tester's lead was that a refused token or a full receive buffer renewed nothing, because neither reaches the gateway. The dispatcher now reports their `Content-Length`,
-which matches every body of that size (`RetriesThatNeverReachTheGatewayKeepTheKeyOfASmallKeylessBatch`). A chunked body that is refused unread still renews nothing.
+which matches every body of that size (`RetriesThatNeverReachTheGatewayKeepTheKeyOfASmallKeylessBatch`). It now needs [equal credentials](bug-foreign-refusals-keep-key.md).
 
 ## Cost
 

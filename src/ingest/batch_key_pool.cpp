@@ -21,9 +21,13 @@ void BatchKeyPool::release_key(BatchKey content_hash, BatchKey key, BodyDigest b
 
 void BatchKeyPool::renew_keys(BodyDigest body_digest) {
   expire_keys();
+  const auto is_match = [&](const BodyDigest& other) {
+    return other.credentials_hash == body_digest.credentials_hash &&
+           (!body_digest.byte_count || other.byte_count == body_digest.byte_count) &&
+           (!body_digest.checksum || other.checksum == body_digest.checksum);
+  };
   auto entry = previous_.content_hashes.lower_bound({body_digest, {}});
-  while (entry != previous_.content_hashes.end() && entry->first.byte_count == body_digest.byte_count &&
-         (!body_digest.checksum || entry->first == body_digest)) {
+  while (entry != previous_.content_hashes.end() && is_match(entry->first)) {
     while (auto key = previous_.keys.extract(entry->second)) current_.keys.insert(std::move(key));
     current_.content_hashes.insert(previous_.content_hashes.extract(entry++));
   }

@@ -19,7 +19,8 @@ namespace wintrail {
 struct BodyDigest {
   auto operator<=>(const BodyDigest&) const = default;
 
-  uint64_t byte_count = 0;
+  uint64_t credentials_hash = 0;  // See InsertRequest.
+  std::optional<uint64_t> byte_count;
   std::optional<uint64_t> checksum;
 };
 
@@ -34,7 +35,7 @@ class BatchKeyPool {
 
   BatchKey acquire_key(BatchKey content_hash);
   void release_key(BatchKey content_hash, BatchKey key, BodyDigest body_digest);
-  // For a request that was refused before its decoding. Without a checksum, it matches every body of its size.
+  // For a request that was refused before its decoding. A missing member matches every value.
   void renew_keys(BodyDigest body_digest);
 
  private:

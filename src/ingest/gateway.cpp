@@ -24,7 +24,7 @@ constexpr Duration kMaxClassPause = 500ms;
 constexpr Duration kMaxRefusalDelay = 3500ms;
 
 // A refusal renews the keys of bodies with its checksum. The size of a larger body stands for its checksum, because it
-// may be refused unread. A false match only keeps a key longer.
+// may be refused unread. A false match keeps a key longer, and an equal event then has the first one's arrival time.
 constexpr size_t kMaxChecksumBytes = 4 << 10;
 // How long a retry is promised to be stored once.
 constexpr Duration kRetryWindow = 1h;
@@ -140,7 +140,7 @@ class IngestGateway::Pipeline {
     }
     request.credit_wait_time += runtime_.get_time() - start_time;
     if (has_credit || !is_first_step) co_return Ok{};
-    record_unread_refusal(upload_bytes);
+    record_unread_refusal(request.credentials_hash, upload_bytes);
     ++statistics_.failed_request_counts[ErrorCode::kOverloaded];
     co_return make_credit_error();
   }
@@ -156,7 +156,7 @@ class IngestGateway::Pipeline {
     // A gzip header may hold the time of the attempt.
     const bool has_checksum =
         !request.idempotency_key && request.compression == Compression::kNone && upload_bytes <= kMaxChecksumBytes;
-    const BodyDigest body_digest{upload_bytes,
+    const BodyDigest body_digest{request.credentials_hash, upload_bytes,
                                  has_checksum ? std::optional(compute_checksum(request.body)) : std::nullopt};
     bool is_admitted = false;
     Result<InsertResult> result = co_await store_batch(std::move(request), body_digest, is_admitted);
@@ -167,7 +167,9 @@ class IngestGateway::Pipeline {
     co_return result;
   }
 
-  void record_unread_refusal(uint64_t body_bytes) { key_pool_.renew_keys({body_bytes}); }
+  void record_unread_refusal(uint64_t credentials_hash, std::optional<uint64_t> body_bytes) {
+    key_pool_.renew_keys({credentials_hash, body_bytes});
+  }
   bool is_short_of_cpu() { return credits_.is_short_of_cpu(); }
 
   IngestStatistics get_statistics() const {
@@ -349,7 +351,9 @@ Task<Status> IngestGateway::wait_for_upload_credit(InsertRequest& request, BodyP
   return pipeline_->wait_for_upload_credit(request, progress);
 }
 
-void IngestGateway::record_unread_refusal(uint64_t body_bytes) { pipeline_->record_unread_refusal(body_bytes); }
+void IngestGateway::record_unread_refusal(uint64_t credentials_hash, std::optional<uint64_t> body_bytes) {
+  pipeline_->record_unread_refusal(credentials_hash, body_bytes);
+}
 
 bool IngestGateway::is_short_of_cpu() { return pipeline_->is_short_of_cpu(); }
 

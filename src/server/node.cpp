@@ -1,6 +1,5 @@
 #include "server/node.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -157,11 +156,8 @@ Task<Status> Node::serve_cluster() {
     options_.ingest.has_query_flood = [this] { return has_query_flood_; };
     services_.emplace(options_, *node, loop_, *file_system_, cluster_store_, *store_client_, directory_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());
-    dispatcher_.set_refusal_observer([this](const HttpRequest& request) {
-      uint64_t body_bytes = 0;
-      if (services_ && absl::SimpleAtoi(std::string(request.find_header("content-length").value_or("")), &body_bytes)) {
-        services_->get_gateway().record_unread_refusal(body_bytes);
-      }
+    dispatcher_.set_refusal_observer([this](const HttpRequest& request, ErrorCode code) {
+      if (services_) report_unread_refusal(services_->get_gateway(), request, code);
     });
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),
                                    [this] { return directory_.confirm_format_version(); });

@@ -23,7 +23,7 @@ class RequestDispatcher {
   void add_service_routes(Routes routes, FormatVersionSource get_format_version);
   void set_access_control(AccessControl access_control) { access_control_ = std::move(access_control); }
   // `observer` gets each insert that is refused before its handler.
-  void set_refusal_observer(std::function<void(const HttpRequest&)> observer) {
+  void set_refusal_observer(std::function<void(const HttpRequest&, ErrorCode)> observer) {
     refusal_observer_ = std::move(observer);
   }
 
@@ -58,7 +58,7 @@ class RequestDispatcher {
   Routes startup_routes_;
   Routes service_routes_;
   FormatVersionSource get_format_version_;
-  std::function<void(const HttpRequest&)> refusal_observer_;
+  std::function<void(const HttpRequest&, ErrorCode)> refusal_observer_;
   // Each request is routed twice, and most repeat the path of the one before.
   RouteMatch last_match_;
   // Keyed by route, never by path, so that clients cannot create series.

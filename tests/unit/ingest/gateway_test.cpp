@@ -265,10 +265,28 @@ TEST_F(Gateway, RetriesThatNeverReachTheGatewayKeepTheKeyOfASmallKeylessBatch) {
   failing_shard.reset();
   for (int attempt = 0; attempt < 10; ++attempt) {
     runtime.run_for(30s);
-    gateway->record_unread_refusal(make_mixed_body().size());
+    gateway->record_unread_refusal(/*credentials_hash=*/0, make_mixed_body().size());
   }
   ASSERT_TRUE(insert_body(make_mixed_body()));
   EXPECT_EQ(stored_keys.size(), 2);
+}
+
+TEST_F(Gateway, OnlyRefusalsWithItsCredentialsKeepTheKeyOfAKeylessBatch) {
+  const auto count_new_keys = [&](uint64_t credentials_hash, std::optional<uint64_t> body_bytes) {
+    stored_keys.clear();
+    failing_shard = ShardId(1);
+    EXPECT_FALSE(insert_body(make_mixed_body()));
+    failing_shard.reset();
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      runtime.run_for(30s);
+      gateway->record_unread_refusal(credentials_hash, body_bytes);
+    }
+    EXPECT_TRUE(insert_body(make_mixed_body()));
+    return stored_keys.size() - 2;
+  };
+  EXPECT_EQ(count_new_keys(0, std::nullopt), 0);
+  EXPECT_EQ(count_new_keys(1, std::nullopt), 1);
+  EXPECT_EQ(count_new_keys(1, make_mixed_body().size()), 1);
 }
 
 TEST_F(Gateway, RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage) {
