@@ -211,13 +211,14 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
   const Duration scan_time = context_.runtime.get_time() - start_time;
   if (!lines) {
     const Error& error = lines.get_error();
-    // A busy replica refuses a long scan just before the time limit.
-    const bool is_too_large = error.code == ErrorCode::kLimitExceeded ||
-                              (error.code == ErrorCode::kOverloaded && scan_time >= context_.options.timeout / 2);
+    // A replica refuses a long scan before the time limit if it is busy, or if a match may outlast that limit.
+    const bool is_slow = scan_time >= context_.options.timeout / 2;
+    const bool is_too_large =
+        error.code == ErrorCode::kLimitExceeded || (error.code == ErrorCode::kOverloaded && is_slow);
     if (is_too_large && reduce_scan(cursor)) co_return TailResult{.cursor = std::move(cursor)};
+    if (!is_too_large || !is_slow) co_return error;
     // One row takes this long only during a stall, which must not end the tail.
-    co_return is_too_large&& scan_time >= context_.options.timeout ? Error{ErrorCode::kOverloaded, error.message}
-                                                                   : error;
+    co_return Error{ErrorCode::kOverloaded, error.message};
   }
 
   TailResult result{.lines = std::move(*lines), .memory = reader.get_shards().get_memory()};

@@ -9,6 +9,11 @@
 namespace wintrail {
 namespace {
 
+// A tail's smallest scan renders two lines, which must fit the time limit or get kLimitError.
+Duration get_max_match_time(const ShardQueryRequest& request, Duration timeout) {
+  return request.log_scan && request.log_scan->keeps_oversized_lines ? timeout / 3 : timeout;
+}
+
 // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
 constexpr Duration kCpuTimePerParallelSlice = 5ms;
 constexpr Duration kIdlePartTimeout = 2s;
@@ -48,12 +53,12 @@ class ShardServer::Execution {
         runtime_(node.runtime),
         request_(std::move(request)),
         deadline_(deadline),
-        timeout_(node.options.timeout) {}
+        max_match_time_(get_max_match_time(request_, node.options.timeout)) {}
 
   // A slice that runs alone may also end phases and start jobs.
   SliceOutcome run_slice(Duration length, bool is_alone) {
     Slice slice{context, runtime_, length};
-    const MatchDeadline match_deadline(deadline_ - slice.start_time, timeout_);
+    const MatchDeadline match_deadline(deadline_ - slice.start_time, max_match_time_);
     const Result<bool> has_more = capture_failure([&] { return is_alone ? run_jobs(slice) : job_->run_steps(slice); });
     const std::scoped_lock lock(context.statistics_mutex);
     context.statistics += slice.statistics;
@@ -89,7 +94,7 @@ class ShardServer::Execution {
   const Runtime& runtime_;
   ShardQueryRequest request_;
   TimePoint deadline_;
-  Duration timeout_;
+  Duration max_match_time_;
   std::unique_ptr<ScanJob> job_;
 };
 

@@ -289,6 +289,24 @@ TEST(RegexLimitTest, NoMatchStartsThatMayOutlastTheTimeLimit) {
   }
 }
 
+TEST(RegexLimitTest, NoMatchOfATailDependsOnMostOfItsTimeLimit) {
+  // The worst case of this match takes about 4 s, and an earlier line may have taken 3 s.
+  TestCluster cluster(1, {.timeout = 5s});
+  TailRequest request{.query = "{} | regexp `(?P<all>.*a.{120})`", .wait = 0s};
+  request.cursor = cluster.run_query(cluster.get_gateway().tail_logs(request))->cursor;
+  request.cursor->max_block_count = request.cursor->max_row_count = 1;
+  cluster.insert_rows({{1, "a", "", repeat_text("b", 1 << 20) + repeat_text("a", 121)}});
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+    TestNode& node = cluster.get_node(index);
+    node.refusal = ErrorCode::kReplicaStarting;
+    cluster.clock.schedule_timer(cluster.clock.get_time() + 3s, [&node] { node.refusal.reset(); });
+  }
+  const Result<TailResult> result = cluster.run_query(cluster.get_gateway().tail_logs(request));
+  ASSERT_TRUE(result) << result.get_error().message;
+  ASSERT_EQ(result->lines.size(), 1);
+  EXPECT_TRUE(result->lines[0].text.get_view().find("LimitExceededErr") != std::string_view::npos);
+}
+
 TEST(StageLimitTest, JsonParsesALargeEventWithoutAMessage) {
   TestRow wide{1, "a"};
   for (int index = 0; index < 100'000; ++index) wide.fields.push_back({fmt::format("key{}", index), "1"});
