@@ -65,7 +65,7 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
                   "Per second and shard, below which no service widens");
   add_size_option(command, "--insert-buffer", replica.insert_buffer_bytes, "Unacknowledged rows in this node's shards");
   add_size_option(command, "--reserved-disk", replica.reserved_disk_bytes, "Free space that parts must leave")
-      ->default_str("1% of the disk, 16 to 256MiB");
+      ->default_str("1% of the disk, 160 to 256MiB");
   add_duration_option(command, "--deduplication-time", replica.deduplication_time, "How long retries are recognised")
       ->check([](const std::string& text) -> std::string {
         if (try_parse_duration(text).value_or(0s) <= kKeyWindowTime) return "";

@@ -13,11 +13,16 @@ constexpr uint64_t kPollsPerWrite = 5;
 constexpr Duration kStallTimeout = 5s;
 // A disk stops filling when the next part no longer fits above the reserve.
 constexpr uint64_t kMinUsableBytes = uint64_t{1} << 20;
+// etcd starts with two log segments, and has up to four.
+constexpr uint64_t kCoordinatorGrowthBytes = uint64_t{160} << 20;
+// A smaller disk has no room for a coordinator beside the node.
+constexpr uint64_t kMinSharedDiskBytes = uint64_t{512} << 20;
 
 }  // namespace
 
 uint64_t get_default_reserved_bytes(uint64_t capacity_bytes) {
-  return std::clamp(capacity_bytes / 100, uint64_t{16} << 20, uint64_t{256} << 20);
+  if (capacity_bytes < kMinSharedDiskBytes) return uint64_t{16} << 20;
+  return std::clamp(capacity_bytes / 100, kCoordinatorGrowthBytes, uint64_t{256} << 20);
 }
 
 DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes)

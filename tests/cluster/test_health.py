@@ -2,10 +2,11 @@
 
 import base64
 import os
+import re
 import shutil
 import signal
 import subprocess
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -77,6 +78,47 @@ def test_default_reserve_grows_with_the_disk(tmp_path):
             assert shutil.disk_usage(directory).free > 18 << 20
         finally:
             subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_coordinator_starts_new_log_segments_on_a_small_disk_that_its_node_has_filled(tmp_path):
+    names, disk = ["node-1", "coordinator-1"], tmp_path / "disk"
+    with make_cluster(tmp_path) as cluster, ExitStack() as mounts:
+        def mount_directory(*arguments):
+            subprocess.run(["mount", *arguments], check=True)
+            mounts.callback(subprocess.run, ["umount", "--lazy", arguments[-1]], check=True)
+
+        def get_disk_problem():
+            return next(node for node in cluster.get_status()["nodes"] if node["name"] == "node-1").get("disk_problem")
+
+        def fill_disk(free_bytes):
+            (disk / "padding").unlink(missing_ok=True)
+            subprocess.run(["fallocate", "-l", str(shutil.disk_usage(disk).free - free_bytes), disk / "padding"],
+                           check=True)
+
+        def extend_log():
+            # The comparison fails, so that only the log grows.
+            comparison = {"key": "eA==", "target": "VALUE", "value": base64.b64encode(bytes(1_000_000)).decode()}
+            with suppress(OSError, HttpStatusError):
+                return call_etcd(cluster.get_process("coordinator-1")["url"], "/v3/kv/txn",
+                                 {"compare": [comparison], "success": [{"request_delete_range": {"key": "eA=="}}]})
+            assert "etcd exited" not in cluster.read_log("coordinator-1")
+
+        cluster.run_cluster_command("stop", *names)
+        disk.mkdir()
+        mount_directory("-t", "tmpfs", "-o", "size=512m", "tmpfs", disk)
+        for name in names:
+            shutil.copytree(cluster.directory / name, disk / name)
+            mount_directory("--bind", disk / name, cluster.directory / name)
+        cluster.run_cluster_command("start", *names)
+        cluster.wait_until_healthy()
+        fill_disk(16 << 20)
+        wait_until(get_disk_problem, "the disk counts as full")
+        fill_disk(int(float(re.search(r"--reserved-disk is ([0-9.]+) MB", get_disk_problem())[1]) * 1e6))
+        # etcd keeps two full segments beside the current one and the spare, until it next deletes old ones.
+        while len(list((disk / "coordinator-1/etcd/member/wal").glob("*.wal"))) < 3:
+            wait_until(extend_log, "coordinator-1 commits an entry")
+        wait_until(extend_log, "coordinator-1 commits an entry")
 
 
 def break_disk_probe(path):
