@@ -32,7 +32,8 @@ void PartFetcher::start_fetching(std::map<PartId, FoundFile> partial_files) {
 Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, Position last_position) {
   if (core_.parts.extend_stage(part.id, last_position)) co_return Ok{};
   // Otherwise smaller parts could leave every replica with another gap, and none could answer a query.
-  if (!core_.log.is_lost() && core_.parts.is_incomplete_for_space()) {
+  if (!core_.log.is_lost() && core_.context.get_time() < space_error_expiry_time_ &&
+      core_.parts.is_incomplete_for_space()) {
     push_error_ = ErrorCode::kDiskFull;
     push_time_ = core_.context.get_time();
     co_return make_error(ErrorCode::kDiskFull, "{} has no space for an earlier part", core_.path);
@@ -159,6 +160,9 @@ Task<> PartFetcher::fetch_missing_part(LoggedPart part, bool is_urgent) {
   if (core_.log.is_lost() && !is_urgent) purpose = TransferPurpose::kClone;
   const Status status = co_await obtain_part(part, purpose);
   if (!status && core_.parts.is_missing(part)) {
+    // Only a lasting lack of space fails the next attempt too.
+    if (status.get_error().code == ErrorCode::kDiskFull)
+      space_error_expiry_time_ = core_.context.get_time() + 2 * kRetryDelay;
     problem_ = fmt::format("cannot obtain part {}: {}", format_part_name(part), status.get_error().message);
     core_.parts.get_missing_parts().at(part.blocks.first) = {part, core_.context.get_time() + kRetryDelay,
                                                              /*has_failed=*/true,

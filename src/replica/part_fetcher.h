@@ -82,6 +82,8 @@ class PartFetcher {
   std::string problem_;
   std::optional<ErrorCode> push_error_;
   TimePoint push_time_;
+  // Until then, a fetch that found the disk full refuses pushes. The free space need not show a quota.
+  TimePoint space_error_expiry_time_;
   TaskScope tasks_;
 };
 

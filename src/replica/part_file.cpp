@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kReadBufferBytes = uint64_t{1} << 20;
 constexpr uint64_t kFreeSpaceCheckBytes = uint64_t{4} << 20;
+// Between two checks a writer takes only this fraction of the usable space, because many files are written at once.
+constexpr uint64_t kUsableSpaceDivisor = 256;
 
 std::string get_parent_directory(const std::string& path) { return path.substr(0, path.rfind('/')); }
 
@@ -35,15 +37,22 @@ PartFileWriter::PartFileWriter(FileSystem& file_system, std::shared_ptr<OwnedFil
       reserved_disk_bytes_(reserved_disk_bytes),
       mode_(mode) {}
 
+uint64_t PartFileWriter::check_free_space(uint64_t byte_count) const {
+  const std::string directory = get_parent_directory(temporary_file_->path);
+  const uint64_t free_bytes = file_system_.get_free_bytes(directory);
+  if (free_bytes < reserved_disk_bytes_ + byte_count) {
+    throw_failure(ErrorCode::kDiskFull, "{} has {} free bytes; writing {} would leave less than the reserve of {}",
+                  directory, free_bytes, byte_count, reserved_disk_bytes_);
+  }
+  return free_bytes - reserved_disk_bytes_ - byte_count;
+}
+
 void PartFileWriter::append_bytes(std::string_view bytes) {
+  if (partial_file_) open_output();
   if (byte_count_ + bytes.size() > checked_byte_count_) {
-    const std::string directory = get_parent_directory(temporary_file_->path);
-    const uint64_t free_bytes = file_system_.get_free_bytes(directory);
-    if (free_bytes < reserved_disk_bytes_ + bytes.size()) {
-      throw_failure(ErrorCode::kDiskFull, "{} has {} free bytes; writing {} would leave less than the reserve of {}",
-                    directory, free_bytes, bytes.size(), reserved_disk_bytes_);
-    }
-    checked_byte_count_ = byte_count_ + bytes.size() + kFreeSpaceCheckBytes;
+    const uint64_t usable_bytes = check_free_space(bytes.size());
+    checked_byte_count_ =
+        byte_count_ + bytes.size() + std::min(usable_bytes / kUsableSpaceDivisor, kFreeSpaceCheckBytes);
   }
   open_output().append_bytes(bytes);
   checksum_.append(bytes);
@@ -72,6 +81,7 @@ WritableFile& PartFileWriter::open_output() {
   if (!partial_file_) return *output_;
   // The old file is not continued: if an fsync of it failed, its bytes read back well, yet no fsync will write them.
   read_file_range(*file_system_.open_file(partial_file_->path), 0, byte_count_, [this](std::string_view bytes) {
+    check_free_space(bytes.size());
     output_->append_bytes(bytes);
     checksum_.append(bytes);
   });

@@ -62,6 +62,8 @@ class PartFileWriter : public WritableFile {
 
  private:
   WritableFile& open_output();
+  // Returns the free bytes above the reserve that a write of `byte_count` leaves, or throws Failure(kDiskFull).
+  uint64_t check_free_space(uint64_t byte_count) const;
 
   FileSystem& file_system_;
   std::shared_ptr<OwnedFile> temporary_file_;

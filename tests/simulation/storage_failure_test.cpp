@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "replica/local_log.h"
+#include "replica/part_file.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -100,6 +101,53 @@ TEST_F(StorageFailure, ReplicaWithoutSpaceForAPartTakesNoLaterOne) {
   cluster->run_for(10s);
   insert_pieces(kNodeA, 1);
   expect_convergence();
+}
+
+TEST_F(StorageFailure, FreedDiskTakesInsertsWhileItFetchesItsBacklog) {
+  options.replica.send_bytes_per_second = 20'000;
+  start_cluster();
+  set_merges_paused(true);
+  MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+  disk.set_capacity(disk.get_used_bytes() + options.replica.reserved_disk_bytes);
+  insert_pieces(kNodeA, 60, 10'000);
+  cluster->run_for(60s);
+  ASSERT_TRUE(get_status(kNodeC).is_incomplete_for_space);
+  disk.set_capacity(std::nullopt);
+  cluster->kill_node(kNodeB);
+  cluster->run_for(2s);
+  ASSERT_GT(get_status(kNodeC).pending_part_count, 20);
+  insert_pieces(kNodeA, 1);
+}
+
+class ReservedSpace : public testing::Test {
+ protected:
+  static constexpr uint64_t kReservedBytes = 100'000;
+
+  ReservedSpace() {
+    disk.create_directories("/data");
+    disk.set_capacity(2 * kReservedBytes);
+  }
+
+  std::shared_ptr<OwnedFile> make_file(const std::string& name) {
+    return std::make_shared<OwnedFile>("/data/" + name, std::make_shared<DeletionQueue>(), true);
+  }
+
+  MemoryFileSystem disk;
+};
+
+TEST_F(ReservedSpace, SeveralAppendsLeaveIt) {
+  PartFileWriter writer(disk, make_file("a.tmp"), make_file("a.part"), {}, kReservedBytes, WriteMode::kCached);
+  while (capture_failure([&] { writer.append_bytes(std::string(1000, 'x')); })) {
+  }
+  EXPECT_EQ(disk.get_free_bytes("/data"), kReservedBytes);
+}
+
+TEST_F(ReservedSpace, CopyOfAPartialFileLeavesIt) {
+  replace_file(disk, "/data", "old.tmp", std::string(80'000, 'x'));
+  PartFileWriter writer(disk, make_file("a.tmp"), make_file("a.part"), {make_file("old.tmp"), 80'000}, kReservedBytes,
+                        WriteMode::kCached);
+  EXPECT_FALSE(capture_failure([&] { writer.append_bytes("x"); }));
+  EXPECT_GE(disk.get_free_bytes("/data"), kReservedBytes);
 }
 
 TEST_F(StorageFailure, OneReplicaAnswersAfterPartsThatEachFitOnAnotherPair) {
