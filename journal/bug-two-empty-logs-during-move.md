@@ -7,15 +7,14 @@ flags.
 
 **Fix.** Only voters count.
 
-**Cost and limits.** If the store and one disk are lost before the incoming replica has a current log, the restore needs
-`--allow-data-loss` even where nothing is lost. No rule can avoid that. Let B lag, and let D be incoming. In one history D never
+**Cost and limits.** A voter that has never had a log counts as a lost disk. Let B lag, and let D be that voter. In one history D never
 starts, and A and the store are lost. In another, D starts, acknowledges lines with A, and both are lost with the store. Every surviving byte is the
-same. Only making D's first start wait for B would tell them apart, and a shard must accept inserts with one replica down while a second rebuilds.
-`UnstartedReplica.RestoreNeedsNoConsentAfterTheLossOfTheStoreAndOneDisk` is expected to fail.
+same, so the restore needs `--allow-data-loss` even where nothing is lost. That was first taken for unavoidable, but a move's target
+[need not vote before it has a log](bug-disk-loss-during-move-stops-shard.md). A new shard's third replica must, since the shard has to start without it.
+`UnstartedShard.RestoreNeedsNoConsentAfterTheLossOfTheStoreAndOneDisk` is expected to fail.
 
 A saved map that predates the move would tell an unstarted D from an erased one, but not from one whose disk was rolled back. Trusting it would turn
-that refusal into a silent loss, so it was rejected (`RestoreIsRefusedIfTheReplicaRanAndItsDiskWasRolledBack`). For a move, the simulator's operator
-consents only after this very refusal, and the checker still excuses no loss.
+that refusal into a silent loss, so it was rejected (`RestoreIsRefusedIfTheReplicaRanAndItsDiskWasRolledBack`).
 
 **Test.** `SupersededReplicas.LogOfARetiringNodeDoesNotExcuseTwoEmptyLogs` failed before the fix and passes after it.
 One assertion of `RestorePlan.NeedsEveryReplicaAndAtMostOneIncompleteLog` demanded the bug, and was inverted.

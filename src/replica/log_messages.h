@@ -42,6 +42,8 @@ struct LogExchange {
   EpochPosition retirement;
   // Only in a reply: those of the logged nodes, by the sender's cluster map.
   AddressChecksums addresses;
+  // A restart would find its log missing or incomplete. An earlier release does not tell.
+  bool lacks_saved_log = false;
 };
 
 // Also serves as the freshness probe.

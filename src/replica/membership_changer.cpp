@@ -92,6 +92,11 @@ std::optional<ReplicaSet> MembershipChanger::find_next_replicas() const {
 Task<> MembershipChanger::start_replica_change() {
   const auto replicas = find_next_replicas();
   if (!replicas) co_return;
+  // A voter without a log would count as a lost disk, so that the loss of a real one could stop the shard.
+  const NodeId joining = *std::ranges::find_if(
+      *replicas, [this](NodeId node) { return !contains_node(core_.log.get_state().replicas, node); });
+  const auto reply = co_await core_.follower.sync_with_peer(joining);
+  if (!reply || reply->epoch == Epoch(0) || reply->lacks_saved_log || replicas != find_next_replicas()) co_return;
   spdlog::info("shard {}: changing replicas to nodes {}", core_.shard, fmt::join(*replicas, ", "));
   co_await quorum_.propose_entry(core_.log.get_state().head,
                                  {.type = EntryType::kChangeReplicas,

@@ -311,7 +311,8 @@ LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_cou
           .is_incomplete = provenance_.is_incomplete,
           .store_incarnation = context_.directory.get_store_lease().get_incarnation(),
           .stored_position = get_stored_position(),
-          .predecessors = list_predecessors()};
+          .predecessors = list_predecessors(),
+          .lacks_saved_log = !is_saved_complete_};
 }
 
 std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const LogExchange& exchange) {
@@ -375,6 +376,7 @@ Task<> ShardLog::save_changes() {
     co_await changed_.wait_until(kNoDeadline, [this] { return saved_revision_ < revision_; });
     const uint64_t revision = revision_;
     const Position position = get_position();
+    const bool is_complete = !is_incomplete();
     const Status status = co_await write_changes();
     is_disk_full_ = !status && status.get_error().code == ErrorCode::kDiskFull;
     if (!status) {
@@ -388,6 +390,7 @@ Task<> ShardLog::save_changes() {
     }
     disk_problem_.clear();
     saved_revision_ = revision;
+    is_saved_complete_ = is_complete;
     // A rewrite that was requested meanwhile may be for another chain.
     if (!needs_rewrite_) durable_position_ = position;
     update_quorum_durable_position();

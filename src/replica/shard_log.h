@@ -181,6 +181,7 @@ class ShardLog {
   // Counts changes that belong in the file.
   uint64_t revision_ = 0;
   uint64_t saved_revision_ = 0;
+  bool is_saved_complete_ = false;
   bool needs_rewrite_ = true;
   Position header_position_;
   std::string disk_problem_;

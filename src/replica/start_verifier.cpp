@@ -93,6 +93,11 @@ Task<> StartVerifier::verify_log() {
   problem_.clear();
   lacks_evidence_ = false;
   if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) co_return;
+  // Two current voters hold whatever this node confirmed before it left the shard, and it has confirmed nothing since.
+  if (log_.is_incomplete() && survey.current_voter_count >= 2 && !survey.has_other_address &&
+      peers == list_logged_nodes(log_.get_state())) {
+    log_.mark_complete();
+  }
   lacks_evidence_ = !has_evidence && has_store_matched && (survey.has_retired_node || needs_store);
   if (has_evidence) {
     if (is_registered && context_.directory.may_start_replicas()) co_await finish_start();

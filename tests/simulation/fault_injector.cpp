@@ -19,18 +19,6 @@ void move_if_allowed(ClusterMap& map, const ReplicaMove& move) {
   }
 }
 
-// True if a move's target has not started yet, so that its log counts as empty.
-bool has_unstarted_target(CheckedCluster& cluster) {
-  const ClusterMap map = cluster.get_newest_map();
-  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    const ShardPlacement& placement = map.shards[shard.value];
-    if (placement.retiring_replicas.empty()) continue;
-    const auto status = cluster.get_replica_status(placement.incoming_replica, shard);
-    if (!status || !status->is_voting) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
@@ -382,7 +370,6 @@ Task<> FaultInjector::attempt_restore() {
 
 // Does what the manual tells an operator to do, and nothing else.
 Task<> FaultInjector::repair_as_operator() {
-  bool has_two_empty_logs = false;
   for (int failure_count = 0;;) {
     bool needs_restore = false;
     for (const NodeId node : cluster_.get_nodes()) {
@@ -402,11 +389,9 @@ Task<> FaultInjector::repair_as_operator() {
       RestoreConsent consent;
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
       // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.
-      const bool has_new_replica = has_added_shards_ || (has_two_empty_logs && has_unstarted_target(cluster_));
-      consent.allows_data_loss = (!verified_incarnation_ || has_new_replica) && failure_count > 4;
+      consent.allows_data_loss = (!verified_incarnation_ || has_added_shards_) && failure_count > 4;
       const Status status = co_await cluster_.restore_logs(draw_node(), consent);
       failure_count += status ? 0 : 1;
-      has_two_empty_logs |= !status && status.get_error().message.find("empty or damaged") != std::string::npos;
     }
     if (absent_node_ && failure_count > 3) {
       cluster_.print_trace("operator: starts a new machine as node {}", *absent_node_);

@@ -1,4 +1,4 @@
-// One disk is lost, with or without the store, while the log names a replica that has never been current.
+// One disk is lost, with or without the store, while the map names a replica that has never been current.
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
@@ -10,7 +10,7 @@ namespace {
 
 class UnstartedReplica : public Scenario {
  protected:
-  // Leaves D stopped, and logged as a replica.
+  // Leaves D stopped, as the target of a move.
   void SetUp() override {
     options.node_count = 4;
     start_cluster();
@@ -38,23 +38,18 @@ class UnstartedReplica : public Scenario {
 
 TEST_F(UnstartedReplica, RestoreNeedsNoConsentAfterTheLossOfTheStoreAndOneDisk) {
   lose_store_and_disk();
-  const Status status = cluster->run_call(cluster->restore_logs(kNodeB));
-  if (!status) {
-    expect_refusal();
-    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.allows_data_loss = true})));
-  }
-  // No acknowledged piece was lost.
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
   expect_convergence();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(status), "status");
 }
 
-// The disks equal those of the test above, but an acknowledged piece is lost.
 TEST_F(UnstartedReplica, RestoreIsRefusedIfTheReplicaRanAndItsDiskWasRolledBack) {
   cluster->disable_checks();
   const DiskImage old_disk = cluster->get_disk(kNodeD).take_image();
-  for (const NodeId node : {kNodeB, kNodeC}) cluster->kill_node(node);
+  cluster->kill_node(kNodeB);
   cluster->start_node(kNodeD);
   wait_until([&] { return get_status(kNodeD).accepts_inserts; });
+  cluster->run_for(5s);
+  cluster->kill_node(kNodeC);
   insert_pieces(kNodeA, 1);
   cluster->replace_disk(kNodeD, old_disk);
   lose_store_and_disk();
@@ -75,9 +70,41 @@ TEST_F(UnstartedReplica, ShardRecoversFromTheLossOfOneDiskAndARestartOfTheStore)
   cluster->roll_back_store(cluster->get_store().get_image());
   heal_faults();
   cluster->run_for(60s);
-  const bool is_acknowledged = static_cast<bool>(try_insert(kNodeB, cluster->make_piece()));
-  if (!is_acknowledged) expect_refusal();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_acknowledged), "is_acknowledged");
+  insert_pieces(kNodeB, 1);
+  expect_convergence();
+}
+
+TEST_F(UnstartedReplica, TargetThatCannotSaveItsLogIsNoVoter) {
+  cluster->get_disk(kNodeD).set_fault_hook([](FileOperation operation, const std::string& path) {
+    const bool is_log_write = operation == FileOperation::kAppend && path.starts_with(get_shard_directory({}) + "/log");
+    return is_log_write ? std::optional(ErrorCode::kDiskFull) : std::nullopt;
+  });
+  cluster->start_node(kNodeD);
+  cluster->run_for(20s);
+  EXPECT_EQ(count_entries(EntryType::kChangeReplicas), 0);
+  cluster->get_disk(kNodeD).set_fault_hook({});
+  wait_until([&] { return count_entries(EntryType::kChangeReplicas) == 2; });
+  expect_convergence();
+}
+
+class UnstartedShard : public UnstartedReplica {
+  void SetUp() override {}
+};
+
+// The disks would be the same if C had started, had acknowledged a piece with A, and had been lost too.
+TEST_F(UnstartedShard, RestoreNeedsNoConsentAfterTheLossOfTheStoreAndOneDisk) {
+  cluster.emplace(options);
+  cluster->kill_node(kNodeC);
+  cluster->disable_checks();
+  cluster->run_for(10s);
+  // Unlike `cluster bootstrap`, the simulator leaves no evidence in the store.
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {{kNodeC}})));
+  wait_until([&] { return get_status(kNodeA).accepts_inserts && get_status(kNodeB).accepts_inserts; });
+  insert_pieces(kNodeA, 3);
+  lose_store_and_disk();
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeB));
+  if (!status) expect_refusal();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(status), "status");
 }
 
 }  // namespace
