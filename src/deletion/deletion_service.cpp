@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "coordination/placement.h"
 #include "coordination/routing.h"
 #include "deletion/filter_selector.h"
 #include "query/pipeline/scan_plan.h"
@@ -16,6 +17,7 @@ namespace {
 // A scan may read a whole replica. Heartbeats detect a dead node, and a client that leaves cancels the calls.
 constexpr CallOptions kDeleteOptions{.timeout = 24h, .cancels_handler = true};
 constexpr CallOptions kListOptions{.timeout = 5s};
+constexpr CallOptions kReleaseProbeOptions{.timeout = 1s};
 // A second round outlasts an election or a failover.
 constexpr int kRoundCount = 2;
 constexpr Duration kRoundDelay = 1s;
@@ -69,6 +71,20 @@ Task<Result<std::vector<Reply>>> call_all_shards(NodeEnvironment environment, st
   }
   if (error) co_return *error;
   co_return replies;
+}
+
+// True if a node answers that it does not know ReadDeletionBoundRequest. Queries in which it takes part follow its
+// rules.
+Task<bool> find_outdated_node(NodeEnvironment environment) {
+  // No node holds this shard, so an upgraded one answers at once.
+  const ReadDeletionBoundRequest request{ShardId(UINT32_MAX)};
+  TaskGroup<Result<DeletionBound>> calls(environment.runtime);
+  for (const NodeId node : list_present_nodes(*environment.directory.get_map()))
+    calls.spawn_task(call_node(environment.network, node, request, kReleaseProbeOptions));
+  while (const auto reply = co_await calls.wait_for_result()) {
+    if (!*reply && reply->get_error().code == ErrorCode::kUnsupported) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -132,6 +148,12 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
   for (auto& [shard, shard_request] : requests) {
     shard_request.shard = shard;
     shard_request.bound = scope->bounds[shard.value];
+  }
+  if (co_await find_outdated_node(environment_)) {
+    auto comparisons = requests;
+    for (auto& [shard, comparison] : comparisons) comparison.is_dry_run = comparison.compares_rules = true;
+    const auto agreed_counts = co_await call_all_shards(environment_, std::move(comparisons), kDeleteOptions);
+    if (!agreed_counts) co_return agreed_counts.get_error();
   }
   const auto counts = co_await call_all_shards(environment_, std::move(requests), kDeleteOptions);
   if (!counts && request.is_dry_run) co_return counts.get_error();

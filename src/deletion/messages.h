@@ -33,6 +33,8 @@ struct DeleteLinesRequest {
   bool is_dry_run = false;
   // Absent only in a request from an earlier release.
   std::optional<DeletionBound> bound;
+  // Fails with kConflict unless logql::RuleSet::kFirstVersion2 selects the same lines.
+  bool compares_rules = false;
 };
 
 // Earlier releases ignore DeleteLinesRequest::bound, but refuse this type.
