@@ -13,8 +13,12 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/time.h"
 
 namespace wintrail {
+
+// An operation that takes longer counts as a failure of the disk. An insert fails after this long.
+inline constexpr Duration kDiskStallTimeout = 5s;
 
 // Thread-safe.
 class ReadableFile {
@@ -78,6 +82,8 @@ class FileSystem {
   // Sorted by name.
   virtual std::vector<DirectoryEntry> list_directory(const std::string& path) = 0;
   virtual uint64_t get_free_bytes(const std::string& path) = 0;
+  // How long the oldest unfinished read or opening of a file has taken. It does not block.
+  virtual Duration get_longest_read_time() const { return {}; }
 };
 
 std::string read_whole_file(FileSystem& file_system, const std::string& path);

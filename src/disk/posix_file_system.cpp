@@ -15,6 +15,7 @@
 #include <mutex>
 
 #include "common/result.h"
+#include "disk/read_timer.h"
 
 namespace wintrail {
 namespace {
@@ -69,6 +70,7 @@ class OpenFile {
 
   // The file may end within the last `optional_bytes` of `buffer`.
   void read_bytes(uint64_t offset, std::span<char> buffer, size_t optional_bytes = 0) const {
+    const ReadTimer timer;
     while (buffer.size() > optional_bytes) {
       const ssize_t count = TEMP_FAILURE_RETRY(pread(file_.get(), buffer.data(), buffer.size(), offset));
       if (count < 0 && fall_back_from_direct()) continue;
@@ -273,10 +275,12 @@ std::unique_ptr<WritableFile> make_writable_file(OpenFile file, WriteMode mode) 
 class PosixFileSystem final : public FileSystem {
  public:
   std::unique_ptr<ReadableFile> open_file(const std::string& path) override {
+    const ReadTimer timer;
     return std::make_unique<PosixReadableFile>(OpenFile(path, O_RDONLY));
   }
 
   std::unique_ptr<ReadableFile> open_bulk_file(const std::string& path) override {
+    const ReadTimer timer;
     OpenFile file(path, O_RDONLY);
     // A smaller file was written through the page cache.
     if (const uint64_t size = file.get_size(); size >= kMinDirectWriteBytes && file.set_direct(true)) {
@@ -356,6 +360,8 @@ class PosixFileSystem final : public FileSystem {
     if (error) throw_file_error("read the free space of", path, error.value());
     return space.available;
   }
+
+  Duration get_longest_read_time() const override { return ReadTimer::get_longest_time(); }
 };
 
 }  // namespace

@@ -24,7 +24,8 @@ Merger::Merger(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
 
 bool Merger::can_merge() const {
   return core_.check_proposal() && core_.parts.get_missing_parts().size() <= kMaxMissingParts &&
-         core_.context.get_time() >= retry_time_;
+         core_.context.get_time() >= retry_time_ &&
+         core_.context.file_system.get_longest_read_time() < kDiskStallTimeout;
 }
 
 Task<> Merger::run_lane(Lane lane) {

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 // Only a write reveals a read-only or failing disk, or an exhausted quota or inode table.
 constexpr uint64_t kPollsPerWrite = 5;
-// An insert fails after this long.
-constexpr Duration kStallTimeout = 5s;
 // A disk stops filling when the next part no longer fits above the reserve.
 constexpr uint64_t kMinUsableBytes = uint64_t{1} << 20;
 // etcd starts with two log segments, and has up to four.
@@ -37,7 +35,11 @@ DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string 
 std::optional<Error> DiskMonitor::find_problem() const {
   if (runtime_.get_time() >= stall_time_) {
     return make_error(ErrorCode::kDiskFailure, "a write to {} has taken over {}", data_directory_,
-                      format_duration(kStallTimeout));
+                      format_duration(kDiskStallTimeout));
+  }
+  if (file_system_.get_longest_read_time() >= kDiskStallTimeout) {
+    return make_error(ErrorCode::kDiskFailure, "a read from {} has taken over {}", data_directory_,
+                      format_duration(kDiskStallTimeout));
   }
   if (free_bytes_ < reserved_bytes_ + kMinUsableBytes) {
     return make_error(ErrorCode::kDiskFull, "{} has {} free, and --reserved-disk is {}", data_directory_,
@@ -58,7 +60,7 @@ Task<> DiskMonitor::poll_disk() {
                          file->sync_data();
                        }));
     };
-    stall_time_ = runtime_.get_time() + kStallTimeout;
+    stall_time_ = runtime_.get_time() + kDiskStallTimeout;
     const auto result = co_await run_work(runtime_, WorkClass::kDisk, check_disk);
     stall_time_ = kNoDeadline;
     if (result) free_bytes_ = result->first;

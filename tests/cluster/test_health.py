@@ -128,14 +128,17 @@ def break_disk_probe(path):
     return path.is_dir()
 
 
-def test_deletion_passes_a_stalled_disk(tmp_path):
+@pytest.mark.parametrize("fails_writes", [True, False])
+def test_deletion_passes_a_stalled_disk(tmp_path, fails_writes):
     with make_cluster(tmp_path) as cluster:
         assert send_insert(cluster).status == 200
         cluster.wait_until_healthy()
         # Opening a FIFO blocks.
-        directory = cluster.directory / "node-0"
-        wait_until(lambda: list(directory.rglob("*.part")), "node-0 has the part")
-        wait_until(lambda: break_disk_probe(directory / "disk_probe"), "the disk counts as failed")
+        shard = next(shard for shard in cluster.get_status()["shards"] if shard["rows"])
+        directory = cluster.directory / shard["placement"][0]
+        wait_until(lambda: list(directory.rglob("*.part")), "the preferred replica has the part")
+        if fails_writes:
+            wait_until(lambda: break_disk_probe(directory / "disk_probe"), "the disk counts as failed")
         for path in directory.rglob("*.part"):
             os.mkfifo(tmp_path / "fifo")
             os.replace(tmp_path / "fifo", path)
