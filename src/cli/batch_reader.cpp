@@ -1,12 +1,11 @@
 #include "cli/batch_reader.h"
 
-#include <re2/re2.h>
-
 #include <algorithm>
 #include <thread>
 
+#include "cli/object_boundaries.h"
 #include "common/checksum.h"
-#include "common/utf8.h"
+#include "ingest/multiline_object.h"
 
 namespace wintrail {
 namespace {
@@ -15,60 +14,10 @@ constexpr Duration kStopCheckInterval = 100ms;
 // A pipe that delivers this much in one timeout is a producer that replays its input, and soon fills the batch.
 constexpr size_t kFastPipeBytes = size_t{256} << 10;
 
-// `lines` starts with the line "{". Tells an object from a block of text, as far as it has arrived.
-bool may_be_json_object(std::string_view lines) {
-  const size_t offset = lines.find_first_not_of(" \t\r\n", lines.find('\n'));
-  return offset == std::string_view::npos || lines[offset] == '"';
-}
-
-bool is_indented(std::string_view line) { return line.starts_with(' ') || line.starts_with('\t'); }
-
-// True if `line` can stand between the braces of a JSON object, whose members need not be indented.
-bool may_be_inside_object(std::string_view line) {
-  static const RE2 kLiteralOrBlank(R"((?:-?\d[-+.\deE]*|true|false|null|\[\]?|\{\})?,?\s*)");
-  return is_indented(line) || line.starts_with('"') || line.starts_with(']') ||
-         RE2::FullMatch({line.data(), line.size()}, kLiteralOrBlank);
-}
-
-// `lines` ends with a newline. Returns the offset of a multi-line JSON object that it ends inside of, or else its size.
-size_t find_unfinished_object(std::string_view lines) {
-  bool are_all_indented = true;
-  for (std::string_view rest = lines; !rest.empty();) {
-    rest.remove_suffix(1);
-    std::string_view line = rest.substr(rest.rfind('\n') + 1);
-    rest.remove_suffix(line.size());
-    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
-    if (line == "{" || line == "{\r") {
-      return are_all_indented || may_be_json_object(lines.substr(rest.size())) ? rest.size() : lines.size();
-    }
-    if (!may_be_inside_object(line)) break;
-    are_all_indented &= is_indented(line);
-  }
-  return lines.size();
-}
-
-// Returns the size of the complete lines and objects in `text`.
-size_t find_complete_size(std::string_view text) {
-  const std::string_view lines = text.substr(0, text.rfind('\n') + 1);
-  const size_t offset = find_unfinished_object(lines);
-  return may_be_json_object(lines.substr(offset)) ? offset : lines.size();
-}
-
 // Applies `find_offset` to `text` together with the `prefix` that precedes it. Returns 0 for an offset within `prefix`.
 size_t find_after_prefix(size_t (*find_offset)(std::string_view), const std::string& prefix, std::string_view text) {
   if (prefix.empty() || text.empty()) return find_offset(text);
   return std::max(find_offset(std::string(prefix).append(text)), prefix.size()) - prefix.size();
-}
-
-// Returns the newline that ends the first line after `newline` that is not inside an object, or npos.
-size_t find_object_end(std::string_view text, size_t newline) {
-  while (true) {
-    const size_t line_start = newline + 1;
-    newline = text.find('\n', line_start);
-    if (newline == std::string_view::npos || !may_be_inside_object(text.substr(line_start, newline - line_start))) {
-      return newline;
-    }
-  }
 }
 
 }  // namespace
@@ -133,30 +82,39 @@ std::optional<size_t> BatchReader::find_earlier_batch_size() {
 size_t BatchReader::find_full_batch_size() {
   if (buffer_.size() <= batch_bytes_) return is_at_end_ ? buffer_.size() : 0;
   size_t newline = scanned_byte_count_ > 0 ? std::string::npos : buffer_.rfind('\n', batch_bytes_ - 1);
-  if (newline != std::string::npos) {
-    const size_t byte_count = find_after_prefix(find_unfinished_object, fragment_, {buffer_.data(), newline + 1});
-    if (byte_count > 0) return byte_count;
-    if (may_be_json_object(fragment_.empty() ? std::string_view(buffer_) : std::string_view(fragment_ + buffer_)) &&
-        buffer_.size() < kMaxLineBytes) {
-      newline = find_object_end(buffer_, newline);
-      return newline != std::string::npos ? newline + 1 : is_at_end_ ? buffer_.size() : 0;
-    }
+  if (newline == std::string::npos) {
+    newline = buffer_.find('\n', scanned_byte_count_);
+    scanned_byte_count_ = std::min(newline, buffer_.size());
   }
-  if (newline == std::string::npos) newline = buffer_.find('\n', scanned_byte_count_);
-  scanned_byte_count_ = std::min(newline, buffer_.size());
   if (scanned_byte_count_ >= kMaxLineBytes) {
     throw_failure(ErrorCode::kBadRequest, "{}:{}: the line is longer than {} MiB", input_.get_name(), next_line_number_,
                   kMaxLineBytes >> 20);
   }
-  if (newline != std::string::npos) return newline + 1;
-  return is_at_end_ ? buffer_.size() : 0;
+  if (newline == std::string::npos) return is_at_end_ ? buffer_.size() : 0;
+  const size_t byte_count = find_after_prefix(find_unfinished_object, fragment_, {buffer_.data(), newline + 1});
+  return byte_count > 0 ? byte_count : find_long_object_size(newline);
+}
+
+// For a batch that starts with a block in braces, which continues after `newline`. Returns 0 until its end has arrived.
+size_t BatchReader::find_long_object_size(size_t newline) const {
+  if (buffer_.size() >= kMaxLineBytes) return newline + 1;
+  const std::string joined_text = fragment_.empty() ? "" : fragment_ + buffer_;
+  // The fragment may have been a truncated line, which an object follows.
+  const std::string_view text = may_be_json_object(joined_text) ? joined_text : buffer_;
+  const size_t prefix_size = text.size() - buffer_.size();
+  const ObjectExtent extent = scan_multiline_object(is_at_end_ ? text : text.substr(0, text.rfind('\n') + 1));
+  if (extent.state == ObjectExtent::State::kUnfinished && !is_at_end_) return 0;
+  if (extent.state == ObjectExtent::State::kComplete && extent.size > prefix_size) return extent.size - prefix_size;
+  if (may_be_json_object(text)) newline = find_object_end(buffer_, newline);
+  return newline != std::string::npos ? newline + 1 : is_at_end_ ? buffer_.size() : 0;
 }
 
 // An unfinished JSON object waits for its end. Other text in braces waits for one more cut.
 size_t BatchReader::find_timed_batch_size() {
   const std::string_view lines(buffer_.data(), buffer_.rfind('\n') + 1);
   size_t byte_count = find_after_prefix(find_unfinished_object, fragment_, lines);
-  if (byte_count == 0 && is_object_held_ && !may_be_json_object(std::string(fragment_).append(lines)))
+  if (byte_count == 0 && is_object_held_ && !may_be_json_object(lines) &&
+      !may_be_json_object(std::string(fragment_).append(lines)))
     byte_count = lines.size();
   is_object_held_ = byte_count < lines.size();
   return byte_count;
@@ -200,9 +158,13 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   const bool was_complete = (batch.body.starts_with('\n') || batch.body.starts_with("\r\n")) &&
                             !fragment_.ends_with('\n') && find_complete_size(fragment_ + '\n') > fragment_.size();
   // So have the first lines of a block of text in braces.
-  const bool was_text = fragment_.ends_with('\n') && !may_be_json_object(fragment_ + batch.body);
+  const bool was_text = fragment_.ends_with('\n') && !starts_with_json_object(fragment_ + batch.body);
   if (!was_complete && !was_text) batch.body.insert(0, fragment_);
   fragment_ = end_offsets_.contains(taken_byte_count_) ? batch.body.substr(find_complete_size(batch.body)) : "";
+  // An object that another one joins has been sent whole too.
+  if (scan_multiline_object(fragment_).state == ObjectExtent::State::kComplete) fragment_.clear();
+  batch.follows_text = follows_text_ || was_text;
+  follows_text_ = ends_with_text({batch.body.data(), batch.body.size() - fragment_.size()}, batch.follows_text);
   return batch;
 }
 

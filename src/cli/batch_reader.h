@@ -22,6 +22,7 @@ struct LineBatch {
   // The input ended after this batch. A longer input would be cut elsewhere.
   bool is_last = false;
   bool has_split_array = false;
+  bool follows_text = false;  // See InsertRequest.
   // In the decompressed input, after arrays have been split.
   uint64_t start_offset = 0;
   uint64_t end_offset = 0;
@@ -69,6 +70,7 @@ class BatchReader {
   size_t find_batch_size();
   std::optional<size_t> find_earlier_batch_size();
   size_t find_full_batch_size();
+  size_t find_long_object_size(size_t newline) const;
   size_t find_timed_batch_size();
   std::optional<LineBatch> try_take_batch(size_t byte_count, bool is_cut_by_time, bool is_repeated = false);
   LineBatch take_batch(size_t byte_count, bool is_cut_by_time);
@@ -87,6 +89,7 @@ class BatchReader {
   LoggedBatches earlier_batches_;
   // The start of the line or object inside which an earlier run's input ended. The next batch repeats it.
   std::string fragment_;
+  bool follows_text_ = false;
   bool has_first_line_ended_ = false;
   bool is_at_end_ = false;
   std::atomic<TimePoint> stop_time_ = kNoDeadline;

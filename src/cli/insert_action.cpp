@@ -41,11 +41,13 @@ std::optional<uint64_t> find_compressed_line(std::string_view body) {
 }
 
 // Decodes `body` as a node will. A body that a node will refuse counts as having no timestamps.
-bool has_timestamp_on_every_line(const std::string& body, const DecodeParameters& parameters) try {
+bool has_timestamp_on_every_line(const std::string& body, bool follows_text, const DecodeParameters& parameters) try {
   const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(1)});
   const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  InsertRequest request{
-      .body = body, .parameters = {.timestamp_field = parameters.timestamp_field}, .may_be_array = false};
+  InsertRequest request{.body = body,
+                        .parameters = {.timestamp_field = parameters.timestamp_field},
+                        .may_be_array = false,
+                        .follows_text = follows_text};
   bool has_arrival_time = false;
   for (const DecodedPiece& piece : decode_batch(request, router, now_ns, BatchReader::kMaxLineBytes).pieces) {
     visit_batch_rows(piece.rows, [&](const Row& row) { has_arrival_time |= row.timestamp_ns == now_ns; });
@@ -135,7 +137,8 @@ class Uploader {
       const bool is_json = contains_json_line((*batch)->body);
       bool is_concurrent = false;
       if (is_json && upload_count_ > 0) {
-        const auto check_timestamps = std::bind_front(has_timestamp_on_every_line, (*batch)->body, options_.decoding);
+        const auto check_timestamps =
+            std::bind_front(has_timestamp_on_every_line, (*batch)->body, (*batch)->follows_text, options_.decoding);
         is_concurrent = *co_await run_work(loop_, WorkClass::kDecode, check_timestamps);
       }
       co_await limit_uploads(is_concurrent ? options_.concurrency - 1 : 0);
@@ -199,7 +202,7 @@ class Uploader {
     for (; upload_count_ > max_count; --upload_count_) co_await uploads_.wait_for_result();
   }
 
-  HttpRequest make_request(size_t input_index, uint64_t first_line_number, bool is_json) const {
+  HttpRequest make_request(size_t input_index, const LineBatch& batch, bool is_json) const {
     const DecodeParameters& decoding = options_.decoding;
     HttpRequest request{.method = "POST", .path = "/api/v1/insert"};
     request.parameters = {{"service", decoding.default_service},
@@ -208,15 +211,17 @@ class Uploader {
                           {"level_field", decoding.level_field},
                           {"message_field", decoding.message_field}};
     std::erase_if(request.parameters, [](const auto& parameter) { return parameter.second.empty(); });
-    request.headers = {{"content-type", is_json ? "application/x-ndjson; arrays=split" : "text/plain; arrays=split"},
-                       {"idempotency-key",
-                        fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index, first_line_number)}};
+    request.headers = {
+        {"content-type", fmt::format("{}; arrays=split{}", is_json ? "application/x-ndjson" : "text/plain",
+                                     batch.follows_text ? "; follows=text" : "")},
+        {"idempotency-key",
+         fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index, batch.first_line_number)}};
     return request;
   }
 
   Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, bool is_json) {
     ++upload_count_;
-    HttpRequest request = make_request(input_index, batch.first_line_number, is_json);
+    HttpRequest request = make_request(input_index, batch, is_json);
     const size_t byte_count = batch.body.size();
     if (client_.has_remote_url()) {
       request.headers.emplace_back("content-encoding", "zstd");

@@ -92,7 +92,7 @@ struct BodyDecoder {
     std::string key_context = encode_key_context(request);
     // Version 1 takes a line with NaN for text.
     if (context.cursor.has_read_non_finite_number()) key_context += "\xff";
-    if (context.has_repaired) key_context += "\xfe";
+    if (context.has_repaired) key_context += request.follows_text ? "\xfc" : "\xfe";
     if (context.has_json_as_text && !sink.writes_version_1()) key_context += "\xfd";
     batch.content_hash = compute_batch_key(key_context, body);
     batch.report = std::move(sink.get_report());

@@ -52,6 +52,8 @@ struct InsertRequest {
   // False if the client has split any array, and has checked the format of its input. A body that starts like an array
   // or a binary format is then a part of some text.
   bool may_be_array = true;
+  // The client has cut the body from its input after a line of text. See LineReader::read_irregular_object.
+  bool follows_text = false;
   std::optional<std::string> idempotency_key;
   std::string tenant;  // Empty for the default tenant.
   // The gateway sets it to ClusterMap::format_version. At 1, rows have no stream labels and no field with a core name.

@@ -77,15 +77,20 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
   context.has_repaired = array_lines.has_value();
   FieldList& event = context.row_fields;
   LineReader reader(body, context.cursor, context.sink);
+  if (request.follows_text) reader.mark_text_line();
+  // The elements of an array are on one line each.
+  const bool reads_irregular_objects = expects_json && context.may_repair && !array_lines;
   CanonicalLineEncoder encoder(reader, context.sink, context.canonical_buffers);
   for (;;) {
     if (!mapper.has_custom_names()) encoder.encode_lines();
     if (!reader.advance_line()) break;
-    if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event, context.may_repair))) {
+    if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event, context.may_repair)) ||
+        (reads_irregular_objects && reader.read_irregular_object(event))) {
       mapper.add_event(event, reader.get_line_number());
       continue;
     }
     mapper.add_text(reader.get_line());
+    reader.mark_text_line();
     context.has_json_as_text |= !expects_json && !reader.peek_multiline_object(event, /*may_repair=*/false).empty();
     if (expects_json) reader.warn_about_text_line();
   }

@@ -1,6 +1,7 @@
 #include "ingest/line_reader.h"
 
 #include "http/http.h"
+#include "ingest/multiline_object.h"
 #include "ingest/text.h"
 #include "part/codec/simd.h"
 
@@ -34,7 +35,8 @@ LineReader::LineReader(std::string_view body, JsonCursor& cursor, RowSink& sink)
       end_(body.end()),
       terminator_(body.find('\n') == std::string_view::npos ? '\r' : '\n'),
       chunk_end_(body.begin()),
-      multiline_search_end_(body.begin()) {}
+      multiline_search_end_(body.begin()),
+      irregular_search_end_(body.begin()) {}
 
 void LineReader::start_chunk() {
   chunk_end_ = find_character(next_ + std::min<size_t>(kChunkBytes, end_ - next_), end_, terminator_);
@@ -58,6 +60,7 @@ bool LineReader::advance_line() {
     while (line_.starts_with(kByteOrderMark)) line_.remove_prefix(kByteOrderMark.size());
     content_ = strip_leading_whitespace(line_);
   } while (content_.empty());
+  line_start_ = line_.data();
   if (!is_chunk_valid_utf8_ && !is_valid_utf8(line_)) {
     repaired_line_ = repair_utf8(line_, kBodyPadding);
     use_repaired_line();
@@ -68,6 +71,10 @@ bool LineReader::advance_line() {
 void LineReader::use_repaired_line() {
   line_ = repaired_line_;
   content_ = strip_leading_whitespace(line_);
+  warn_about_invalid_utf8();
+}
+
+void LineReader::warn_about_invalid_utf8() const {
   sink_.add_warning(line_number_, [] { return "invalid UTF-8: each invalid byte is stored as U+FFFD"; });
 }
 
@@ -116,6 +123,29 @@ bool LineReader::read_multiline_object(FieldList& event, bool may_repair) {
   next_ = text.end() == end_ ? end_ : text.end() + 1;
   line_ = content_ = text;
   if (!is_valid_utf8(text)) use_repaired_line();
+  return true;
+}
+
+bool LineReader::follows_text_line() const {
+  return text_end_ != nullptr &&
+         std::string_view(text_end_, line_start_).find_last_not_of(" \t\r\n\xef\xbb\xbf") == std::string_view::npos;
+}
+
+bool LineReader::read_irregular_object(FieldList& event) {
+  const char* const brace = line_start_ + (line_.size() - content_.size());
+  if (*brace != '{' || brace < irregular_search_end_ || (brace != line_start_ && follows_text_line())) return false;
+  const ObjectExtent extent = scan_multiline_object({brace, end_});
+  irregular_search_end_ = brace + extent.size;
+  if (extent.state != ObjectExtent::State::kComplete) return false;
+  const bool is_valid = is_valid_utf8(extent.object);
+  if (!is_valid) repaired_object_ = repair_utf8(extent.object, kBodyPadding);
+  if (!read_indexed_object(event, is_valid ? extent.object : repaired_object_)) return false;
+  // advance_line has warned about a repair of the first line.
+  if (!is_valid && line_.data() == line_start_) warn_about_invalid_utf8();
+  line_ = content_ = is_valid ? extent.object : repaired_object_;
+  next_ = irregular_search_end_;
+  next_line_number_ = line_number_ + std::count(brace, next_, '\n');
+  has_repaired_object_ = true;
   return true;
 }
 

@@ -38,7 +38,12 @@ class LineReader {
   bool read_multiline_object(FieldList& event, bool may_repair);
   // The same without moving. Returns the text of the object, which is empty if there is none.
   std::string_view peek_multiline_object(FieldList& event, bool may_repair);
-  // True once read_multiline_object has replaced invalid UTF-8, or has read the object after a truncated one.
+  // Like read_multiline_object, for every other layout of scan_multiline_object. An indented opening brace after a line
+  // of text is a part of that text.
+  bool read_irregular_object(FieldList& event);
+  // Call this if the current line is text, or before the first line if text precedes the body.
+  void mark_text_line() { text_end_ = next_; }
+  // True once an object has been read that earlier releases store as text.
   bool has_repaired_object() const { return has_repaired_object_; }
   // Reports why the last read_object failed.
   void warn_about_text_line() const;
@@ -46,6 +51,8 @@ class LineReader {
  private:
   void start_chunk();
   void use_repaired_line();
+  void warn_about_invalid_utf8() const;
+  bool follows_text_line() const;
   bool read_indexed_object(FieldList& event, std::string_view text);
 
   JsonCursor& cursor_;
@@ -58,11 +65,16 @@ class LineReader {
   // Multi-line objects that start before this address are not tried, except the last, so that the time is linear.
   const char* multiline_search_end_;
   const char* last_searched_brace_ = nullptr;
+  // The same for read_irregular_object.
+  const char* irregular_search_end_;
+  const char* text_end_ = nullptr;
+  const char* line_start_ = nullptr;  // In the body, even if line_ is repaired.
   std::string_view line_;
   std::string_view content_;  // line_ from its first character that is not whitespace.
   uint64_t line_number_ = 0;
   uint64_t next_line_number_ = 1;
   std::string repaired_line_;
+  std::string repaired_object_;
   bool has_repaired_object_ = false;
 };
 

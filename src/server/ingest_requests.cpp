@@ -74,6 +74,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .compression = select_compression(request, format),
                        .parameters = parse_decode_parameters(request, default_index),
                        .may_be_array = !has_content_type(request, "arrays=split"),
+                       .follows_text = has_content_type(request, "follows=text"),
                        .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag,

@@ -312,13 +312,19 @@ def test_batch_of_a_text_file_may_start_like_an_array(cluster):
     assert list_values(cluster, "dump") == lines
 
 
-@known_bug("an indented object is read only if its outer braces are on lines of their own")
 @pytest.mark.parametrize(("service", "separator"), [("concatenated", ""), ("comma-separated", ",\n")])
 def test_indented_objects_need_no_newline_between_them(cluster, service, separator):
     text = separator.join(json.dumps({"message": message}, indent=2) for message in "ab")
     cluster.run_command("insert", "--service", service, stdin=text.encode())
-    with expect_known_bug():
-        assert list_values(cluster, service) == ["a", "b"]
+    cluster.run_command("insert", "--service", service, "--batch-size", "10", stdin=text.encode())
+    cluster.send_request("POST", "/api/v1/insert", text, service=service)
+    assert list_values(cluster, service) == 3 * ["a", "b"]
+
+
+def test_indented_object_after_text_stays_text_in_a_later_batch(cluster):
+    lines = ["results: [", "  {", '    "id": 1', "  },", "  {", '    "id": 2', "  }", "]"]
+    cluster.run_command("insert", "--service", "later-dump", "--batch-size", "11", stdin="\n".join(lines).encode())
+    assert list_values(cluster, "later-dump") == lines
 
 
 def test_indented_object_may_exceed_the_batch_size(cluster):

@@ -7,6 +7,8 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include "unit/ingest/decoding.h"
+
 namespace wintrail {
 namespace {
 
@@ -266,6 +268,32 @@ TEST(BatchReaderTest, DoesNotCutAnIndentedObject) {
   }
 }
 
+// A run that is resumed after every batch of another must repeat them.
+RC_GTEST_PROP(BatchReaderTest, NoCutChangesTheRowsOfObjectsThatSpanLines, ()) {
+  const auto draw_piece = rc::gen::element<std::string>(
+      "{\n  \"a\": [\n    {\"b\": 1}\n  ]\n}{\n  \"c\": 2\n}, {\n\"d\": {\n\"e\": 3\n}\n}\n", "{\n  \"f\": 4\n},\n",
+      "{\"g\": 5,\n \"h\": {}\n}\n", "  {\n    \"i\": 6\n  },\r\n", "{\n  \"j\": 7}\n", "{\"k\":8}\n", "text\n", "\n",
+      "{\"truncated\": 9,\n", "{\n  \"l\": 10\n}\n");
+  std::string text;
+  for (const std::string& piece : *rc::gen::container<std::vector<std::string>>(draw_piece)) text += piece;
+  const size_t batch_bytes = *rc::gen::resize(100, rc::gen::inRange(1, 80));
+  const FileDescriptor file = make_file({text}, Encoding::kPlain);
+  const auto read_rows = [&](std::set<uint64_t>& end_offsets) {
+    BatchReader reader(get_descriptor_path(file), batch_bytes);
+    reader.make_cuts_repeatable(end_offsets);
+    std::vector<std::string> rows;
+    while (const std::optional<LineBatch> batch = reader.read_batch(1s)) {
+      const DecodedBatch decoded = decode_request({.body = batch->body, .follows_text = batch->follows_text});
+      std::ranges::copy(format_rows(decoded), std::back_inserter(rows));
+      end_offsets.insert(batch->end_offset);
+    }
+    return rows;
+  };
+  std::set<uint64_t> end_offsets;
+  RC_ASSERT(read_rows(end_offsets) == decode_rows(text));
+  RC_ASSERT(read_rows(end_offsets) == decode_rows(text));
+}
+
 class PipeReaderTest : public testing::Test {
  protected:
   // Each call starts a new pipe.
@@ -303,6 +331,14 @@ TEST_F(PipeReaderTest, ObjectWithBlankOrUnindentedLinesIsNotCut) {
       EXPECT_THAT(read_batches(object + object, batch_bytes), testing::ElementsAre(object, object));
     }
   }
+}
+
+TEST_F(PipeReaderTest, PauseFlushesAnObjectThatTheNextOneJoins) {
+  open_pipe("{\n  \"a\": 1\n}{\n  \"b\":\n");
+  EXPECT_THAT(read_until_pause(), testing::ElementsAre("{\n  \"a\": 1\n}"));
+  write_bytes(write_end, "2}\n");
+  written_byte_count += 3;
+  EXPECT_THAT(read_until_pause(), testing::ElementsAre("{\n  \"b\":\n2}\n"));
 }
 
 TEST_F(PipeReaderTest, FlushedArrayIsCutBySizeLikeAFile) {

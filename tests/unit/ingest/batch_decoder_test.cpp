@@ -153,6 +153,7 @@ TEST(BatchKey, DiffersFromThatOfEachFormerDecoding) {
            {.body = "[{\"service\":\"a\"},{\"service\":\"b\",\"msg\":\"\xe9\"}]", .idempotency_key = "1"},
            {.body = "{\n \"service\":\"a\",\"msg\":\"\xe9\"\n}\n", .idempotency_key = "1"},
            {.body = "{\n \"cut\":\n{\n \"service\":\"a\"\n}\n", .idempotency_key = "1"},
+           {.body = "{\n \"service\":\"a\"\n}{\n \"service\":\"b\"\n},\n", .idempotency_key = "1"},
            {.body = R"({"service":"a","loss":NaN})", .idempotency_key = "1", .may_repeat_version_1 = true}}) {
     const DecodedBatch batch = decode_request(request);
     const DecodedBatch old_batch = decode_request({.body = request.body, .idempotency_key = "1", .format_version = 1});

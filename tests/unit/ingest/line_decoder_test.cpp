@@ -179,6 +179,34 @@ TEST(LineDecoder, IndentedObjectIsReadAfterTruncatedOnes) {
   EXPECT_EQ(batch.report.warning_count, 100'001U);
 }
 
+TEST(LineDecoder, ReadsEveryLayoutOfObjectsThatSpanLines) {
+  const std::vector<std::string> expected = decode_rows("{\"msg\":\"a}{\",\"list\":[1,{}]}\n{\"msg\":\"b\xff\"}");
+  for (const char* separator : {"", " ", ",", ", ", ",\n", " ,\r\n\r\n", "\n", "\xef\xbb\xbf"}) {
+    for (const char* layout : {"{{\n {}\n}}", "{{ \r\n{}\r\n}}", "{{{}\n}}", "{{\n{}}}", "  {{\n    {}\n  }}"}) {
+      const std::string body = fmt::format(fmt::runtime(layout), R"("msg":"a}{","list":[1,{}])") + separator +
+                               fmt::format(fmt::runtime(layout), "\"msg\":\"b\xff\"");
+      if (separator[0] == '\xef' && layout[0] == ' ') continue;
+      const DecodedBatch batch = decode_request({.body = body});
+      EXPECT_EQ(format_rows(batch), expected) << body;
+      ASSERT_EQ(batch.report.warnings.size(), 1U) << body;
+      EXPECT_EQ(batch.report.warnings[0].line_number, 1 + std::count(body.data(), &body[body.rfind('{')], '\n'));
+    }
+  }
+}
+
+TEST(LineDecoder, IndentedObjectWithinTextStaysText) {
+  const std::string dump = "  {\n    \"id\": 1\n  },\n  {\n    \"id\": 2\n  }\n";
+  EXPECT_EQ(decode_request({.body = "results: [\n\n" + dump}).report.warning_count, 7U);
+  EXPECT_EQ(decode_request({.body = dump, .follows_text = true}).report.warning_count, 6U);
+  EXPECT_EQ(decode_request({.body = "{\n \"id\": 1\n} is done\n"}).report.warning_count, 3U);
+}
+
+TEST(LineDecoder, UnclosedObjectsTakeLinearTime) {
+  std::string body;
+  for (int index = 0; index < 100'000; ++index) body += "{\"a\":\n";
+  EXPECT_EQ(decode_request({.body = body}).report.warning_count, 100'000U);
+}
+
 TEST(LineDecoder, LongParentPathIsNotRepeatedForEachLeaf) {
   const std::string key(300, 'k');
   EXPECT_THAT(decode_rows(fmt::format(R"({{"{}":{{"a":1,"b":2}}}})", key)),
