@@ -294,6 +294,13 @@ Task<Result<std::optional<LogSlice>>> LogStore::append_entry(Epoch epoch, Encode
                            });
 }
 
+Task<Status> LogStore::trim_entries(StoreHead head, Position trim_position) const {
+  return execute_and_parse(store_,
+                           {.comparisons = {{make_key("head"), format_head(head)}},
+                            .deletions = {{make_entry_key(Position(0)), make_entry_key(trim_position + 1)}}},
+                           [](const TransactionResult& /*result*/) { return Ok{}; });
+}
+
 Task<Status> LogStore::replace_log(std::optional<std::string> expected_head, Checkpoint checkpoint,
                                    const StoreEvidence& evidence) const {
   const Position head_position = checkpoint.state.head.position;

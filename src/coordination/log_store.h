@@ -106,6 +106,9 @@ class LogStore {
   Task<Result<std::optional<LogSlice>>> append_entry(Epoch epoch, EncodedEntry entry, Position trim_position,
                                                      Duration max_delay) const;
 
+  // Only trims, if the head is still `head`. A full store permits that.
+  Task<Status> trim_entries(StoreHead head, Position trim_position) const;
+
   // Replaces the log with the end of `checkpoint`, unless the head differs from `expected_head`.
   Task<Status> replace_log(std::optional<std::string> expected_head, Checkpoint checkpoint,
                            const StoreEvidence& evidence) const;

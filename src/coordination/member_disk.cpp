@@ -104,17 +104,19 @@ Task<StoredMarker> MemberDisk::read_stored_marker(std::string endpoint) {
   co_return stored;
 }
 
-Task<> MemberDisk::advance_marker(std::string endpoint) {
+Task<bool> MemberDisk::advance_marker(std::string endpoint) {
   std::optional<StoredMarker> stored = std::exchange(written_marker_, std::nullopt);
   if (!stored) stored = co_await read_stored_marker(endpoint);
   marker_.sequence = stored->sequence + 1;
   marker_.generation = options_.generation;
   save_marker();
   const std::string value = encode_marker(marker_);
-  const TransactionResult result = *co_await execute_on_markers(
+  const Result<TransactionResult> result = co_await execute_on_markers(
       http_client_, endpoint, {.comparisons = {{options_.name, stored->value}}, .puts = {{options_.name, value}}});
-  if (!result.is_applied) throw_failure(ErrorCode::kConflict, "the store's marker is not at {}", stored->sequence);
+  if (!result && result.get_error().code == ErrorCode::kDiskFull) co_return false;
+  if (!result->is_applied) throw_failure(ErrorCode::kConflict, "the store's marker is not at {}", stored->sequence);
   written_marker_ = {value, marker_.sequence, true, marker_.generation};
+  co_return true;
 }
 
 Task<> MemberDisk::verify_disk(std::string endpoint) {

@@ -58,7 +58,8 @@ class MemberDisk {
   void erase_disk(uint64_t stored_sequence);
   Task<StoredMarker> read_stored_marker(std::string endpoint);
   // Succeeds only once the member at `endpoint` has applied the write.
-  Task<> advance_marker(std::string endpoint);
+  // Yields false if the store is full.
+  Task<bool> advance_marker(std::string endpoint);
   // Compares the disk with the quorum that `endpoint` is part of, and records any disagreement as the suspicion.
   Task<> verify_disk(std::string endpoint);
 

@@ -50,8 +50,7 @@ Task<StopReason> MemberWatcher::watch_member() {
   while (true) {
     bool is_voting = false;
     try {
-      co_await maintain_member();
-      is_voting = true;
+      is_voting = co_await maintain_member();
     } catch (const Failure& failure) {
       success_count_ = 0;
       if (loop_.get_time() > start_time + kCallTimeout) reporter_.report_state("not voting: {}", failure.what());
@@ -72,11 +71,18 @@ Task<StopReason> MemberWatcher::watch_member() {
 }
 
 // A write through the local member shows that it votes, has a leader, applies new entries and has no alarm.
-Task<> MemberWatcher::maintain_member() {
+// Yields false under a space alarm.
+Task<bool> MemberWatcher::maintain_member() {
   // The others may have been rolled back while this machine was frozen.
   if (loop_.get_time() > success_time_ + kMarkerInterval + kCallTimeout) success_count_ = 0;
   if (success_count_ == 0) co_await prepare_voting();
-  co_await disk_.advance_marker(local_endpoint_);
+  if (!co_await disk_.advance_marker(local_endpoint_)) {
+    success_count_ = 0;
+    (co_await etcd::call_member(http_client_, local_endpoint_, etcd::make_commit_probe(), kCallTimeout))
+        .throw_if_error();
+    reporter_.report_state("voting, but the store is full");
+    co_return false;
+  }
   if ((success_count_ < 3 || success_count_ % 12 == 0) &&
       co_await etcd::has_diverged(http_client_, local_endpoint_, options_.endpoints,
                                   std::string(kMarkerKeyPrefix) + options_.name)) {
@@ -94,6 +100,7 @@ Task<> MemberWatcher::maintain_member() {
   exclusion_count_ = divergence_count_ = 0;
   stall_time_ = 0s;
   reporter_.report_state("voting");
+  co_return true;
 }
 
 Task<> MemberWatcher::prepare_voting() {

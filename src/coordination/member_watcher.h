@@ -31,7 +31,7 @@ class MemberWatcher {
 
  private:
   // These throw Failure.
-  Task<> maintain_member();
+  Task<bool> maintain_member();
   Task<> prepare_voting();
   Task<> diagnose_member();
 

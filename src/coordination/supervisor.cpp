@@ -141,7 +141,8 @@ class Supervisor {
         reporter_.report_state("discarding the disk, because {}", disk_.get_suspicion());
         co_return co_await rejoin_as_learner(*endpoint);
       }
-      // The disk may be a few seconds old. After this write, both other members hold all that it acknowledged.
+      // The disk may be a few seconds old. After this write, both other members hold all that it acknowledged. A full
+      // store refuses it, but has committed the probe of find_quorum_member, and the restart may raise its quota.
       co_await disk_.advance_marker(*endpoint);
       reporter_.report_state("starting: the disk is current");
     } else {

@@ -178,10 +178,16 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
   if (entry.type == EntryType::kCreatePart && session_generation_ == baseline.generation)
     entry.session_id = std::exchange(session_id_, std::nullopt);
   const EncodedEntry encoded = encode_entry(entry);
+  const Position full_store_trim_position =
+      std::min(log_.get_position() - std::max<uint64_t>(context_.options.log_retention_entries, 1),
+               log_.get_quorum_durable_position());
   auto conflict = co_await store_.append_entry(baseline.head.epoch, encoded, select_trim_position(), max_delay);
   Status status = Ok{};
   if (!conflict) {
     status = conflict.get_error();
+    // Otherwise a lower --log-retention-entries could free no space.
+    if (status.get_error().code == ErrorCode::kDiskFull && full_store_trim_position > Position(0))
+      (void)co_await store_.trim_entries(baseline.head, full_store_trim_position);
   } else {
     // A successful append shows the store's head, as a read does.
     status = apply_store_slice(baseline,

@@ -12,7 +12,7 @@ import pytest
 
 from harness import HttpStatusError
 from local_cluster import wait_until
-from operated_cluster import COORDINATORS, OperatedCluster, call_etcd
+from operated_cluster import COORDINATORS, NODES, OperatedCluster, call_etcd
 
 BASE_PORT = 8740
 
@@ -143,6 +143,37 @@ def test_deletion_passes_a_stalled_disk(tmp_path, fails_writes):
             os.mkfifo(tmp_path / "fifo")
             os.replace(tmp_path / "fifo", path)
         assert b"hidden 1 lines" in cluster.run_command("admin", "delete", "{}", "-w", "line", "--yes").stdout
+
+
+def test_log_is_trimmed_and_a_coordinator_restarts_while_the_live_keys_exceed_the_quota(tmp_path):
+    quota_flag = "coordinator.etcd_flag=--quota-backend-bytes=1000000"
+    with OperatedCluster(tmp_path, BASE_PORT, ["--shards", 1, "--set", quota_flag], ["--part-interval", "20ms"]) \
+            as cluster:
+        url = cluster.get_process("coordinator-0")["url"]
+
+        def encode_bytes(value):
+            return base64.b64encode(value).decode()
+
+        def is_log_trimmed():
+            keys = {"key": encode_bytes(b"/wintrail/log/"), "range_end": encode_bytes(b"/wintrail/log0")}
+            with suppress(OSError):
+                return len(call_etcd(url, "/v3/kv/range", keys | {"serializable": True})["kvs"]) <= 2
+
+        def exceeds_quota():
+            with suppress(OSError, HttpStatusError):
+                call_etcd(url, "/v3/kv/put", {"key": encode_bytes(os.urandom(8)), "value": encode_bytes(bytes(50_000))})
+            return send_insert(cluster).status != 200
+
+        cluster.insert_lines(10)
+        wait_until(exceeds_quota, "the store is full")
+        for name in NODES:
+            with (cluster.directory / f"config/{name}/config.toml").open("a") as configuration:
+                configuration.write("\nlog_retention_entries = 2\n")
+        cluster.run_cluster_command("stop", *NODES, "coordinator-1")
+        vote_count = cluster.read_log("coordinator-1").count(": voting")
+        cluster.run_cluster_command("start", *NODES, "coordinator-1")
+        wait_until(lambda: exceeds_quota() and is_log_trimmed(), "the log is trimmed")
+        wait_until(lambda: cluster.read_log("coordinator-1").count(": voting") > vote_count, "coordinator-1 votes")
 
 
 def test_space_alarm_is_named_and_cleared(tmp_path):
