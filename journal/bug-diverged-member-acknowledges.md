@@ -28,6 +28,10 @@ because etcd dials its peers and votes as soon as it starts.
 **Cost.** The supervisor knows the format of etcd's log, which is [tested](bug-unknown-wal-layout.md) with 3.4 and 3.5. A member that starts late after a power cut causes one more election.
 Each process sends an empty write at its start and after an outage of the store. The third rule at first [stopped a lone replica](bug-election-stops-lone-replica.md).
 
+**Tried on paper for an external etcd.** Accepting an incarnation only once every member has shown it stops a lone replica, and every restart beside a dead peer, for as long as one member stays away. Comparing a separate key in each
+append is not enough: the two replicas then read the diverged member's heartbeat, and follow its incarnation. They would also have to void the evidence, unconditionally, before their first append in any incarnation, and
+`1eb9553` writes the heartbeat without that key. Both ways miss old disks whose heartbeat equals the third member's, because the next incarnation then starts on all three.
+
 **Still open.** Nothing raises the terms of an external etcd. `UnnoticedRollback.EntryThatOnlyADivergedMemberHoldsIsNotAcknowledged` now runs without coordinators, and is expected to fail.
 
 **Test.** `test_rolled_back_members_do_not_repeat_the_term_of_a_frozen_one` in `tests/cluster/test_diverged_store.py`, and the unit tests `RaftTerm`,

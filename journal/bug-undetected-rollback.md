@@ -27,11 +27,13 @@ still counted as open, so the new one was no reconnection. It now is one until a
 **Cost.** A restart of a majority of an external etcd starts a new incarnation, however short it is. Two current replicas verify that within
 seconds, but a lone one answers no fresh read until a peer returns.
 
-**What no fix can reach.** In each remaining case the running processes see exactly what they would see in a healthy run:
+**What no fix can reach.** In each remaining case the answering replica sees what it would see in a run in which it must answer:
 
-- An HTTP proxy keeps the nodes' connections open while the etcd behind it is restored.
-- A process that is restored with its memory has, by definition, no trace of what it confirmed later.
-- A node of 0.1.0 runs its own start rule.
+- **An HTTP proxy** keeps the nodes' connections open while the etcd behind it is restored. The replica that missed the write sees a gap of under 2 s, the same data and a later raft term. So does it after an election, through which AV2
+  promises answers. Only the two replicas that acknowledged know more, and they are down. Ending the incarnation with each term would trade that promise for this one, and still miss a restore that repeats the term. A watch stream would
+  end with the restart, but a proxy that buffers or times out responses ends it too, and etcd's own proxy hides it.
+- **A process that is restored with its memory** has, by definition, no trace of what it confirmed later. To its peer it equals one that was paused, and both may lack the store and the third replica, through which M7 promises answers.
+- **A node of 0.1.0** runs its own start rule, and two of them form a quorum without any code of this release. An upgraded replica could refuse to count one until the third has answered, but that one's own answers would stay stale.
 
-**Test.** `DamagedStore.LoneReplicaNoticesARestoreThatWasShorterThanTheLease` and `tests/cluster/test_external_store.py`. The first two
-tests of `tests/simulation/known_rollback_bugs_test.cpp` are expected to fail. No test has a binary of 0.1.0.
+**Test.** `DamagedStore.LoneReplicaNoticesARestoreThatWasShorterThanTheLease` and `tests/cluster/test_external_store.py`. The first three
+tests of `tests/simulation/known_rollback_bugs_test.cpp` are expected to fail. No test has a binary of 0.1.0, so the third emulates its start rule, and first shows that the present rule prevents the stale read.

@@ -1,4 +1,6 @@
 // Rollbacks that no running process can notice, as the README's known issues describe.
+#include "common/encoding.h"
+#include "replica/log_messages.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -62,6 +64,35 @@ TEST_F(UnnoticedRollback, ProcessThatWasRestoredWithItsMemoryDoesNotVouchForARea
   cluster->restore_machine(kNodeB);
   cluster->intercept_messages({});
   cluster->resume_node(kNodeC);
+  cluster->run_for(5s);
+  expect_known_stale_read(piece);
+}
+
+// A replica of 0.1.0 becomes current once its log matches the store. Evidence that names its process has that effect.
+TEST_F(UnnoticedRollback, OldDiskUnderTheStartRuleOfTheFirstReleaseDoesNotVouchForARead) {
+  start_without_checks();
+  cluster->run_for(2s);
+  const StoreImage old_store = cluster->get_store().get_image();
+  const DiskImage old_disk = cluster->get_disk(kNodeB).take_image();
+  for (const MessageType type : {MessageType::kSyncLog, MessageType::kConfirm}) drop_requests(type, kNodeC);
+  cluster->pause_node(kNodeC);
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB, old_disk);
+  cluster->roll_back_store(old_store);
+  cluster->start_node(kNodeB);
+  cluster->run_for(20s);
+  cluster->intercept_messages({});
+  cluster->resume_node(kNodeC);
+  cluster->run_for(5s);
+  expect_no_stale_read(kNodeC, piece);
+  const auto report = cluster->run_call(cluster->run_on_node<LogReport>(
+      kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeB, FenceLogRequest{}); }));
+  ASSERT_TRUE(report);
+  StoreImage image = cluster->get_store().get_image();
+  image["evidence/000000"] = encode_value(StoreEvidence{.restored_run_ids = {report->run_id}});
+  cluster->get_store().restore_image(image);
   cluster->run_for(5s);
   expect_known_stale_read(piece);
 }
