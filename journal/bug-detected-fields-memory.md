@@ -12,3 +12,7 @@ that of `detected_labels`. `series` keeps the charges of all its selectors until
 **Cost.** None.
 
 **Test.** `test_detected_fields_keep_only_the_first_names` in `tests/cluster/test_query_metadata.py`.
+
+**Long lines.** A lead of an independent tester (a model) was that a lone request is refused beside lines of 14 MB. It got 400 for the query's memory, also in
+`1eb9553`; a 503 did not repeat with up to 36 shards. The sample held lines of over 1 MiB, which the endpoint then ignored. Replicas now leave out their text
+(`test_detected_fields_leave_out_long_lines_that_exceed_the_query_memory`).

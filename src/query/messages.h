@@ -98,6 +98,8 @@ struct LogScan {
   // The limit and the keys count every row of the selected services, and one that the query discards is returned
   // without a text. So the limit bounds the work.
   bool returns_discarded_rows = false;
+  // Unless it is 0, a line whose text would exceed this is returned without a text. Earlier releases return it whole.
+  uint64_t max_text_bytes = 0;
 };
 
 struct LogScanResult {

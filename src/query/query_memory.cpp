@@ -33,6 +33,12 @@ void QueryMemory::add_working_bytes(uint64_t byte_count) {
   throw_overloaded(max_node_bytes_);
 }
 
+void QueryMemory::add_node_bytes(uint64_t byte_count) {
+  if ((*node_total_ += byte_count) <= max_node_bytes_ + working_bytes_) return;
+  release_node_bytes(byte_count);
+  throw_overloaded(max_node_bytes_);
+}
+
 void QueryMemory::release_bytes(uint64_t byte_count) {
   *node_total_ -= byte_count;
   used_bytes_ -= byte_count;

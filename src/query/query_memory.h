@@ -25,6 +25,10 @@ class QueryMemory {
   // For memory that one block determines. It counts only against the node's limit, because every stored line must be
   // readable. Throws Failure(kOverloaded) if other queries hold most of that limit.
   void add_working_bytes(uint64_t byte_count);
+  // For memory that counts only against the node's limit, until it is released. Throws Failure(kOverloaded) past that,
+  // and then adds nothing.
+  void add_node_bytes(uint64_t byte_count);
+  void release_node_bytes(uint64_t byte_count) { *node_total_ -= byte_count; }
   uint64_t get_max_bytes() const { return max_bytes_; }
   // Up to this size, the query is not refused for the node's total.
   void set_guaranteed_bytes(uint64_t byte_count) { guaranteed_bytes_ = byte_count; }

@@ -296,7 +296,7 @@ DetectedFields collect_fields(const LogResult& sample, size_t limit, const std::
     sample.memory->add_bytes(byte_count);
   };
   for (const ResultLine& line : sample.lines) {
-    if (line.text.size() > kMaxSampledLineBytes) continue;
+    if (line.text.empty() || line.text.size() > kMaxSampledLineBytes) continue;
     std::string text;
     append_escaping_controls(text, line.text.get_view());
     const json::value entry = json::parse(text);
@@ -359,7 +359,8 @@ Task<HttpResponse> make_sample_response(QueryGateway& gateway, const QueryParame
        .time_range = parameters.get_time_range(),
        .limit = parameters.get_limit("line_limit", kFieldSampleSize),
        .format = LineFormat::kLokiCategorized,
-       .dialect = parameters.get_dialect()},
+       .dialect = parameters.get_dialect(),
+       .max_text_bytes = kMaxSampledLineBytes},
       parameters.get_read_options());
   size_t work_bytes = 0;
   for (const ResultLine& line : sample.lines) work_bytes += 8 * line.text.size();

@@ -61,6 +61,18 @@ def test_unread_values_take_no_more_memory_than_their_charge(cluster, service, p
     assert is_equal
 
 
+def test_detected_fields_leave_out_long_lines_that_exceed_the_query_memory(tmp_path):
+    with LocalCluster(tmp_path / "cluster", SERIES_BASE_PORT, ["--shards", "1"],
+                      ["--query-memory", "16MiB", "--part-interval", "20ms"]) as cluster:
+        long_text = "word " * 400_000
+        for event in [{"message": long_text}, {"message": "short=1"}, {"message": "text", "long": long_text}]:
+            body = "\n".join([json.dumps(event)] * 10)
+            cluster.send_request("POST", "/api/v1/insert", body, service="long").require_success()
+        response = cluster.send_request("GET", "/loki/api/v1/detected_fields", query='{service="long"}')
+        labels = {field["label"] for field in response.require_success().parse_json()["fields"]}
+        assert "short" in labels and "long" not in labels
+
+
 def test_loki_result_of_several_pages_is_complete(cluster):
     data = cluster.send_request("GET", "/loki/api/v1/query_range", query='{service="wide"} |= "xxx" | drop index',
                                 limit=20_000).parse_json()["data"]

@@ -11,6 +11,8 @@ class GranuleBudget {
  public:
   explicit GranuleBudget(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
+  uint64_t get_capacity_bytes() const { return capacity_bytes_; }
+
   // Blocks until `byte_count` fits, or nothing else is held. The caller must hold none, and release it within its
   // slice.
   void acquire_bytes(uint64_t byte_count) {

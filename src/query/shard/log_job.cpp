@@ -106,7 +106,8 @@ class LogJob : public ScanJob {
                             .max_bytes = scan_.max_bytes > 0 ? 1U : 0U,
                             .dialect = scan_.dialect,
                             .rules = scan_.rules,
-                            .keeps_oversized_lines = scan_.keeps_oversized_lines};
+                            .keeps_oversized_lines = scan_.keeps_oversized_lines,
+                            .max_text_bytes = scan_.max_text_bytes};
     return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())),
                              encode_value(std::pair(snapshot.shard, rendering)));
   }
@@ -222,11 +223,19 @@ class LogJob : public ScanJob {
         offsets.push_back(buffer.size());
       };
       const size_t line_offset = buffer.size();
-      LogLine& line = scanner.read_accepted_line(found.row);
-      if (!row_plan || row_plan->run_all_stages(line)) {
-        render_line(line);
+      // The stages would take long on a message that is left out anyway.
+      const bool is_omitted =
+          scan_.max_text_bytes > 0 && scanner.get_granule().read_message(found.row).size() > scan_.max_text_bytes;
+      LogLine* const line = is_omitted ? nullptr : &scanner.read_accepted_line(found.row);
+      if (line != nullptr && (!row_plan || row_plan->run_all_stages(*line))) {
+        render_line(*line);
       } else {
         offsets.insert(offsets.end(), 2, line_offset);
+      }
+      if (scan_.max_text_bytes > 0 && offsets.end()[-2] - line_offset > scan_.max_text_bytes) {
+        buffer.resize(line_offset);
+        buffer.shrink_to_fit();
+        std::fill(offsets.end() - 2, offsets.end(), line_offset);
       }
       if (scan_.keeps_oversized_lines && buffer.size() - line_offset > get_max_line_bytes()) {
         buffer.resize(line_offset);

@@ -33,7 +33,7 @@ struct ScanCaches {
         counts(options.count_cache_bytes / 4),
         windows(options.count_cache_bytes / 2),
         templates(options.template_cache_bytes),
-        large_granules(options.max_total_memory_bytes / 2) {}
+        large_granules(options.max_total_memory_bytes / 4) {}
 
   PartCache indexes;
   OpenParts open_parts;

@@ -163,7 +163,7 @@ void TestShard::drop_first_part() {
 SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slice&)>& make_job,
                                const std::string& tenant) {
   ScanContext context{std::make_shared<const Snapshot>(snapshot_), caches_, options_.max_series_count,
-                      QueryMemory(options_, std::make_shared<std::atomic<uint64_t>>(0)), tenant};
+                      QueryMemory(options_, memory_total), tenant};
   statistics = {};
   max_slice_cost = {};
   std::unique_ptr<ScanJob> job;

@@ -38,6 +38,8 @@ class TestShard {
 
   // A scan that has cost this much throws Failure(kCancelled).
   Duration cost_limit = Duration::max();
+  // What all queries of the node hold.
+  QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
   // Of the last scan.
   ScanStatistics statistics;
   std::set<std::string> aliased_services;

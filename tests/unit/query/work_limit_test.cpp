@@ -339,6 +339,20 @@ TEST(GranuleLimitTest, ALongLineWaitsForTheBudgetButIsReadableBeyondIt) {
   EXPECT_TRUE(result.get().lines.empty());
 }
 
+TEST(GranuleLimitTest, DecodingALongLineCountsAgainstTheMemoryOfAllQueries) {
+  constexpr uint64_t kTotalBytes = 64 << 20;
+  TestShard shard({.max_total_memory_bytes = kTotalBytes});
+  shard.insert_rows({{1, "a", "", repeat_text("word ", 1'500'000)}});
+  const auto run_scan = [&] { return shard.run_scan(LogScan{.query = "{} |= `absent`", .limit = 9}); };
+  *shard.memory_total = kTotalBytes - (4 << 20);
+  const Result<LogScanResult> result = capture_failure(run_scan);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+  *shard.memory_total -= kTotalBytes - (4 << 20);
+  EXPECT_TRUE(run_scan().lines.empty());
+  EXPECT_EQ(*shard.memory_total, 0);
+}
+
 TEST(CursorLimitTest, PassedTiedLinesDoNotCountAgainstTheQuerysMemory) {
   TestShard shard({.max_query_memory_bytes = 1 << 20});
   shard.insert_rows(std::vector<TestRow>(50'000, {1, "a", "", "m"}));
