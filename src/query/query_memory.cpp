@@ -34,7 +34,8 @@ void QueryMemory::add_working_bytes(uint64_t byte_count) {
 }
 
 void QueryMemory::add_node_bytes(uint64_t byte_count) {
-  if ((*node_total_ += byte_count) <= max_node_bytes_ + working_bytes_) return;
+  const uint64_t node_bytes = *node_total_ += byte_count;
+  if (node_bytes <= max_node_bytes_ + working_bytes_) return;
   release_node_bytes(byte_count);
   throw_overloaded(max_node_bytes_);
 }
