@@ -24,7 +24,7 @@ struct MovePolicy {
   uint32_t max_moves_per_machine = 2;
   // The replicas that cannot serve queries yet, although their node answers.
   std::set<std::pair<NodeId, ShardId>> incomplete_replicas;
-  // Nodes whose disk is full or failing. They receive no replica.
+  // Nodes whose disk is full or failing, or that reach no peer or not the store. They receive no replica.
   std::set<NodeId> unwritable_nodes;
   // Those that have been so for so long that their incoming replicas go elsewhere.
   std::set<NodeId> abandoned_targets;

@@ -87,13 +87,15 @@ class SelfRepair::Implementation {
     tasks_.spawn_task(run_rounds());
   }
 
-  Task<MovePolicy> survey_nodes() {
+  // A node's isolation can be an interval old, so it delays only moves that are planned again, not a command.
+  Task<MovePolicy> survey_nodes(bool avoids_isolated_nodes) {
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
     const ProbeResults replies = co_await probe_nodes(list_present_nodes(*map));
     MovePolicy policy;
     for (const auto& [node, reply] : replies) {
       if (!reply) policy.unreachable_nodes.insert(node);
-      if (reply && reply->has_disk_problem) policy.unwritable_nodes.insert(node);
+      if (reply && (reply->has_disk_problem || (avoids_isolated_nodes && !reply->can_observe)))
+        policy.unwritable_nodes.insert(node);
     }
     for (ShardId shard; shard.value < map->shards.size(); shard = shard + 1) {
       for (const NodeId node : map->shards[shard.value].replicas) {
@@ -211,7 +213,7 @@ class SelfRepair::Implementation {
 
   // Yields true if it started a move.
   Task<bool> observe_cluster() {
-    MovePolicy policy = co_await survey_nodes();
+    MovePolicy policy = co_await survey_nodes(/*avoids_isolated_nodes=*/true);
     policy.failed_nodes = co_await find_failed_nodes(policy.unreachable_nodes);
     policy.abandoned_targets = find_abandoned_targets(policy.unwritable_nodes);
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
@@ -277,7 +279,7 @@ SelfRepair::SelfRepair(NodeId local_node, Runtime& runtime, Network& network, Cl
     : implementation_(
           std::make_unique<Implementation>(local_node, runtime, network, directory, options, std::move(read_health))) {}
 
-Task<MovePolicy> SelfRepair::survey_nodes() { return implementation_->survey_nodes(); }
+Task<MovePolicy> SelfRepair::survey_nodes() { return implementation_->survey_nodes(/*avoids_isolated_nodes=*/false); }
 
 SelfRepair::~SelfRepair() = default;
 

@@ -143,6 +143,22 @@ TEST_F(SelfRepairTest, NextNodeObservesIfTheFirstReachesNoOther) {
   EXPECT_EQ(count_replicas(get_map())[0], 0);
 }
 
+TEST_F(SelfRepairTest, MovesNoReplicaToANodeThatReachesNoOtherAndRedirectsItsMove) {
+  const NodeId source = initial_map.shards[0].replicas[0];
+  const NodeId target((source.value + kMachineCount) % kNodeCount);
+  network.set_interceptor([target](const NetworkMessage& message) -> Duration {
+    return message.sender == target && !message.is_reply && message.receiver != target ? 2h : 0h;
+  });
+  update_map([&](ClusterMap& map) { start_move(map, {ShardId(0), source, target}); });
+  nodes[target.value]->health.active_shards.emplace();
+  clock.run_for(33min);
+  EXPECT_FALSE(contains_node(get_map().shards[0].replicas, target));
+  stop_machine((target.value + 3) % kMachineCount);
+  clock.run_for(33min);
+  complete_moves_repeatedly();
+  EXPECT_EQ(count_replicas(get_map())[target.value], count_replicas(initial_map)[target.value]);
+}
+
 TEST_F(SelfRepairTest, IgnoresANodeThatOnlyTheObserverCannotReach) {
   network.block_link(NodeId(0), NodeId(3));
   clock.run_for(35min);
