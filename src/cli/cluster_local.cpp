@@ -181,6 +181,7 @@ struct Readiness {
   size_t refusing_shard_count = 0;
   bool is_settled = true;
   bool needs_restore = false;
+  bool has_stopping_node = false;
 };
 
 Readiness read_readiness(const HttpResponse& response, size_t node_count) {
@@ -195,7 +196,10 @@ Readiness read_readiness(const HttpResponse& response, size_t node_count) {
   for (const boost::json::value& coordinator : get_array(status, "coordinators")) {
     readiness.is_settled &= get_text(coordinator, "state") == "voting";
   }
-  for (const boost::json::value& node : get_array(status, "nodes")) readiness.is_settled &= get_flag(node, "reachable");
+  for (const boost::json::value& node : get_array(status, "nodes")) {
+    readiness.is_settled &= get_flag(node, "reachable");
+    readiness.has_stopping_node |= get_flag(node, "shutting_down");
+  }
   for (const boost::json::value& shard : get_array(status, "shards")) {
     // Waiting frees no disk, and the cluster must run for an operator to shorten its retention.
     readiness.refusing_shard_count +=
@@ -220,7 +224,7 @@ Task<> wait_for_ready_endpoints(EventLoop& loop, const ClusterConfiguration& con
 }
 
 // Yields true when every shard takes inserts, or false if that needs restore-log.
-Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configuration, const LocalProcesses& processes,
+Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configuration, LocalProcesses& processes,
                             std::vector<std::string> started_names, Duration timeout) {
   const TimePoint deadline = loop.get_time() + timeout;
   const std::vector<std::string>& node_names = configuration.get_settings().node_names;
@@ -232,11 +236,20 @@ Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configu
   TimePoint settle_deadline = kNoDeadline;
   for (size_t attempt = 0;; ++attempt) {
     processes.check_running(started_names);
+    // The processes that were found running may have been shutting down.
+    for (const std::string& name : configuration.list_process_names()) {
+      if (std::ranges::count(started_names, name) > 0 || processes.is_running(name)) continue;
+      processes.start_processes({name});
+      started_names.push_back(name);
+      settle_deadline = kNoDeadline;
+    }
     const TimePoint start_time = loop.get_time();
     const Result<HttpResponse> response =
         co_await send_node_request(loop, configuration, node_names[attempt % node_names.size()], request);
-    const auto readiness =
-        capture_failure([&] { return read_readiness(*response, processes.count_running(node_names)); });
+    auto readiness = capture_failure([&] { return read_readiness(*response, processes.count_running(node_names)); });
+    if (readiness && readiness->has_stopping_node) {
+      readiness = make_error(ErrorCode::kUnreachable, "a node is still shutting down");
+    }
     if (readiness && (readiness->refusing_shard_count == 0 || readiness->needs_restore)) {
       settle_deadline = std::min(settle_deadline, loop.get_time() + kSettleTimeout);
       if (readiness->is_settled || loop.get_time() >= settle_deadline) {

@@ -43,6 +43,17 @@ def test_replacement_by_a_dead_node_is_refused(tmp_path):
         assert {node["state"] for node in cluster.get_status()["nodes"]} == {"active"}
 
 
+def test_up_starts_the_nodes_that_were_still_shutting_down(tmp_path):
+    with make_cluster(tmp_path, "--shutdown-delay", "7s") as cluster:
+        old_pid = cluster.get_process("node-1")["pid"]
+        cluster.send_signal(signal.SIGTERM, "node-1")
+        wait_until(lambda: cluster.send_request("GET", "/ready", name="node-1").status == 503, "node-1 shuts down")
+        cluster.run_cluster_command("up", "--detach")
+        assert cluster.get_process("node-1")["pid"] != old_pid
+        cluster.wait_until_healthy()
+        cluster.kill_processes(*NODES)
+
+
 def test_status_is_degraded_during_a_shutdown(tmp_path):
     with make_cluster(tmp_path, "--shutdown-delay", "10m") as cluster:
         cluster.wait_until_healthy()
