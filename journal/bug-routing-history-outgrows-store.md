@@ -22,4 +22,9 @@ cluster format.
 | Empty the old changes in place | An empty change means new groups for all services. Each also keeps 7 of its 22 bytes, so the limit would only move. |
 | Either, once the retention has passed | Shard 0's log holds the whole list and copies it back by index. A returning disk or a lengthened retention can also keep lines in a former group, so every shard would have to log that it has none. |
 
-It needs a format version with a log entry for the pruning. `SpreadPolicy.WidensABusyServiceAfterALongHistory` is expected to fail.
+A fourth way needs no proof that lines have expired: replace the old changes by a table of each service's present group, each shard's fence and the union of the former groups, which 1,024 services bound. It still changes what a version
+indexes in the map, in shard 0's log, in `restore-log` and in backups, and needs every node upgraded first. It was not built.
+
+By calculation, the limit on widening is out of reach with up to about 300 shards in groups of six. A group grows by at least half, so after narrowing has ended each of 1,024 services changes at most 11 times, in 22 bytes each, which is under 256 KiB.
+
+Pruning needs a format version with a log entry for the pruning. `SpreadPolicy.WidensABusyServiceAfterALongHistory` is expected to fail.
