@@ -50,9 +50,9 @@ class DirectoryStore final : public ObjectStore {
     file_system_->sync_directory(path.parent_path());
   }
 
-  void read_object(const std::string& name, const ChunkSink& sink) override {
+  void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
     const auto file = file_system_->open_file(root_ / name);
-    read_file_range(*file, 0, file->get_size(), sink);
+    read_file_range(*file, offset, file->get_size(), sink);
   }
 
   void remove_object(const std::string& name) override {

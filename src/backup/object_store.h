@@ -32,7 +32,8 @@ class ObjectStore {
   // and then throws kTimeout.
   virtual void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
                             Duration retry_timeout) = 0;
-  virtual void read_object(const std::string& name, const ChunkSink& sink) = 0;
+  // Passes the bytes from `offset` on, which must be 0 or below the size.
+  virtual void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) = 0;
   // Does nothing if the object is missing.
   virtual void remove_object(const std::string& name) = 0;
 };

@@ -44,7 +44,7 @@ BackupEntry BackupRepository::find_backup(std::optional<uint32_t> number) const 
 Manifest BackupRepository::read_manifest(const BackupEntry& entry) const {
   const std::string bytes = run_with_retries(retry_timeout_, [&] {
     std::string contents;
-    store_->read_object(entry.object_name, [&](std::string_view chunk) { contents += chunk; });
+    store_->read_object(entry.object_name, 0, [&](std::string_view chunk) { contents += chunk; });
     return contents;
   });
   auto manifest = capture_failure([&] { return decode_manifest(bytes); });
@@ -78,19 +78,29 @@ ObjectSizes BackupRepository::list_files() const {
   return objects;
 }
 
-void BackupRepository::read_file(ShardId shard, const ShardFile& file, const ChunkSink& sink) const {
+void BackupRepository::read_file(ShardId shard, const ShardFile& file, Duration retry_timeout,
+                                 const ChunkSink& sink) const {
   const std::string name = format_object_name(shard, file);
   StreamingChecksum checksum;
   uint64_t byte_count = 0;
   bool is_in_sink = false;
-  const Status status = capture_failure([&] {
-    store_->read_object(name, [&](std::string_view bytes) {
+  Backoff backoff(retry_timeout);
+  const auto read_remainder = [&] {
+    store_->read_object(name, byte_count, [&](std::string_view bytes) {
+      backoff.record_progress();
       checksum.append(bytes);
       byte_count += bytes.size();
       is_in_sink = true;
       sink(bytes);
       is_in_sink = false;
     });
+  };
+  const Status status = capture_failure([&] {
+    do {
+      const Status attempt = capture_failure(read_remainder);
+      if (attempt || is_in_sink) return attempt.throw_if_error();
+      backoff.wait_after_failure(attempt.get_error());
+    } while (byte_count < file.byte_count);
   });
   if (!status && !is_in_sink) {
     const Error& error = status.get_error();
@@ -110,8 +120,7 @@ void BackupRepository::read_file(ShardId shard, const ShardFile& file, const Chu
 
 void BackupRepository::verify_file(ShardId shard, const ShardFile& file, Duration retry_timeout,
                                    const ChunkSink& sink) const {
-  const Status status =
-      capture_failure([&] { run_with_retries(retry_timeout, [&] { read_file(shard, file, sink); }); });
+  const Status status = capture_failure([&] { read_file(shard, file, retry_timeout, sink); });
   if (status || status.get_error().code != ErrorCode::kUnreachable) return status.throw_if_error();
   // This throws if the whole store is down, which is no damage.
   store_->list_objects("manifests", 0s);

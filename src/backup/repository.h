@@ -42,9 +42,9 @@ class BackupRepository {
 
   // Includes the leftovers of interrupted writes, but no object that another program has stored.
   ObjectSizes list_files() const;
-  // These two read the file once. `sink` may have received damaged bytes by the time that read_file throws. write_file
+  // These two read each byte once. `sink` may have received damaged bytes by the time that read_file throws. write_file
   // throws Failure(kCorrupt), and stores nothing, if the bytes of `source` do not match `file`.
-  void read_file(ShardId shard, const ShardFile& file, const ChunkSink& sink) const;
+  void read_file(ShardId shard, const ShardFile& file, Duration retry_timeout, const ChunkSink& sink) const;
   // The same with retries, after which a file that a working store cannot serve counts as damaged.
   void verify_file(ShardId shard, const ShardFile& file, Duration retry_timeout, const ChunkSink& sink) const;
   void write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const;

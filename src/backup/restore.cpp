@@ -132,12 +132,12 @@ TransferProgress seed_node(const RestoreSpecification& specification, NodeId nod
     const ReplicaSeeder& seeder = seeders.at(shard);
     if (seeder.has_file(file)) return pool.record_reused_bytes(file.byte_count);
     const auto download_file = [&](WritableFile& output) {
-      repository.read_file(shard, file, [&](std::string_view bytes) {
+      repository.read_file(shard, file, options.retry_timeout, [&](std::string_view bytes) {
         output.append_bytes(bytes);
         pool.record_copied_bytes(bytes.size());
       });
     };
-    run_with_retries(options.retry_timeout, [&] { seeder.write_file(file, download_file); });
+    seeder.write_file(file, download_file);
   });
   for (const auto& [shard, seeder] : seeders) seeder.write_log(make_restored_log(manifest, specification, shard));
   return pool.get_progress();

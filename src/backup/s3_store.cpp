@@ -96,6 +96,8 @@ std::string retry_upload_request(Duration retry_timeout, const std::function<std
 // The state of one request's callbacks. An exception must not unwind through libcurl, so it waits in `exception`.
 struct Exchange {
   ChunkSink sink;
+  // Of the first byte of the object that `sink` gets.
+  uint64_t offset = 0;
   // The bytes of the request's body that have yet to be sent.
   std::optional<std::string_view> body;
   CURL* handle = nullptr;
@@ -187,8 +189,8 @@ class S3Store final : public ObjectStore {
     retry_upload_request(retry_timeout, [&] { return send_request("PUT", make_object_url(name), {.body = body}); });
   }
 
-  void read_object(const std::string& name, const ChunkSink& sink) override {
-    send_request("GET", make_object_url(name), {.sink = sink});
+  void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
+    send_request("GET", make_object_url(name), {.sink = sink, .offset = offset});
   }
 
   void remove_object(const std::string& name) override {
@@ -274,6 +276,7 @@ class S3Store final : public ObjectStore {
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, Exchange::receive_bytes);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &exchange);
+    curl_easy_setopt(handle, CURLOPT_RESUME_FROM_LARGE, static_cast<curl_off_t>(exchange.offset));
     if (exchange.body) {
       curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
       curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(exchange.body->size()));

@@ -1,5 +1,6 @@
 #include "cli/command_line.h"
 
+#include <re2/re2.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -53,6 +54,19 @@ ExitCode report_usage_error(const CLI::App& app, const CLI::ParseError& error) {
   return ExitCode::kUsage;
 }
 
+// CLI11 reads a leading zero as octal, so that `--keep 010` would keep eight backups.
+void parse_integers_as_decimal(CLI::App& app) {
+  const auto remove_leading_zeros = [](std::string text) {
+    RE2::Replace(&text, R"(^(\s*[-+]?)0+(\d))", R"(\1\2)");
+    return text;
+  };
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) option->transform(remove_leading_zeros);
+  }
+  for (CLI::App* command : app.get_subcommands({})) parse_integers_as_decimal(*command);
+}
+
 }  // namespace
 
 int run_command_line(int argument_count, const char* const* arguments) {
@@ -67,6 +81,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   register_coordinator_command(app);
   register_node_command(app);
   register_completion_command(app);
+  parse_integers_as_decimal(app);
   app.require_subcommand(1);
   try {
     app.parse(argument_count, arguments);

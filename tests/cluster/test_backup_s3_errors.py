@@ -63,7 +63,15 @@ class BucketHandler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         status, body = self.make_response()
-        self.wfile.write(f"HTTP/1.1 {status} Status\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+        headers = ""
+        if status == 200 and "Range" in self.headers:
+            offset = int(self.headers["Range"].removeprefix("bytes=").removesuffix("-"))
+            status, headers = 206, f"Content-Range: bytes {offset}-{len(body) - 1}/{len(body)}\r\n"
+            body = body[offset:]
+        sent_body = body[:self.server.max_response_bytes] if self.path.startswith("/bucket/parts/") else body
+        self.close_connection = sent_body != body
+        self.wfile.write(f"HTTP/1.1 {status} Status\r\n{headers}Content-Length: {len(body)}\r\n\r\n".encode()
+                         + sent_body)
 
     do_PUT = do_POST = do_DELETE = do_GET
 
@@ -80,6 +88,7 @@ def cluster(tmp_path_factory):
 def server():
     with ThreadingHTTPServer(("127.0.0.1", S3_PORT), BucketHandler) as mock:
         mock.objects, mock.upload_parts, mock.inject_fault = {}, {}, lambda request: None
+        mock.max_response_bytes = None
         threading.Thread(target=mock.serve_forever).start()
         yield mock
         mock.shutdown()
@@ -149,6 +158,19 @@ def test_object_that_the_server_cannot_read_counts_as_damaged(cluster, server):
     assert refusal.returncode != 0 and b"because of 1 of its objects" in refusal.stderr
     cluster.run_command("admin", "backup", "s3://bucket", "--verify", "--retry-timeout", "1s")
     cluster.run_command("admin", "verify-backup", "s3://bucket")
+
+
+def test_download_that_is_cut_continues_at_its_offset(cluster, server):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    server.max_response_bytes = max(len(body) for key, body in server.objects.items() if key.startswith("parts/")) // 8
+    server.inject_fault = lambda request: time.sleep(0.3) if request.path.startswith("/bucket/parts/") else None
+    cluster.run_command("admin", "verify-backup", "s3://bucket", "--retry-timeout", "1s")
+
+
+def test_count_with_a_leading_zero_is_decimal(cluster, tmp_path):
+    for _ in range(10):
+        cluster.run_command("admin", "backup", tmp_path / "backup", "--keep", "010", "--yes")
+    assert len(json.loads(cluster.run_command("admin", "list-backups", tmp_path / "backup", "--json").stdout)) == 10
 
 
 def test_each_request_of_a_multipart_upload_is_retried(server, tmp_path):

@@ -37,9 +37,9 @@ class ObservedStore final : public ObjectStore {
     store_->write_object(name, byte_count, source, retry_timeout);
     on_write_(name);
   }
-  void read_object(const std::string& name, const ChunkSink& sink) override {
+  void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
     on_read_();
-    store_->read_object(name, sink);
+    store_->read_object(name, offset, sink);
   }
   void remove_object(const std::string& name) override { store_->remove_object(name); }
 
