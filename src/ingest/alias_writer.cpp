@@ -19,28 +19,30 @@ struct AliasPiece {
 
 std::vector<AliasPiece> make_alias_pieces(const std::vector<DecodedPiece>& pieces, const ShardRouter& router,
                                           const BatchKey& batch_key) {
-  const uint64_t routing_hash =
-      compute_checksum(encode_value(std::pair(router.get_version(), router.get_restore_count())));
   std::vector<AliasPiece> alias_pieces;
   columnar::BatchReader reader;
   RowBatchBuilder builder;
   for (const DecodedPiece& piece : pieces) {
+    const ShardGroup& group = router.get_group(piece.group);
+    const uint64_t group_hash = compute_checksum(
+        encode_value(std::pair(std::pair(group.first_shard, group.shard_count), router.get_restore_count())));
     std::vector<uint64_t> alias_hashes;
     reader.open_batch(piece.rows.get_view());
     for (const std::string_view key : reader.get_services()) {
       if (!is_alias_key(key) || router.select_group(split_alias_key(key).second) == piece.group) continue;
       builder.add_row({.timestamp_ns = kAliasTimestampNs, .service = key});
-      alias_hashes.push_back(compute_checksum(key) ^ routing_hash);
+      alias_hashes.push_back(compute_checksum(key) ^ group_hash);
     }
     if (alias_hashes.empty()) continue;
     const SharedBytes rows = builder.finish();
     // The batch needs this shard anyway. The key covers the rows, which differ in a retry after a routing change.
-    const ShardId shard = router.get_group(piece.group).select_shard(batch_key);
+    const ShardId shard = group.select_shard(batch_key);
     const BatchKey key = compute_batch_key(encode_value(batch_key), rows.get_view());
     const bool is_large = rows.size() > WriterClient::kMaxPushedMessageBytes;
     alias_pieces.push_back({{.shard = shard,
                              .batch = {key, rows, piece.max_aliased_timestamp_ns},
                              .service_hash = piece.service_hash,
+                             .is_sender_waiting = true,
                              .piece_class = is_large ? PieceClass::kLarge : PieceClass::kOrdinary,
                              .fence_version = router.get_fence_version(shard),
                              .restore_count = router.get_restore_count()},
@@ -58,7 +60,7 @@ bool AliasWriter::is_stored(uint64_t alias_hash) const {
 }
 
 Task<Status> AliasWriter::store_alias_rows(std::vector<DecodedPiece> pieces, ShardRouter router, BatchKey batch_key,
-                                           uint64_t tenant_hash) {
+                                           DeliveryOptions& batch_options) {
   auto alias_pieces = co_await run_work(environment_.runtime, WorkClass::kDecode,
                                         std::bind_front(make_alias_pieces, std::move(pieces), router, batch_key));
   if (!alias_pieces) co_return alias_pieces.get_error();
@@ -68,9 +70,10 @@ Task<Status> AliasWriter::store_alias_rows(std::vector<DecodedPiece> pieces, Sha
   if (alias_pieces->empty()) co_return Ok{};
   std::vector<InsertPieceRequest> requests;
   for (AliasPiece& piece : *alias_pieces) requests.push_back(std::move(piece.request));
-  // As a resend, so that only the batch's lines wait for a part interval.
-  const auto replies =
-      co_await sender_.send_pieces(std::move(requests), {.tenant_hash = tenant_hash, .is_resent = true});
+  DeliveryOptions options{.tenant_hash = batch_options.tenant_hash,
+                          .on_transferred = std::exchange(batch_options.on_transferred, nullptr),
+                          .is_urgent = true};
+  const auto replies = co_await sender_.send_pieces(std::move(requests), std::move(options));
   if (!replies) co_return make_error(replies.get_error().code, "{}", replies.get_error().message);
   const TimePoint now = environment_.runtime.get_time();
   size_t remaining_count = kMaxRememberedAliasCount;

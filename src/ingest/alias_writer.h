@@ -15,16 +15,17 @@ class AliasWriter {
   AliasWriter(NodeEnvironment environment, PieceSender& sender) : environment_(environment), sender_(sender) {}
 
   // Stores those alias rows of `pieces` in the shards that `batch_key` selects, unless this node has done so recently.
-  // It stores no line, so Error::is_outcome_unknown is false.
+  // It stores no line, so Error::is_outcome_unknown is false. A delivery takes over batch_options.on_transferred, so
+  // that its commit holds no credit.
   Task<Status> store_alias_rows(std::vector<DecodedPiece> pieces, ShardRouter router, BatchKey batch_key,
-                                uint64_t tenant_hash);
+                                DeliveryOptions& batch_options);
 
  private:
   bool is_stored(uint64_t alias_hash) const;
 
   NodeEnvironment environment_;
   PieceSender& sender_;
-  // By a hash of the alias row's key, the routing version and the restore count.
+  // By a hash of the alias row's key, its group and the restore count.
   absl::flat_hash_map<uint64_t, TimePoint> store_times_;
 };
 

@@ -54,7 +54,7 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
       if (!status) break;
     }
     if (!batch.pieces.empty() && batch.pieces.front().max_aliased_timestamp_ns) {
-      status = co_await alias_writer_.store_alias_rows(batch.pieces, batch.router, batch.key, options.tenant_hash);
+      status = co_await alias_writer_.store_alias_rows(batch.pieces, batch.router, batch.key, options);
     }
     if (status) {
       // A later delivery is a resend, so that it does not wait for a second part interval.
