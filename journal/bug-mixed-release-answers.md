@@ -29,3 +29,6 @@ refusing only the affected ones: any id that starts with `b`, `f`, `n`, `r` or `
 `ReplicaOfTheFirstVersion2FindsAnIdAfterAnEscapeOrIsRefused` is expected to fail.
 
 **Test.** `tests/unit/query/mixed_release_test.cpp`, and the fault scenario `upgrade`.
+
+A later tester (a model) showed that the gateway's own `without (año)` dropped nothing under the rules of 0.1.0, whose shards fold the name. It now compares the
+folded name (`GatewayExcludesANonAsciiNameThatVersion1Folds`).

@@ -5,6 +5,7 @@
 
 #include "common/json_text.h"
 #include "common/utf8.h"
+#include "query/logql/literals.h"
 #include "query/pipeline/label_names.h"
 #include "query/series_key.h"
 #include "query/work_guard.h"
@@ -60,6 +61,7 @@ void project_key(std::string_view key, const logql::Grouping& grouping, const Ev
   output.clear();
   const bool has_aliases = context.dialect == logql::Dialect::kNative;
   const auto is_named = [&](std::string_view name, std::string_view listed) {
+    if (context.rules == logql::RuleSet::kVersion1) return name == logql::fold_label_name(listed);
     if (context.rules != logql::RuleSet::kCurrent) return name == listed;
     return is_label_named(name, listed) || (has_aliases && is_extracted_name(name, listed));
   };

@@ -168,6 +168,12 @@ TEST_F(MixedReleaseTest, GatewayGroupsByTheRulesOfItsShards) {
   EXPECT_EQ(count_series(query), 2);
 }
 
+TEST_F(MixedReleaseTest, GatewayExcludesANonAsciiNameThatVersion1Folds) {
+  cluster.insert_rows({{1, "api", "", "text", {{"año", "a"}}}, {1, "api", "", "text", {{"año", "b"}}}});
+  set_format_version(1);
+  EXPECT_EQ(count_series("max without (año) (count_over_time({} |= `text` [1s]))"), 1);
+}
+
 // The id index of 1eb9553 rules this line out, so its replica reports no line, as the one here does.
 TEST_F(MixedReleaseTest, ReplicaOfTheFirstVersion2FindsAnIdAfterAnEscapeOrIsRefused) {
   cluster.insert_rows({{1, "api", "", "", {{"error", "failed:\norder_48213"}}}});
