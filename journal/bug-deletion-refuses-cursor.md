@@ -19,7 +19,8 @@ error is now transient (`ReplicaThatLacksACursorsDeletionGivesATransientError`).
 **Second fix.** The cursor was still refused if it had passed over 128 contents and all the remembered ones were deleted, or the last survivor was a
 repeated content whose count was lost. A deletion may leave any one line, so an exact answer needs a record for each, and a cursor must fit a URL.
 The part now has it: a rewrite stores the ranks of the removed rows within each group of over 128 (`TieGaps`), and merges carry them on. From its 129th line
-on, a cursor holds the line's rank as it was inserted. The replica uses that only where it would have refused.
+on, a cursor holds the line's rank as it was inserted. A tester (a model) showed that an earlier deletion lowers the ordinal but not the
+history, so the size of either decides. The replica uses the rank only where it would have refused.
 
 Hidden rows for the record would have changed the row count of a rewrite, which nodes of the previous release verify. They ignore a further section, but drop
 it when they merge. So the footer counts the deleted rows that the record accounts for, and it is used only if the log has the same count. A part without

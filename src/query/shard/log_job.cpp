@@ -128,21 +128,23 @@ class LogJob : public ScanJob {
           result_.lines.back().key.timestamp_ns + (is_last_timestamp_complete_ && !result_.next_key ? 0 : 1);
     }
     // Only its granule gives a line's row number.
-    const auto is_numbered = [this](const ResultLine& line) { return needs_row_numbers(line.key); };
+    const auto is_numbered = [](const ResultLine& line) { return line.key.ordinal > kMaxUnrecordedTieCount; };
     if (result.size() > cache.get_capacity_bytes() / kMinCachedResultCount ||
         std::ranges::any_of(result_.lines, is_numbered))
       return;
     cache.insert_value(*cache_key_, {ResultOrigin(*context_.snapshot, scan_.time_range.min_ns), time_range, result});
   }
 
-  // True if a TieHistory may not locate the line after a deletion. One that has been incomplete stays so, even if a
-  // deletion has lowered the ordinals.
-  bool needs_row_numbers(const LineKey& key) const {
+  // True if a TieHistory may not locate the line at `index` of the reply after a deletion. The history also remembers
+  // deleted lines, so it can be full, or already incomplete, at a low ordinal.
+  bool needs_row_numbers(size_t index) const {
+    const LineKey& key = found_[index].key;
     const std::optional<LineKey>& cursor = scan_.after;
-    return key.ordinal > kMaxUnrecordedTieCount ||
-           (cursor && cursor->original_row_number > 0 &&
-            std::tie(key.timestamp_ns, key.shard, key.block, key.service) ==
-                std::tie(cursor->timestamp_ns, cursor->shard, cursor->block, cursor->service));
+    if (key.ordinal > kMaxUnrecordedTieCount) return true;
+    return cursor &&
+           std::tie(key.timestamp_ns, key.shard, key.block, key.service) ==
+               std::tie(cursor->timestamp_ns, cursor->shard, cursor->block, cursor->service) &&
+           (cursor->original_row_number > 0 || scan_.tie_history.row_hashes.size() + index >= kMaxUnrecordedTieCount);
   }
 
   // Lets the next phase render up to `line_count` more lines.
@@ -162,7 +164,7 @@ class LogJob : public ScanJob {
           {line.granule->part.get(), line.granule->match.granule->index}, render_tasks_.size());
       if (is_new) render_tasks_.emplace_back();
       render_tasks_[entry->second].push_back(index);
-      if (!needs_row_numbers(line.key)) continue;
+      if (!needs_row_numbers(index)) continue;
       if (numbering_tasks_.empty() || numbering_tasks_.back().second != index)
         numbering_tasks_.emplace_back(index, index);
       numbering_tasks_.back().second = index + 1;

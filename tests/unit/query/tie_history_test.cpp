@@ -71,7 +71,7 @@ TEST(TieHistoryTest, CursorOutlivesAnyDeletionsAndMerges) {
     LogScan scan{.query = R"({level="info"})", .is_forward = random.draw_bool(0.5)};
     if (!scan.is_forward) std::ranges::reverse(unread_contents);
     while (!unread_contents.empty()) {
-      scan.limit = random.draw_element<uint32_t>({1, 129, 400, 3000});
+      scan.limit = random.draw_element<uint32_t>({1, 30, 90, 90, 129, 400, 3000});
       const std::vector<ResultLine> lines = shard.run_scan(scan, tenant).lines;
       ASSERT_EQ(lines.size(), std::min<size_t>(scan.limit, unread_contents.size()));
       for (size_t index = 0; index < lines.size(); ++index)
@@ -97,6 +97,23 @@ TEST(TieHistoryTest, CursorOutlivesAnyDeletionsAndMerges) {
     }
     EXPECT_TRUE(shard.run_scan(scan, tenant).lines.empty());
   }
+}
+
+TEST(TieHistoryTest, CursorOutlivesADeletionAfterAnEarlierOneHasLoweredItsOrdinal) {
+  TestShard shard;
+  std::vector<TestRow> rows(300);
+  for (int content = 0; TestRow & row : rows) row = {1, "a", "", fmt::format("line {}", content++)};
+  shard.insert_rows(std::move(rows));
+  LogScan scan{.query = "{}", .is_forward = true, .limit = 100};
+  for (int page = 0; page < 2; ++page) {
+    const std::vector<ResultLine> lines = shard.run_scan(scan).lines;
+    scan.after = lines.back().key;
+    extend_tie_history(scan.tie_history, lines);
+    shard.delete_rows([&](std::string_view message) {
+      return parse_content(message) >= 10 && parse_content(message) < 100 * (page + 1);
+    });
+  }
+  EXPECT_EQ(parse_content(shard.run_scan(scan).lines.at(0).text.get_view()), 200);
 }
 
 TEST(TieHistoryTest, CursorOutlivesADeletionInAPartThatAnEarlierReleaseHasRewritten) {
