@@ -23,10 +23,10 @@ A deletion of `smith` also removed `Account="CORP\nsmith"`. A logfmt value is no
 `--word bob` still missed `msg="a\nbob"`. The same bytes can be an account name, so no rule is right for both, but the two errors differ: a search that
 shows one line too many is harmless, and a deletion of one is not. The clients' expression now also accepts a `\n`, `\r` or `\t` in a quoted value
 before the word, which is how the `logfmt` stage reads it. `admin delete` leaves that alternative out, counts the lines that it would add, and
-names `--logfmt-escapes`, which deletes them. Decoding such values in `any_field` would have widened every deletion through the API.
+names `--ambiguous-escapes`, which deletes them. Decoding such values in `any_field` would have widened every deletion through the API.
 
 The planner knows the expression, and makes three more index lookups. A deletion with `--word` makes a second dry run.
-`test_word_after_a_logfmt_escape_is_found_but_deleted_only_on_request` shows it.
+`test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request` shows it.
 
 ## Cost
 

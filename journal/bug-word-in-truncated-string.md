@@ -4,10 +4,13 @@
 
 **Cause.** `decode_embedded_text` needed a string's closing quote, and an array's closing bracket.
 
-**Fix.** It also accepts the end of the text. Any closing quote would then pass for an opening one, as in `msg="expected [" user=CORP\nsmith`, and a
-deletion of `smith` would remove that line. So a truncated string must follow a key that begins like a name, or lie in an array of strings that
-begins the text, follows a key, or begins with a word. It must have no line feed, and no `key=` after an ellipsis.
+**Fix.** A value that is, as a whole, the beginning of an object or an array is decoded. Unclosed JSON after other text is ambiguous, since the text may go on:
+`rejected {"name":"Jo... sent by CORP\nsmith`. It is decoded only for the expression that also accepts [a logfmt value's escapes](bug-word-in-embedded-json.md), so a
+search finds it, and a deletion counts it and needs `--ambiguous-escapes`.
 
-**Cost.** One more search in each decoded text.
+**Failed attempt.** The first fix decoded unclosed text anywhere, unless a `key=` followed an ellipsis. Another tester (a model) showed that a deletion of `smith` then
+removed the line above, and that the exception hid words in Java stack traces.
+
+**Cost.** A candidate value with a backslash is scanned once more, and for `--word` twice.
 
 **Test.** The cases `truncated` and `truncated-id` in `tests/cluster/test_word_search.py`.

@@ -174,8 +174,8 @@ void register_deletion_commands(CLI::App& parent, const SharedConnection& connec
   command
       .add_option("-w,--word", options->words, "Only lines with this whole word in the message or a field; repeatable")
       ->allow_extra_args(false);
-  command.add_flag("--logfmt-escapes", options->includes_logfmt_escapes,
-                   R"(Also delete lines whose --word follows \n, \r or \t in a quoted logfmt value)");
+  command.add_flag("--ambiguous-escapes", options->includes_ambiguous_escapes,
+                   "Also delete lines whose --word follows what may be an escape or a literal backslash");
   command.add_option_function<std::string>(
       "--start,--since,--from", [=](const std::string& text) { options->start = text; },
       "Start of the range: 15m, 2d or a timestamp (default: unlimited)");

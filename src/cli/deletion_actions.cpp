@@ -40,8 +40,8 @@ void report_ambiguous_lines(EventLoop& loop, ApiClient& client, NameValuePairs f
   const uint64_t query_line_count = get_line_count(post_deletion(loop, client, form));
   if (query_line_count <= line_count) return;
   print_diagnostic(fmt::format(
-      R"(warning: {} more lines stay, in which --word follows \n, \r or \t in a quoted logfmt value. That may be a )"
-      R"(literal backslash, as in Account="CORP\nsmith". `wintrail query` shows them, and --logfmt-escapes deletes them.)",
+      "warning: {} more lines stay, in which --word follows an escape in a logfmt value or in an excerpt of JSON. That "
+      R"(may be a literal backslash, as in "CORP\nsmith". `wintrail query` shows them; --ambiguous-escapes deletes them.)",
       format_count(query_line_count - line_count)));
 }
 
@@ -69,7 +69,7 @@ ExitCode run_delete(const ConnectionOptions& connection, const DeleteCommandOpti
   EventLoop loop;
   ApiClient client(loop, connection);
   const WordScope word_scope =
-      options.includes_logfmt_escapes ? WordScope::kAnyField : WordScope::kAnyFieldWithoutLogfmtEscapes;
+      options.includes_ambiguous_escapes ? WordScope::kAnyField : WordScope::kAnyFieldWithoutAmbiguousEscapes;
   NameValuePairs form = {{"query", add_word_filters(options.logql, options.words, word_scope)}};
   std::string time_range;
   const auto add_time = [&](const std::string& name, std::string_view preposition,

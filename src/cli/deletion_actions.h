@@ -13,7 +13,7 @@ struct DeleteCommandOptions {
   std::vector<std::string> words;
   std::optional<std::string> start;
   std::optional<std::string> end;
-  bool includes_logfmt_escapes = false;
+  bool includes_ambiguous_escapes = false;
   bool is_confirmed = false;
   bool is_dry_run = false;
   bool waits_for_completion = false;

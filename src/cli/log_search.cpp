@@ -47,7 +47,7 @@ std::string make_word_pattern(const std::string& word, WordScope scope) {
   const std::string start = make_word_boundary(word, /*is_end=*/false);
   std::string rest = RE2::QuoteMeta(word) + make_word_boundary(word, /*is_end=*/true);
   if (start.empty()) return rest;
-  const std::string_view prefix = scope == WordScope::kAnyFieldWithoutLogfmtEscapes
+  const std::string_view prefix = scope == WordScope::kAnyFieldWithoutAmbiguousEscapes
                                       ? kControlSequencePattern
                                       : std::string_view(get_control_or_logfmt_escape_pattern());
   // The id index is used only for top-level alternatives.

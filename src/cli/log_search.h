@@ -14,7 +14,7 @@ namespace wintrail {
 enum class WordScope : uint8_t {
   kAnyField,
   // Not after a backslash that may be a literal one, as in Account="CORP\nsmith".
-  kAnyFieldWithoutLogfmtEscapes,
+  kAnyFieldWithoutAmbiguousEscapes,
   kMessage,
 };
 

@@ -47,11 +47,11 @@ def find_values(cluster, service, word):
     ("bracketed", "smith", ['[INFO] got {"a":"b\\nsmith"} []'],
      ['[INFO] "main" accepted CORP\\tsmith [] []', '{"a":1} C:\\Users\\bsmith {"b":"\\n"}']),
     ("truncated", "bob",
-     ['{"a":"b","c":"d\\nbob\\nali', 'stdout P {"a":{"b":"\\tbob \\', '{"a":"\\nbob \\u00', '["a\\nbob',
-      '["a\\nbob","b', '{"a":["/b\\nbob", ', 'got ["a","b\\nbob\n', '{"a":"wait...\\nbob...', ['{"a":"b\\nbob'],
-      json.dumps({"a": '{"b":"c\\nbob'}), json.dumps({"a": '{"b":"c\\nbob"}'})[:-5]],
+     ['{"a":"b","c":"d\\nbob\\nali', ' {"a":{"b":"\\tbob \\', '{"a":"\\nbob \\u00', '["a\\nbob', '["a\\nbob","b',
+      '{"a":["/b\\nbob", ', '["a","b\\nbob\n', '{"a":"wait... b=1\\nbob...', ['{"a":"b\\nbob'], '{"a":[17,"b\\nbob',
+      '{"a":["b\\nbob",{"c":tr', json.dumps({"a": '{"b":"c\\nbob'}), json.dumps({"a": '{"b":"c\\nbob"}'})[:-5]],
      ['{"a":"C:\\\\nbob', '{"a":"C:\\Users\\nbob', 'msg="expected [" user=CORP\\nbob', 'got "{" from CORP\\nbob',
-      'expected ",", ":" from CORP\\nbob', '["main"] "CORP\\nbob', 'body={"a":"b... user=CORP\\nbob',
+      'expected ",", ":" from CORP\\nbob', '[1] "CORP\\nbob', '[1], "CORP\\nbob', '[2027-01-08 10:00 "CORP\\nbob',
       '{"a":"b\nC:\\nbob']),
     ("truncated-id", TRACE_ID, [f'{{"a":"b\\n{TRACE_ID} c'], [f'{{"a":"b n{TRACE_ID} c']),
     ("account-name", "nsmith", ['Account="CORP\\nsmith"'], ['Account="CORP\\smith"']),
@@ -84,20 +84,22 @@ def test_word_is_found_after_an_escape_in_a_json_message(cluster, word):
 
 
 @pytest.mark.parametrize("word", ["smith", TRACE_ID])
-def test_word_after_a_logfmt_escape_is_found_but_deleted_only_on_request(cluster, word):
+def test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request(cluster, word):
     service = f"logfmt-{word}"
     certain = [f'Account="CORP\\{word}"']
     ambiguous = [f'msg="denied for\\n{word}"', f'Account="CORP\\n{word}"', f'a="C:\\t{word}\\" b="1"',
-                 f'a=1 err="\\"b\\"\\r{word} c']
+                 f'a=1 err="\\"b\\"\\r{word} c', f'stdout P {{"a":{{"b":"\\t{word} c',
+                 f'got [1,"a\\n{word}",{{"b', f'rejected {{"name":"Jo... sent by CORP\\n{word}',
+                 f'ran args=["backup... as CORP\\t{word}']
     others = [f'a="C:\\\\n{word}"', f'a="b" CORP\\n{word}', f'a="C:\\Users\\n{word}"', f'a="\\n{word}s"']
     # Without the certain line, only the index entries of the escapes lead to this part.
     insert_values(cluster, service, ambiguous + others)
     assert find_values(cluster, service, word) == ambiguous
     insert_values(cluster, service, certain)
     deletion = ["admin", "delete", f'{{service="{service}"}}', "--word", word, "--yes"]
-    assert b"4 more lines stay" in cluster.run_command(*deletion).stderr
+    assert b"8 more lines stay" in cluster.run_command(*deletion).stderr
     assert [line["value"] for line in cluster.export_lines(service)] == ambiguous + others
-    assert cluster.run_command(*deletion, "--logfmt-escapes").stderr == b""
+    assert cluster.run_command(*deletion, "--ambiguous-escapes").stderr == b""
     assert [line["value"] for line in cluster.export_lines(service)] == others
 
 

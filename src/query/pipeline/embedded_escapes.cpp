@@ -12,7 +12,7 @@ namespace {
 // Of JSON text within JSON strings.
 constexpr int kMaxDepth = 4;
 
-std::optional<std::string> decode_embedded_text(std::string_view text, int depth);
+std::optional<std::string> decode_embedded_text(std::string_view text, EscapeScope scope, int depth);
 
 // Moves a \u escape from the front of `text` to `output`, if there is one.
 bool consume_code_point(std::string_view& text, std::string& output) {
@@ -36,14 +36,14 @@ std::string decode_string_content(std::string_view content) {
 }
 
 // Treats the text between any two unescaped quotes as a string, since only a string has escapes.
-std::string decode_strings(std::string_view json_text, int depth) {
+std::string decode_strings(std::string_view json_text, EscapeScope scope, int depth) {
   std::string text;
   for (const char* start = json_text.begin();; text += '"') {
     bool has_escape = false;
     const char* const end = find_closing_quote(start, json_text.end(), has_escape);
     if (has_escape) {
       const std::string content = decode_string_content({start, end});
-      text += decode_embedded_text(content, depth + 1).value_or(content);
+      text += decode_embedded_text(content, scope, depth + 1).value_or(content);
     } else {
       text.append(start, end);
     }
@@ -52,38 +52,60 @@ std::string decode_strings(std::string_view json_text, int depth) {
   }
 }
 
-// Matches JSON text, and the quoted logfmt values whose backslashes are certain to be escapes.
-std::string make_escaped_text_pattern() {
-  // A string or an array that the text's end truncates needs more evidence than a complete one, because the closing
-  // quote of `msg="expected [" user=CORP\nsmith` would pass for an opening one.
-  return fmt::format(
-      R"re((?:^\s*\[+\s*"|"\s*:\s*\[+\s*"|\[\s*"\w)(?:{content}"\s*,\s*")*(?:{content}"[\s,]*$|{truncated}))re"
-      // JSON tokens between brackets.
-      R"re(|[\[{{](?:[\s,:\[\]{{}}]|"{content}"|[-+.\deE]|true|false|null|NaN|Infinity)*[\]}}])re"
-      // A member of a malformed or truncated object.
-      R"re(|[{{,]\s*"[^"\\]*"\s*:\s*"{content}"|[{{,]\s*"[\w@$\x80-\xff][^"\\]*"\s*:\s*"{truncated})re"
-      // A logfmt value with a \u escape or JSON text. Any other may hold a literal backslash: Account="CORP\nsmith".
-      R"re(|\w="{content}(?:\\u[[:xdigit:]]{{4}}|[\[{{]\s*\\")(?:{content}"|{truncated}))re",
-      fmt::arg("content", R"((?:[^"\\]|\\["\\/bfnrtu])*)"),
-      fmt::arg("truncated", R"((?:[^"\\\n]|\\["\\/bfnrtu])*\\?\s*$)"));
+std::string format_pattern(std::string_view pattern) {
+  return fmt::format(fmt::runtime(pattern), fmt::arg("content", R"((?:[^"\\]|\\["\\/bfnrtu])*)"),
+                     fmt::arg("truncated", R"((?:[^"\\\n]|\\["\\/bfnrtu])*\\?\s*$)"),
+                     fmt::arg("token", R"([\s,:\[\]{}]|[-+.\deE]|true|false|null|NaN|Infinity)"));
 }
 
-std::optional<std::string> decode_embedded_text(std::string_view text, int depth) {
+const RE2& get_escaped_text_regex(EscapeScope scope) {
+  // JSON tokens between brackets, a member of a malformed object, or a quoted logfmt value with a \u escape or JSON
+  // text. Any other logfmt value may hold a literal backslash, as in Account="CORP\nsmith".
+  static const std::string kCertain = R"re([\[{{](?:{token}|"{content}")*[\]}}])re"
+                                      R"re(|[{{,]\s*"[^"\\]*"\s*:\s*"{content}")re"
+                                      R"re(|\w="{content}(?:\\u[[:xdigit:]]{{4}}|[\[{{]\s*\\"){content}")re";
+  // An unclosed object or array after other text. Its first string must begin like a word, or else the closing quote
+  // of `msg="expected [" user=CORP\nsmith` would pass for an opening one.
+  static const std::string kAmbiguous =
+      R"re((?:[{{,]\s*"[\w@$\x80-\xff][^"\\]*"\s*:|\[[\s\d.,-]*"\w{content}")(?:{token}|"{content}")*(?:"{truncated})?)re"
+      R"re(|\[[\s\d.,-]*"\w{truncated}|)re";
+  static const RE2 kCertainRegex(format_pattern(kCertain), RE2::Latin1);
+  static const RE2 kAmbiguousRegex(format_pattern(kAmbiguous + kCertain), RE2::Latin1);
+  return scope == EscapeScope::kCertain ? kCertainRegex : kAmbiguousRegex;
+}
+
+// True if all of `text` is the beginning of an object or an array.
+bool is_truncated_json(std::string_view text) {
+  static const RE2 kTokens(
+      format_pattern(R"re((?:[\[{{,:]\s*"{content}"|{token})*(?:[\[{{,:]\s*(?:"{truncated}|[a-z]+))?)re"), RE2::Latin1);
+  text = text.substr(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  if (!(text.starts_with('{') || text.starts_with('[')) || !RE2::FullMatch(text, kTokens)) return false;
+  size_t depth = 0;
+  for (const char* position = text.begin(); position != text.end(); ++position) {
+    if (*position == '{' || *position == '[') ++depth;
+    if ((*position == '}' || *position == ']') && --depth == 0) return false;
+    bool has_escape = false;
+    if (*position == '"') position = find_closing_quote(position + 1, text.end(), has_escape);
+    if (position == text.end()) break;
+  }
+  return true;
+}
+
+std::optional<std::string> decode_embedded_text(std::string_view text, EscapeScope scope, int depth) {
   if (depth == kMaxDepth || text.find('\\') == std::string_view::npos) return std::nullopt;
-  static const std::string kPattern = make_escaped_text_pattern();
-  static const re2::LazyRE2 kEscapedText = {kPattern.c_str(), RE2::Latin1};
-  // A string that was abbreviated within the text, as in `body={"a":"b... user=CORP\nsmith`.
-  static const re2::LazyRE2 kPairAfterEllipsis = {R"((?:\.\.\.|\xe2\x80\xa6)[^"]*\s[\w.]+=[^"]*$)", RE2::Latin1};
+  WorkGuard::count_work(text.size());
+  if (is_truncated_json(text)) return decode_strings(text, scope, depth);
+  const RE2& regex = get_escaped_text_regex(scope);
   std::string decoded;
   size_t decoded_end = 0;
   size_t offset = 0;
-  for (re2::StringPiece match; kEscapedText->Match(text, offset, text.size(), RE2::UNANCHORED, &match, 1);) {
+  for (re2::StringPiece match; regex.Match(text, offset, text.size(), RE2::UNANCHORED, &match, 1);) {
     WorkGuard::count_work(text.size() - offset);
     const auto start = static_cast<size_t>(match.data() - text.data());
     offset = start + match.size();
-    if (match.find('\\') == re2::StringPiece::npos || RE2::PartialMatch(match, *kPairAfterEllipsis)) continue;
+    if (match.find('\\') == re2::StringPiece::npos) continue;
     decoded += text.substr(decoded_end, start - decoded_end);
-    decoded += decode_strings(text.substr(start, match.size()), depth);
+    decoded += decode_strings(text.substr(start, match.size()), scope, depth);
     decoded_end = offset;
   }
   return decoded_end == 0 ? std::nullopt : std::optional(decoded.append(text.substr(decoded_end)));
@@ -91,9 +113,13 @@ std::optional<std::string> decode_embedded_text(std::string_view text, int depth
 
 }  // namespace
 
-std::string decode_json_escapes(std::string_view json_text) { return decode_strings(json_text, 0); }
+std::string decode_json_escapes(std::string_view json_text, EscapeScope scope) {
+  return decode_strings(json_text, scope, 0);
+}
 
-std::optional<std::string> decode_embedded_escapes(std::string_view text) { return decode_embedded_text(text, 0); }
+std::optional<std::string> decode_embedded_escapes(std::string_view text, EscapeScope scope) {
+  return decode_embedded_text(text, scope, 0);
+}
 
 std::string decode_non_ascii_escapes(std::string_view text) {
   std::string decoded;

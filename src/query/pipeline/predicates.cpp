@@ -312,6 +312,7 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     }
     names_unicode_escape_ |=
         absl::StrReplaceAll(alternative, {{kControlSequencePattern.data(), ""}}).find("\\u") != std::string::npos;
+    accepts_ambiguous_escapes_ |= alternative.find(get_control_or_logfmt_escape_pattern()) != std::string::npos;
     std::ranges::move(list_exact_texts(branches), std::back_inserter(plain_texts_));
     if (branches.empty()) branches.push_back({.is_plain_text = false});
     is_substring_search_ &= std::ranges::all_of(branches, &RegexBranch::is_plain_text);
@@ -375,14 +376,21 @@ bool MessagePredicate::matches_line(const LogLine& line) const {
   if (is_found_in_built_in(line.get_stored_service()) || is_found_in_built_in(line.get_stored_level())) {
     return !is_negated_;
   }
-  const auto matches_value = [&](std::string_view text, bool is_array) {
-    // A substring search is decided on the stored text by the column scan, so it must not differ here.
-    if (is_substring_search_ || line.get_rules() != logql::RuleSet::kCurrent) return is_found_in(text);
-    if (is_array && text.find('\\') != std::string_view::npos) return is_found_in(decode_json_escapes(text));
-    const std::optional<std::string> decoded = decode_embedded_escapes(text);
+  const auto matches_decoded = [&](std::string_view text, bool is_array, EscapeScope scope) {
+    if (is_array) return is_found_in(decode_json_escapes(text, scope));
+    const std::optional<std::string> decoded = decode_embedded_escapes(text, scope);
     if (!decoded) return is_found_in(text);
     return is_found_in(*decoded) ||
            (names_unicode_escape_ ? is_found_in(text) : is_found_in(decode_non_ascii_escapes(text)));
+  };
+  const auto matches_value = [&](std::string_view text, bool is_array) {
+    // A substring search is decided on the stored text by the column scan, so it must not differ here.
+    if (is_substring_search_ || line.get_rules() != logql::RuleSet::kCurrent ||
+        text.find('\\') == std::string_view::npos) {
+      return is_found_in(text);
+    }
+    return matches_decoded(text, is_array, EscapeScope::kCertain) ||
+           (accepts_ambiguous_escapes_ && matches_decoded(text, is_array, EscapeScope::kAmbiguous));
   };
   const auto matches_field = [&](const Field& field) {
     return matches_value(field.value, field.type == FieldType::kJson);

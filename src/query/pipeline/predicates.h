@@ -134,6 +134,8 @@ class MessagePredicate {
   std::optional<std::string> field_path_;
   bool is_substring_search_ = true;
   bool names_unicode_escape_ = false;  // So it must also see such escapes as they are stored.
+  // The expression takes a backslash in a logfmt value for an escape, so it is also given EscapeScope::kAmbiguous.
+  bool accepts_ambiguous_escapes_ = false;
   std::vector<RequiredLiteral> substrings_;
   std::vector<std::string> plain_texts_;
   std::vector<std::shared_ptr<const re2::RE2>> regexes_;
