@@ -20,6 +20,8 @@ struct ReplicaOptions {
   // Parts are not written below this much free space, which is left to the local logs.
   uint64_t reserved_disk_bytes = uint64_t{16} << 20;
   uint64_t fetch_chunk_bytes = uint64_t{1} << 20;
+  // Every replica holds the masks in memory, so a larger deletion advances at the speed of its rewrites.
+  uint64_t max_mask_bytes = uint64_t{32} << 20;
   // Batch keys are remembered for this many blocks or this long, whichever is longer.
   uint64_t deduplication_blocks = 3600;
   Duration deduplication_time = 1h;

@@ -12,13 +12,31 @@ constexpr int kMaxAttemptCount = 50;
 constexpr Duration kMaxBatchTime = 1s;
 constexpr size_t kMaxBatchPartCount = 64;
 constexpr uint64_t kMaxBatchRowCount = 1'000'000;
-// Every replica holds the masks in memory, so a larger deletion advances at the speed of its rewrites.
-constexpr uint64_t kMaxMaskBytes = uint64_t{32} << 20;
 
 uint64_t count_mask_bytes(const ShardState& state) {
   uint64_t byte_count = 0;
   for (const auto& [id, file] : list_mask_files(state.parts)) byte_count += file.summary.byte_count;
   return byte_count;
+}
+
+// Returns `old_mask` with the first granules of `mask`, which is a superset: as many as first exceed `max_bound_count`.
+// A bound takes at least one byte.
+RowMask truncate_mask(const std::shared_ptr<const RowMask>& old_mask, const RowMask& mask, uint64_t max_bound_count) {
+  RowMask truncated = old_mask ? *old_mask : RowMask();
+  const uint64_t old_row_count = truncated.row_count;
+  uint64_t bound_count = 0;
+  for (const auto& [granule_index, bounds] : mask.run_bounds) {
+    if (bound_count > max_bound_count && truncated.row_count > old_row_count) break;
+    truncated.add_rows(granule_index, mask.list_rows(granule_index));
+    bound_count += bounds.size();
+  }
+  return truncated;
+}
+
+uint64_t count_bounds(const RowMask& mask) {
+  uint64_t bound_count = 0;
+  for (const auto& [granule_index, bounds] : mask.run_bounds) bound_count += bounds.size();
+  return bound_count;
 }
 
 }  // namespace
@@ -60,10 +78,14 @@ Task<Status> RowMasker::mask_blocks(BlockRange blocks) {
     if (const Status status = co_await wait_for_rewrites(); !status) co_return status;
     auto batch = co_await scan_parts(blocks);
     if (!batch) co_return batch.get_error();
+    const bool is_truncated = batch->is_truncated;
+    const Position mask_position = core_.log.get_state().deletion_log.last_position;
     const Result<BlockNumber> next_block = co_await commit_batch(std::move(*batch));
     if (!next_block) co_return next_block.get_error();
     if (*next_block > blocks.first) {
       blocks.first = *next_block;
+      attempt_count = 0;
+    } else if (is_truncated && core_.log.get_state().deletion_log.last_position > mask_position) {
       attempt_count = 0;
     } else if (++attempt_count < kMaxAttemptCount) {
       co_await sleep_for(core_.context.runtime, kRetryDelay);
@@ -76,11 +98,11 @@ Task<Status> RowMasker::mask_blocks(BlockRange blocks) {
 }
 
 Task<Status> RowMasker::wait_for_rewrites() {
-  while (count_mask_bytes(core_.log.get_state()) > kMaxMaskBytes) {
+  while (count_mask_bytes(core_.log.get_state()) > core_.context.options.max_mask_bytes) {
     if (const Status status = core_.check_proposal(); !status) co_return status;
     if (core_.context.directory.get_map()->are_merges_paused) {
       co_return make_error(ErrorCode::kOverloaded, "shard {} has over {} bytes of masks, and merges are paused",
-                           core_.shard, kMaxMaskBytes);
+                           core_.shard, core_.context.options.max_mask_bytes);
     }
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
   }
@@ -105,14 +127,22 @@ Task<Result<RowMasker::MaskBatch>> RowMasker::scan_parts(BlockRange blocks) {
       }
       co_return mask.get_error();
     }
+    // A mask file is one message.
+    if (const uint64_t max_count = core_.context.options.max_mask_bytes; count_bounds(*mask) > max_count) {
+      const uint64_t selected_count = mask->row_count;
+      mask = co_await run_work(core_.context.runtime, WorkClass::kTransfer,
+                               std::bind_front(truncate_mask, visible.mask, std::move(*mask), max_count));
+      if (!mask) co_return mask.get_error();
+      batch.is_truncated = mask->row_count < selected_count;
+    }
     if (mask->row_count > part.get_masked_row_count()) {
       batch.changes.push_back({part.id, part.blocks, part.get_masked_row_count(), mask->row_count});
       row_count += mask->row_count;
       batch.masks.emplace(part.id, std::move(*mask));
     }
-    if (core_.context.get_time() >= deadline || batch.changes.size() == kMaxBatchPartCount ||
+    if (batch.is_truncated || core_.context.get_time() >= deadline || batch.changes.size() == kMaxBatchPartCount ||
         row_count >= kMaxBatchRowCount) {
-      batch.next_block = part.blocks.last + 1;
+      batch.next_block = batch.is_truncated ? part.blocks.first : part.blocks.last + 1;
       break;
     }
   }

@@ -32,6 +32,8 @@ class RowMasker {
     MaskFile masks;
     std::vector<MaskChange> changes;
     BlockNumber next_block;
+    // The last part has further rows to mask, so it is scanned again after its rewrite.
+    bool is_truncated = false;
   };
 
   Task<Status> prepare_scan();

@@ -312,5 +312,28 @@ TEST_F(Deletion, CompletionWaitsUntilQuarantinedBlocksAreRemoved) {
   expect_completion();
 }
 
+using LargeDeletion = Scenario;
+
+TEST_F(LargeDeletion, MaskOfOnePartIsLoggedInBoundedSteps) {
+  options.replica.max_mask_bytes = 1000;
+  start_cluster();
+  cluster->disable_checks();
+  std::vector<TestPiece> pieces;
+  std::set<PieceId> deleted_pieces;
+  std::vector<PieceId> kept_pieces;
+  for (size_t index = 0; index < 12'000; ++index) {
+    TestPiece& piece = pieces.emplace_back(cluster->make_piece());
+    piece.service = "interleaved";
+    piece.message_bytes = 500;
+    if (index % 2 == 0) deleted_pieces.insert(piece.id);
+    if (index % 2 == 1) kept_pieces.push_back(piece.id);
+  }
+  ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, pieces)));
+  const uint64_t part_count = get_status(kNodeA).target_part_count;
+  delete_pieces(kNodeA, "", deleted_pieces);
+  EXPECT_GT(count_entries(EntryType::kMaskRows), part_count);
+  for (const NodeId node : cluster->get_nodes()) EXPECT_EQ(*read_pieces(node), kept_pieces);
+}
+
 }  // namespace
 }  // namespace wintrail
