@@ -82,9 +82,24 @@ Task<Status> Deduplicator::complete_index() {
 
 std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
   const auto block = index_->keys.find_block(key);
-  // The rows of a dropped or lost block are gone, so a retry must store them again.
+  // The rows of a dropped or lost block are gone, so a retry must store them again, unless some had been deleted.
   const ShardState& state = core_.log.get_state();
-  return block && *block >= state.blocks.first && find_lost_part(state, *block) == nullptr ? block : std::nullopt;
+  if (block && *block >= state.blocks.first && find_lost_part(state, *block) == nullptr) return block;
+  const auto expired = state.expired_keys.find(key);
+  return expired == state.expired_keys.end() ? std::nullopt : std::optional(expired->second.block);
+}
+
+BlockNumber Deduplicator::get_first_known_block() const {
+  BlockNumber block = get_first_indexed_block();
+  for (const auto& [key, expired] : core_.log.get_state().expired_keys) block = std::min(block, expired.block);
+  return block;
+}
+
+KeyFilter Deduplicator::build_filter(size_t max_key_count) const {
+  KeyFilter filter = index_->keys.build_filter(max_key_count);
+  if (filter.bits.empty()) return filter;
+  for (const auto& [key, expired] : core_.log.get_state().expired_keys) filter.add_key(key);
+  return filter;
 }
 
 BlockNumber Deduplicator::get_first_indexed_block() const {
@@ -135,6 +150,10 @@ Task<Result<std::map<BatchKey, BlockNumber>>> Deduplicator::search_stored_keys(B
     }
   }
   co_return found_blocks;
+}
+
+Task<Result<HeldKeys>> Deduplicator::read_recent_keys(BlockRange range, int64_t min_insert_time_ns) {
+  return collect_keys(std::vector(1, range), {range.last + 1, min_insert_time_ns});
 }
 
 Task<Result<HeldKeys>> Deduplicator::serve_keys(NodeId sender, ReadKeysRequest request) {

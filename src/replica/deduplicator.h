@@ -27,7 +27,9 @@ class Deduplicator {
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
   void prefetch_key(const BatchKey& key) const { index_->keys.prefetch_key(key); }
   BlockNumber get_first_indexed_block() const;
-  KeyFilter build_filter(size_t max_key_count) const { return index_->keys.build_filter(max_key_count); }
+  // The first block that find_block may return.
+  BlockNumber get_first_known_block() const;
+  KeyFilter build_filter(size_t max_key_count) const;
   bool covers_blocks_after(BlockNumber block) const;
   // Avoids reading back the keys of a block that this replica has just appended.
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
@@ -37,6 +39,8 @@ class Deduplicator {
   // Yields the last block in `range` of each of `keys`, from the parts instead of the index. Fails with kNotFound if a
   // merge has dropped the keys of any block in `range`, or if there are too many.
   Task<Result<std::map<BatchKey, BlockNumber>>> search_stored_keys(BlockRange range, std::set<BatchKey> keys);
+  // Yields the first page of the keys that `range` has had since `min_insert_time_ns`, from the parts.
+  Task<Result<HeldKeys>> read_recent_keys(BlockRange range, int64_t min_insert_time_ns);
   Task<Result<HeldKeys>> serve_keys(NodeId sender, ReadKeysRequest request);
 
  private:

@@ -93,6 +93,7 @@ Task<bool> Quorum::propose_entry(ChainPoint head, LogEntry entry) {
   const auto lock = co_await core_.follower.lock_appends();
   // An insert may be appended while the lock is awaited. append_entry validates `entry` against the new head.
   if (core_.log.get_chain().relate_point(head) != ChainRelation::kContained ||
+      (entry.key_change && core_.log.get_state().deletion_log.last_position > head.position) ||
       (entry.type == EntryType::kChangeReplicas && entry.map_version == 0 && core_.log.get_state().head != head)) {
     co_return false;
   }

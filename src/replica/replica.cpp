@@ -25,7 +25,7 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       inserter_(core_, quorum_, deduplicator_, routing_log_),
       merger_(core_, quorum_),
       membership_(core_, quorum_),
-      retention_(core_, quorum_),
+      retention_(core_, quorum_, deduplicator_),
       recovery_(core_, quorum_, deduplicator_),
       lost_part_replacer_(core_, quorum_),
       snapshots_(core_),

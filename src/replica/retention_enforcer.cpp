@@ -12,12 +12,14 @@ constexpr Duration kMaxStageTime = 10min;
 // The same while something waits for such a file to go: a deletion, or a fetch that needs its space.
 constexpr Duration kMaxAwaitedStageTime = 5s;
 constexpr Duration kConfirmationTimeout = 2s;
+constexpr Duration kKeyRetryDelay = 10s;
 // A restart takes at most this much from the age of a block.
 constexpr Duration kMaxAgeSaveInterval = 1min;
 
 }  // namespace
 
-RetentionEnforcer::RetentionEnforcer(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
+RetentionEnforcer::RetentionEnforcer(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
+    : core_(core), quorum_(quorum), deduplicator_(deduplicator) {
   tasks_.spawn_task(enforce_retention());
 }
 
@@ -115,6 +117,39 @@ std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<
   return select_expired_parts(core_.log.get_state().parts, retention, evidence);
 }
 
+// A part whose keys cannot be read, or do not fit, stays until they have left the deduplication window.
+Task<size_t> RetentionEnforcer::save_batch_keys(std::vector<LoggedPart> parts, TimeBounds time,
+                                                ExpiredKeyChange& change) {
+  NodeContext& context = core_.context;
+  change.window_start_ns = time.min_time_ns - context.options.deduplication_time.count();
+  ExpiredKeys kept_keys = core_.log.get_state().expired_keys;
+  apply_key_change(kept_keys, change);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const LoggedPart& part = parts[index];
+    // A time in the future came from a wrong clock, and would never leave the window.
+    if (part.get_deleted_row_count() == 0 || part.max_insert_time_ns <= change.window_start_ns ||
+        part.max_insert_time_ns > time.max_time_ns ||
+        core_.get_retention().duration >= context.options.deduplication_time) {
+      continue;
+    }
+    if (context.get_time() < key_retry_time_) co_return index;
+    const auto page = co_await deduplicator_.read_recent_keys(part.blocks, change.window_start_ns);
+    size_t key_count = kept_keys.size() + change.added_keys.size();
+    if (page) {
+      for (const BlockKeys& block : page->blocks) key_count += block.keys.size();
+    }
+    if (!page || key_count > kMaxExpiredKeyCount) {
+      key_retry_time_ = context.get_time() + kKeyRetryDelay;
+      co_return index;
+    }
+    for (const BlockKeys& block : page->blocks) {
+      for (const BatchKey& key : block.keys)
+        change.added_keys[key] = {BlockNumber(block.block_index), part.max_insert_time_ns};
+    }
+  }
+  co_return parts.size();
+}
+
 // Deletion cannot be undone, so it takes the store's retention and two machines' clocks.
 Task<> RetentionEnforcer::drop_expired_parts() {
   NodeContext& context = core_.context;
@@ -122,14 +157,20 @@ Task<> RetentionEnforcer::drop_expired_parts() {
   for (const NodeId peer : core_.log.list_peers()) {
     const auto status = co_await call_node(context.network, peer, ReplicaStatusRequest{core_.shard});
     if (!status) continue;
-    const std::span<const LoggedPart> parts = find_expired_parts(status->unix_time_ns);
-    if (parts.empty()) continue;
+    const std::span<const LoggedPart> expired_parts = find_expired_parts(status->unix_time_ns);
+    if (expired_parts.empty()) continue;
+    std::vector parts(expired_parts.begin(), expired_parts.end());
+    const ChainPoint head = core_.log.get_state().head;
+    const RetentionSetting retention = core_.get_retention();
+    const auto [min_time_ns, max_time_ns] = std::minmax({context.runtime.get_unix_time_ns(), status->unix_time_ns});
+    ExpiredKeyChange key_change;
+    parts.resize(co_await save_batch_keys(parts, {min_time_ns, max_time_ns}, key_change));
+    if (parts.empty()) co_return;
     const BlockRange blocks{parts.front().blocks.first, parts.back().blocks.last};
     const PartTotals totals = sum_parts(parts);
-    const RetentionSetting retention = core_.get_retention();
-    if (co_await quorum_.propose_entry(
-            core_.log.get_state().head,
-            {.type = EntryType::kDropRange, .part = {.blocks = blocks}, .retention = retention})) {
+    LogEntry entry{
+        .type = EntryType::kDropRange, .part = {.blocks = blocks}, .retention = retention, .key_change = key_change};
+    if (retention == core_.get_retention() && co_await quorum_.propose_entry(head, std::move(entry))) {
       context.statistics.expired += totals;
       spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,
                    totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,

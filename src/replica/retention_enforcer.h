@@ -3,13 +3,14 @@
 
 #include <optional>
 
+#include "replica/deduplicator.h"
 #include "replica/quorum.h"
 
 namespace wintrail {
 
 class RetentionEnforcer {
  public:
-  RetentionEnforcer(ShardCore& core, Quorum& quorum);
+  RetentionEnforcer(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
 
   // The last logged setting that this replica has seen two replicas confirm.
   RetentionSetting get_confirmed_setting() const { return confirmed_setting_; }
@@ -29,12 +30,18 @@ class RetentionEnforcer {
   Task<> restore_longer_setting();
   void observe_future_parts();
   std::span<const LoggedPart> find_expired_parts(std::optional<int64_t> peer_time_ns = {}) const;
+  // Adds to `change` the keys that must outlive `parts`, and yields the number of leading parts that may then be
+  // dropped.
+  Task<size_t> save_batch_keys(std::vector<LoggedPart> parts, TimeBounds time, ExpiredKeyChange& change);
   Task<> drop_expired_parts();
   bool has_abandoned_stage() const;
   Task<> expire_abandoned_stages();
 
   ShardCore& core_;
   Quorum& quorum_;
+  Deduplicator& deduplicator_;
+  // Until then, keys that did not fit into the state are not read again.
+  TimePoint key_retry_time_;
   BlockObservations observations_;
   RetentionSetting confirmed_setting_;
   TaskScope tasks_;

@@ -189,7 +189,7 @@ Task<Status> RoutingLog::finalize_keys(RoutingVersion version, TimePoint deadlin
 
 RoutingVersion RoutingLog::find_expired_version() const {
   return std::min(confirmed_progress_.fence_version,
-                  find_block_version(get_routing().fences, deduplicator_.get_first_indexed_block()));
+                  find_block_version(get_routing().fences, deduplicator_.get_first_known_block()));
 }
 
 Task<Status> RoutingLog::publish_changes(TimePoint deadline) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "shard_state/deletion_log.h"
+#include "shard_state/expired_keys.h"
 #include "shard_state/retention_setting.h"
 #include "shard_state/routing_state.h"
 
@@ -94,6 +95,8 @@ struct LogEntry {
   std::optional<ChainHash> session_id;
   // kCreatePart: its lines are from an abandoned branch or a lost part, and so were acknowledged earlier.
   bool is_recovered = false;
+  // Only kDropRange may have one.
+  std::optional<ExpiredKeyChange> key_change;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

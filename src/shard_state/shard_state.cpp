@@ -182,6 +182,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       record_expired_aliases(state.expired_aliases, find_target_parts(state, entry.part.blocks), state.blocks.last);
       if (!entry.part.blocks.empty()) erase_target_parts(state, entry.part.blocks);
       state.blocks.first = entry.part.blocks.last + 1;
+      if (entry.key_change) apply_key_change(state.expired_keys, *entry.key_change);
       std::erase_if(state.lost_parts, [&](const LoggedPart& lost) { return lost.blocks.last < state.blocks.first; });
       break;
     case EntryType::kReplaceLostPart:

@@ -33,6 +33,7 @@ struct ShardState {
   BlockNumber last_recovered_block;
   // An earlier release drops these from its checkpoints.
   ExpiredAliases expired_aliases;
+  ExpiredKeys expired_keys;
 
   bool operator==(const ShardState&) const = default;
 };
