@@ -230,7 +230,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   const LoggedPart& part = abandoned.part;
   BranchPoint& point = abandoned.branch_point;
   if (part.blocks.last < core_.log.get_state().blocks.first && core_.log.knows_peer_clock() &&
-      has_expired(part.max_insert_time_ns)) {
+      has_expired(part.max_insert_time_ns, core_.log.get_latest_retention())) {
     core_.log.record_recovery(part.blocks.last);
     co_return Ok{};
   }
@@ -285,9 +285,11 @@ Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
   co_return Ok{};
 }
 
-bool BranchRecovery::has_expired(int64_t insert_time_ns) const {
-  const Duration retention = core_.get_retention().duration;
-  return retention > 0s && core_.log.get_time_bounds().min_time_ns - insert_time_ns > retention.count();
+// A later and longer `branch_retention` is about to apply again; see RetentionEnforcer::restore_longer_setting.
+bool BranchRecovery::has_expired(int64_t insert_time_ns, RetentionSetting branch_retention) const {
+  const RetentionSetting setting = core_.get_retention();
+  const Duration retention = std::max(setting.duration, std::max(setting, branch_retention).duration);
+  return setting.duration > 0s && core_.log.get_time_bounds().min_time_ns - insert_time_ns > retention.count();
 }
 
 void BranchRecovery::describe_block(AppendBlockRequest& request, BlockNumber block,
@@ -295,6 +297,7 @@ void BranchRecovery::describe_block(AppendBlockRequest& request, BlockNumber blo
   const BranchPoint& point = abandoned.branch_point;
   request.shard = core_.shard;
   request.epoch = core_.log.get_epoch();
+  request.retention = core_.log.get_latest_retention();
   request.branch_epoch = abandoned.branch_end.epoch;
   request.branch_point = {point.last_block};
   // A lost part holds no retry, but any later block may, even a common one.
@@ -412,7 +415,7 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
     Status status = core_.check_proposal();
     if (status) status = co_await deduplicator_.complete_index();
     if (!status) co_return status.get_error();
-    if (has_expired(request.insert_time_ns)) co_return true;
+    if (has_expired(request.insert_time_ns, request.retention)) co_return true;
     if (awaits_replacement(core_)) break;
 
     std::vector<BlockNumber> blocks;

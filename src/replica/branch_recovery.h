@@ -29,6 +29,8 @@ struct AppendBlockRequest {
   std::optional<std::pair<BlockNumber, PartId>> quarantine_id;
   // The epoch of the abandoned branch.
   Epoch branch_epoch;
+  // See ShardLog::get_latest_retention. The receiver's map may not have it yet.
+  RetentionSetting retention;
 };
 
 class BranchRecovery {
@@ -62,7 +64,7 @@ class BranchRecovery {
   Task<Status> recover_part(AbandonedPart abandoned);
   // Ends the recovery of a file that is damaged or gone. Yields any other error.
   Task<Status> handle_read_error(VisiblePart held, Error error);
-  bool has_expired(int64_t insert_time_ns) const;
+  bool has_expired(int64_t insert_time_ns, RetentionSetting branch_retention) const;
   void describe_block(AppendBlockRequest& request, BlockNumber block, const AbandonedPart& abandoned) const;
   Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part, KeySearch& search);
   Task<Result<RoutingVersion>> select_fence_version(SharedBytes rows, RoutingVersion block_version);

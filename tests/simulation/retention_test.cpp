@@ -147,13 +147,15 @@ class GivenUpRetention : public Retention {
     wait_until([&] { return get_status(node).confirmed_retention == setting; });
   }
 
-  void give_up_retention(Duration retention) {
+  // `lost_piece_count` pieces are given up too.
+  void give_up_retention(Duration retention, size_t lost_piece_count = 0) {
     start_cluster();
     insert_pieces(kNodeA, 1);
     expect_convergence();
     cluster->disable_checks();
     cluster->kill_node(kNodeC);
     set_retention(kNodeA, {1, retention});
+    insert_pieces(kNodeA, lost_piece_count);
     cluster->cut_power(kNodeA);
     cluster->replace_disk(kNodeB);
     cluster->roll_back_store({});
@@ -192,6 +194,21 @@ TEST_F(GivenUpRetention, LongerOneOutlastsARestartAfterTheRebuild) {
   cluster->get_store().set_interceptor({});
   return_machine();
   EXPECT_EQ(get_retention(), 1h);
+}
+
+TEST_F(GivenUpRetention, LongerOneKeepsTheLinesOfItsMachine) {
+  give_up_retention(1h, 3);
+  cluster->run_for(1min);
+  return_machine();
+  EXPECT_EQ(read_pieces(kNodeC)->size(), 3);
+}
+
+TEST_F(GivenUpRetention, LinesOfItsMachineExpireUnderALaterCommand) {
+  give_up_retention(1h, 3);
+  set_retention(kNodeC, {2, 30s});
+  cluster->run_for(1min);
+  return_machine();
+  EXPECT_TRUE(read_pieces(kNodeC)->empty());
 }
 
 TEST_F(GivenUpRetention, NoLineExpiresWhileTheMachineIsAway) {
