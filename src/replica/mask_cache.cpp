@@ -112,11 +112,12 @@ Task<Status> MaskCache::load_file(LoggedPart file) {
     ++context.statistics.corrupt_part_count;
     core_.parts.discard_unlogged_part(file.id);
   }
+  const CallOptions options{.timeout = kFetchTimeout,
+                            .is_bulk = file.summary.byte_count > context.options.fetch_chunk_bytes};
   for (const NodeId node : core_.list_other_holders()) {
     if (status) break;
-    status =
-        co_await add_file(file, co_await call_node(context.network, node, ReadMaskFileRequest{core_.shard, file.id},
-                                                   {.timeout = kFetchTimeout}));
+    status = co_await add_file(
+        file, co_await call_node(context.network, node, ReadMaskFileRequest{core_.shard, file.id}, options));
   }
   co_return status;
 }

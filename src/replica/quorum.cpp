@@ -193,7 +193,8 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
                                    proposal.bytes};
     const Duration timeout = push_count > 0 ? std::max(kCallTimeout, deadline - context.get_time()) : kCallTimeout;
     const TimePoint send_time = context.get_time();
-    const auto reply = co_await call_node(context.network, peer, request, {.timeout = timeout});
+    const auto reply =
+        co_await call_node(context.network, peer, request, {.timeout = timeout, .is_bulk = proposal.is_bulk});
     if (!reply) co_return reply.get_error();
     if (core_.log.apply_peer_log_state(peer, reply->log).value_or(ChainRelation::kForked) == ChainRelation::kForked) {
       co_return make_error(ErrorCode::kLogDiverged, "its log disagrees");

@@ -19,6 +19,8 @@ struct Proposal {
   uint64_t generation = 0;
   // The later wall-clock time of this replica and a peer, minus the monotonic time.
   int64_t clock_offset_ns = 0;
+  // Its push must not delay those of inserts.
+  bool is_bulk = false;
 
   // Taken at the append, so that no block is older than the append of the one before it, which retention relies on.
   int64_t get_insert_time_ns(TimePoint now) const { return clock_offset_ns + now.time_since_epoch().count(); }

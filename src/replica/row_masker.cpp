@@ -166,6 +166,7 @@ Task<Result<BlockNumber>> RowMasker::commit_batch(MaskBatch batch) {
                                       return Proposal{{id, {compute_checksum(bytes.get_view()), bytes.size()}}, bytes};
                                     });
   if (!proposal) co_return proposal.get_error();
+  proposal->is_bulk = proposal->bytes.size() > context.options.fetch_chunk_bytes;
   for (const TimePoint deadline = context.get_time() + kStepTimeout; !batch.changes.empty();) {
     Status status = co_await wait_until_appendable(deadline);
     if (status && !quorum_.is_staged(*proposal)) status = co_await quorum_.stage_part(*proposal, deadline);

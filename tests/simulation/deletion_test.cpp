@@ -312,27 +312,52 @@ TEST_F(Deletion, CompletionWaitsUntilQuarantinedBlocksAreRemoved) {
   expect_completion();
 }
 
-using LargeDeletion = Scenario;
+class LargeDeletion : public Scenario {
+ protected:
+  void insert_interleaved_pieces() {
+    start_cluster();
+    cluster->disable_checks();
+    std::vector<TestPiece> pieces;
+    for (size_t index = 0; index < 12'000; ++index) {
+      TestPiece& piece = pieces.emplace_back(cluster->make_piece());
+      piece.service = "interleaved";
+      piece.message_bytes = 500;
+      if (index % 2 == 0) deleted_pieces.insert(piece.id);
+      if (index % 2 == 1) kept_pieces.push_back(piece.id);
+    }
+    ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, pieces)));
+    cluster->run_for(5s);
+  }
+
+  std::set<PieceId> deleted_pieces;
+  std::vector<PieceId> kept_pieces;
+};
 
 TEST_F(LargeDeletion, MaskOfOnePartIsLoggedInBoundedSteps) {
   options.replica.max_mask_bytes = 1000;
-  start_cluster();
-  cluster->disable_checks();
-  std::vector<TestPiece> pieces;
-  std::set<PieceId> deleted_pieces;
-  std::vector<PieceId> kept_pieces;
-  for (size_t index = 0; index < 12'000; ++index) {
-    TestPiece& piece = pieces.emplace_back(cluster->make_piece());
-    piece.service = "interleaved";
-    piece.message_bytes = 500;
-    if (index % 2 == 0) deleted_pieces.insert(piece.id);
-    if (index % 2 == 1) kept_pieces.push_back(piece.id);
-  }
-  ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, pieces)));
+  insert_interleaved_pieces();
   const uint64_t part_count = get_status(kNodeA).target_part_count;
   delete_pieces(kNodeA, "", deleted_pieces);
   EXPECT_GT(count_entries(EntryType::kMaskRows), part_count);
   for (const NodeId node : cluster->get_nodes()) EXPECT_EQ(*read_pieces(node), kept_pieces);
+}
+
+TEST_F(LargeDeletion, MaskTravelsOnBulkConnections) {
+  options.replica.fetch_chunk_bytes = 10'000;
+  insert_interleaved_pieces();
+  set_merges_paused(true);
+  std::map<MessageType, std::set<bool>> bulk_flags;
+  cluster->intercept_messages([&](const NetworkMessage& message) -> std::optional<Duration> {
+    const bool is_push = message.type == MessageType::kStagePart && message.bytes.size() > 10'000;
+    if (!message.is_reply && (is_push || message.type == MessageType::kReadMaskFile))
+      bulk_flags[message.type].insert(message.is_bulk);
+    return is_push && message.receiver == kNodeC ? std::nullopt : std::optional(0s);
+  });
+  delete_pieces(kNodeA, "", deleted_pieces);
+  cluster->run_for(5s);
+  cluster->intercept_messages({});
+  EXPECT_EQ(bulk_flags[MessageType::kStagePart], std::set{true});
+  EXPECT_EQ(bulk_flags[MessageType::kReadMaskFile], std::set{true});
 }
 
 }  // namespace

@@ -29,8 +29,9 @@ class SimulatedNetwork::Endpoint : public Network {
       unresponsive_nodes_.insert(node);
       co_return make_error(ErrorCode::kUnreachable, "node {} is unreachable", node);
     }
-    const auto call = std::make_shared<Call>(NetworkMessage{node_, node, type, false, std::move(request)}, callee->id_,
-                                             Future<Result<SharedBytes>>(runtime_));
+    const auto call =
+        std::make_shared<Call>(NetworkMessage{node_, node, type, false, std::move(request), {}, options.is_bulk},
+                               callee->id_, Future<Result<SharedBytes>>(runtime_));
     const absl::Cleanup end_call = [&] {
       call->is_caller_waiting = false;
       if (options.cancels_handler) send_cancellation(network_, call);

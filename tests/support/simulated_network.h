@@ -29,6 +29,7 @@ struct NetworkMessage {
   bool is_reply = false;
   SharedBytes bytes;
   std::optional<Error> error;  // A reply has this instead of bytes.
+  bool is_bulk = false;        // Only set in a request.
 };
 
 class SimulatedNetwork {
