@@ -6,6 +6,9 @@
 
 **Fix.** A mask file that is larger than one chunk of a fetch uses the bulk connections.
 
-**Cost and limits.** It delays background fetches instead, and is not paced.
+**Second fix.** The first made the tester's deletion fail: inserts now went on, so the log passed the stage's 8 positions during every push. The positions of a bulk
+push now count from its end. A wider fixed limit was rejected, because a restarted replica keeps an unlogged file for only 64 positions.
 
-**Test.** `LargeDeletion.MaskTravelsOnBulkConnections`.
+**Cost and limits.** If only a peer of an earlier release answers, the push is repeated on the interactive connection. It delays background fetches instead, and is not paced.
+
+**Tests.** `LargeDeletion.MaskTravelsOnBulkConnections` and `SlowPushOfAMaskOutlastsManyInserts`.

@@ -13,6 +13,8 @@ struct StagePartReply {
   LogExchange log;
   // False while the receiver is still obtaining a merge result; ask again.
   bool is_staged = false;
+  // After a bulk push: the position that it holds the file for, which may be later than the request's.
+  Position last_position;
 };
 
 // Asks the receiver to hold a part durably until it has applied past `last_position`.
@@ -28,6 +30,8 @@ struct StagePartRequest {
   Position last_position;
   // The file of an inserted part. Empty for a merge result, which the receiver fetches or reproduces.
   SharedBytes bytes;
+  // The log may pass `last_position` during the push.
+  bool is_bulk = false;
 };
 
 struct FetchPartReply {

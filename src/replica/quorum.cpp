@@ -35,7 +35,18 @@ Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
   }
   const Status status = co_await wait_for_two_answers(round, deadline, "stage a part");
   if (status) proposal.clock_offset_ns = co_await select_clock_offset(round->clock_offsets_ns);
+  if (status && proposal.is_bulk) co_await renew_bulk_stage(proposal, round->last_positions);
   co_return status;
+}
+
+// Inserts go on during a bulk push, so its positions count from its end. `last_positions` are the peers'.
+Task<> Quorum::renew_bulk_stage(Proposal& proposal, std::vector<Position> last_positions) {
+  const Position own_position = core_.log.get_position() + kMergeStagePositions;
+  if (co_await fetcher_.store_pushed_part(proposal.part, proposal.bytes, own_position))
+    last_positions.push_back(own_position);
+  std::ranges::sort(last_positions, std::greater());
+  if (last_positions.size() >= kQuorumSize)
+    proposal.last_position = std::max(proposal.last_position, last_positions[kQuorumSize - 1]);
 }
 
 // The later of this machine's clock and the earliest peer's. If the first peer to answer decided, a fast clock would
@@ -137,8 +148,10 @@ Task<Result<StagePartReply>> Quorum::serve_stage(NodeId sender, StagePartRequest
     co_await core_.changed.wait_until(context.get_time() + kServeTime,
                                       [&] { return core_.parts.find_file(id) != nullptr; });
   }
+  if (request.is_bulk)
+    request.last_position = std::max(request.last_position, core_.log.get_position() + kMergeStagePositions);
   co_return StagePartReply{core_.log.make_reply_exchange(request.log),
-                           core_.parts.extend_stage(id, request.last_position)};
+                           core_.parts.extend_stage(id, request.last_position), request.last_position};
 }
 
 Task<Result<LogExchange>> Quorum::serve_confirm(NodeId sender, ConfirmRequest request) {
@@ -189,8 +202,9 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
     // round.
     const Position last_position =
         std::max(proposal.last_position, core_.log.get_position() + get_stage_positions(proposal));
-    const StagePartRequest request{core_.shard, core_.log.make_request_exchange(peer), proposal.part, last_position,
-                                   proposal.bytes};
+    const StagePartRequest request{core_.shard,    core_.log.make_request_exchange(peer),
+                                   proposal.part,  last_position,
+                                   proposal.bytes, proposal.is_bulk};
     const Duration timeout = push_count > 0 ? std::max(kCallTimeout, deadline - context.get_time()) : kCallTimeout;
     const TimePoint send_time = context.get_time();
     const auto reply =
@@ -200,6 +214,7 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
       co_return make_error(ErrorCode::kLogDiverged, "its log disagrees");
     }
     if (reply->is_staged) {
+      round->last_positions.push_back(reply->last_position);
       round->clock_offsets_ns[peer] = reply->log.unix_time_ns - send_time.time_since_epoch().count();
       co_return Ok{};
     }

@@ -56,6 +56,7 @@ class Quorum {
     ErrorCode error_code = ErrorCode::kNotEnoughReplicas;
     // Of the peers that have staged the part.
     std::map<NodeId, int64_t> clock_offsets_ns;
+    std::vector<Position> last_positions;
     bool is_finished = false;
   };
 
@@ -63,6 +64,7 @@ class Quorum {
   Task<Status> wait_for_two_answers(std::shared_ptr<Round> round, TimePoint deadline, std::string_view action);
   Task<Status> stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Proposal proposal, TimePoint deadline);
   Task<int64_t> select_clock_offset(std::map<NodeId, int64_t> peer_offsets_ns);
+  Task<> renew_bulk_stage(Proposal& proposal, std::vector<Position> last_positions);
   Task<Status> stage_locally(Proposal proposal);
   Task<Status> confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, BlockRange blocks, TimePoint deadline);
   Task<Status> confirm_locally(ChainPoint point, BlockRange blocks, TimePoint deadline);

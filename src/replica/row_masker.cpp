@@ -6,6 +6,7 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kStepTimeout = 20s;
+constexpr uint64_t kMinPushBytesPerSecond = 1'000'000;
 constexpr Duration kRetryDelay = 200ms;
 constexpr int kMaxAttemptCount = 50;
 // A batch ends at any of these. The longer its scan takes, the likelier a merge replaces one of its parts.
@@ -167,10 +168,13 @@ Task<Result<BlockNumber>> RowMasker::commit_batch(MaskBatch batch) {
                                     });
   if (!proposal) co_return proposal.get_error();
   proposal->is_bulk = proposal->bytes.size() > context.options.fetch_chunk_bytes;
-  for (const TimePoint deadline = context.get_time() + kStepTimeout; !batch.changes.empty();) {
+  const Duration timeout = kStepTimeout + std::chrono::seconds(proposal->bytes.size() / kMinPushBytesPerSecond);
+  for (const TimePoint deadline = context.get_time() + timeout; !batch.changes.empty();) {
     Status status = co_await wait_until_appendable(deadline);
     if (status && !quorum_.is_staged(*proposal)) status = co_await quorum_.stage_part(*proposal, deadline);
     if (!status) co_return status.get_error();
+    // A peer of an earlier release does not extend the stage, so the next push must hold the inserts back.
+    proposal->is_bulk &= quorum_.is_staged(*proposal);
     const auto lock = co_await core_.follower.lock_appends();
     remove_invalid_changes();
     if (batch.changes.empty() || !quorum_.is_staged(*proposal) || generation_ != core_.log.get_generation() ||

@@ -342,6 +342,19 @@ TEST_F(LargeDeletion, MaskOfOnePartIsLoggedInBoundedSteps) {
   for (const NodeId node : cluster->get_nodes()) EXPECT_EQ(*read_pieces(node), kept_pieces);
 }
 
+TEST_F(LargeDeletion, SlowPushOfAMaskOutlastsManyInserts) {
+  options.replica.fetch_chunk_bytes = 10'000;
+  options.replica.part_interval = 10ms;
+  insert_interleaved_pieces();
+  set_merges_paused(true);
+  cluster->intercept_messages([](const NetworkMessage& message) { return std::optional(message.is_bulk ? 5s : 0s); });
+  start_load(kNodeA, {}, 20ms);
+  const Position position = get_status(kNodeA).log_position;
+  delete_pieces(kNodeA, "", deleted_pieces);
+  stop_load();
+  EXPECT_GT(get_status(kNodeA).log_position, position + 100);
+}
+
 TEST_F(LargeDeletion, MaskTravelsOnBulkConnections) {
   options.replica.fetch_chunk_bytes = 10'000;
   insert_interleaved_pieces();
