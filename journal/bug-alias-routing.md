@@ -24,7 +24,7 @@ A tester (a model) of recovery showed the cost: such a query gets 503 while any 
 That is accepted as the cost of not missing a line, and no fix has been attempted yet. `GiveUp.LeavesNoAliasHorizonOnceTheNodeHasReturnedWithoutLostEntries`,
 which checks the horizon, is expected to fail.
 
-**Unacknowledged batches** have [their own fix](bug-line-without-alias-row.md).
+**Still open.** An unacknowledged batch can [store a line without its alias row](bug-line-without-alias-row.md).
 
 **Failed attempt.** With an unbounded horizon, every selector read every shard after a shard's first expiry. One
 unavailable shard would then fail the queries of all services.

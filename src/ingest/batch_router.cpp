@@ -53,21 +53,16 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
       status = co_await remove_stored_rows(batch, std::move(groups), receipt, deadline);
       if (!status) break;
     }
-    if (!batch.pieces.empty() && batch.pieces.front().max_aliased_timestamp_ns) {
-      status = co_await alias_writer_.store_alias_rows(batch.pieces, batch.router, batch.key, options);
+    // A later delivery is a resend, so that it does not wait for a second part interval.
+    const auto replies = co_await sender_.send_pieces(
+        make_requests(batch), std::exchange(options, {.tenant_hash = options.tenant_hash, .is_resent = true}));
+    if (replies) {
+      add_replies(receipt, batch, *replies);
+      co_return receipt;
     }
-    if (status) {
-      // A later delivery is a resend, so that it does not wait for a second part interval.
-      const auto replies = co_await sender_.send_pieces(
-          make_requests(batch), std::exchange(options, {.tenant_hash = options.tenant_hash, .is_resent = true}));
-      if (replies) {
-        add_replies(receipt, batch, *replies);
-        co_return receipt;
-      }
-      status = replies.get_error();
-      may_have_stored |= replies.get_error().is_outcome_unknown;
-    }
-    if (!is_stale_routing(status.get_error())) break;
+    status = replies.get_error();
+    may_have_stored |= replies.get_error().is_outcome_unknown;
+    if (!is_stale_routing(replies.get_error())) break;
     ++rerouted_batch_count_;
     status = co_await environment_.directory.wait_for_map(
         [&batch](const ClusterMap& map) { return !batch.router.matches_map(map); }, deadline);

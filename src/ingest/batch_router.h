@@ -2,7 +2,6 @@
 // For the event loop thread. See docs/routing.md.
 #pragma once
 
-#include "ingest/alias_writer.h"
 #include "ingest/key_finder.h"
 #include "ingest/piece_sender.h"
 #include "ingest/row_sink.h"
@@ -28,7 +27,7 @@ class BatchRouter {
  public:
   // `sender` must outlive this.
   BatchRouter(NodeEnvironment environment, PieceSender& sender)
-      : environment_(environment), sender_(sender), key_finder_(environment), alias_writer_(environment, sender) {}
+      : environment_(environment), sender_(sender), key_finder_(environment) {}
 
   const ShardRouter& get_router() { return routers_.get_router(*environment_.directory.get_map()); }
   // On an error, Error::is_outcome_unknown is false only if this call stored no row, and never will.
@@ -48,7 +47,6 @@ class BatchRouter {
   NodeEnvironment environment_;
   PieceSender& sender_;
   KeyFinder key_finder_;
-  AliasWriter alias_writer_;
   RouterCache routers_;
   uint64_t piece_count_ = 0;
   uint64_t rerouted_batch_count_ = 0;

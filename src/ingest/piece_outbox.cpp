@@ -25,7 +25,7 @@ PieceOutbox::~PieceOutbox() {
 void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt,
                              TimePoint now) {
   Runtime& runtime = environment_.runtime;
-  const auto [writer, deadline, is_resent, tenant_hash, is_urgent] = destination;
+  const auto [writer, deadline, is_resent, tenant_hash] = destination;
   const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
   const bool is_large = piece.piece_class == PieceClass::kLarge;
   std::optional<Flow> offer_flow;
@@ -50,7 +50,6 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   }
   message.deadline = std::max(message.deadline, deadline);
   message.is_resent |= is_resent;
-  message.is_urgent |= is_urgent;
   message.is_guaranteed = mode == TransferMode::kGuaranteedOffer;
   message.pieces.push_back(piece);
   message.attempts.push_back(std::move(attempt));
@@ -60,7 +59,7 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   const bool is_full =
       offer_flow ? message.charged_bytes >= kFullOfferBytes : held.row_bytes >= WriterClient::kMaxPushedMessageBytes;
   if (is_large || is_full) return flush_message(key);
-  if (!is_first_piece && !is_resent && !is_urgent && !is_awaited) return;
+  if (!is_first_piece && !is_resent && !is_awaited) return;
   const TimePoint flush_time = runtime.get_time() + select_flush_delay(message, is_awaited);
   // Flush times are converted from the wall clock, so those of one flush differ slightly.
   if (flush_time + 1ms >= held.flush_time) return;
@@ -83,7 +82,7 @@ Duration PieceOutbox::select_flush_delay(const PieceMessage& message, bool is_se
   const bool was_idle = message.start_time >= last_flush_times_[message.writer] + part_interval_;
   const bool may_seal_early =
       (is_sender_waiting || was_idle) && client_.count_open_calls(message.writer) < kMaxImmediateCallCount;
-  if (message.is_resent || message.is_urgent || may_seal_early) return 0s;
+  if (message.is_resent || may_seal_early) return 0s;
   // An offer holds its clients' credit until it is read.
   if (message.offer_flow) return schedule_.get_flush_delay(environment_.runtime.get_unix_time_ns());
   const Duration delay =

@@ -18,7 +18,6 @@ class PieceOutbox {
     TimePoint deadline;
     bool is_resent = false;
     uint64_t tenant_hash = 0;
-    bool is_urgent = false;  // See DeliveryOptions.
   };
 
   PieceOutbox(NodeEnvironment environment, Duration part_interval);

@@ -176,7 +176,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     if (piece.attempt_count++ > 0) ++sender_.resent_piece_count_;
     ++active_attempt_count_;
     sender_.outbox_.send_piece(
-        piece.request, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash, options_.is_urgent},
+        piece.request, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash},
         {shared_from_this(), &piece.request, static_cast<uint32_t>(&piece - pieces_.data()), piece.request.shard}, now);
   }
 

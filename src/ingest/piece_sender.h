@@ -20,8 +20,6 @@ struct DeliveryOptions {
   std::function<void(Duration)> on_transferred;
   // An earlier delivery has used up the part interval.
   bool is_resent = false;
-  // Another delivery of the batch follows, so the writers are asked for an early seal.
-  bool is_urgent = false;
 };
 
 class PieceSender {

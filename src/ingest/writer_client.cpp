@@ -136,8 +136,6 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceM
   Runtime& runtime = environment_.runtime;
   InsertPiecesRequest request{id, {}, message.deadline - runtime.get_time(), message.is_resent};
   request.hold_time = runtime.get_time() - message.start_time;
-  // A late piece gets an early seal, without the tokens that resends need.
-  if (message.is_urgent) request.hold_time += 2 * part_interval_;
   CallOptions options{.timeout = request.timeout};
   if (message.offer_flow) {
     request.pieces = message.pieces;

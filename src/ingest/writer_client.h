@@ -37,7 +37,6 @@ struct PieceMessage {
   // Set if the rows are offered instead of pushed. The service hash is 0 for a mix of services that are not busy.
   std::optional<Flow> offer_flow;
   bool is_resent = false;
-  bool is_urgent = false;  // See DeliveryOptions.
   // For an offer: the GuaranteedRate covers every piece.
   bool is_guaranteed = true;
   std::vector<InsertPieceRequest> pieces;

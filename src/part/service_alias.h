@@ -1,6 +1,5 @@
 // A row is stored under one service, but its `service` or `service_name` label may name another: its alias. A query for
 // the alias asks only the alias's shards, so a batch with such rows also stores an alias row in the shards of both.
-// That of the alias is stored before the rows: see ingest/alias_writer.h.
 //
 // A label of over kMaxServiceBytes gets no alias row, so a query for it asks every shard.
 //

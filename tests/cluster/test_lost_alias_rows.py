@@ -5,6 +5,7 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import wait_until
 from operated_cluster import NODES, OperatedCluster
 
@@ -30,6 +31,7 @@ def test_selector_finds_a_line_whose_alias_row_was_given_up(tmp_path):
         assert len(send_query("alias").parse_json()["lines"]) == 1
 
 
+@known_bug("a failed insert can store a line without the alias row that leads a selector to its shard")
 def test_selector_finds_every_stored_line_of_an_unacknowledged_batch(tmp_path):
     options = ["--nodes", 6, "--shards", 6, "--shards-per-group", 1]
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, options, ["--part-interval", "10ms"]) as cluster:
@@ -64,4 +66,7 @@ def test_selector_finds_every_stored_line_of_an_unacknowledged_batch(tmp_path):
         cluster.kill_processes(last_node)
         cluster.start_processes(*stopped_nodes, last_node)
         cluster.wait_until_settled()
-        assert list_messages('{service_name="alias"}') == list_messages("{}") >= {"acknowledged", "known alias"}
+        selected_messages, all_messages = list_messages('{service_name="alias"}'), list_messages("{}")
+        assert selected_messages >= {"acknowledged", "known alias"}
+        with expect_known_bug():
+            assert selected_messages == all_messages

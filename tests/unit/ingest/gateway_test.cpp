@@ -4,7 +4,6 @@
 #include "busy_runtime.h"
 #include "decoding.h"
 #include "replica/insert_messages.h"
-#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -528,51 +527,6 @@ TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {
   ASSERT_TRUE(insert_body("a"));
   ASSERT_TRUE(insert_body("a"));
   EXPECT_LT(latency, 20ms);
-}
-
-class AliasGateway : public Gateway {
- protected:
-  AliasGateway() : Gateway(kClusterFormatVersion, 256 << 20) {}
-
-  // The line's service is on shard 0, and its alias on shard 1.
-  std::string make_aliased_line(size_t message_size) const {
-    const ShardRouter router(*directory.get_map());
-    const auto find_service = [&](uint32_t group) {
-      std::string service = "s";
-      while (router.select_group(service) != group) service += 's';
-      return service;
-    };
-    return fmt::format(R"({{"service":"{}","service_name":"{}","message":"{}"}})", find_service(0), find_service(1),
-                       std::string(message_size, 'a'));
-  }
-};
-
-TEST_F(AliasGateway, AliasRowPrecedesOnlyTheFirstBatchAndIsLateButNoResend) {
-  ASSERT_TRUE(insert_body(make_aliased_line(1)));
-  ASSERT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(0, false)));
-  ASSERT_EQ(attempts[0].request.pieces.size(), 1);
-  EXPECT_EQ(attempts[0].request.pieces[0].shard, ShardId(1));
-  EXPECT_GT(attempts[0].request.hold_time, 1250ms);
-  ASSERT_TRUE(insert_body(make_aliased_line(2)));
-  EXPECT_EQ(attempts.size(), 3);
-}
-
-TEST_F(AliasGateway, CommitOfAnAliasRowHoldsNoCredit) {
-  scripts[0].delay = 1s;
-  TaskGroup<Result<InsertResult>> inserts(runtime);
-  inserts.spawn_task(gateway->insert_batch({.body = make_aliased_line(100'000)}));
-  runtime.run_for(500ms);
-  ASSERT_EQ(attempts.size(), 1);
-  EXPECT_EQ(gateway->get_statistics().backlog_bytes, 0);
-  EXPECT_EQ(finish_inserts(inserts), 1);
-}
-
-// A writer that has spent its early seals takes up to a part interval.
-TEST_F(AliasGateway, BatchWithANewAliasWaitsForOnePartInterval) {
-  scripts[0].delay = 900ms;
-  ASSERT_TRUE(insert_body(make_aliased_line(1)));
-  const bool is_timely = latency <= 1200ms;
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_timely), "is_timely");
 }
 
 TEST_F(Gateway, StormOfOneServiceIsBoundedAndSparesTheOthers) {
