@@ -12,4 +12,7 @@ rejected, because it often holds the secret.
 
 **Cost.** The block's other lines need an export and an insert.
 
+**What no fix can reach.** If both replicas that recorded a deletion are lost with the store, the survivor's bytes are those of a history without that deletion.
+Only an acknowledgement from all three would differ, and then one absent machine would stop every deletion. A returning holder [repeats it](bug-returning-holder-forgets-deletion.md).
+
 **Test.** `tests/cluster/test_deletion_after_give_up.py`.

@@ -273,8 +273,9 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
 Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
   const LoggedPart& part = held.part;
   if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
-  // No replica has a better copy of a lost part.
-  if (error.code == ErrorCode::kCorrupt && find_lost_part(core_.log.get_state(), part.blocks.first) != nullptr) {
+  // Unless it is a prefix of the log, no replica may have a better copy.
+  if (error.code == ErrorCode::kCorrupt && (find_lost_part(core_.log.get_state(), part.blocks.first) != nullptr ||
+                                            !core_.log.is_probable_prefix(core_.log.get_abandoned_parts().front()))) {
     const Status status =
         co_await quarantine_file(held.file, fmt::format("damaged-{:016x}", part.id), part.max_insert_time_ns);
     if (!status) co_return status;

@@ -174,9 +174,8 @@ void ShardLog::abandon_part(const LoggedPart& part, const BranchPoint& point, ui
 
 void ShardLog::abandon_held_parts() {
   if (std::exchange(abandoned_generation_, generation_) == generation_) return;
-  for (const VisiblePart& held : observer_->find_cover(get_state().blocks))
-    abandon_part(held.part, {BlockNumber(0), get_state().routing.fences},
-                 count_deleted_rows(get_state(), held.part.blocks));
+  for (const LoggedPart& copy : observer_->list_copies(get_state().blocks))
+    abandon_part(copy, {BlockNumber(0), get_state().routing.fences}, count_deleted_rows(get_state(), copy.blocks));
 }
 
 void ShardLog::abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost) {
@@ -226,9 +225,11 @@ void ShardLog::set_block_times(std::map<BlockNumber, TimePoint> times, bool need
 
 void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& point) {
   if (point) {
-    for (const VisiblePart& held : observer_->find_cover({point->last_block + 1, get_state().blocks.last})) {
-      if (std::ranges::count(chain.get_state().parts, held.part.id, &LoggedPart::id) > 0) continue;
-      abandon_part(held.part, *point, count_deleted_rows(get_state(), held.part.blocks));
+    for (const LoggedPart& copy : observer_->list_copies(get_state().blocks)) {
+      if (copy.blocks.last <= point->last_block ||
+          std::ranges::count(chain.get_state().parts, copy.id, &LoggedPart::id) > 0)
+        continue;
+      abandon_part(copy, *point, count_deleted_rows(get_state(), copy.blocks));
     }
   }
   const BlockNumber last_common_block = point ? point->last_block : get_state().blocks.last;
@@ -414,8 +415,7 @@ Task<Status> ShardLog::write_changes() {
   header.abandoned_deletions = abandoned_deletions_;
   header.abandoned_retention = abandoned_retention_;
   for (const AbandonedPart& abandoned : abandoned_parts_) {
-    const bool is_unproven = abandoned.branch_point.is_lower_bound && is_in_first_epoch();
-    (is_unproven ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);
+    (is_probable_prefix(abandoned) ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);
   }
   for (const auto& [block, time] : block_times_) header.block_ages[block] = context_.get_time() - time;
   return run_work(context_.runtime, WorkClass::kDisk,

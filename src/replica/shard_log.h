@@ -101,6 +101,10 @@ class ShardLog {
   // deletions that `chain` lacks become abandoned deletions.
   void replace_chain(LogChain chain, const std::optional<BranchPoint>& point);
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
+  // True if the part only awaits a comparison, in a log that can have no acknowledged fork.
+  bool is_probable_prefix(const AbandonedPart& abandoned) const {
+    return abandoned.branch_point.is_lower_bound && is_in_first_epoch();
+  }
   // For a shard that no longer exists. Only the first call on a chain has an effect.
   void abandon_held_parts();
   // Makes `copy`, whose file has rows of the part `lost`, an abandoned part.

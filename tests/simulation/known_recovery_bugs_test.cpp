@@ -1,4 +1,5 @@
 // A returning machine's blocks that are quarantined, or that expire late, as the README's known issues describe.
+#include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -15,10 +16,14 @@ class KnownRecoveryBugs : public Scenario {
     expect_convergence();
     cluster->disable_checks();
     cluster->kill_node(kNodeC);
-    piece_ = cluster->make_piece();
+    piece = cluster->make_piece();
     other_piece = cluster->make_piece();
-    ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, {piece_, other_piece})));
+    ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, {piece, other_piece})));
     ASSERT_EQ(get_status(kNodeA).blocks.last, BlockNumber(2));
+    give_up_machine();
+  }
+
+  void give_up_machine() {
     cluster->cut_power(kNodeA);
     cluster->replace_disk(kNodeB);
     cluster->roll_back_store({});
@@ -34,15 +39,13 @@ class KnownRecoveryBugs : public Scenario {
     cluster->run_for(30s);
     const auto pieces = read_pieces(kNodeB);
     ASSERT_TRUE(pieces) << pieces.get_error().message;
-    const uint64_t appended_count = std::ranges::count(*pieces, piece_.id);
+    const uint64_t appended_count = std::ranges::count(*pieces, piece.id);
     ASSERT_EQ(appended_count + get_statistics(kNodeA).quarantined_block_count, 1);
     EXPECT_KNOWN_BUG(EXPECT_EQ(appended_count, 1), "appended_count");
   }
 
+  TestPiece piece;
   TestPiece other_piece;
-
- private:
-  TestPiece piece_;
 };
 
 TEST_F(KnownRecoveryBugs, BatchIsAppendedAfterARetryOfAnotherInItsBlock) {
@@ -57,6 +60,41 @@ TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterADeletionOfOtherLines) {
   })));
   expect_known_quarantine();
 }
+
+TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterTheLogHasForgottenADeletionOfAnotherTenant) {
+  for (uint64_t id = 1; id <= kMaxLoggedDeletionCount + 1; ++id) {
+    ASSERT_TRUE(cluster->run_call(cluster->run_on_node<uint64_t>(kNodeB, [id](NodeProcess& process) {
+      return process.host->mask_rows({}, {id, "other"},
+                                     [](auto&&...) -> Task<Result<RowMask>> { co_return RowMask(); });
+    })));
+  }
+  expect_known_quarantine();
+}
+
+class GivenUpRoutingChange : public KnownRecoveryBugs {
+ protected:
+  // Gives up A, which has the only record of an add-shards, and a later block of shard 0.
+  void SetUp() override {
+    options.max_shard_count = 2;
+    start_cluster();
+    cluster->disable_checks();
+    cluster->run_for(2s);
+    cluster->kill_node(kNodeC);
+    ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, 1)));
+    piece = cluster->make_piece();
+    ASSERT_TRUE(cluster->run_call(cluster->run_on_node<BatchReceipt>(kNodeA, [this](NodeProcess& process) {
+      const KeyedRows batch = make_insert_request(piece).batch;
+      return process.batch_router->send_batch(
+          {process.batch_router->get_router(), batch.key, {{.rows = batch.rows}}, false, [](const DecodedPiece&) {
+             return PieceClass::kOrdinary;
+           }});
+    })));
+    ASSERT_EQ(get_status(kNodeA).blocks.last, BlockNumber(1));
+    give_up_machine();
+  }
+};
+
+TEST_F(GivenUpRoutingChange, BlockIsAppended) { expect_known_quarantine(); }
 
 TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterAMergeHasDroppedLaterKeys) {
   insert_pieces(kNodeB, 1);

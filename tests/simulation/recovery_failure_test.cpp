@@ -28,6 +28,47 @@ class RecoveryFailure : public Scenario {
   }
 };
 
+class DamagedBranch : public RecoveryFailure {
+ protected:
+  // Gives up A, whose only copy of block 2 is damaged, and starts it without access to a checkpoint.
+  void SetUp() override {
+    start_cluster();
+    cluster->disable_checks();
+    insert_pieces(kNodeA, 1);
+    cluster->run_for(2s);
+    cluster->kill_node(kNodeC);
+    insert_pieces(kNodeA, 1);
+    part_id = cluster->find_process(kNodeA)->host->get_replica_status({}, StatusDetail::kParts)->parts.at(1).id;
+    corrupt_block(kNodeA, 2);
+    cluster->kill_node(kNodeA);
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store({});
+    for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+    cluster->run_for(10s);
+    drop_requests(MessageType::kReadCheckpoint, kNodeA);
+    cluster->start_node(kNodeA);
+    cluster->run_for(2s);
+  }
+
+  void expect_quarantined_file() {
+    heal_faults();
+    cluster->run_for(30s);
+    EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 1);
+  }
+
+  PartId part_id;
+};
+
+TEST_F(DamagedBranch, FileIsQuarantinedIfItsRecoveryFindsTheDamage) { expect_quarantined_file(); }
+
+TEST_F(DamagedBranch, FileIsQuarantinedIfTheDamageWasFoundEarlier) {
+  cluster->find_process(kNodeA)->host->report_suspect_part({}, part_id);
+  wait_until([&] { return get_statistics(kNodeA).corrupt_part_count == 1; });
+  expect_quarantined_file();
+}
+
 TEST_F(RecoveryFailure, PowerCutEverywhereAtEachFileOperationLosesNothing) {
   options.replica.merge_policy.fan_in = 2;
   start_cluster();
