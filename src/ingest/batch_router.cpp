@@ -1,7 +1,10 @@
 #include "ingest/batch_router.h"
 
 #include <numeric>
+#include <set>
 
+#include "common/encoding.h"
+#include "ingest/omitted_rows.h"
 #include "ingest/piece_splitter.h"
 
 namespace wintrail {
@@ -33,6 +36,15 @@ void add_replies(BatchReceipt& receipt, const RoutedBatch& batch, const std::vec
   }
 }
 
+std::vector<FormerGroup> list_holders(const RoutedBatch& batch, const std::vector<InsertPieceReply>& replies) {
+  std::vector<FormerGroup> holders = batch.stored_groups;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index].has_omitted_rows) continue;
+    holders.push_back({batch.router.get_group(batch.pieces[index].group), batch.router.get_version() + 1});
+  }
+  return holders;
+}
+
 }  // namespace
 
 Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOptions options) {
@@ -58,7 +70,11 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
         make_requests(batch), std::exchange(options, {.tenant_hash = options.tenant_hash, .is_resent = true}));
     if (replies) {
       add_replies(receipt, batch, *replies);
-      co_return receipt;
+      std::vector<FormerGroup> holders = list_holders(batch, *replies);
+      if (!holders.empty()) status = co_await store_lost_rows(batch, std::move(holders), receipt, options.tenant_hash);
+      if (status) co_return receipt;
+      may_have_stored = true;
+      break;
     }
     status = replies.get_error();
     may_have_stored |= replies.get_error().is_outcome_unknown;
@@ -107,10 +123,51 @@ Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<For
     }
   }
   if (stored_groups.empty()) co_return Ok{};
+  if (batch.stored_groups.empty()) batch.whole_pieces = batch.pieces;
+  for (const FormerGroup& former : stored_groups) {
+    if (std::ranges::count(batch.stored_groups, former) == 0) batch.stored_groups.push_back(former);
+  }
   const uint64_t row_count = count_rows(batch.pieces);
   const Status status = co_await split_batch(batch, std::move(stored_groups));
   receipt.duplicate_row_count += row_count - count_rows(batch.pieces);
   co_return status;
+}
+
+// The lost rows are batches of their own, whose keys every retry derives alike.
+Task<Status> BatchRouter::store_lost_rows(const RoutedBatch& batch, std::vector<FormerGroup> holders,
+                                          BatchReceipt& receipt, uint64_t tenant_hash) {
+  Runtime& runtime = environment_.runtime;
+  const std::vector<DecodedPiece>& pieces = batch.stored_groups.empty() ? batch.pieces : batch.whole_pieces;
+  auto omissions = co_await run_work(runtime, WorkClass::kDecode,
+                                     std::bind_front(list_possible_omissions, pieces, batch.router, holders));
+  if (!omissions) co_return omissions.get_error();
+  std::vector<KeyLookup> lookups;
+  for (const PossibleOmission& omission : *omissions) {
+    KeyLookup& lookup = lookups.emplace_back(make_lookup(batch, omission.holder));
+    lookup.key = make_omission_key(lookup.key, omission.source);
+  }
+  const auto positions = co_await key_finder_.find_keys(lookups, runtime.get_time() + kRoutingTimeout);
+  if (!positions) co_return positions.get_error();
+  std::set<uint64_t> stored_hashes;
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (!(*positions)[index]) continue;
+    std::set<uint64_t>& hashes = (*omissions)[index].service_hashes;
+    std::erase_if(hashes, [&](uint64_t hash) { return !stored_hashes.insert(hash).second; });
+    if (hashes.empty()) continue;
+    const ServicePredicate is_omitted = [hashes](uint64_t hash) { return !hashes.contains(hash); };
+    auto lost_pieces =
+        co_await run_work(runtime, WorkClass::kDecode, std::bind_front(select_rows, pieces, batch.router, is_omitted));
+    if (!lost_pieces) co_return lost_pieces.get_error();
+    const uint64_t row_count = count_rows(*lost_pieces);
+    RoutedBatch lost_batch{batch.router, compute_batch_key("lost rows", encode_value(lookups[index].key)),
+                           std::move(*lost_pieces), batch.is_sender_waiting, batch.classify_piece};
+    const auto lost_receipt =
+        co_await send_batch(std::move(lost_batch), {.tenant_hash = tenant_hash, .is_resent = true});
+    if (!lost_receipt) co_return lost_receipt.get_error();
+    for (const auto& [shard, position] : lost_receipt->positions) add_position(receipt, shard, position);
+    receipt.duplicate_row_count -= row_count - lost_receipt->duplicate_row_count;
+  }
+  co_return Ok{};
 }
 
 Task<Status> BatchRouter::split_batch(RoutedBatch& batch, std::vector<FormerGroup> stored_groups) {
@@ -127,8 +184,10 @@ std::vector<InsertPieceRequest> BatchRouter::make_requests(const RoutedBatch& ba
   for (const DecodedPiece& piece : batch.pieces) {
     const ShardGroup& group = batch.router.get_group(piece.group);
     const ShardId shard = group.select_shard(batch.key);
+    const BatchKey key = group.make_piece_key(batch.key);
     requests.push_back({.shard = shard,
-                        .batch = {group.make_piece_key(batch.key), piece.rows, piece.max_aliased_timestamp_ns},
+                        .batch = {key, piece.rows, piece.max_aliased_timestamp_ns,
+                                  list_omission_keys(key, batch.router, piece.group, batch.stored_groups)},
                         .service_hash = piece.service_hash,
                         .is_sender_waiting = batch.is_sender_waiting,
                         .piece_class = batch.classify_piece(piece),

@@ -15,6 +15,9 @@ struct RoutedBatch {
   std::vector<DecodedPiece> pieces;
   bool is_sender_waiting = false;
   std::function<PieceClass(const DecodedPiece&)> classify_piece;
+  // BatchRouter sets these two: the former groups that hold a piece, and `pieces` before their rows were removed.
+  std::vector<FormerGroup> stored_groups;
+  std::vector<DecodedPiece> whole_pieces;
 };
 
 struct BatchReceipt {
@@ -41,6 +44,9 @@ class BatchRouter {
   std::vector<FormerGroup> list_groups_to_check(const RoutedBatch& batch) const;
   Task<Status> remove_stored_rows(RoutedBatch& batch, std::vector<FormerGroup> groups, BatchReceipt& receipt,
                                   TimePoint deadline);
+  // `holders` are the groups whose stored pieces may omit rows.
+  Task<Status> store_lost_rows(const RoutedBatch& batch, std::vector<FormerGroup> holders, BatchReceipt& receipt,
+                               uint64_t tenant_hash);
   Task<Status> split_batch(RoutedBatch& batch, std::vector<FormerGroup> stored_groups);
   std::vector<InsertPieceRequest> make_requests(const RoutedBatch& batch);
 

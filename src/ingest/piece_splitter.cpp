@@ -23,7 +23,7 @@ bool is_service_stored(const ShardRouter& router, uint64_t service_hash, std::sp
 // moves few services, so most pieces have one.
 std::vector<std::optional<uint32_t>> find_exclusive_groups(std::span<const DecodedPiece> pieces,
                                                            const ShardRouter& router,
-                                                           std::span<const FormerGroup> stored_groups) {
+                                                           const ServicePredicate& is_omitted) {
   std::vector<std::optional<uint32_t>> groups(pieces.size());
   std::vector<bool> is_changed(pieces.size());
   absl::flat_hash_map<uint32_t, size_t> first_piece_indexes;
@@ -37,7 +37,7 @@ std::vector<std::optional<uint32_t>> find_exclusive_groups(std::span<const Decod
       const uint32_t group = router.select_group_by_hash(service_hash);
       const size_t first_index = first_piece_indexes.emplace(group, index).first->second;
       if (first_index != index) is_changed[first_index] = is_changed[index] = true;
-      if (groups[index].value_or(group) != group || is_service_stored(router, service_hash, stored_groups)) {
+      if (groups[index].value_or(group) != group || is_omitted(service_hash)) {
         is_changed[index] = true;
       }
       groups[index] = group;
@@ -53,6 +53,11 @@ std::vector<std::optional<uint32_t>> find_exclusive_groups(std::span<const Decod
 
 std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, const ShardRouter& router,
                                        std::span<const FormerGroup> stored_groups) {
+  return select_rows(pieces, router, [&](uint64_t hash) { return is_service_stored(router, hash, stored_groups); });
+}
+
+std::vector<DecodedPiece> select_rows(std::span<const DecodedPiece> pieces, const ShardRouter& router,
+                                      const ServicePredicate& is_omitted) {
   std::map<uint32_t, PieceBuilder> builders;
   // Null for a service whose rows are left out.
   absl::flat_hash_map<uint64_t, PieceBuilder*> service_builders;
@@ -64,7 +69,7 @@ std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, con
     }
     const uint64_t service_hash = compute_checksum(row.service);
     const auto [entry, is_new_service] = service_builders.emplace(service_hash, nullptr);
-    if (is_new_service && !is_service_stored(router, service_hash, stored_groups)) {
+    if (is_new_service && !is_omitted(service_hash)) {
       entry->second = &builders[router.select_group_by_hash(service_hash)];
       DecodedPiece& piece = entry->second->piece;
       piece.is_single_service = piece.row_count == 0;
@@ -74,7 +79,7 @@ std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, con
     entry->second->rows.add_row(row);
     ++entry->second->piece.row_count;
   };
-  const std::vector<std::optional<uint32_t>> exclusive_groups = find_exclusive_groups(pieces, router, stored_groups);
+  const std::vector<std::optional<uint32_t>> exclusive_groups = find_exclusive_groups(pieces, router, is_omitted);
   for (size_t index = 0; index < pieces.size(); ++index) {
     if (const std::optional<uint32_t> group = exclusive_groups[index]) {
       builders[*group].piece = pieces[index];

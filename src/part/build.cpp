@@ -365,7 +365,10 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
   }
   BlockKeys block{0, insert_time_ns, {}};
   block.keys.reserve(batches.size());
-  for (const KeyedRows& batch : batches) block.keys.push_back(batch.key);
+  for (const KeyedRows& batch : batches) {
+    block.keys.push_back(batch.key);
+    block.keys.insert(block.keys.end(), batch.omission_keys.begin(), batch.omission_keys.end());
+  }
   writer.begin_batch_keys().add_block(block);
   PartSummary summary = writer.finish(1, window_end_ns.value_or(insert_time_ns));
   summary.future_alias_times = find_future_alias_times(batches, window_end_ns.value_or(insert_time_ns));

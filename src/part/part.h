@@ -72,6 +72,8 @@ struct KeyedRows {
   SharedBytes rows;
   // If the batch has alias rows: no line that they stand for is later.
   std::optional<int64_t> max_aliased_timestamp_ns;
+  // Further keys of the block, which stand for no rows. See make_omission_key.
+  std::vector<BatchKey> omission_keys;
 };
 
 struct BuiltPart {

@@ -19,7 +19,7 @@ InsertCall::InsertCall(Runtime& runtime, size_t piece_count, Duration timeout, D
 
 void InsertCall::set_reply(size_t piece_index, InsertPieceReply reply) {
   if (states_[piece_index].has_outcome) return;
-  states_[piece_index] = {reply.position, reply.is_duplicate, /*has_outcome=*/true};
+  states_[piece_index] = {reply.position, reply.is_duplicate, reply.has_omitted_rows, /*has_outcome=*/true};
   count_outcome(/*is_failure=*/false);
 }
 
@@ -54,8 +54,8 @@ Task<bool> InsertCall::wait_until_complete() {
 std::vector<std::optional<PieceOutcome>> InsertCall::list_outcomes() const {
   std::vector<std::optional<PieceOutcome>> outcomes(states_.size());
   for (size_t index = 0; index < states_.size(); ++index) {
-    const auto [position, is_duplicate, has_outcome] = states_[index];
-    if (has_outcome) outcomes[index] = PieceOutcome{.reply = {position, is_duplicate}};
+    const auto [position, is_duplicate, has_omitted_rows, has_outcome] = states_[index];
+    if (has_outcome) outcomes[index] = PieceOutcome{.reply = {position, is_duplicate, has_omitted_rows}};
   }
   for (const auto& [index, failure] : failures_) outcomes[index] = failure;
   return outcomes;

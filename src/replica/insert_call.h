@@ -37,6 +37,7 @@ class InsertCall {
   struct PieceState {
     Position position;
     bool is_duplicate = false;
+    bool has_omitted_rows = false;
     bool has_outcome = false;
   };
 

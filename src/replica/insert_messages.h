@@ -1,6 +1,8 @@
 // What gateways and writers send each other. See "Inserts" in docs/wire-format.md.
 #pragma once
 
+#include "common/checksum.h"
+#include "common/encoding.h"
 #include "flow_control/fair_queue.h"
 #include "part/part.h"
 #include "rpc/network.h"
@@ -42,11 +44,19 @@ inline bool is_stale_routing(const Error& error) { return error.code == ErrorCod
 // What a piece of `row_bytes` counts for in credits and budgets. The rest is its bookkeeping.
 inline uint64_t get_charged_bytes(uint64_t row_bytes) { return row_bytes + 1024; }
 
+// A gateway omits the rows that a former group has stored. The piece then has one omission key for each such group, in
+// `source`, and one without a source. They tell a retry which rows it must store if that group has lost them.
+inline BatchKey make_omission_key(const BatchKey& piece_key, std::string_view source = "") {
+  return compute_batch_key(encode_value(piece_key), source);
+}
+
 struct InsertPieceReply {
   // A position at which the piece is visible.
   Position position;
   // An earlier request with the same key stored the rows.
   bool is_duplicate = false;
+  // That request had omission keys.
+  bool has_omitted_rows = false;
 };
 
 struct PieceOutcome {

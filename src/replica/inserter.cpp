@@ -297,6 +297,7 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
     if (index + kPrefetchDistance < pieces.size())
       deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].batch.key);
     if (const auto block = deduplicator_.find_block(pieces[index].batch.key)) {
+      pieces[index].has_omitted_rows = deduplicator_.find_block(make_omission_key(pieces[index].batch.key)) == block;
       duplicates_by_block[*block].push_back(std::exchange(pieces[index], {}));
     }
   }
@@ -340,8 +341,13 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
       co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part}, append_delay_);
   has_lost_conflict_ |= is_appended && !*is_appended;
   if (is_appended && *is_appended) {
-    std::vector<BatchKey> keys(pieces.size());
-    std::ranges::transform(pieces, keys.begin(), [](const Piece& piece) { return piece.batch.key; });
+    std::vector<BatchKey> keys;
+    keys.reserve(pieces.size());
+    for (const Piece& piece : pieces) {
+      keys.push_back(piece.batch.key);
+      if (!piece.is_repeated)
+        keys.insert(keys.end(), piece.batch.omission_keys.begin(), piece.batch.omission_keys.end());
+    }
     deduplicator_.add_own_block(part.blocks.first, part.max_insert_time_ns, keys);
     ++context.statistics.sealed_part_count;
     context.statistics.inserted_row_count += part.summary.get_line_count();
@@ -369,7 +375,7 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
   for (const Piece& piece : pieces) {
     const bool is_duplicate = are_duplicates || piece.is_repeated;
     core_.context.statistics.duplicate_piece_count += is_duplicate ? 1 : 0;
-    piece.call->set_reply(piece.outcome_index, {position, is_duplicate});
+    piece.call->set_reply(piece.outcome_index, {position, is_duplicate, piece.has_omitted_rows});
   }
 }
 

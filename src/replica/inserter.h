@@ -70,6 +70,7 @@ class Inserter {
     uint32_t restore_count = 0;
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
+    bool has_omitted_rows = false;  // See InsertPieceReply.
   };
   using Pieces = std::vector<Piece>;
 

@@ -80,6 +80,41 @@ TEST_F(Routing, RetryStoresOnlyTheRowsThatTheFirstAttemptDidNot) {
   expect_one_copy_of_each(batch);
 }
 
+// The first attempt is stored only on C and D, the second omits those rows, and both nodes are then lost.
+class LostFirstAttempt : public Routing, public testing::WithParamInterface<bool> {};
+
+TEST_P(LostFirstAttempt, RetryStoresTheRowsThatAnEarlierRetryOmitted) {
+  start_with_two_shards();
+  std::vector<std::vector<TestPiece>> batches(4);
+  for (auto& batch : batches) batch = client->make_batch(services);
+  cluster->kill_node(kNodeA);
+  cluster->kill_node(kNodeB);
+  for (const auto& batch : batches) ASSERT_FALSE(insert_batch(kNodeC, batch));
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, /*shards_per_group=*/2)));
+  for (const auto& batch : batches) ASSERT_TRUE(cluster->run_call(RoutedClient(*cluster).insert_batch(kNodeA, batch)));
+  for (const NodeId node : {kNodeA, kNodeC, kNodeD, NodeId(4)}) cluster->cut_power(node);
+  cluster->roll_back_store({});
+  cluster->replace_disk(kNodeC);
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC, NodeId(4)}) cluster->start_node(node);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeD}})));
+  cluster->run_for(10s);
+  if (GetParam()) ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, /*shards_per_group=*/1)));
+  std::vector<TestPiece> pieces;
+  for (const auto& batch : batches) {
+    EXPECT_LT(insert_batch(kNodeA, batch)->duplicate_row_count, 24);
+    EXPECT_EQ(insert_batch(kNodeB, batch)->duplicate_row_count, 24);
+    pieces.insert(pieces.end(), batch.begin(), batch.end());
+  }
+  cluster->replace_disk(kNodeD);
+  cluster->start_node(kNodeD);
+  expect_one_copy_of_each(pieces);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAnotherRoutingChange, LostFirstAttempt, testing::Bool());
+
 TEST_F(Routing, FirstAttemptThatArrivesAfterTheRetryIsFencedAndRerouted) {
   start_with_two_shards();
   const auto batch = client->make_batch(services);
