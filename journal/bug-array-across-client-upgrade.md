@@ -13,4 +13,5 @@ Found by an independent tester (a model) of the clients. The new `insert` repeat
 **Regression.** A second tester showed that a run with fewer pages recorded that line feed, which shifted the batches of the next run. It is now omitted where an earlier run
 went further (`test_run_with_fewer_pages_does_not_shift_the_batches_of_later_runs`).
 
-**It remains** if `[]` or another line follows an array. Earlier clients send the rest of such an input as text, so repeating their bytes would store its events as text again.
+**It remains** if `[]` or another line follows an array. Earlier clients send the rest of such an input as text, so repeating their bytes would store its events as text again. So it does for
+[joined objects](bug-concatenated-objects.md) that earlier clients cut. `SendsTheBatchesOfEarlierReleasesForEveryInput` is expected to fail.

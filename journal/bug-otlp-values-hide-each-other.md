@@ -10,6 +10,8 @@ its service, so the batch key stays, and a retry across the upgrade is stored on
 
 An attribute `level` was returned as a second `level_raw` beside that of the severity text. It is now returned as `level_raw_raw`.
 
+A tester (a model) showed that the first version's `url_raw` hid a sender's `url.raw`. A new name must now be unused as a label (`RenamedValueHidesNoOtherLabel`).
+
 Renaming in queries would also cover stored lines. It was not built, because columns and indexes are found by the stored name.
 
 **Cost.** `ingest_decode` on lines with six attributes, three alternating runs on a loaded host: 360 to 430 ns a line before, and 414 to 456 after, for protobuf;

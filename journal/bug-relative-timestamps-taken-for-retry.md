@@ -5,8 +5,11 @@ stored.
 
 **Cause.** `RetryEvidence` counted any sub-second timestamp.
 
-**Fix.** A line whose timestamp is before March 1973 counts as undated. That also covers a device whose clock starts at 1970 after each boot.
+**Fix.** A line whose timestamp is before March 1973 counts as undated. That also covers a device whose clock starts at 1970 after each boot, and the same holds for a date that begins a message.
 
 **Cost.** A keyless batch with such a line is stored twice after a lost response.
 
-**Test.** `BatchKey.DoesNotComeFromTimestampsThatAreDurations`.
+That breaks IN11, and cannot be repaired: the retry and the job's second run are the same bytes, so one of IN11 and P1 must yield. Ignoring only the undated lines would lose
+them when a job reports the same dated lines twice. The manual keeps the promise, and names the gap.
+
+**Test.** `BatchKey.DoesNotComeFromTimestampsThatAreDurations`. `BatchKey.ComesFromEveryPromisedKindOfEvidence` is expected to fail.

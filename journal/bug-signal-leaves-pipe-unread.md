@@ -10,4 +10,6 @@ exporter that pauses.
 
 **Cost.** A signal that reaches only `insert`, as behind `tail -f`, gives exit code 1. `test_cli.py` expected 0 there, and now expects 1.
 
+Exit code 0 cannot be restored. An idle `tail -f` and an exporter that pauses are the same open pipe, and CLI1 allows 0 only if every line is durable. The lines are flushed either way.
+
 **Test.** `test_signal_fails_the_command_if_its_pipe_stays_open`.

@@ -38,6 +38,15 @@ std::vector<fs::path> list_files(const fs::path& directory) {
 
 }  // namespace
 
+fs::path get_batch_directory() { return get_state_directory() / "wintrail/batches"; }
+
+void create_batch_directory() {
+  std::error_code error;
+  fs::create_directories(get_batch_directory(), error);
+  // The checksum of a short line would reveal it.
+  fs::permissions(get_batch_directory(), fs::perms::owner_all, error);
+}
+
 uint64_t compute_first_line_checksum(std::string_view lines) {
   return compute_checksum(lines.substr(0, lines.find('\n')));
 }
@@ -62,17 +71,14 @@ LoggedBatch describe_batch(uint64_t start_offset, std::string_view body) {
 }
 
 BatchLog::BatchLog(std::string_view name, uint64_t run_id)
-    : directory_(get_state_directory() / "wintrail/batches"),
+    : directory_(get_batch_directory()),
       file_prefix_(fmt::format("{:016x}-", compute_checksum(name))),
       run_id_(run_id) {
   remove_expired_files();
 }
 
 FileDescriptor BatchLog::acquire_lock() const {
-  std::error_code error;
-  fs::create_directories(directory_, error);
-  // The checksum of a short line would reveal it.
-  fs::permissions(directory_, fs::perms::owner_all, error);
+  create_batch_directory();
   // The truncation keeps the file from expiring. If it cannot be created, append_batch fails too.
   FileDescriptor lock(
       open((directory_ / (file_prefix_ + "lock")).c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
@@ -115,8 +121,8 @@ bool BatchLog::append_record(const LoggedBatch& batch, bool is_refused) {
   return file.flush().good();
 }
 
-void BatchLog::remove_expired_files() const {
-  for (const fs::path& path : list_files(directory_)) {
+void remove_expired_files() {
+  for (const fs::path& path : list_files(get_batch_directory())) {
     std::error_code error;
     const fs::file_time_type write_time = fs::last_write_time(path, error);
     if (!error && write_time < fs::file_time_type::clock::now() - kMaxFileAge) fs::remove(path, error);

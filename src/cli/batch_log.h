@@ -28,6 +28,11 @@ struct LoggedBatch {
 
 using LoggedBatches = std::set<LoggedBatch>;
 
+std::filesystem::path get_batch_directory();
+void create_batch_directory();
+// Removes the files of that directory which have not been written for two hours.
+void remove_expired_files();
+
 uint64_t compute_first_line_checksum(std::string_view lines);
 // One for each of the first 16 lines, and then for groups of lines that grow with their line number.
 std::vector<uint32_t> compute_line_checksums(std::string_view lines);
@@ -35,7 +40,7 @@ LoggedBatch describe_batch(uint64_t start_offset, std::string_view body);
 
 class BatchLog {
  public:
-  // `name` identifies the key, the input and the batch size. `run_id` differs in each run.
+  // `name` identifies the key, the input, the batch size and the decoding parameters. `run_id` differs in each run.
   BatchLog(std::string_view name, uint64_t run_id);
 
   // Blocks until no other run with this name holds its result.
@@ -50,7 +55,6 @@ class BatchLog {
 
  private:
   bool append_record(const LoggedBatch& batch, bool is_refused);
-  void remove_expired_files() const;
 
   std::filesystem::path directory_;
   // Each hour has its own file, so that an endless pipe needs bounded space.

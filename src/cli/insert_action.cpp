@@ -9,6 +9,7 @@
 #include "cli/batch_reader.h"
 #include "cli/client_actions.h"
 #include "cli/resume_key.h"
+#include "common/encoding.h"
 #include "common/units.h"
 #include "common/utf8.h"
 #include "ingest/batch_decoder.h"
@@ -22,8 +23,9 @@ namespace {
 namespace json = boost::json;
 
 constexpr uint64_t kMaxPrintedWarnings = 10;
-// Each lengthens the printed key.
+// A pipe may never end. After this many cuts and this time, when its first keys expire, they are no longer recorded.
 constexpr uint64_t kMaxResumableTimedCuts = 100;
+constexpr Duration kResumeTime = 1h;
 
 bool contains_json_line(std::string_view body) {
   const size_t first = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
@@ -116,7 +118,10 @@ class Uploader {
     const std::shared_ptr<BatchReader> reader = reader_ = *opened;
     if (!options_.idempotency_key.empty()) {
       reader->make_cuts_repeatable(key_.end_offsets[input_index]);
-      BatchLog batch_log(fmt::format("{}/{}/{}", key_.base, input_index, options_.batch_bytes), loop_.draw_random());
+      // Without the URL and the tenant, because other spellings of them name the same destination.
+      BatchLog batch_log(
+          fmt::format("{}/{}/{}/{}", key_.base, input_index, options_.batch_bytes, encode_value(options_.decoding)),
+          loop_.draw_random());
       reader->set_batch_log(batch_log);
       if (!reader->get_input().is_regular_file()) batch_logs_.emplace(input_index, std::move(batch_log));
     }
@@ -170,6 +175,10 @@ class Uploader {
     if (batch.is_last && batch.logged_batch) batch_logs_.at(input_index).append_refusal(*batch.logged_batch);
   }
 
+  bool is_resumable() const {
+    return timed_cut_count_ <= kMaxResumableTimedCuts || loop_.get_time() - start_time_ < kResumeTime;
+  }
+
   void record_cut(size_t input_index, const LineBatch& batch) {
     if (const auto batch_log = batch_logs_.find(input_index); batch_log != batch_logs_.end() && !batch.logged_batch) {
       print_diagnostic(
@@ -179,7 +188,7 @@ class Uploader {
     }
     if (batch.is_cut_by_time) ++timed_cut_count_;
     if (batch.has_split_array) key_.end_offsets[input_index].insert(BatchReader::kArrayMarker);
-    if (timed_cut_count_ > kMaxResumableTimedCuts) return;
+    if (!is_resumable()) return;
     last_offsets_[input_index] = batch.end_offset;
     if (batch.is_cut_by_time) key_.end_offsets[input_index].insert(batch.end_offset);
     // A cut by size can retreat to the start of a block in braces. A run that resumes up to the end of this batch would
@@ -305,12 +314,12 @@ class Uploader {
   Error explain_error(Error error) const {
     if (accepted_count_ == 0 && !error.is_outcome_unknown) return error;
     error.message += fmt::format("\n{} lines were acknowledged.", format_count(accepted_count_));
-    if (timed_cut_count_ > kMaxResumableTimedCuts) return error;
+    if (!is_resumable()) return error;
     ResumeKey key = key_;
     for (const auto& [input_index, offset] : last_offsets_) key.end_offsets[input_index].insert(offset);
-    error.message +=
-        fmt::format(" To resume without duplicates, repeat the command within an hour with --idempotency-key {}",
-                    format_resume_key(key));
+    error.message += fmt::format(
+        " To resume without duplicates, repeat the command within an hour of its start with --idempotency-key {}",
+        format_resume_key(key));
     return error;
   }
 

@@ -298,9 +298,24 @@ void EventMapper::replace_unlikely_timestamp(FieldList& event, int64_t& timestam
   }
 }
 
+// Under a name such as "time", an object is other data.
+void EventMapper::warn_about_timestamp_object(const FieldList& event, uint64_t line_number) {
+  for (const Field& field : event.fields) {
+    const size_t separator = field.path.find(kPathSeparator);
+    const FieldAlias* alias =
+        separator == std::string_view::npos ? nullptr : kAliasTable.find_entry(field.path.substr(0, separator));
+    if (alias == nullptr || alias->role != kTimestampRole || is_ambiguous_time_name(*alias)) continue;
+    return sink_.add_warning(line_number, [&] {
+      return fmt::format(
+          "unreadable timestamp in field \"{}\": the object is kept as a field, and the line has its arrival time",
+          field.path.substr(0, separator));
+    });
+  }
+}
+
 std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t line_number) {
   const Candidate& candidate = candidates_[kTimestampRole];
-  if (candidate.field == nullptr) return std::nullopt;
+  if (candidate.field == nullptr) return warn_about_timestamp_object(event, line_number), std::nullopt;
   std::optional<int64_t> timestamp_ns = parse_field_timestamp(*candidate.field, *candidate.alias);
   if (timestamp_ns && alias_counts_[kTimestampRole] > 1) replace_unlikely_timestamp(event, *timestamp_ns);
   if (timestamp_ns) return consume_field(*candidate.field), timestamp_ns;

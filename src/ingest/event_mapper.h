@@ -45,6 +45,7 @@ class EventMapper {
   CoreRole find_custom_role(const Field& field) const;
   std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias);
   void replace_unlikely_timestamp(FieldList& event, int64_t& timestamp_ns);
+  void warn_about_timestamp_object(const FieldList& event, uint64_t line_number);
   std::optional<int64_t> take_timestamp(FieldList& event, uint64_t line_number);
   std::string_view take_service(std::string_view fallback_service);
   std::string_view take_level(FieldList& event);

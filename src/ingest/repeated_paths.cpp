@@ -6,6 +6,7 @@
 
 #include "common/checksum.h"
 #include "ingest/field_list.h"
+#include "part/column.h"
 
 namespace wintrail {
 
@@ -20,28 +21,28 @@ void PathFilter::add_paths(std::span<const Field> fields) {
 }
 
 bool rename_hidden_fields(std::span<Field> fields, TextArena& arena) {
-  struct PathUse {
-    const Field* last_field = nullptr;
-    uint64_t suffix_count = 0;
-  };
-  absl::flat_hash_map<std::string_view, PathUse> uses;
-  for (const Field& field : fields) {
-    // Queries already show a field with a core name as NAME_raw.
-    uses[field.path] = {&field, find_core_role(field.path, std::equal_to()) != kNoRole ? 1U : 0U};
-  }
-  bool has_renamed = false;
+  absl::flat_hash_map<std::string_view, const Field*> last_fields;
+  for (const Field& field : fields) last_fields[field.path] = &field;
+  // Has every label that is taken, by its code, because filters do not tell url_raw from url.raw.
+  absl::flat_hash_map<NameCode, uint64_t> suffix_counts;
   for (Field& field : std::views::reverse(fields)) {
     const std::string_view path = field.path;
-    PathUse& use = uses.at(path);
-    if (field.value == use.last_field->value && field.type == use.last_field->type) continue;
-    // Two paths never yield the same new one, so only the original paths can be taken.
+    const Field& last_field = *last_fields.at(path);
+    if (field.value == last_field.value && field.type == last_field.type) continue;
+    if (suffix_counts.empty()) {
+      for (const Field& other : fields) suffix_counts[compute_name_code(other.path)] = 0;
+    }
+    // Queries show a field with a core name as NAME_raw, and `level` also as level_raw_raw.
+    const bool is_raw_name_shown = find_core_role(path, std::equal_to()) != kNoRole || path == "level_raw";
+    const NameCode code = compute_name_code(path);
+    uint64_t count = std::max<uint64_t>(suffix_counts[code], is_raw_name_shown ? 1 : 0);
     do {
-      field.path = ++use.suffix_count == 1 ? arena.store_text(path, "_raw")
-                                           : arena.store_text(path, "_raw_", arena.store_integer(use.suffix_count));
-    } while (uses.contains(field.path));
-    has_renamed = true;
+      field.path =
+          ++count == 1 ? arena.store_text(path, "_raw") : arena.store_text(path, "_raw_", arena.store_integer(count));
+    } while (!suffix_counts.emplace(compute_name_code(field.path), 0).second);
+    suffix_counts[code] = count;
   }
-  return has_renamed;
+  return !suffix_counts.empty();
 }
 
 }  // namespace wintrail

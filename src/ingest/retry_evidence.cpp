@@ -78,7 +78,7 @@ bool may_have_text_evidence(std::string_view row_batch) {
 }  // namespace
 
 void RetryEvidence::add_untimed_row(std::string_view message) {
-  is_every_row_dated_ = is_every_row_dated_ && parse_leading_time(message);
+  is_every_row_dated_ = is_every_row_dated_ && parse_leading_time(message) >= kMinPlausibleTimeNs;
 }
 
 void RetryEvidence::add_batch_text(const SharedBytes& row_batch) {

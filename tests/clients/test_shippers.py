@@ -8,7 +8,6 @@ import select
 import shutil
 import signal
 import socket
-import sqlite3
 import subprocess
 import sys
 import time
@@ -21,6 +20,7 @@ import pytest
 from failover_proxy import run_proxy
 from known_bugs import expect_known_bug, known_bug
 from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, send_request, wait_until
+from tcp_proxy import run_tcp_proxy
 
 BASE_PORT = 6100
 SYSLOG_PORT = 6099
@@ -35,6 +35,7 @@ RSYSLOG_DIRECTORY = CLIENTS_DIRECTORY.parents[1] / "build/clients/rsyslog/usr"
 NGINX = CLIENTS_DIRECTORY.parents[1] / "build/clients/nginx/usr/sbin/nginx"
 NGINX_SETTINGS_PATH = CLIENTS_DIRECTORY.parents[1] / "docs/shippers/nginx.conf"
 RSYSLOG_PROGRAM = CLIENTS_DIRECTORY.parents[1] / "docs/shippers/rsyslog_insert.py"
+RSYSLOG_INSERT_FLAGS = re.search(r'--url 127.0.0.1:3100(.*)"', RSYSLOG_PROGRAM.with_name("rsyslog.md").read_text())[1]
 
 # These resend the same bytes, so the batch key makes a retry harmless.
 EXACTLY_ONCE_CLIENTS = ["otlp_json", "otlp_protobuf", "elasticsearch"]
@@ -69,8 +70,8 @@ def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None, uses_omprog=
                    "WORK_DIRECTORY": work_directory, "BULK_MODE": bulk_mode, "TOKEN": RSYSLOG_TOKEN,
                    "USE_HTTPS": "on" if ca_file else "off", "CA_FILE": ca_file or "/dev/null",
                    "OUTPUT_FILE": work_directory / "insert.log",
-                   "INSERT_COMMAND": f"{sys.executable} {RSYSLOG_PROGRAM} {work_directory}/wintrail.db"
-                                     f" {WINTRAIL} insert --url 127.0.0.1:{port}"}
+                   "INSERT_COMMAND": f"{sys.executable} {RSYSLOG_PROGRAM} {work_directory}/spool"
+                                     f" {WINTRAIL} insert --url 127.0.0.1:{port}{RSYSLOG_INSERT_FLAGS}"}
     configuration = "rsyslog_omprog.conf" if uses_omprog else "rsyslog.conf"
     command = [RSYSLOG_DIRECTORY / "sbin/rsyslogd", "-n", "-f", CLIENTS_DIRECTORY / configuration, "-i",
                work_directory / "rsyslog.pid", "-M", library_directory / "rsyslog"]
@@ -240,11 +241,10 @@ def count_refused_bulk_requests(cluster, route="_bulk"):
 
 
 def is_line_queued(work_directory, index):
-    if (work_directory / "wintrail.db").exists():
-        with closing(sqlite3.connect(work_directory / "wintrail.db")) as spool, suppress(sqlite3.OperationalError):
-            return any(spool.execute("SELECT 1 FROM transactions WHERE instr(lines, ?)", (b'line %d"' % index,)))
-    paths = sorted(work_directory.glob("wintrail.0*"))[-2:]
-    return any(f"line {index}".encode() in path.read_bytes() for path in paths)
+    paths = sorted(work_directory.glob("wintrail.0*"))[-2:] + list(work_directory.glob("spool/*.ndjson"))
+    with suppress(FileNotFoundError):
+        return any(f"line {index}".encode() in path.read_bytes() for path in paths)
+    return False
 
 
 def test_rsyslog_loses_nothing_while_inserts_are_refused(cluster, tmp_path):
@@ -328,6 +328,34 @@ def test_rsyslog_stores_lines_once_if_it_is_killed_while_it_drains_a_saved_backl
         assert count_stored_lines(cluster, service) == Counter(range(line_count))
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
+def test_rsyslog_loses_nothing_if_its_program_is_signalled(cluster, tmp_path, signal_number):
+    """Debian's log rotation sends SIGHUP to every process of the service."""
+    line_count, round_count = 30_000, 3
+    with run_rsyslog(get_node_port(cluster), tmp_path, uses_omprog=True) as process:
+        send_syslog_lines(f"before-{signal_number}", 1)
+        wait_until_all_stored(cluster, f"before-{signal_number}", 1)
+        for index in range(round_count):
+            service = f"signalled-{signal_number}-{index}"
+            send_syslog_burst(service, line_count)
+            time.sleep(0.05)  # The program is now within the burst, unless the host is very fast or slow.
+            [program_id] = subprocess.check_output(["pgrep", "--parent", str(process.pid)]).split()
+            os.kill(int(program_id), signal_number)
+            send_syslog_lines(f"after-{service}", 1)
+            wait_until_all_stored(cluster, f"after-{service}", 1)
+            counts = count_stored_lines(cluster, service)
+            assert len(counts) == line_count and counts.total() <= line_count + (signal_number == signal.SIGKILL)
+
+
+def test_rsyslog_stores_a_backlog_behind_the_default_body_limit_of_nginx(cluster, tmp_path):
+    line_count = 2000
+    with run_rsyslog(NGINX_PORT, tmp_path, uses_omprog=True):
+        send_syslog_lines("limited", line_count, interval_seconds=0, padding=" wide" * 400)
+        wait_until(lambda: is_line_queued(tmp_path, line_count - 1), "the backlog is on disk")
+        with run_nginx(get_node_port(cluster), tmp_path, max_body_size="1m"):
+            wait_until_all_stored(cluster, "limited", line_count)
+
+
 def test_rsyslog_divides_a_backlog_of_wide_lines(cluster, tmp_path):
     # A batch of 1,000 such lines exceeds the limit of a request.
     line_count = 2100
@@ -359,10 +387,10 @@ def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path, uses_ompr
 
 
 @contextmanager
-def run_nginx(upstream_port, directory, first_port=None):
+def run_nginx(upstream_port, directory, first_port=None, max_body_size="64m"):
     """Uses the documented settings, with `upstream_port` for every node, or for all but the one at `first_port`."""
     settings = re.sub(r":310(\d)", lambda node: f":{first_port if first_port and node[1] == '0' else upstream_port}",
-                      NGINX_SETTINGS_PATH.read_text())
+                      NGINX_SETTINGS_PATH.read_text().replace("size 64m;", f"size {max_body_size};"))
     settings = re.sub(r"\b309[89]\b", lambda port: str(NGINX_PORT + 3098 - int(port[0])), settings)
     paths = "".join(f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (directory / "nginx.conf").write_text(
@@ -437,6 +465,17 @@ def test_nginx_reports_no_outcome_as_refused(cluster, tmp_path):
         wait_until(lambda: send_request("POST", url, "/api/v1/insert", line).status == 200, "the line is stored")
         response = send_request("GET", url, "/api/v1/query?query=%7Bservice=%22outcome%22%7D")
         assert b'"outcome":"refused"' in response.body
+
+
+def test_nginx_reports_a_refused_token_as_unknown_after_another_node_has_failed(cluster, tmp_path):
+    response = (b'HTTP/1.1 401 Unauthorized\r\nContent-Type: application/json\r\nContent-Length: 21\r\n\r\n'
+                b'{"outcome":"refused"}')
+    responses = [b"", response, response]
+    with (run_tcp_proxy(cluster.list_urls()[0], transform_response=lambda chunk: responses.pop(0)) as node_url,
+          run_nginx(node_url.rpartition(":")[2], tmp_path)):
+        outcomes = [send_request("POST", f"http://127.0.0.1:{NGINX_PORT}", "/api/v1/insert", b"x").parse_json()
+                    for _ in range(2)]
+    assert outcomes == [{"outcome": "unknown"}, {"outcome": "refused"}]
 
 
 def test_rsyslog_without_bulk_mode(cluster, tmp_path):
@@ -586,20 +625,35 @@ def test_winston_loki_divides_an_oversized_backlog(tmp_path):
 
 def start_rsyslog_program(directory, script):
     """In place of `wintrail insert`, it runs the shell `script`, whose $1 is the key."""
-    command = [sys.executable, RSYSLOG_PROGRAM, directory / "wintrail.db", "sh", "-c", script]
+    command = [sys.executable, RSYSLOG_PROGRAM, directory / "spool", "sh", "-c", script]
     return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
 
 
 def test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key(tmp_path):
-    with start_rsyslog_program(tmp_path, "echo $1 $(cat) >&2; sleep 60 2>&-; echo outlived >&2") as program:
-        program.stdin.write(b"BEGIN TRANSACTION\nfirst\nCOMMIT TRANSACTION\n")
+    with start_rsyslog_program(tmp_path, "echo $1 $(cat) >&2; sleep 60 2>&- <&-; echo outlived >&2") as program:
+        program.stdin.write(b"first\n")
         first_batch = program.stderr.readline()
-        # It keeps taking lines, so that rsyslog's queue does not fill.
-        program.stdin.write(b"BEGIN TRANSACTION\nsecond\nCOMMIT TRANSACTION\nBEGIN TRANSACTION\nuncommitted\n")
-        assert [program.stdout.readline() for _ in range(9)][-3:] == [b"OK\n", b"OK\n", b"DEFER_COMMIT\n"]
+        program.stdin.write(b"second\n")  # It keeps taking lines, so that rsyslog's queue does not fill.
+        assert [program.stdout.readline() for _ in range(3)] == 3 * [b"OK\n"]
         program.kill()
         assert program.stderr.read() == b""
+    with max((tmp_path / "spool").iterdir()).open("ab") as file:
+        file.write(b"partly writ")
     with start_rsyslog_program(tmp_path, "echo $1 $(cat) >&2") as program:
         batches = program.communicate(timeout=TIMEOUT_SECONDS)[1].splitlines(keepends=True)
-    assert batches[0] == first_batch and [batch.split()[1:] for batch in batches] == [[b"first"], [b"second"]]
+    assert first_batch in batches and sorted(batch.split()[1:] for batch in batches) == [[b"first"], [b"second"]]
     assert len({batch.split()[0] for batch in batches}) == 2
+
+
+@known_bug("the line that rsyslog repeats after its program's death equals a second event")
+def test_rsyslog_program_stores_a_line_once_if_its_confirmation_is_lost(tmp_path):
+    with start_rsyslog_program(tmp_path, "false") as program:
+        assert program.stdout.readline() == b"OK\n"
+        program.stdout.close()
+        program.stdin.write(b"line 0\n")
+        assert program.wait(TIMEOUT_SECONDS) != 0
+    with start_rsyslog_program(tmp_path, "cat >&2") as program:
+        lines = program.communicate(b"line 0\n", TIMEOUT_SECONDS)[1].splitlines()
+    assert lines
+    with expect_known_bug():
+        assert lines == [b"line 0"]

@@ -9,13 +9,18 @@ import re
 import signal
 import struct
 import subprocess
+import sys
+import threading
 import time
 import zlib
+from pathlib import Path
 
 import pytest
 from known_bugs import expect_known_bug, known_bug
-from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
+from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, make_lines, wait_until
 from tcp_proxy import run_tcp_proxy
+
+RSYSLOG_PROGRAM = Path(__file__).resolve().parents[2] / "docs/shippers/rsyslog_insert.py"
 
 
 @pytest.fixture(scope="module")
@@ -281,7 +286,8 @@ def test_response_that_a_proxy_truncates_is_retried(cluster):
 
 
 @known_bug("insert repeats a batch with an unknown outcome even after the deduplication window")
-def test_retry_after_the_deduplication_window_is_stored_once(tmp_path):
+@pytest.mark.parametrize("uses_rsyslog_program", [False, True])
+def test_retry_after_the_deduplication_window_is_stored_once(tmp_path, uses_rsyslog_program):
     flags = ["--deduplication-time", "1s", "--deduplication-blocks", "1", "--part-interval", "10ms"]
     with LocalCluster(tmp_path, 16220, ["--shards", "1"], flags) as short_cluster:
         dropped_chunks = []
@@ -300,8 +306,14 @@ def test_retry_after_the_deduplication_window_is_stored_once(tmp_path):
             return b""
 
         with run_tcp_proxy(short_cluster.list_urls()[0], transform_response=drop_first_response) as url:
-            short_cluster.run_command("insert", "--url", url, "--service", "late", "--retry-timeout", "24h",
-                                      stdin=b"event\n")
+            arguments = ["insert", "--url", url, "--service", "late"]
+            if uses_rsyslog_program:
+                with subprocess.Popen([sys.executable, RSYSLOG_PROGRAM, tmp_path / "spool", WINTRAIL, *arguments],
+                                      stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0) as program:
+                    program.stdin.write(b"event\n")
+                    wait_until(lambda: dropped_chunks and not any((tmp_path / "spool").iterdir()), "the spool is sent")
+            else:
+                short_cluster.run_command(*arguments, "--retry-timeout", "24h", stdin=b"event\n")
         with expect_known_bug():
             assert list_values(short_cluster, "late") == ["event"]
 
@@ -480,6 +492,38 @@ def test_slow_pipe_with_a_key_is_flushed_and_resumed(cluster, tmp_path):
         key = re.search(r"with --idempotency-key (.+)", diagnostic)[1]
     cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(chunks))
     assert list_values(cluster, "flushed", "index") == list(range(9))
+
+
+def test_printed_key_resumes_a_pipe_after_many_flushes(cluster, tmp_path):
+    lines = [b'{"service":"often","ts":1799375856,"index":%d}%s\n' % (index, b" " * 50_000) for index in range(230)]
+    requests = threading.Semaphore(0)
+
+    def count_request(chunk):
+        if chunk.endswith(b" \n"):
+            requests.release()
+        return chunk
+
+    (tmp_path / "broken.gz").write_bytes(gzip.compress(b"line\n")[:12])
+    with (run_tcp_proxy(cluster.list_urls()[0], transform_request=count_request) as url,
+          cluster.start_command("insert", "--url", url, "--flush-interval", "10ms", "--concurrency", "64", "-",
+                                tmp_path / "broken.gz", stdin=subprocess.PIPE, stderr=subprocess.PIPE,
+                                bufsize=0) as process):
+        for line in lines[:220]:
+            process.stdin.write(line)
+            assert requests.acquire(timeout=TIMEOUT_SECONDS)
+        key = re.search(r"with --idempotency-key (.+)", process.communicate(timeout=TIMEOUT_SECONDS)[1].decode())[1]
+    refusal = cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(lines), expected_exit_code=2,
+                                  XDG_STATE_HOME=str(tmp_path))
+    assert b"cannot read" in refusal.stderr
+    cluster.run_command("insert", "--idempotency-key", key, "--concurrency", "64", stdin=b"".join(lines))
+    assert sorted(list_values(cluster, "often", "index")) == list(range(230))
+
+
+def test_runs_for_two_services_under_one_key_are_independent(cluster):
+    for service, content in (("longer-run", b"a\nb\n"), ("shorter-run", b"a\n")):
+        cluster.run_command("insert", "--idempotency-key", "two services", "--service", service, "--flush-interval",
+                            "1h", stdin=content)
+    assert list_values(cluster, "shorter-run") == ["a"]
 
 
 def test_resumed_run_repeats_a_cut_by_size_before_a_flushed_block(cluster, tmp_path):

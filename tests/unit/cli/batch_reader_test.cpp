@@ -7,6 +7,7 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include "support/known_bug.h"
 #include "unit/ingest/decoding.h"
 
 namespace wintrail {
@@ -233,6 +234,19 @@ TEST(BatchReaderTest, WhitespaceAfterTheLastArrayIsSentAsByEarlierReleasesAndRep
     EXPECT_EQ(reader.read_batch(1s)->body, body);
     EXPECT_EQ(read_all_batches(reader), expected);
   }
+}
+
+// A batch's key covers its body. The expected ones are those that 1eb9553 sends.
+TEST(BatchReaderTest, SendsTheBatchesOfEarlierReleasesForEveryInput) {
+  using testing::ElementsAre;
+  EXPECT_KNOWN_BUG(EXPECT_THAT(read_batches("[{\"a\":1}]\n[]\n", 1000), ElementsAre("{\"a\":1}\n\n[]\n")),
+                   "read_batches");
+  EXPECT_KNOWN_BUG(EXPECT_THAT(read_batches("[{\"a\":1}]\nnull\n[{\"a\":2}]\n", 1000),
+                               ElementsAre("{\"a\":1}\n\nnull\n[{\"a\":2}]\n")),
+                   "read_batches");
+  EXPECT_KNOWN_BUG(EXPECT_THAT(read_batches("{\n \"a\":1\n}{\n \"a\":2\n}\n", 14),
+                               ElementsAre("{\n \"a\":1\n}{\n", " \"a\":2\n}\n")),
+                   "read_batches");
 }
 
 TEST(BatchReaderTest, LaterPageIsRefusedWhereverItIsTruncated) {

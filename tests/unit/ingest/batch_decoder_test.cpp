@@ -171,8 +171,31 @@ TEST(BatchKey, IsThatOfEarlierReleasesForATextBlockWithInvalidUtf8) {
             decode_request({.body = body, .format_version = 1}).content_hash);
 }
 
+TEST(BatchKey, ComesFromEveryPromisedKindOfEvidence) {
+  for (const char* line_format : {R"({{"timestamp":"1970-01-01T00:00:{}.5Z"}})", "I0108 02:37:{}.123 started",
+                                  R"({{"trace_id":"00000000000000{}"}})", "{{\"timestamp\":1799375856.{}}}\nundated"}) {
+    EXPECT_KNOWN_BUG(EXPECT_TRUE(identifies_retry(line_format, 20)), "identifies_retry");
+  }
+  const char* const indexed_document = "{{\"index\":{{\"_id\":\"{}\"}}}}\n{{}}";
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(identifies_retry(indexed_document, 20, BodyFormat::kElasticsearchBulk)),
+                   "identifies_retry");
+}
+
+// A retry must have either the pieces or another key than its attempt at format version 1, and then look that up.
+TEST(BatchKey, CoversTheServiceOfALokiLabelThatIsAnObject) {
+  InsertRequest request{.format = BodyFormat::kLokiJson,
+                        .body = R"({"streams":[{"stream":{"app":{"name":"shop"}},"values":[["1","a"]]}]})",
+                        .idempotency_key = "1",
+                        .may_repeat_version_1 = true};
+  const DecodedBatch retry = decode_request(request);
+  request.format_version = 1;
+  const bool has_same_service = retry.pieces.at(0).service_hash == decode_request(request).pieces.at(0).service_hash;
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_same_service || !retry.former_decodings.empty()), "has_same_service");
+}
+
 TEST(BatchKey, DoesNotComeFromTimestampsThatAreDurations) {
   EXPECT_FALSE(identifies_retry(R"({{"timestamp":{}.5}})", 20));
+  EXPECT_FALSE(identifies_retry("1970-01-01 00:00:01.{} booted", 20));
   EXPECT_FALSE(identifies_retry(R"({{"timestamp":1,"trace_id":"00000000000000{}"}})", 20));
 }
 

@@ -201,6 +201,14 @@ TEST(LineDecoder, IndentedObjectWithinTextStaysText) {
   EXPECT_EQ(decode_request({.body = "{\n \"id\": 1\n} is done\n"}).report.warning_count, 3U);
 }
 
+TEST(LineDecoder, WarnsAboutATimestampThatIsAnObject) {
+  const DecodedBatch batch = decode_request({.body = R"({"timestamp":{"seconds":1799375856}}
+{"time":{"total":5}}
+{"timestamp":{"zone":"UTC"},"ts":1799375856})"});
+  ASSERT_EQ(batch.report.warnings.size(), 1U);
+  EXPECT_THAT(batch.report.warnings[0].message, HasSubstr(R"(unreadable timestamp in field "timestamp")"));
+}
+
 TEST(LineDecoder, UnclosedObjectsTakeLinearTime) {
   std::string body;
   for (int index = 0; index < 100'000; ++index) body += "{\"a\":\n";

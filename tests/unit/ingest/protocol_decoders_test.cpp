@@ -155,6 +155,14 @@ TEST(OtlpDecoder, RenamesValuesThatALaterOneWouldHide) {
   EXPECT_THAT(format_rows(former).at(0), HasSubstr("|a_raw_2='1'|"));
 }
 
+TEST(OtlpDecoder, RenamedValueHidesNoOtherLabel) {
+  const std::string record = encode_pair(6, "url.raw", encode_bytes(1, "own")) +
+                             encode_pair(6, "url", encode_bytes(1, "1")) + encode_pair(6, "url", encode_bytes(1, "2")) +
+                             encode_pair(6, "level_raw", encode_bytes(1, "3")) + encode_bytes(3, "INFO");
+  EXPECT_THAT(decode_rows(encode_bytes(1, encode_bytes(2, encode_bytes(2, record))), BodyFormat::kOtlpProtobuf),
+              ElementsAre(HasSubstr("|url.raw='own'|url_raw_2='1'|url='2'|level_raw_raw_2='3'|")));
+}
+
 TEST(OtlpDecoder, RenamesManyValuesOfOneNameInLinearTime) {
   std::string record;
   for (int index = 0; index <= 100'000; ++index) record += encode_pair(6, "a", encode_varint(3, index));
