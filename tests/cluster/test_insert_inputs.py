@@ -495,7 +495,9 @@ def test_slow_pipe_with_a_key_is_flushed_and_resumed(cluster, tmp_path):
 
 
 def test_printed_key_resumes_a_pipe_after_many_flushes(cluster, tmp_path):
-    lines = [b'{"service":"often","ts":1799375856,"index":%d}%s\n' % (index, b" " * 50_000) for index in range(230)]
+    # The padding lengthens the offsets, so that they exceed a printed key.
+    lines = [b'{"service":"often","ts":%d,"index":%d}%s\n' % (time.time(), index, b" " * 50_000)
+             for index in range(230)]
     requests = threading.Semaphore(0)
 
     def count_request(chunk):
