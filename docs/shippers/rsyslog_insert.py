@@ -8,7 +8,6 @@ sent, because the program of an earlier rsyslog may still be running.
 
 import fcntl
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -21,7 +20,6 @@ from io import FileIO
 from pathlib import Path
 
 MAX_FILE_BYTES = 32 << 20
-MIN_FREE_BYTES = 256 << 20
 POLL_SECONDS = 0.1
 # After the end of the input, files start for this long, and the last one gets as long again. A file that is
 # abandoned may be stored, and its key may expire before the next start.
@@ -39,8 +37,6 @@ class Spool:
 
     def create_file(self) -> FileIO:
         self.directory.mkdir(exist_ok=True)
-        if shutil.disk_usage(self.directory).free < MIN_FREE_BYTES and self.list_files():
-            raise OSError(f"{self.directory} has under {MIN_FREE_BYTES} bytes free")
         path = self.directory / f"{time.time_ns()}-{uuid.uuid4().hex}"
         file = FileIO(path, "x")
         fcntl.flock(file, fcntl.LOCK_EX)
@@ -50,12 +46,9 @@ class Spool:
     def append_line(self, line: bytes) -> None:
         with self.lock:
             self.current_file = self.current_file or self.create_file()
-            try:
-                if self.current_file.write(line) != len(line):
-                    raise OSError(f"{self.directory} is full")
-            except OSError:
-                self.finish_file()
-                raise
+            if (byte_count := self.current_file.write(line)) != len(line):
+                self.current_file.seek(-byte_count, os.SEEK_CUR)
+                raise OSError(f"the disk of {self.directory} is full")
             if self.current_file.tell() >= MAX_FILE_BYTES:
                 self.finish_file()
 

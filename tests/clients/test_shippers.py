@@ -645,6 +645,25 @@ def test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key(tmp_pat
     assert len({batch.split()[0] for batch in batches}) == 2
 
 
+def test_rsyslog_program_uses_all_free_space_and_continues_on_a_full_disk(tmp_path):
+    """A limit of 16 bytes for each file stands for the disk, of which little is reported free."""
+    code = (f"import resource, runpy, shutil; shutil.disk_usage = lambda path: shutil._ntuple_diskusage(16, 0, 16);"
+            f"resource.setrlimit(resource.RLIMIT_FSIZE, (16, 16));"
+            f"runpy.run_path('{RSYSLOG_PROGRAM}', {{}}, '__main__')")
+    script = f"echo sending >&2; until [ -e {tmp_path}/healthy ]; do sleep 0.1; done; cat >&2"
+    with subprocess.Popen([sys.executable, "-c", code, tmp_path / "spool", "sh", "-c", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, bufsize=0) as program:
+        try:
+            program.stdin.write(b"line 0\n")
+            assert program.stderr.readline() == b"sending\n"
+            program.stdin.write(b"line 1\nline 2\nline 3\n")
+            assert b"is full" in program.stderr.readline() and is_line_queued(tmp_path, 2)
+        finally:
+            (tmp_path / "healthy").touch()
+        output = program.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert sorted(re.findall(rb"(?m)^li.*", output)) == [b"line %d" % index for index in range(4)]
+
+
 @known_bug("the line that rsyslog repeats after its program's death equals a second event")
 def test_rsyslog_program_stores_a_line_once_if_its_confirmation_is_lost(tmp_path):
     with start_rsyslog_program(tmp_path, "false") as program:
