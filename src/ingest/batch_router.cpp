@@ -62,6 +62,9 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
   while (status) {
     key_finder_.follow_epoch();
     if (std::vector<FormerGroup> groups = list_groups_to_check(batch); !groups.empty()) {
+      const auto timer = start_slow_lookup_timer(environment_.runtime, [&options] {
+        if (options.on_transferred) std::exchange(options.on_transferred, nullptr)(0s);
+      });
       status = co_await remove_stored_rows(batch, std::move(groups), receipt, deadline);
       if (!status) break;
     }

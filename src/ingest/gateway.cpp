@@ -84,6 +84,13 @@ Error make_credit_error() {
   return {ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
 }
 
+uint64_t measure_decodings(const DecodedBatch& batch) {
+  uint64_t byte_count = 0;
+  for (const DecodedPiece& piece : batch.pieces) byte_count += get_charged_bytes(piece.rows.size());
+  for (const DecodedBatch& former : batch.former_decodings) byte_count += measure_decodings(former);
+  return byte_count;
+}
+
 }  // namespace
 
 class IngestGateway::Pipeline {
@@ -211,7 +218,15 @@ class IngestGateway::Pipeline {
     ShardRouter router = batch_router_.get_router();
     Result<DecodedBatch> batch = co_await decoder_.decode_request(std::move(request), router, flow.get_hash(),
                                                                   body_bytes, std::move(body_reservation));
+    CommitWindow::Reservation commit;
+    const auto redeem_credit = [&](Duration transit_time) {
+      if (credit) commit = credits_.redeem_credit(std::move(credit), transit_time);
+    };
     if (batch && !batch->former_decodings.empty()) {
+      // Without the credit, only this bounds the decodings that wait for their lookups.
+      const FairBudget::Reservation decodings = piece_budget_.reserve_bytes(flow.get_hash(), measure_decodings(*batch));
+      if (!decodings) co_return make_overload_error("decoded lines");
+      const auto timer = start_slow_lookup_timer(runtime_, [&] { redeem_credit(0s); });
       batch = co_await select_decoding(environment_, router, std::move(*batch));
     }
     if (!batch) co_return batch.get_error();
@@ -230,12 +245,10 @@ class IngestGateway::Pipeline {
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
     traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
-    CommitWindow::Reservation commit;
     auto receipt = co_await batch_router_.send_batch(
         {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); }},
-        {flow.tenant_hash, std::move(reservation),
-         [&](Duration transit_time) { commit = credits_.redeem_credit(std::move(credit), transit_time); }});
+        {flow.tenant_hash, std::move(reservation), redeem_credit});
     if (!receipt) co_return receipt.get_error();
     if (CommitWindow* const window = commit.get()) window->record_acknowledgement(std::move(commit));
     key_lease.mark_acknowledged();

@@ -4,12 +4,23 @@
 // For the event loop thread.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 
 #include "flow_control/node_environment.h"
 #include "replica/routing_messages.h"
 
 namespace wintrail {
+
+// A lookup that takes longer waits for a shard that is down, for which a request must hold no credit.
+inline constexpr Duration kSlowLookupTime = 100ms;
+
+// Calls `on_slow` if the result still exists after kSlowLookupTime.
+[[nodiscard]] inline auto start_slow_lookup_timer(Runtime& runtime, std::function<void()> on_slow) {
+  const TimerId timer = runtime.schedule_timer(runtime.get_time() + kSlowLookupTime, std::move(on_slow));
+  return absl::Cleanup([&runtime, timer] { runtime.cancel_timer(timer); });
+}
 
 class KeyFinder {
  public:

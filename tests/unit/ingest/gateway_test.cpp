@@ -4,6 +4,7 @@
 #include "busy_runtime.h"
 #include "decoding.h"
 #include "replica/insert_messages.h"
+#include "replica/routing_messages.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -527,6 +528,30 @@ TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {
   ASSERT_TRUE(insert_body("a"));
   ASSERT_TRUE(insert_body("a"));
   EXPECT_LT(latency, 20ms);
+}
+
+TEST_F(Gateway, KeyLookupAtAShardThatIsDownHoldsNoCredit) {
+  for (const auto& writer : writers) {
+    serve_requests<FindKeysRequest>(*writer, [](NodeId, const auto&) -> Task<Result<FindKeysRequest::Reply>> {
+      co_return Error{ErrorCode::kReplicaStarting};
+    });
+  }
+  const auto check_credit = [&](std::string body) {
+    TaskGroup<Result<InsertResult>> inserts(runtime);
+    inserts.spawn_task(gateway->insert_batch({.body = std::move(body), .idempotency_key = "key"}));
+    runtime.run_for(200ms);
+    EXPECT_EQ(gateway->get_statistics().active_request_count, 1);
+    EXPECT_EQ(gateway->get_statistics().backlog_bytes, 0);
+    EXPECT_GT(gateway->get_statistics().buffered_bytes, 0);
+    EXPECT_EQ(finish_inserts(inserts), 0);
+  };
+  // An earlier release decoded this array as text.
+  check_credit("[{\"service\":\"s\",\"message\":\"\xe9\"}]");
+  change_map([](ClusterMap& map) {
+    map.routing_changes.push_back(
+        {.shard_count = 2, .shards_per_group = 1, .spreads = {{compute_checksum("s"), ShardId(0), 2}}});
+  });
+  check_credit(make_line("s", 1));
 }
 
 TEST_F(Gateway, StormOfOneServiceIsBoundedAndSparesTheOthers) {
