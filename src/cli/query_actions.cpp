@@ -54,7 +54,8 @@ Task<> print_metric_query(ApiClient& client, const LinePrinter& printer, const Q
   if (!options.end.empty()) parameters.emplace_back(is_instant ? "time" : "end", format_rfc3339(search.end_ns));
   if (!is_instant) {
     int64_t range_ns = 0;
-    if (options.end.empty() && options.start.empty() &&
+    // A duration counts from the node's clock, like the default end.
+    if (options.end.empty() && options.start.empty() && !parse_timestamp(options.search.since) &&
         !__builtin_sub_overflow(search.end_ns, search.start_ns, &range_ns)) {
       parameters.emplace_back("since", fmt::format("{}ns", range_ns));
     } else {

@@ -65,6 +65,13 @@ def test_range_query_counts_a_line_ahead_of_the_clock_only_in_its_window(cluster
     assert series["values"][-1][1] == 2
 
 
+def test_steps_of_the_command_begin_at_an_absolute_since(cluster):
+    insert_events(cluster, "stepped", [{"timestamp": START_NS + 1}])
+    output = cluster.run_command("query", 'count_over_time({service="stepped"}[10s])', "--since", START_NS,
+                                 "--step", "10s").stdout
+    assert json.loads(output)["values"] == [[START_NS // SECOND_NS + 10, 1]]
+
+
 def test_line_ahead_of_the_clock_leaves_other_series_unchanged(cluster):
     now_ns = time.time_ns()
     insert_events(cluster, "steady", [{"timestamp": now_ns - 298 * SECOND_NS + index * SECOND_NS}
