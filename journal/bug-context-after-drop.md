@@ -15,3 +15,4 @@
 A later tester (a model) got the wrong context after `drop a_o`, the folded spelling of `año`. A match that has lost a label which no stage names is now refused too
 (`test_context_is_refused_if_a_stage_drops_a_label_by_its_folded_name`).
 That still guessed if the other line lacked the field, as a third tester (a model) showed. The client now compares folded names, as the nodes do.
+It also resolves the alias of a field, which a fourth showed with `drop service_name="b"` (`test_context_is_refused_if_a_stage_drops_a_service_name_field`).

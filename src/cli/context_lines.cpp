@@ -166,7 +166,7 @@ class LabelChange {
     const auto is_in_field = [&](const std::string& name) {
       return (logql::fold_label_name(name) + '_').starts_with(folded_name + '_');
     };
-    return std::ranges::any_of(names_, is_in_field) ||
+    return std::ranges::any_of(names_, is_in_field) || names_.contains(std::string(resolve_label_alias(field_name))) ||
            std::ranges::any_of(kept_names_, [&](const auto& names) { return !names.contains(field_name); });
   }
 

@@ -149,6 +149,14 @@ def test_death_of_a_node_resets_an_unchunked_response(cluster):
                 pass
 
 
+def test_context_is_refused_if_a_stage_drops_a_service_name_field(cluster):
+    events = [(0, {"message": "same", "service": "aliased", **fields}) for fields in ({}, {"service_name": "b"})]
+    query_context(cluster, "aliased", events, '| service_name = "b"')
+    result = cluster.run_command("query", '{service="aliased"} | service_name = "b" | drop service_name = "b"', "-A", 1,
+                                 expected_exit_code=2)
+    assert b"keeps the labels" in result.stderr
+
+
 @pytest.mark.parametrize(("service", "other_fields"), [("folded", {"año": "1"}), ("folded-absent", {})])
 def test_context_is_refused_if_a_stage_drops_a_label_by_its_folded_name(cluster, service, other_fields):
     events = [(0, {"message": "same", "host": "a", **fields}) for fields in (other_fields, {"año": "2"})]
