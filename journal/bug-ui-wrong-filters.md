@@ -27,3 +27,10 @@ stored line first, and says when it cannot locate it.
 ## Test
 
 `tests/ui/test_filters.py`.
+
+## Names of built-in labels
+
+A later tester (a model) found that 15 of 2,394 `=` filters excluded their own line: those of an empty `service_name` or `detected_level`, a parsed `service_raw`, and
+the service beside OTLP attributes with its names. A line shows a displaced field with a suffix, which a stored or parsed name can have too. The page asked the node
+only about stored `_raw` fields, and without the search's parser. It now tries each label or path that such a field may have, with the search's query, until one returns
+the line. A click on such a field takes a few more queries of one timestamp. `test_the_filter_of_a_field_named_like_a_built_in_label_selects_its_line` shows it.

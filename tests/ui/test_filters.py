@@ -1,6 +1,8 @@
 """A search or a filter selects the lines that the page has shown or counted for it."""
 
+import itertools
 import json
+import random
 import re
 import time
 
@@ -164,3 +166,59 @@ def test_the_hint_normalises_a_level_as_the_node_does(cluster, open_search, brow
     for line in cluster.export_lines("levels"):
         assert call_function(browser, "search/query_input", "suggestQuery", f"level={line['message']}") == (
             f'{{level="{line["level"]}"}}')
+
+
+LINE_COUNT = 24
+NAMES = ["service", "service_name", "service.name", "service_raw", "level", "detected_level", "level_raw", "message",
+         "message_raw", "timestamp", "app", "app_extracted"]
+# Returns each filter of one line's fields whose = excludes that line, or whose != keeps it.
+LIST_WRONG_FILTERS = """return (async (query, index) => {
+  const { fetchLines, listFields, resolveField } = await import("/ui/search/log_line.js");
+  const { addFieldFilter } = await import("/ui/search/logql.js");
+  const search = { form: { query }, signal: new AbortController().signal };
+  const readLines = async (query) => (await fetchLines("query", { query, limit: 1000 }, search.signal)).lines;
+  const wrongFilters = [];
+  for (const line of (await readLines(query)).slice(index, index + 1)) {
+    for (const field of listFields(line).filter(({ name }) => !["timestamp", "message", "case"].includes(name))) {
+      const resolvedField = await resolveField(line, field, search);
+      for (const operator of ["=", "!="]) {
+        const filter = addFieldFilter(query, resolvedField, operator);
+        const isKept = (await readLines(filter)).some(({ timestamp }) => timestamp === line.timestamp);
+        if (isKept !== (operator === "=")) wrongFilters.push([field.name, filter, line.json]);
+      }
+    }
+  }
+  return wrongFilters;
+})(...arguments)"""
+
+
+def insert_irregular_line(cluster, generator):
+    names = generator.sample(NAMES, 3)
+
+    def draw_fields():
+        return {name: generator.choice(["a", "b", "WARN", "", "unknown"]) for name in names if generator.random() < 0.6}
+
+    def list_attributes(fields):
+        return [{"key": name, "value": {"stringValue": value}} for name, value in fields.items()]
+
+    time_ns, message, fields = str(time.time_ns()), json.dumps(draw_fields()), draw_fields() | {"case": "names"}
+    record = {"timeUnixNano": time_ns, "body": {"stringValue": message}, "attributes": list_attributes(fields)}
+    path, body = generator.choice([
+        ("/api/v1/insert", {"service": "a", **fields, "message": message, "timestamp": time_ns}),
+        ("/loki/api/v1/push", {"streams": [{"stream": {"pod": "p", **draw_fields()},
+                                            "values": [[time_ns, message, fields]]}]}),
+        ("/v1/logs", {"resourceLogs": [{"resource": {"attributes": list_attributes({"service.name": "a"})},
+                                        "scopeLogs": [{"logRecords": [record]}]}]})])
+    cluster.send_request("POST", path, json.dumps(body), {"Content-Type": "application/json"}).require_success()
+
+
+def test_the_filter_of_a_field_named_like_a_built_in_label_selects_its_line(cluster, open_search, browser):
+    generator = random.Random(10)
+    for _ in range(LINE_COUNT):
+        insert_irregular_line(cluster, generator)
+    open_search()
+    browser.wait_for_substring("#total", "line")
+    query = '{} | case="names"'
+    assert len(cluster.send_request("GET", "/api/v1/query", query=query).parse_json()["lines"]) == LINE_COUNT
+    for stage, index in itertools.product(["", " | json"], range(LINE_COUNT)):
+        assert browser.run_script(LIST_WRONG_FILTERS, query + stage, index) == []

@@ -2,7 +2,7 @@
 import { callApi } from "../common/api.js";
 import { getNextTimestamp } from "../common/time.js";
 import { listJsonMembers, splitJson } from "./json_source.js";
-import { addFilter, getLabelName } from "./logql.js";
+import { addFieldFilter, getLabelName } from "./logql.js";
 
 /** @typedef {{json: string, timestamp: string, message: string, service?: string, level?: string}} LogLine */
 /** @typedef {import("./search.js").Coverage & {lines: LogLine[], next_cursor: string | null}} LinePage */
@@ -15,6 +15,7 @@ import { addFilter, getLabelName } from "./logql.js";
  * @property {boolean} [isShadowed] A later field has the same label and another value.
  */
 
+const MAX_PROBED_LINE_COUNT = 100;
 export const LEVELS = ["fatal", "error", "warn", "info", "debug", "trace"];
 
 /**
@@ -74,23 +75,58 @@ export function getServiceLabel(line) {
   return keys.includes("service_raw") && !keys.includes("service_name") ? "service_name" : "service";
 }
 
+/** @typedef {{label: string, text: string, name?: string, isShadowed?: boolean}} FieldSelector */
+
 /**
- * The label and value by which a query selects `field` of `line`. NAME_raw is either a stored field, or a pushed label
- * NAME that a built-in member displaced, and only the node knows which.
+ * The ways in which a query may select `field`, the usual one first. A line shows a displaced field or label with a
+ * suffix, which a stored or parsed name can have too, and a built-in label replaces an empty field with its name.
+ * @param {LogLine} line
+ * @param {Field} field
+ * @returns {FieldSelector[]}
+ */
+function listFieldSelectors(line, field) {
+  const { name, text } = field;
+  if (name === "service") {
+    const hasOtherService = listFields(line).some(({ label }) => /^service_(name|raw)$/.test(label));
+    const labels = new Set([getServiceLabel(line), "service", "service_name"]);
+    return [...labels].slice(0, hasOtherService ? 2 : 1).map((label) => ({ label, text }));
+  }
+  /** @type {FieldSelector[]} */
+  const selectors = [field];
+  if (!/^(service_name|detected_level)$|_(raw|extracted)$/.test(field.label)) return selectors;
+  if (field.isShadowed) selectors.push({ ...field, isShadowed: false });
+  const label = /^(service|level|message|timestamp)_raw(_raw)?$/.exec(name)?.[1];
+  // The native API compares only the normalised level.
+  if (label !== undefined) selectors.push({ label, text: label === "level" ? line.level ?? "" : text });
+  for (let path = name, previousPath; path !== previousPath; path = path.replace(/_(raw|extracted)$/, "")) {
+    for (const spelling of new Set([path, path.replace(/^(service|detected)_(name|level)$/, "$1.$2")])) {
+      selectors.push({ ...field, name: spelling, isShadowed: true });
+    }
+    previousPath = path;
+  }
+  return selectors;
+}
+
+/**
+ * The label and value by which a query selects `field` of `line`. If there are several ways, only the node knows which.
  * @param {LogLine} line
  * @param {Field} field
  * @param {import("./search.js").Search} search
- * @returns {Promise<{label: string, text: string, name?: string, isShadowed?: boolean}>}
+ * @returns {Promise<FieldSelector>}
  */
 export async function resolveField(line, field, { form, signal }) {
-  if (field.name === "service") return { label: getServiceLabel(line), text: field.text };
-  const label = /^(service|level|message|timestamp)_raw$/.exec(field.name)?.[1];
-  if (label === undefined || field.isShadowed) return field;
-  const query = addFilter("{}", field.label, "=", field.text);
-  const { lines } = await fetchLines("query",
-    { ...form, query, start: line.timestamp, end: getNextTimestamp(line.timestamp), limit: 1 }, signal);
-  // The native API compares only the normalised level.
-  return lines.length > 0 ? field : { label, text: label === "level" ? line.level ?? "" : field.text };
+  const selectors = listFieldSelectors(line, field);
+  if (selectors.length === 1) return selectors[0];
+  const timeRange = { start: line.timestamp, end: getNextTimestamp(line.timestamp) };
+  // A surrounding line is a stored one, which the search need not match.
+  for (const baseQuery of new Set([form.query, "{}"])) {
+    for (const selector of selectors) {
+      const query = addFieldFilter(baseQuery, selector, "=");
+      const page = await fetchLines("query", { ...form, ...timeRange, query, limit: MAX_PROBED_LINE_COUNT }, signal);
+      if (page.next_cursor !== null || page.lines.some(({ json }) => json === line.json)) return selector;
+    }
+  }
+  return selectors[0];
 }
 
 /**
