@@ -26,7 +26,7 @@ runs its first round twice.
 **What remains.** A replica of `1eb9553` keeps the faults that depend on its parts and indexes: it can miss an id after an escape or a
 very long service label, and orders tied samples arbitrarily. Refusing its replies would fail queries during the upgrade, and so would
 refusing only the affected ones: any id that starts with `b`, `f`, `n`, `r` or `t` may follow an escape. A gateway of that release asks it anyway.
-`ReplicaOfTheFirstVersion2FindsAnIdAfterAnEscapeOrIsRefused` is expected to fail.
+`ReplicaOfTheFirstVersion2FindsAnIdAfterAnEscapeOrIsRefused` and `ReplicaOfTheFirstVersion2OrdersTiedSamplesOrIsRefused` are expected to fail.
 
 **Test.** `tests/unit/query/mixed_release_test.cpp`, and the fault scenario `upgrade`.
 

@@ -32,4 +32,4 @@ Single rounds ranged from 0.3 to 2.2 in the last two rows, so those do not resol
   are the replica's status, the count of unmerged parts, merge selection, and a shard's horizon. A part's insert takes 3 to 35% longer, under 1 ms a second.
 - One row far in the future makes scans test all later parts again. If its segment also has a row from the past, they open its part too.
 
-Memory grows by 1.0 to 1.9 kB for each part, which is held in the log's state, the part set and the snapshot. Only paging those out would make it constant.
+Memory grows by 1.0 to 1.9 kB for each part, which is held in the log's state, the part set and the snapshot. Only paging those out would make it constant. `ShardStateSize.DoesNotGrowWithTheNumberOfParts` is expected to fail.

@@ -33,6 +33,7 @@ void WorkGuard::check_work() {
   const auto now = std::chrono::steady_clock::now();
   if (guard.start_cpu_time_ && now - last_read_time < 1ms) return;
   last_read_time = now;
+  ++guard.clock_read_count_;
   const Duration cpu_time = read_thread_cpu_time();
   if (!guard.start_cpu_time_) guard.start_cpu_time_ = cpu_time;
   if (cpu_time - *guard.start_cpu_time_ <= kBaseStepTime + (kStepTimePerByte * guard.input_bytes_)) return;

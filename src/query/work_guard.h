@@ -43,6 +43,9 @@ class WorkGuard {
   // Throws Failure: kCancelled, or kLimitExceeded past the step's time limit.
   static void check_work();
 
+  // How often check_work has read the CPU time, for tests.
+  uint64_t get_clock_read_count() const { return clock_read_count_; }
+
   // Precedes an allocation that lasts until the next step. Throws what QueryMemory::add_bytes throws.
   static void add_step_bytes(uint64_t byte_count) {
     if (thread_guard != nullptr) thread_guard->charge_.request_bytes(byte_count);
@@ -67,6 +70,7 @@ class WorkGuard {
   MemoryCharge charge_;
   std::optional<Duration> start_cpu_time_;  // Of the step's first check.
   uint64_t input_bytes_ = 0;
+  uint64_t clock_read_count_ = 0;
 };
 
 }  // namespace wintrail

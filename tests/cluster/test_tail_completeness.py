@@ -193,6 +193,19 @@ def test_logcli_reconnection_gets_a_late_line(cluster):
         assert indexes == [1, 99]
 
 
+@known_bug("another client's reconnection equals a first request, to which `limit` applies")
+def test_reconnection_of_another_client_gets_every_line_of_the_gap(cluster):
+    start_ns = (int(time.time()) - 60) * 10**9
+    insert_events(cluster, "other-client", [{"timestamp": start_ns, "message": "99"}])
+    assert read_loki_tail("other-client", "other", start_ns - 1) == [99]
+    insert_events(cluster, "other-client", ({"timestamp": start_ns + index, "message": str(index)}
+                                            for index in range(1, 100)))
+    indexes = read_loki_tail("other-client", "other", start_ns + 1)
+    assert indexes[-30:] == list(range(70, 100))
+    with expect_known_bug():
+        assert indexes == list(range(1, 100))
+
+
 @known_bug("logcli's reconnection does not tell how many lines with its timestamp it has received")
 def test_logcli_reconnection_repeats_no_tied_line(cluster):
     start_ns = (int(time.time()) - 60) * 10**9

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "part/service_alias.h"
+#include "query/metric/metric_plan.h"
 #include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
@@ -14,6 +15,8 @@ Task<Result<ShardQueryReply>> report_no_lines(bool is_log_scan) {
   co_return ShardQueryReply{
       .results = {SharedBytes(is_log_scan ? encode_value(LogScanResult{}) : encode_value(CountScanResult{}))}};
 }
+
+Task<Result<ShardQueryReply>> return_reply(ShardQueryReply reply) { co_return reply; }
 
 class MixedReleaseTest : public testing::Test {
  protected:
@@ -183,6 +186,27 @@ TEST_F(MixedReleaseTest, ReplicaOfTheFirstVersion2FindsAnIdAfterAnEscapeOrIsRefu
   const auto result = cluster.run_query(cluster.get_gateway().query_logs(scan, {}));
   const bool is_line_missed = result && result->lines.empty();
   EXPECT_KNOWN_BUG(EXPECT_FALSE(is_line_missed), "is_line_missed");
+}
+
+// A replica of 1eb9553 may accumulate tied samples in any order. The one here takes them in reverse.
+TEST_F(MixedReleaseTest, ReplicaOfTheFirstVersion2OrdersTiedSamplesOrIsRefused) {
+  std::vector<TestRow> rows = {{1, "api", "", "text", {{"n", "1"}}}, {1, "api", "", "text", {{"n", "2"}}}};
+  const MetricRequest request{R"(last_over_time({service="api"} | unwrap n [1s]) by ())", 1, 1};
+  const auto run_query = [&] { return cluster.run_query(cluster.get_gateway().query_metric(request, {})); };
+  cluster.insert_rows(rows);
+  ASSERT_EQ(run_query()->series.at(0).samples.at(0).value, 2);
+  TestCluster reversed;
+  reversed.insert_rows({rows[1], rows[0]});
+  const ShardQueryRequest scan{
+      .shard = reversed.get_rows().back().shard, .timeout = 10s, .count_scans = make_metric_plan(request).scans};
+  ShardQueryReply reply = *reversed.run_query(call_node(*reversed.get_node(0).network, NodeId(2), scan));
+  reply.has_requested_rules = false;
+  downgrade_shard(cluster.get_rows().back().shard);
+  serve_requests<ShardQueryRequest>(*cluster.get_node(0).network,
+                                    [&reply](NodeId, const auto&) { return return_reply(reply); });
+  const Result<MetricResult> result = run_query();
+  const bool is_misordered = result && result->series.at(0).samples.at(0).value == 1;
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_misordered), "is_misordered");
 }
 
 TEST_F(MixedReleaseTest, AnswerThatHasBegunSkipsAReplicaWithOtherRules) {

@@ -1,10 +1,12 @@
 // Whatever indexes, columns and caches a scan uses, it must give the result of running the stages on every row.
 
 #include <gtest/gtest.h>
+#include <re2/re2.h>
 
 #include "common/checksum.h"
 #include "common/json_text.h"
 #include "part/service_key.h"
+#include "query/pipeline/regex_analysis.h"
 #include "unit/query/test_shard.h"
 
 namespace wintrail {
@@ -21,7 +23,9 @@ class ScanGenerator {
  public:
   // `has_edge_cases` adds ordered samples, escapes, rows without a message, long labels, non-ASCII words and extreme
   // numbers.
-  ScanGenerator(uint64_t seed, bool has_edge_cases) : random(seed), has_edge_cases_(has_edge_cases) {}
+  // `has_word_searches` adds the filters of --word, and nested, truncated and logfmt texts for them.
+  ScanGenerator(uint64_t seed, bool has_edge_cases, bool has_word_searches = false)
+      : random(seed), has_edge_cases_(has_edge_cases), has_word_searches_(has_word_searches) {}
 
   // A block has only some of the irregularities, so that both the shortcuts and their fallbacks run.
   std::vector<TestRow> draw_block(int64_t start_ns, bool is_version_1) {
@@ -103,7 +107,31 @@ class ScanGenerator {
                       "-9223372036854775808", "18446744073709551616", "123456789012345678901234567890", "1e308",
                       "1e999", "5e-324", "0.1234567890123456789", "00000000404", "404.000000000000000001", "null"});
   }
+  // Few rows have each id, so that the index decides.
+  std::string draw_word() {
+    return fmt::format(fmt::runtime(draw_text({"order_4821{}", "b123456{}", "a.{}@b"})), random.draw_index(4));
+  }
+  std::string draw_word_text() {
+    std::string text = draw_text({"a\n", "\t", "\r", "\x01", "\x1b[31m", "é", "<", "C:\\n", "a "}) + draw_word() + " b";
+    for (size_t depth = random.draw_index(3); depth > 0; --depth) {
+      std::string quoted;
+      append_json_string(quoted, text);
+      text = fmt::format(fmt::runtime(draw_text({R"({{"a":{}}})", "[1,{}]", "msg={}", R"(got {{"a":[{}]}})"})), quoted);
+      if (random.draw_bool(0.4)) text.resize(text.rfind('b') + 1);
+    }
+    return text;
+  }
+  std::string draw_word_filter() {
+    const std::string word = RE2::QuoteMeta(draw_word());
+    const std::string_view prefix =
+        random.draw_bool(0.7) ? std::string_view(get_control_or_logfmt_escape_pattern()) : kControlSequencePattern;
+    return fmt::format(
+        fmt::runtime(draw_text({"|~ any_field(`{}`)", "|~ any_field(`{}`)", "|= `` !~ any_field(`{}`)", "|~ `{}`"})),
+        fmt::format(R"(\b{0}\b|{1}{0}\b)", word, prefix));
+  }
+
   std::string draw_edge_text() {
+    if (has_word_searches_) return draw_word_text();
     return draw_text({"a\norder_48213 b", "a\tb1234567", "\x1b[31morder_48213\x1b[0m", "\x01order_48213",
                       "a\\norder_48213", "\"order_48213\"", "José order_48213é", "日本語 タイムアウト", "TİMEOUT K",
                       "x\ufffdy", "x y", "a/b", "l1\nl2"});
@@ -270,6 +298,7 @@ class ScanGenerator {
   }
 
   std::string draw_stage() {
+    if (has_word_searches_ && random.draw_bool(0.5)) return draw_word_filter();
     if (draw_edge_case(0.3)) return draw_edge_stage();
     switch (random.draw_index(8)) {
       case 0:
@@ -297,6 +326,7 @@ class ScanGenerator {
   }
 
   const bool has_edge_cases_;
+  const bool has_word_searches_;
   double edge_rate_ = 0;
   const double irregular_scale_ = random.draw_element({0.0, 0.1, 1.0});
   const double stream_scale_ = random.draw_element({0.0, 1.0, 100.0});
@@ -344,9 +374,10 @@ void check_log_scan(TestShard& shard, const LogScan& scan, const std::string& te
 }
 
 // Some scans repeat over sliding windows, as those of a dashboard do, while blocks arrive, merge and expire.
-void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions = false) {
+void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions = false,
+                bool has_word_searches = false) {
   SCOPED_TRACE(fmt::format("seed {}, has_edge_cases {}, has_deletions {}", seed, has_edge_cases, has_deletions));
-  ScanGenerator generator(seed, has_edge_cases);
+  ScanGenerator generator(seed, has_edge_cases, has_word_searches);
   SeededRandom& random = generator.random;
   TestShard shard(random.draw_bool(0.2)
                       ? QueryOptions{.count_cache_bytes = 0, .template_cache_bytes = 0}
@@ -400,6 +431,11 @@ TEST(ScanPropertyTest, ScansOfPartsWithDeletedRowsAgreeWithTheStages) {
     check_seed(seed, /*has_edge_cases=*/true, /*has_deletions=*/true);
 }
 
+TEST(ScanPropertyTest, WordSearchesAgreeWithTheStages) {
+  for (uint64_t seed = 53; seed <= 64 && !HasFailure(); ++seed)
+    check_seed(seed, /*has_edge_cases=*/true, /*has_deletions=*/false, /*has_word_searches=*/true);
+}
+
 TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
   TestShard shard;
   const std::string path = fmt::format("{}service_name", kStreamLabelPrefix);
@@ -415,7 +451,8 @@ TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
 TEST(ScanPropertyTest, DISABLED_Soak) {
   const uint64_t first_seed = uint64_t{1000} * testing::UnitTest::GetInstance()->random_seed();
   for (uint64_t seed = first_seed; seed < first_seed + 200 && !HasFailure(); ++seed)
-    check_seed(seed, /*has_edge_cases=*/seed % 4 != 0, /*has_deletions=*/seed % 3 == 0);
+    check_seed(seed, /*has_edge_cases=*/seed % 4 != 0, /*has_deletions=*/seed % 3 == 0,
+               /*has_word_searches=*/seed % 4 == 1);
 }
 
 }  // namespace

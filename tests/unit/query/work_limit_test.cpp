@@ -264,6 +264,26 @@ TEST(WorkGuardTest, ACancelledQueryStopsWithinAMatch) {
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_interrupted), "is_interrupted");
 }
 
+TEST(WorkGuardTest, ManyMatchesInALongLineReadTheCpuTimeOnceAMillisecond) {
+  QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
+  const WorkGuard guard(memory, kNeverCancelled);
+  const RE2 regex("a");
+  const std::string text(1 << 20, 'a');
+  WorkGuard::add_input_bytes(100 * text.size());
+  const auto start_time = std::chrono::steady_clock::now();
+  for (size_t offset = 0; offset < 20'000; ++offset) ASSERT_TRUE(match_regex(regex, text, RE2::UNANCHORED, {}, offset));
+  EXPECT_GE(guard.get_clock_read_count(), 1);
+  EXPECT_LE(guard.get_clock_read_count(), 1 + ((std::chrono::steady_clock::now() - start_time) / 1ms));
+}
+
+TEST(RegexLimitTest, AnExpressionIsAnalyzedOnceForAllMatchesInALongLine) {
+  // The class makes the program large, so that each match needs an estimate. The flags make only the estimate slow:
+  // 5,000 of those exceed the line's CPU time.
+  const std::string expression = "7" + repeat_text("(?s)", 10'000) + R"(\pL?)";
+  const std::string stages = fmt::format(R"(| line_format `{{{{count {:?} __line__}}}}` |= "5000")", expression);
+  EXPECT_EQ(run_stages(stages, {1, "a", "", repeat_text("7 ", 5000) + std::string(4 << 20, ' ')}), "1 lines");
+}
+
 TEST(RegexLimitTest, NoMatchStartsThatMayOutlastTheTimeLimit) {
   // The worst case of this match takes about 4 s. A simulated time limit does not pass while it runs.
   const auto run_query = [](Duration timeout, Duration earlier_time, bool is_metric) {
