@@ -129,7 +129,8 @@ Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::
   // this incarnation.
   const StoreIncarnation incarnation = directory.get_store_lease().get_incarnation().value_or(StoreIncarnation());
   co_await collect_cluster_maps(environment);
-  status = co_await confirm_routing(environment, kChangeTimeout);
+  const ChangeRoutingRequest confirmation{.prepares_growth = shard_count > directory.get_map()->shards.size()};
+  status = co_await send_change(environment, confirmation, kChangeTimeout);
   if (status) status = co_await create_shards(environment, shard_count, incarnation, std::move(avoided_nodes));
   if (status) co_await collect_cluster_maps(environment);
   while (status) {

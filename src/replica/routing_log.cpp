@@ -92,6 +92,8 @@ Task<Result<RoutingVersion>> RoutingLog::serve_change(ChangeRoutingRequest reque
   // The confirmation also brings the entries that this replica lacks.
   Status status = core_.check_proposal();
   if (status) status = co_await quorum_.confirm_blocks({}, deadline);
+  if (status && request.prepares_growth)
+    status = check_give_up_recorded(core_.log.get_state(), *core_.context.directory.get_map());
   while (status && request.change && get_routing().changes.size() < request.version.value) {
     const RoutingVersion version = get_routing().get_progress().change_version + 1;
     const std::shared_ptr<const ClusterMap> map = core_.context.directory.get_map();
@@ -124,12 +126,23 @@ Task<> RoutingLog::follow_routing() {
   };
   while (true) {
     co_await context.tick.wait_for_notification(kNoDeadline);
-    if ((!lacks_fence() && !has_unpublished_change()) || !core_.check_proposal()) continue;
+    if ((!lacks_fence() && !has_unpublished_change() && !has_unrecorded_change()) || !core_.check_proposal()) continue;
     co_await sleep_for(context.runtime, core_.get_proposal_delay());
     const TimePoint deadline = context.get_time() + kChangeTimeout;
     if (lacks_fence()) (void)co_await confirm_fence(get_required_version(), deadline);
     if (has_unpublished_change()) (void)co_await publish_changes(deadline);
+    // This node's map may have a change that restore-log has given up, so only the store's counts.
+    if (has_unrecorded_change() && co_await context.directory.refresh_map() && !context.directory.is_store_behind() &&
+        has_unrecorded_change()) {
+      const std::shared_ptr<const ClusterMap> map = context.directory.get_map();
+      (void)co_await serve_change({core_.shard, map->get_routing_version(), map->routing_changes.back()});
+    }
   }
+}
+
+bool RoutingLog::has_unrecorded_change() const {
+  return core_.shard == ShardId(0) &&
+         get_routing().get_progress().change_version < core_.context.directory.get_map()->get_routing_version();
 }
 
 bool RoutingLog::has_unpublished_change() const {

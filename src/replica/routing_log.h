@@ -23,6 +23,8 @@ class RoutingLog {
   const RoutingState& get_routing() const { return core_.log.get_state().routing; }
   Task<> follow_routing();
   bool has_unpublished_change() const;
+  // The map has kept a change whose record a give-up has lost.
+  bool has_unrecorded_change() const;
   Task<Status> propose_entry(ChainPoint head, EntryType type, RoutingEntry entry, TimePoint deadline);
   // Succeeds once two replicas have confirmed a kConfirmRouting entry that covers `progress`, which the log must have.
   Task<Status> confirm_progress(RoutingProgress progress, TimePoint deadline);

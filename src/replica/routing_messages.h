@@ -52,6 +52,8 @@ struct ChangeRoutingRequest {
   ShardId shard;
   RoutingVersion version;
   std::optional<RoutingChange> change;
+  // The sender is about to create shards, so it needs the refusal that their change would get.
+  bool prepares_growth = false;
 };
 
 // The encoded rows that a gateway has sent since its last report, by service hash. The values are estimates.

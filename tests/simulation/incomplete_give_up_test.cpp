@@ -15,6 +15,7 @@ class IncompleteGiveUp : public Scenario {
  protected:
   void SetUp() override {
     options.shard_count = 2;
+    options.max_shard_count = 3;
     start_cluster();
     cluster->disable_checks();
   }
@@ -129,7 +130,37 @@ TEST_F(GiveUpOfAddedShard, StartsAReplicaThatItsNodeIsAboutToOpen) {
   expect_start_after_give_up();
 }
 
+// It would get the identity of a shard that only the given-up node knows.
+TEST_F(IncompleteGiveUp, RefusedGrowthCreatesNoShard) {
+  insert_piece_and_lose_disks();
+  give_up_without_last_step();
+  EXPECT_FALSE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 3)));
+  EXPECT_EQ(cluster->get_newest_map().shards.size(), 2);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  EXPECT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 3)));
+}
+
 using GiveUp = IncompleteGiveUp;
+
+// A backup waits for that record.
+TEST_F(GiveUp, ShardZeroRecordsAChangeThatOnlyTheMapHasKept) {
+  const std::string log_path = get_shard_directory({}) + "/log";
+  const std::string old_log = read_whole_file(cluster->get_disk(kNodeC), log_path);
+  ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, 2)));
+  cluster->run_for(5s);
+  cluster->kill_node(kNodeC);
+  replace_file(cluster->get_disk(kNodeC), get_shard_directory({}), "log", old_log);
+  cluster->kill_node(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+  cluster->run_for(15s);
+  ASSERT_EQ(get_status(kNodeC).routing.change_version, RoutingVersion(0));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  cluster->run_for(10s);
+  ASSERT_EQ(cluster->get_newest_map().get_routing_version(), RoutingVersion(1));
+  EXPECT_EQ(get_status(kNodeC).routing.change_version, RoutingVersion(1));
+}
 
 TEST_F(GiveUp, MayHaveLostAliasRows) {
   insert_piece_and_lose_disks();
