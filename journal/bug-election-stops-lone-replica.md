@@ -13,6 +13,10 @@ the new one, either they lost nothing that they applied, or the third has not di
 Two things could hide the loss. etcd does not flush its commit index, so a restarted leader may let the entry be replaced, and a member that rejoins has no log. So a coordinator first reads the heartbeat through
 the log of the others, and waits for the lease time if it names an earlier term. A snapshot would also overwrite the member, but it takes 5,000 entries within the lease.
 
+**Second fix.** An independent tester (a model) killed the leader within a second after the third coordinator had logged `voting`. No holder had asked that member yet, so no two members had written in both terms. That coordinator now
+verifies all three itself, and removes the term from the heartbeat before it reports `voting`. That needs no lease. Beside an absent member, the report comes 2 s later. The tester's script passes. A cluster test that stopped the
+holders also failed before this fix, but depended on timing, so only a unit test of that step remains.
+
 **Rejected.** Waiting whenever the heartbeat names a term would delay the absent member's own return by 4 s.
 
 **Cost.** One more write at each start of a member, and up to 4 s in the case above. If the verification fails, the next incarnation begins after 4 to 7 s instead of at once.

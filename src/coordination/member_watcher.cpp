@@ -33,12 +33,13 @@ constexpr Duration kAlarmRetryInterval = 1s;
 }  // namespace
 
 MemberWatcher::MemberWatcher(EventLoop& loop, HttpClient& http_client, const SupervisorOptions& options,
-                             MemberDisk& disk, StateReporter& reporter, MemberOrigin origin)
+                             MemberDisk& disk, StateReporter& reporter, StoreLease& lease, MemberOrigin origin)
     : loop_(loop),
       http_client_(http_client),
       options_(options),
       disk_(disk),
       reporter_(reporter),
+      lease_(lease),
       origin_(origin),
       local_endpoint_(options.make_local_url(options.listen_address)) {}
 
@@ -83,6 +84,8 @@ Task<bool> MemberWatcher::maintain_member() {
     reporter_.report_state("voting, but the store is full");
     co_return false;
   }
+  // The operator may stop the leader as soon as this member reports that it votes.
+  if (!has_voted_) co_await lease_.clear_raft_term();
   if ((success_count_ < 3 || success_count_ % 12 == 0) &&
       co_await etcd::has_diverged(http_client_, local_endpoint_, options_.endpoints,
                                   std::string(kMarkerKeyPrefix) + options_.name)) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "coordination/member_disk.h"
+#include "coordination/store_lease.h"
 
 namespace wintrail {
 
@@ -25,7 +26,7 @@ enum class StopReason : uint8_t {
 class MemberWatcher {
  public:
   MemberWatcher(EventLoop& loop, HttpClient& http_client, const SupervisorOptions& options, MemberDisk& disk,
-                StateReporter& reporter, MemberOrigin origin);
+                StateReporter& reporter, StoreLease& lease, MemberOrigin origin);
 
   Task<StopReason> watch_member();
 
@@ -42,6 +43,7 @@ class MemberWatcher {
   const SupervisorOptions& options_;
   MemberDisk& disk_;
   StateReporter& reporter_;
+  StoreLease& lease_;
   MemberOrigin origin_;
   std::string local_endpoint_;
   bool has_voted_ = false;

@@ -131,6 +131,18 @@ Task<bool> StoreLease::confirm_raft_term() {
   co_return result && !has_term_ended();
 }
 
+Task<> StoreLease::clear_raft_term() {
+  for (const TimePoint deadline = runtime_.get_time() + kAcquisitionTimeout; runtime_.get_time() < deadline;
+       co_await sleep_for(runtime_, kRetryDelay)) {
+    if (!co_await read_heartbeat()) continue;
+    if (heartbeat_->raft_term == 0) co_return;
+    if (has_term_ended() || !store_.verify_members()) continue;
+    Heartbeat next = *heartbeat_;
+    next.raft_term = 0;
+    if (co_await swap_heartbeat(next)) co_return;
+  }
+}
+
 bool StoreLease::has_term_ended() const {
   return heartbeat_ && heartbeat_->raft_term != 0 && heartbeat_->raft_term != store_.get_raft_term();
 }

@@ -57,6 +57,8 @@ class StoreLease {
   Task<> maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation);
   // Yields true if the store shows that no election awaits a holder's verification.
   Task<bool> confirm_raft_term();
+  // Frees the incarnation from its raft term if every member applies a write soon. That needs no lease.
+  Task<> clear_raft_term();
   // True once another process has asked for the lease. maintain_heartbeat answers within a second.
   bool was_challenged() const { return was_challenged_; }
 

@@ -260,7 +260,7 @@ class Supervisor {
     etcd::LeaderMonitor leader_monitor(loop_, *monitor_client, options_.make_local_url(options_.listen_address),
                                        options_.make_local_url(options_.peer_listen_address),
                                        [&store] { return store.get_statistics(); });
-    MemberWatcher watcher(loop_, *http_client_, options_, disk_, reporter_, origin_);
+    MemberWatcher watcher(loop_, *http_client_, options_, disk_, reporter_, lease, origin_);
     TaskScope tasks;
     tasks.spawn_task(unblock_segment_after_start());
     tasks.spawn_task(leader_monitor.monitor_leader());

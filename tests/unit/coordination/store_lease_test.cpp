@@ -193,6 +193,27 @@ TEST_F(UnverifiedMember, IncarnationSurvivesElectionsAfterWhichTheOtherMembersAp
   EXPECT_FALSE(does_lease_survive_election());
 }
 
+TEST_F(UnverifiedMember, LateMemberEndsTheDependenceOnTheTermWithoutWaitingForAHolder) {
+  StoreLease late_coordinator(clock, store);
+  clock.run_task(yield_ok(late_coordinator.clear_raft_term()));
+  ++store.term;
+  EXPECT_FALSE(clock.run_task(late_coordinator.confirm_raft_term()));
+  // Verified members do not excuse an earlier election.
+  store.are_members_verified = true;
+  clock.run_task(yield_ok(late_coordinator.clear_raft_term()));
+  EXPECT_FALSE(clock.run_task(late_coordinator.confirm_raft_term()));
+
+  store.are_members_verified = false;
+  clock.run_for(10s);
+  const StoreIncarnation incarnation = *coordinator.get_incarnation();
+  ASSERT_TRUE(clock.run_task(reader.prove_incarnation(incarnation)));
+  store.are_members_verified = true;
+  clock.run_task(yield_ok(late_coordinator.clear_raft_term()));
+  ++store.term;
+  clock.run_for(10s);
+  EXPECT_TRUE(clock.run_task(reader.prove_incarnation(incarnation)));
+}
+
 // A member that restarts waits for this long, and may then have lost an entry without showing it.
 TEST_F(UnverifiedMember, WritesAfterTheLeaseTimeVerifyNoElection) {
   const StoreIncarnation incarnation = *coordinator.get_incarnation();
