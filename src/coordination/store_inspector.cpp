@@ -5,6 +5,7 @@
 
 #include "coordination/etcd_alarms.h"
 #include "coordination/etcd_membership.h"
+#include "coordination/store_recovery.h"
 
 namespace wintrail {
 namespace {
@@ -14,6 +15,13 @@ constexpr Duration kCallTimeout = 1s;
 constexpr Duration kInspectionInterval = 30s;
 
 }  // namespace
+
+bool StoreHealth::has_empty_majority() const {
+  const auto is_empty = [](const MemberHealth& member) {
+    return member.error.find(kEmptyMemberNotice) != std::string::npos;
+  };
+  return 2 * std::ranges::count_if(members, is_empty) > std::ssize(members);
+}
 
 StoreInspector::StoreInspector(Runtime& runtime, HttpClient& http_client, EtcdStoreOptions options)
     : runtime_(runtime), http_client_(http_client), options_(std::move(options)) {

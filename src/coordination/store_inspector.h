@@ -28,6 +28,8 @@ struct StoreHealth {
   // The store's answer to a write, if it is a refusal that a retry would not cure.
   std::string write_refusal;
 
+  // True if too many coordinators wait with an empty disk for the others to have a quorum.
+  bool has_empty_majority() const;
   bool refuses_writes() const { return !alarms.empty() || !write_refusal.empty(); }
 };
 

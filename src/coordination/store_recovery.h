@@ -16,6 +16,8 @@ namespace wintrail {
 inline constexpr std::string_view kEmptyMemberPath = "/wintrail/v1/empty-member";
 // The same for a member that has data. Both methods also keep it from starting etcd for some seconds.
 inline constexpr std::string_view kStalledMemberPath = "/wintrail/v1/stalled-member";
+// In the error with which a supervisor without data answers requests for etcd.
+inline constexpr std::string_view kEmptyMemberNotice = "an empty data directory";
 
 // A store has stalled if all of its members run for this long and commit nothing. Their disks may hold diverged logs or
 // different memberships, which raft cannot reconcile. Each supervisor then pauses its member for a few seconds.

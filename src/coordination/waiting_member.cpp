@@ -46,7 +46,7 @@ Task<HttpResponse> WaitingMemberServer::handle_request(HttpRequest request) {
   if (request.find_header("origin")) throw_failure(ErrorCode::kForbidden, "requests from web pages are refused");
   if (request.path != (has_data_ ? kStalledMemberPath : kEmptyMemberPath) || formation_) {
     throw_failure(ErrorCode::kNoQuorum, "{} has {} and {}", options_.name,
-                  has_data_ ? "stopped its member" : "an empty data directory",
+                  has_data_ ? "stopped its member" : kEmptyMemberNotice,
                   formation_ ? "is forming a store" : "waits for a quorum, or for `wintrail admin restore-log`");
   }
   reservation_end_time_ = runtime_.get_time() + kReservationTime;

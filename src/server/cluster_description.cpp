@@ -133,6 +133,7 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
 
 Health add_store(const ClusterReport& report, json::object& body) {
   const bool needs_restore =
+      report.store.has_empty_majority() ||
       std::ranges::any_of(report.nodes, [](const auto& status) { return status && status->is_store_behind; });
   const StoreHealth& store = report.store;
   body["store_quorum"] = has_store_quorum(report);

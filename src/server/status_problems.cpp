@@ -52,7 +52,9 @@ std::string get_shard_name(const json::value& shard) { return fmt::to_string(get
 
 void find_store_problems(const json::value& status, Findings& findings) {
   if (!get_flag(status, "store_quorum")) {
-    findings.add_finding("The coordination store has no quorum; start the stopped coordinators");
+    findings.add_finding(
+        fmt::format("The coordination store has no quorum{}",
+                    get_flag(status, "store_needs_restore") ? "" : "; start the stopped coordinators"));
   }
   if (get_flag(status, "store_needs_restore")) {
     findings.add_finding("The coordination store lost data; run `wintrail admin restore-log`");

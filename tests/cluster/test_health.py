@@ -204,6 +204,15 @@ def test_space_alarm_is_named_and_cleared(tmp_path):
         cluster.check_lines()
 
 
+def test_status_asks_for_a_restore_while_the_coordinators_are_empty(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.kill_processes(*COORDINATORS)
+        cluster.erase_disks(*COORDINATORS)
+        cluster.start_processes(*COORDINATORS)
+        status = wait_for_status(cluster, lambda status: status["store_needs_restore"] and not status["store_quorum"])
+        assert "restore-log" in str(status["problems"]) and "start the stopped" not in str(status["problems"])
+
+
 def test_lost_coordinators_and_machines(tmp_path):
     with make_cluster(tmp_path) as cluster:
         cluster.insert_lines(2)
