@@ -37,6 +37,12 @@ CLI::App& add_client_command(CLI::App& parent, const SharedConnection& connectio
   return command;
 }
 
+// Any parent command can have set the flag too.
+void refuse_tenant(const ConnectionOptions& connection, std::string_view command_name) {
+  if (connection.tenant.empty()) return;
+  throw_failure(ErrorCode::kBadRequest, "`admin {}` applies to all tenants, so it takes no --tenant", command_name);
+}
+
 // `names` is indexed by the value of Enum.
 template <class Enum>
 void add_enum_option(CLI::App& command, const std::string& flags, Enum& value, const std::vector<std::string>& names,
@@ -140,10 +146,14 @@ void register_status_command(CLI::App& parent, const SharedConnection& connectio
 
 void register_retention_command(CLI::App& parent, const SharedConnection& connection) {
   const auto options = std::make_shared<RetentionCommandOptions>();
-  CLI::App& command = add_client_command(parent, connection, "set-retention", "Change how long lines are kept");
+  CLI::App& command =
+      add_client_command(parent, connection, "set-retention", "Change how long all tenants' lines are kept");
   command.add_option("duration", options->retention, "From the time of a line's insert, such as 30d")->required();
   command.add_flag("-y,--yes", options->is_confirmed, "Shorten the retention without asking");
-  set_command_action(command, [=] { return run_set_retention(*connection, *options); });
+  set_command_action(command, [=] {
+    refuse_tenant(*connection, "set-retention");
+    return run_set_retention(*connection, *options);
+  });
 }
 
 void register_backup_commands(CLI::App& parent, const SharedConnection& connection) {
@@ -162,7 +172,10 @@ void register_backup_commands(CLI::App& parent, const SharedConnection& connecti
       ->check(CLI::Range(1, 1'000'000));
   backup.add_flag("-y,--yes", options->is_confirmed, "Remove them without asking");
   verify.add_option("--backup", options->backup_number, "Its number (default: the newest)");
-  set_command_action(backup, [=] { return run_backup(*connection, *options); });
+  set_command_action(backup, [=] {
+    refuse_tenant(*connection, "backup");
+    return run_backup(*connection, *options);
+  });
   set_command_action(list, [=] { return run_list_backups(*options); });
   set_command_action(verify, [=] { return run_verify_backup(*options); });
 }

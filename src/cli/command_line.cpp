@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
+#include <span>
 
 #include "cli/commands.h"
 #include "cli/terminal.h"
@@ -67,6 +69,23 @@ void parse_integers_as_decimal(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands({})) parse_integers_as_decimal(*command);
 }
 
+// CLI11 reads `--flag=` as `--flag`, so an unset shell variable would make it take the next argument for its value.
+// The result is in the reverse order that CLI11 expects.
+std::vector<std::string> split_empty_values(std::span<const char* const> arguments) {
+  std::vector<std::string> result;
+  bool are_positional = false;
+  for (const std::string_view argument : arguments) {
+    are_positional |= argument == "--";
+    if (!are_positional && argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      result.insert(result.end(), {std::string(argument.substr(0, argument.size() - 1)), ""});
+    } else {
+      result.emplace_back(argument);
+    }
+  }
+  std::ranges::reverse(result);
+  return result;
+}
+
 }  // namespace
 
 int run_command_line(int argument_count, const char* const* arguments) {
@@ -84,7 +103,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   parse_integers_as_decimal(app);
   app.require_subcommand(1);
   try {
-    app.parse(argument_count, arguments);
+    app.parse(split_empty_values(std::span(arguments, argument_count).subspan(1)));
     return 0;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

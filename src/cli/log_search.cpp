@@ -1,6 +1,7 @@
 #include "cli/log_search.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -95,9 +96,12 @@ bool fall_back_to_messages(LogSearch& search, const Error& error) {
 
 int64_t parse_time_flag(std::string_view flag, std::string_view text, int64_t now_ns) {
   if (text == "now") return now_ns;
-  // A short number is a duration without its unit rather than a time in 1970.
-  const bool lacks_unit = text != "0" && text.size() < 9 && std::ranges::all_of(text, absl::ascii_isdigit);
-  if (const std::optional<int64_t> time_ns = parse_timestamp(text); time_ns && !lacks_unit) return *time_ns;
+  // A number that would be a time before 2001 is rather a duration without its unit, or a date without separators.
+  constexpr int64_t kMinNumericTimeNs = 1'000'000'000'000'000'000;
+  double number = 0;
+  const bool is_number = text != "0" && absl::SimpleAtod(std::string(text), &number);
+  const std::optional<int64_t> time_ns = parse_timestamp(text);
+  if (time_ns && (!is_number || *time_ns >= kMinNumericTimeNs)) return *time_ns;
   if (const Result<Duration> age = capture_failure([&] { return parse_duration(text); })) return now_ns - age->count();
   throw_failure(ErrorCode::kBadRequest,
                 "invalid {} \"{}\": expected a duration such as 15m or 2d, or a time such as 2027-01-08T03:00:00Z",

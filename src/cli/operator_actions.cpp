@@ -41,7 +41,7 @@ std::string describe_shortening(const json::value& preview) {
     text +=
         fmt::format("It also deletes an unknown number of lines from {} shards that did not answer.\n", shard_count);
   }
-  return text;
+  return text + "The retention applies to all tenants.\n";
 }
 
 // Earlier releases return none.

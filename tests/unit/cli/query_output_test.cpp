@@ -103,6 +103,10 @@ TEST(LogSearchTest, TimeFlagTakesDurationsAndTimestamps) {
   EXPECT_EQ(parse_time_flag("--since", "1970-01-01T00:00:02Z", kNowNs), 2'000'000'000);
   EXPECT_EQ(parse_time_flag("--since", "1800000000", 0), kNowNs);
   EXPECT_THROW(parse_time_flag("--since", "15", kNowNs), Failure);
+  for (const char* text : {"1.5", "-7", "+7", "3600.0", "1e3", "0.0000001", "202701091200"})
+    EXPECT_THROW(parse_time_flag("--since", text, kNowNs), Failure) << text;
+  EXPECT_EQ(parse_time_flag("--since", "0", kNowNs), 0);
+  EXPECT_EQ(parse_time_flag("--since", "1800000000.5", 0), kNowNs + 500'000'000);
 }
 
 }  // namespace
