@@ -14,7 +14,9 @@ A shared granule is a candidate whatever the id index says, and has no summary. 
 selector, whether or not they are decoded. Filters see only the values of the tenant's rows. Counting only matches in such granules
 would have cost nothing, but would have left the answer in `seconds`.
 
-Positions, granule boundaries and timing still show that other tenants insert, and about how much.
+Positions, granule boundaries and timing still show that other tenants insert, and about how much. A position is the documented number of a shard's one log, and
+any two that a tenant gets for its own inserts differ by the entries between them. Hiding that needs a log for each tenant, or opaque positions, which would break
+clients that compare them. Neither was built, and timing would remain.
 
 ## Cost
 

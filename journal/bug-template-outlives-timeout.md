@@ -38,6 +38,9 @@ second of the query's deadline. Later rounds of a query send the remaining time 
 So a query with such a match can get the time limit's error up to 10 s early, and a `--query-timeout` under 11 s lowers the limit of steps. A match that has
 started still runs to its end if the client disconnects, so `ACancelledQueryStopsWithinAMatch` is expected to fail. `NoMatchStartsThatMayOutlastTheTimeLimit` shows the bound.
 
+Three ways to stop it were considered and not built. A thread of its own would free the worker but not the processor. Overwriting the text with invalid UTF-8 would end the
+NFA, but is a data race. Timing a prefix predicts nothing about the rest of the text.
+
 ## Test
 
 `TemplateLimitTest`, `StageLimitTest` and `WorkGuardTest`.
