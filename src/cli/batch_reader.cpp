@@ -157,13 +157,14 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   // A line or an object that lacked only its newline has been sent whole.
   const bool was_complete = (batch.body.starts_with('\n') || batch.body.starts_with("\r\n")) &&
                             !fragment_.ends_with('\n') && find_complete_size(fragment_ + '\n') > fragment_.size();
-  // So have the first lines of a block of text in braces.
-  const bool was_text = fragment_.ends_with('\n') && !starts_with_json_object(fragment_ + batch.body);
+  // So have the first lines of a block of text in braces, and a truncated object that the start of another one follows.
+  const bool was_text = fragment_.ends_with('\n') &&
+                        (!starts_with_json_object(fragment_ + batch.body) || interrupts_object(batch.body, fragment_));
+  batch.follows_text = was_text ? ends_with_text(fragment_, follows_text_) : follows_text_;
   if (!was_complete && !was_text) batch.body.insert(0, fragment_);
   fragment_ = end_offsets_.contains(taken_byte_count_) ? batch.body.substr(find_complete_size(batch.body)) : "";
   // An object that another one joins has been sent whole too.
   if (scan_multiline_object(fragment_).state == ObjectExtent::State::kComplete) fragment_.clear();
-  batch.follows_text = follows_text_ || was_text;
   follows_text_ = ends_with_text({batch.body.data(), batch.body.size() - fragment_.size()}, batch.follows_text);
   return batch;
 }

@@ -101,6 +101,11 @@ bool starts_with_json_object(std::string_view text) {
   return scan_multiline_object(text).state == State::kComplete;
 }
 
+bool interrupts_object(std::string_view text, std::string_view object_lines) {
+  return remove_byte_order_mark(text).starts_with('{') &&
+         scan_multiline_object(std::string(object_lines) + '{').state == State::kInvalid;
+}
+
 size_t find_complete_size(std::string_view text) {
   const std::string_view lines = text.substr(0, text.rfind('\n') + 1);
   const size_t offset = find_unfinished_object(lines);
@@ -111,9 +116,9 @@ size_t find_object_end(std::string_view text, size_t newline) {
   while (true) {
     const size_t line_start = newline + 1;
     newline = text.find('\n', line_start);
-    if (newline == std::string_view::npos || !may_be_inside_object(text.substr(line_start, newline - line_start))) {
-      return newline;
-    }
+    if (newline == std::string_view::npos) return newline;
+    const std::string_view line = text.substr(line_start, newline - line_start);
+    if (!may_be_inside_object(line)) return remove_byte_order_mark(line).starts_with('{') ? line_start - 1 : newline;
   }
 }
 

@@ -12,10 +12,12 @@ size_t find_unfinished_object(std::string_view lines);
 bool may_be_json_object(std::string_view lines);
 // The same, but a first line that may be a truncated line of NDJSON counts only if `text` has the object's end.
 bool starts_with_json_object(std::string_view text);
+// True if `text` starts a new object, although `object_lines` before it have not ended theirs.
+bool interrupts_object(std::string_view text, std::string_view object_lines);
 // Returns the size of the complete lines and objects in `text`.
 size_t find_complete_size(std::string_view text);
 // For a block in braces that may be malformed. Returns the newline that ends the first line after `newline` that is not
-// inside of it, or npos.
+// inside of it, or npos. If that line starts another object, returns the newline before it.
 size_t find_object_end(std::string_view text, size_t newline);
 // True if the last line of `text` that is not blank is no JSON object, nor the end of one. `follows_text` is the result
 // for the text before it.

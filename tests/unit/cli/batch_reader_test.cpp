@@ -287,7 +287,7 @@ RC_GTEST_PROP(BatchReaderTest, NoCutChangesTheRowsOfObjectsThatSpanLines, ()) {
   const auto draw_piece = rc::gen::element<std::string>(
       "{\n  \"a\": [\n    {\"b\": 1}\n  ]\n}{\n  \"c\": 2\n}, {\n\"d\": {\n\"e\": 3\n}\n}\n", "{\n  \"f\": 4\n},\n",
       "{\"g\": 5,\n \"h\": {}\n}\n", "  {\n    \"i\": 6\n  },\r\n", "{\n  \"j\": 7}\n", "{\"k\":8}\n", "text\n", "\n",
-      "{\"truncated\": 9,\n", "{\n  \"l\": 10\n}\n");
+      "{\"truncated\": 9,\n", "{\n  \"truncated\": 9,\n", "{\n  \"l\": 10\n}\n");
   std::string text;
   for (const std::string& piece : *rc::gen::container<std::vector<std::string>>(draw_piece)) text += piece;
   const size_t batch_bytes = *rc::gen::resize(100, rc::gen::inRange(1, 80));
@@ -414,6 +414,34 @@ TEST_F(PipeReaderTest, ObjectWithinWhichAnEarlierRunEndedIsNotCutAgain) {
       EXPECT_EQ(reader->read_batch(1h)->body, head + "}\n");
     }
   }
+}
+
+TEST_F(PipeReaderTest, TruncatedObjectThatAPauseHasFlushedIsNotRepeated) {
+  const std::string truncated = "{\n  \"a\": 1,\n";
+  for (const auto& [head, tail] : {std::pair("{\n", "  \"b\": 2\n}\n"), {"{\"b\": 2,\n", " \"c\": 3}\n"}}) {
+    open_pipe(truncated + head);
+    ASSERT_THAT(read_until_pause(), testing::ElementsAre(truncated));
+    open_pipe(truncated + head + tail).make_cuts_repeatable({truncated.size()});
+    EXPECT_THAT(read_until_pause(), testing::ElementsAre(truncated, std::string(head) + tail));
+  }
+}
+
+TEST_F(PipeReaderTest, RepeatedCutAfterATruncatedLineGivesTheSameRequest) {
+  const std::string truncated = "{\"a\": [{\"b\": 1}\n";
+  const auto follows_text = [&](std::set<uint64_t> end_offsets) {
+    open_pipe(truncated + "{\n").make_cuts_repeatable(std::move(end_offsets));
+    EXPECT_THAT(read_until_pause(), testing::ElementsAre(truncated));
+    write_bytes(write_end, "  \"c\": 2\n}\n");
+    write_end = FileDescriptor();
+    return reader->read_batch(1h)->follows_text;
+  };
+  EXPECT_EQ(follows_text({}), follows_text({truncated.size()}));
+}
+
+TEST_F(PipeReaderTest, PauseFlushesAnEventAfterALineThatEndsBeforeAValue) {
+  open_pipe("{\"message\":\n{\"a\":1}\n");
+  const bool is_flushed = !read_until_pause().empty();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_flushed), "is_flushed");
 }
 
 TEST_F(PipeReaderTest, StopWithinAShortFirstLineFails) {
