@@ -11,3 +11,6 @@ after its token had been refused for two minutes.
 **Cost.** Two checksums for each insert. A retry under another token does not renew the key while it is refused. With equal credentials, refused bodies of an equal size still do.
 
 **Test.** `Gateway.OnlyRefusalsWithItsCredentialsKeepTheKeyOfAKeylessBatch`. The headers' part was run only on real processes, for 170 s each.
+
+**Still open.** A tester showed that cost: retries under a new token, which the node loaded only after 140 s, stored the batch twice. A refused request tells only its size and a token that the node
+does not know, so it equals that of another sender. That test requires the opposite result for the same requests, so no rule passes both, and a duplicate is the lesser harm.

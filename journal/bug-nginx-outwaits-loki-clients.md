@@ -11,3 +11,8 @@ it would have to leave a healthy node that takes 2.5 s.
 **Cost.** Existing configurations must change.
 
 **Test.** `test_nginx_leaves_a_node_that_reads_nothing_before_pino_loki_gives_up` and `test_winston_loki_with_the_documented_timeout_waits_for_a_paused_node`.
+
+## An application that exits
+
+A tester of that fix found that pino-loki lost a batch if the application ended within 15 s of sending it to a frozen node, because nginx abandons the request of a client that has gone.
+Port 3098 now completes it. The other port does not, since it also carries queries. Test: `test_nginx_repeats_the_batch_of_a_client_that_has_exited`.

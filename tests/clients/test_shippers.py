@@ -430,6 +430,18 @@ def test_every_line_is_stored_once_behind_nginx_after_a_lost_response(cluster, c
     assert count_stored_lines(cluster, f"nginx-{client}") == Counter(range(LINE_COUNT))
 
 
+def test_nginx_repeats_the_batch_of_a_client_that_has_exited(cluster, tmp_path):
+    with (socket.create_server(("127.0.0.1", 0)) as frozen_node,
+          run_nginx(get_node_port(cluster), tmp_path, frozen_node.getsockname()[1])):
+        with closing(http.client.HTTPConnection("127.0.0.1", NGINX_PORT)) as client:
+            client.request("POST", "/api/v1/insert?service=exited", b'{"level":"warn","message":"line 0"}')
+            frozen_node.settimeout(30)
+            connection = frozen_node.accept()[0]
+        time.sleep(1)  # nginx notices that the client has gone before its node fails.
+        connection.close()
+        wait_until_all_stored(cluster, "exited", 1)
+
+
 def test_nginx_leaves_a_node_that_reads_nothing_before_pino_loki_gives_up(cluster, tmp_path):
     body = b'{"service":"unread","message":"%s"}\n' % (b"x" * 1000) * 16_000  # More than the sockets' buffers hold.
     with (socket.create_server(("127.0.0.1", 0)) as frozen_node,
