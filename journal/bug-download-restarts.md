@@ -7,6 +7,8 @@ an object took to arrive failed a verification or a restore.
 
 **Fix.** A download continues at its offset, and each received byte restarts the timeout. The checksum still covers the whole object.
 
-**Cost.** After a cut, the server must support `Range`, as S3 does.
+A tester of the first version saw that libcurl's own resumption drops the body of an error, so that a transient 400 was fatal, and refuses a server that ignores `Range`.
 
-**Test.** `test_download_that_is_cut_continues_at_its_offset`.
+**Cost.** None.
+
+**Tests.** `test_download_that_is_cut_continues_at_its_offset` and `test_resumed_download_survives_a_transient_error_and_a_whole_response`.

@@ -114,7 +114,10 @@ struct Exchange {
     if (self->get_status() / 100 != 2) {
       if (self->error_body.size() < kMaxErrorBytes) self->error_body.append(bytes, byte_count);
     } else if (self->sink) {
-      self->sink({bytes, byte_count});
+      // HTTP lets a server answer a range with the whole object.
+      const uint64_t skipped_count = self->get_status() == 206 ? 0 : std::min<uint64_t>(self->offset, byte_count);
+      self->offset -= skipped_count;
+      if (skipped_count < byte_count) self->sink({bytes + skipped_count, byte_count - skipped_count});
     }
     return byte_count;
   } catch (...) {
@@ -276,7 +279,8 @@ class S3Store final : public ObjectStore {
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, Exchange::receive_bytes);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &exchange);
-    curl_easy_setopt(handle, CURLOPT_RESUME_FROM_LARGE, static_cast<curl_off_t>(exchange.offset));
+    // CURLOPT_RESUME_FROM would discard the body of an error.
+    if (exchange.offset > 0) curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-", exchange.offset).c_str());
     if (exchange.body) {
       curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
       curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(exchange.body->size()));

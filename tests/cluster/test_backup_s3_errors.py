@@ -167,6 +167,28 @@ def test_download_that_is_cut_continues_at_its_offset(cluster, server):
     cluster.run_command("admin", "verify-backup", "s3://bucket", "--retry-timeout", "1s")
 
 
+@pytest.mark.parametrize("ignores_range", [False, True])
+def test_resumed_download_survives_a_transient_error_and_a_whole_response(cluster, server, ignores_range):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    server.max_response_bytes = 100
+
+    def disturb_resumed_request(request):
+        if "Range" not in request.headers or server.max_response_bytes is None:
+            return None
+        server.max_response_bytes = None
+        return None if ignores_range else (400, "RequestTimeout")
+
+    def inject_fault(request):
+        error = disturb_resumed_request(request)
+        if ignores_range:
+            del request.headers["Range"]
+        return error
+
+    server.inject_fault = inject_fault
+    cluster.run_command("admin", "verify-backup", "s3://bucket", "--retry-timeout", "5s")
+    assert server.max_response_bytes is None
+
+
 def test_count_with_a_leading_zero_is_decimal(cluster, tmp_path):
     for _ in range(10):
         cluster.run_command("admin", "backup", tmp_path / "backup", "--keep", "010", "--yes")
