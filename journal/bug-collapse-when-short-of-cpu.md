@@ -75,7 +75,29 @@ within 10 s. Handshakes are now deferred only while the window holds back reques
 of runs of the first kind gave 66 to 196 against 18 to 58. For the second kind, nine runs of each version showed no difference beyond their spread.
 
 The test is `TlsHandshakesHaveTheBackgroundPriorityOnlyWhileShortOfCpu`. The cost is that new connections wait longer at such a gateway. If each request needs a handshake, its cost still
-bounds the goodput: `load_simulation_known_bug_small-gateways` falls from 0.25 to 0.06 (0.02 before), and is expected to fail.
+bounds the goodput: `load_simulation_known_bug_small-gateways`, which opens a connection for each request, is expected to fail.
+
+## Handshakes in the order of arrival
+
+In `small-gateways`, nearly nine in ten timeouts were of clients that still waited for their handshake. Only one host's connections went newest first. Many hosts with one each were served
+in the order of arrival, so each handshake ended just before its client left. `queue_handshake` now moves one that has waited for a second to a flow that all late ones share. A host with over 64 new
+connections keeps its own flow. Goodput in the three phases, with seed 1:
+
+| Variant | 5 to 10 s | To 15 s | To 20 s |
+|---|--:|--:|--:|
+| Before | 0.24 | 0.18 | 0.07 |
+| Deferred handshakes newest first | 0.24 | 0.19 | 0.08 |
+| That, and refusals after 1 s | 0.21 | 0.23 | 0.10 |
+| Handshakes on every core | 0.12 | 0.13 | 0.09 |
+| All handshakes newest first, which gives up the hosts' equal shares | 0.17 | 0.26 | 0.25 |
+| **The late flow** | 0.20 | 0.26 | 0.28 |
+
+The test is `load_simulation_small-gateways`, which was an expected failure. It passes with seeds 1 to 7.
+
+A real node ran for 3 ms in every 203, on a host with a load average of about 70. Of 3,000 TLS connections from as many addresses in 20 s, it answered 23, 84 and 32 within 5 s
+before, and 58, 468 and 334 after. **So it still collapses there.** In three earlier pairs of runs, whose single client process was itself late, the change was worse twice and better once.
+
+**Cost.** Under overload, a handshake that has waited for a second yields to newer ones.
 
 **What remains:** if accepting and refusing the retries alone fills the cores, goodput stays low.
 

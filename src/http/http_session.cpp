@@ -139,10 +139,14 @@ Task<bool> HttpSession::accept_tls(TimePoint deadline) {
   if (!co_await connection_.get_stream().wait_until_readable(deadline)) co_return false;
   ++server_.handshake_count;
   const absl::Cleanup end_handshake = [this] { --server_.handshake_count; };
+  // A host's own flow already starts with its newest connection, and a flood would bury the other late ones.
+  constexpr size_t kMaxLateConnectionCount = 64;
+  const bool may_join_late_flow = host_.get_host_new_connection_count() <= kMaxLateConnectionCount;
   const bool is_deferred = server_.options.is_short_of_cpu && server_.options.is_short_of_cpu();
   try {
     co_await connection_.get_stream().accept_tls(
-        *server_.options.tls, deadline, is_deferred ? WorkClass::kDeferredHandshake : WorkClass::kClientHandshake);
+        *server_.options.tls, deadline, is_deferred ? WorkClass::kDeferredHandshake : WorkClass::kClientHandshake,
+        may_join_late_flow);
   } catch (const Failure&) {
     co_return false;  // OpenSSL has sent the client an alert.
   }

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <system_error>
 
+#include "net/handshake_queue.h"
 #include "net/tls_session.h"
 #include "runtime/async.h"
 
@@ -40,13 +41,14 @@ Stream::Stream(Socket socket) : socket_(std::move(socket)) {}
 
 Stream::~Stream() = default;
 
-Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class) {
+Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class,
+                          bool may_join_late_flow) {
   tls_ = std::make_unique<TlsSession>(context, socket_.get_descriptor(), close_reason_, std::nullopt);
   // Client hosts share the CPU equally. A host's newest connection goes first, because under overload its oldest are
   // about to time out.
   const auto rank = static_cast<uint64_t>((kNoDeadline - get_loop().get_time()).count());
   return run_tls_handshake(Socket::kRead, deadline,
-                           {work_class, std::hash<std::string>()(socket_.get_remote_host()), rank});
+                           {work_class, std::hash<std::string>()(socket_.get_remote_host()), rank}, may_join_late_flow);
 }
 
 Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoint deadline) {
@@ -54,7 +56,8 @@ Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoin
   return run_tls_handshake(Socket::kWrite, deadline, WorkClass::kHandshake);
 }
 
-Task<> Stream::run_tls_handshake(Socket::Direction first_direction, TimePoint deadline, WorkTag tag) {
+Task<> Stream::run_tls_handshake(Socket::Direction first_direction, TimePoint deadline, WorkTag tag,
+                                 bool may_join_late_flow) {
   TlsSession::HandshakeStep step{.direction = first_direction};
   const auto advance_handshake = [this, &step] {
     // A client that timed out has left its hello in the socket, and the key exchange would delay the clients that wait.
@@ -62,12 +65,18 @@ Task<> Stream::run_tls_handshake(Socket::Direction first_direction, TimePoint de
     if (is_abandoned) close_reason_ = kClosedByPeer;
     step = is_abandoned ? TlsSession::HandshakeStep{} : tls_->advance_handshake();
   };
+  const HandshakeRunner run_step = [&](WorkTag step_tag, TimePoint start_deadline) {
+    return run_borrowed_function(step_tag, start_deadline, advance_handshake);
+  };
   while (!step.is_complete) {
     if (!step.direction) throw_failure(ErrorCode::kUnreachable, "TLS handshake failed: {}", close_reason_);
-    if (!co_await socket_.wait_until_ready(*step.direction, deadline) ||
-        !co_await run_borrowed_function(tag, deadline, advance_handshake)) {
-      throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
+    bool has_run = co_await socket_.wait_until_ready(*step.direction, deadline);
+    if (has_run) {
+      Task<bool> run = std::exchange(may_join_late_flow, false) ? queue_handshake(get_loop(), tag, deadline, run_step)
+                                                                : run_step(tag, deadline);
+      has_run = co_await run;
     }
+    if (!has_run) throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
     tag.rank = 0;  // A handshake that has begun is finished first.
   }
 }

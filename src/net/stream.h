@@ -34,7 +34,9 @@ class Stream {
   ~Stream();
 
   // Both throw Failure(kUnreachable). A handshake can take milliseconds of CPU, so it runs on worker threads.
-  Task<> accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class = WorkClass::kHandshake);
+  // For `may_join_late_flow`, see queue_handshake.
+  Task<> accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class = WorkClass::kHandshake,
+                    bool may_join_late_flow = false);
   Task<> connect_tls(const TlsContext& context, std::string host, TimePoint deadline);
 
   // These never block. They return the number of bytes transferred, possibly 0, or std::nullopt if the stream is closed
@@ -77,7 +79,8 @@ class Stream {
   const std::string& get_close_reason() const { return close_reason_; }
 
  private:
-  Task<> run_tls_handshake(Socket::Direction first_direction, TimePoint deadline, WorkTag tag);
+  Task<> run_tls_handshake(Socket::Direction first_direction, TimePoint deadline, WorkTag tag,
+                           bool may_join_late_flow = false);
   // Yields false if `function` had not started by `start_deadline`.
   Task<bool> run_borrowed_function(WorkTag tag, TimePoint start_deadline, std::function<void()> function);
   std::optional<size_t> classify_system_result(ssize_t result);

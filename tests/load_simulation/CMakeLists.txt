@@ -15,6 +15,7 @@ add_test(NAME load_simulation_burst-and-storm
 add_test(NAME load_simulation_query-flood
          COMMAND wintrail-load-simulator query-flood --shrink 5 --queries 3500 --shards-per-group 6)
 add_test(NAME load_simulation_stalled-links COMMAND wintrail-load-simulator stalled-links --shrink 3 --gateways 30)
+add_test(NAME load_simulation_small-gateways COMMAND wintrail-load-simulator small-gateways --shrink 5 --dedicated-gateways)
 
 # Known issues of the README. Each test passes only if that phase misses its limit.
 add_test(NAME load_simulation_known_bug_saturated-processors
@@ -25,5 +26,5 @@ add_test(NAME load_simulation_known_bug_saturated-links
          COMMAND wintrail-load-simulator burst-and-storm --shrink 5 --gateways 5)
 set_tests_properties(load_simulation_known_bug_saturated-links PROPERTIES PASS_REGULAR_EXPRESSION "overload[^\n]*FAILED")
 add_test(NAME load_simulation_known_bug_small-gateways
-         COMMAND wintrail-load-simulator small-gateways --shrink 5 --dedicated-gateways)
+         COMMAND wintrail-load-simulator small-gateways --shrink 5 --dedicated-gateways --reconnect)
 set_tests_properties(load_simulation_known_bug_small-gateways PROPERTIES PASS_REGULAR_EXPRESSION "continued[^\n]*FAILED")

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "net/handshake_queue.h"
 #include "query/gateway/query_gateway.h"
 
 namespace wintrail {
@@ -24,6 +25,12 @@ Task<Status> query_newest_lines(ModeledNode& node, std::string service) {
                      .limit = 1};
   const Result<LogResult> result = co_await node.queries->get_gateway().query_logs(scan, {});
   co_return result ? Status(Ok{}) : result.get_error();
+}
+
+Task<bool> run_handshake(ModeledRuntime& runtime, Duration cost, WorkTag tag, TimePoint start_deadline) {
+  const auto result =
+      co_await run_cancellable_work(runtime, tag, start_deadline, [&runtime, cost] { runtime.charge_cpu_time(cost); });
+  co_return result.has_value();
 }
 
 // As in HttpConnection::read_refused_input.
@@ -141,8 +148,10 @@ Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
     // As in Stream::accept_tls. Queries come from the host of a dashboard server, and each agent from its own.
     const WorkTag tag(node.gateway->is_short_of_cpu() ? WorkClass::kDeferredHandshake : WorkClass::kClientHandshake,
                       options_.batch_bytes == 0 ? 0 : request_id, (kNoDeadline - clock_.get_time()).count());
-    (void)co_await run_cancellable_work(runtime, tag, kNoDeadline,
-                                        [&runtime, &costs] { runtime.charge_cpu_time(costs.handshake_cost); });
+    const HandshakeRunner run = std::bind_front(run_handshake, std::ref(runtime), costs.handshake_cost);
+    Task<bool> handshake =
+        options_.batch_bytes == 0 ? run(tag, kNoDeadline) : queue_handshake(runtime, tag, kNoDeadline, run);
+    co_await handshake;
   }
   runtime.charge_cpu_time(costs.request_cost);
   Status status = Ok{};
