@@ -8,6 +8,9 @@
 
 **Fix.** Both are quarantined as whole files, unless the part is only an unproven prefix in the shard's first epoch.
 
-**Cost and limits.** `export-quarantine` cannot read such a file. In a restored shard, a damaged part of a trimmed prefix is quarantined too.
+**Second fix.** An independent tester (a model) found that `export-quarantine` stopped at such a file, and omitted the intact ones after it. It now names the file and goes on
+(`test_returning_block_that_a_deletion_covers_is_quarantined`).
+
+**Cost and limits.** The export reads such a file only up to the damage. In a restored shard, a damaged part of a trimmed prefix is quarantined too.
 
 **Tests.** `DamagedBranch` in `tests/simulation/recovery_failure_test.cpp`.

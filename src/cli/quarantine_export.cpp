@@ -21,10 +21,10 @@ ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std:
   };
   const std::string_view tenant_name = tenant.empty() ? kDefaultTenantName : tenant;
   LogLine line;
+  bool has_failed = false;
   for (const std::string& path : paths) {
     std::string output;
-    const uint64_t salt = read_part_salt(*file_system->open_file(path));
-    visit_part_rows(std::make_unique<PartInput>(salt, *file_system, path), [&](uint64_t, const Row& row) {
+    const auto append_row = [&](uint64_t /*block_index*/, const Row& row) {
       if (row.timestamp_ns == kAliasTimestampNs) return;
       if (const std::string_view row_tenant = get_tenant_name(row); row_tenant != tenant_name) {
         ++omitted_line_counts[std::string(row_tenant)];
@@ -33,13 +33,19 @@ ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std:
       line.load_row(row);
       renderer.append_text(output, line, {.timestamp_ns = row.timestamp_ns});
       output += '\n';
+    };
+    const Status status = capture_failure([&] {
+      const uint64_t salt = read_part_salt(*file_system->open_file(path));
+      visit_part_rows(std::make_unique<PartInput>(salt, *file_system, path), append_row);
     });
     write_output(output);
+    if (!status) fmt::print(stderr, "wintrail: {} was not exported completely: {}\n", path, status.get_error().message);
+    has_failed |= !status;
   }
   for (const auto& [name, count] : omitted_line_counts) {
     fmt::print(stderr, "wintrail: {} more lines need --tenant '{}'\n", count, name);
   }
-  return ExitCode::kSuccess;
+  return has_failed ? ExitCode::kUsage : ExitCode::kSuccess;
 }
 
 }  // namespace wintrail

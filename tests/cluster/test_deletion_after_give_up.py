@@ -41,6 +41,12 @@ def test_returning_block_that_a_deletion_covers_is_quarantined(tmp_path, deleted
                                      *cluster.directory.glob("node-0/quarantine/*.part")).stdout
         assert [json.loads(line)["index"] for line in output.splitlines()] == [0, 1, 2]
 
+        damaged_path = tmp_path / "damaged.part"
+        damaged_path.write_bytes(bytes(1000))
+        result = cluster.run_command("admin", "export-quarantine", "--tenant", deleted_tenant, damaged_path,
+                                     *cluster.directory.glob("node-0/quarantine/*.part"), expected_exit_code=2)
+        assert result.stdout == output and str(damaged_path).encode() in result.stderr
+
 
 def test_deletion_applies_again_when_its_only_holder_returns(tmp_path):
     node_flags = ["--part-interval", "10ms", "--shutdown-delay", "0s"]
