@@ -21,7 +21,8 @@ long. Batches that an earlier release has routed, written or merged lack the bou
 part with alias rows, and the time of a restore that may lack entries (`tests/cluster/test_lost_alias_rows.py`).
 Another tester (a model) showed the same after a plain give-up (`GiveUp.MayHaveLostAliasRows`). So after any give-up, a service query for earlier times asks every shard.
 A tester (a model) of recovery showed the cost: such a query gets 503 while any shard is down, even after the machine has returned and nothing was lost.
-That is accepted as the cost of not missing a line, and no fix has been attempted yet. `GiveUp.LeavesNoAliasHorizonOnceTheNodeHasReturnedWithoutLostEntries`,
+That is accepted as the cost of not missing a line. Lifting the horizon when the machine returns with a prefix of the log was considered, and not built: its disk may be
+an old one, which nothing shows, and the outage would then become a wrong answer. `GiveUp.LeavesNoAliasHorizonOnceTheNodeHasReturnedWithoutLostEntries`,
 which checks the horizon, is expected to fail.
 
 **Still open.** An unacknowledged batch can [store a line without its alias row](bug-line-without-alias-row.md).

@@ -19,6 +19,9 @@ next upgrade, a second `--allow-data-loss` omitted the lines that were acknowled
 give an earlier release no checkpoint, and no status that would let it delete a replaced replica. The first analysis had called that deletion impossible to prevent,
 but the old node asks before it deletes.
 
+**Second fix.** A tester (a model) found that the waiting node made status report a lost store for ever. Status now asks for its upgrade
+(`StatusReportTest.EarlierReleaseBesideALostPartNeedsAnUpgradeAndNoRestore`). The old node's own status and metrics still ask for `restore-log`.
+
 **Rejected.** Raising every directory at the first start would forbid the downgrade during a rolling upgrade.
 
 **Cost.** No downgrade in those cases. The raise needs a free block, like the rewrite that follows it. An old node stays out of such a shard until it is upgraded.

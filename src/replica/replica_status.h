@@ -60,6 +60,8 @@ struct ReplicaStatus {
   RetentionSetting confirmed_retention;
   // See PartSet::is_incomplete_for_space.
   bool is_incomplete_for_space = false;
+  // Whether its log has given up a part. Absent from an earlier release, which cannot follow such a log.
+  std::optional<bool> has_lost_part;
 };
 
 inline bool is_disk_error(const Error& error) {

@@ -42,7 +42,7 @@ struct ClusterReport {
 };
 
 // The body of /api/v1/status.
-boost::json::object describe_cluster(const ClusterMap& map, const ClusterReport& report);
+boost::json::object describe_cluster(const ClusterMap& map, const ClusterReport& node_report);
 
 // Answers NodeStatusRequest, and sends it to every node on demand. For the event loop thread.
 class StatusCollector {
