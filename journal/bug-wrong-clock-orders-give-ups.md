@@ -13,6 +13,10 @@ Taking the earlier of two clocks only moves the bug to a slow one.
 **Fix.** Each replica reports its time. A restore takes one on which two machines agree within a minute, so with one wrong clock it is right. If the clocks disagree and there is no third, a give-up is refused before
 any fence, and names the machines.
 
-**Cost and limits.** The operator must correct the clock first. `--allow-data-loss` and replicas of earlier releases leave the node's own clock. Two give-ups within two minutes can still be ordered wrongly.
+**Cost and limits.** The operator must correct the clock first. Two give-ups within two minutes can still be ordered wrongly.
+
+**Second fix.** At first `--allow-data-loss` excused the disagreement, which a tester (a model) pointed out. It no longer does (`DataLossUnderFastClock`).
+
+**Still open.** If only one machine answers, or the others run an earlier release, there is no second clock. Refusing then would leave the last survivor's lines unreadable. `DataLossUnderOnlyClock` is expected to fail.
 
 **Test.** `GiveUpUnderFastClock`, which was expected to fail, `GiveUpUnderSlowClock` and `GiveUpBesideThirdClock`. Their operator now corrects the clock when the command asks for that.

@@ -86,7 +86,7 @@ class ShardRestore {
     }
     check_consent(preview);
     const Result<Duration> clock_offset = find_agreed_clock_offset();
-    if (!clock_offset && !consent_.allows_data_loss && !preview.list_missing_nodes().empty())
+    if (!clock_offset && (consent_.allows_data_loss || !preview.list_missing_nodes().empty()))
       throw Failure(clock_offset.get_error());
     if (is_dry_run) co_return ShardRestoreReport{shard_, may_give_up_move(preview)};
 

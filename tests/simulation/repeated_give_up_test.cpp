@@ -3,6 +3,7 @@
 
 #include "coordination/placement.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -38,8 +39,10 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
   void give_up_node(NodeId node) {
     cluster->roll_back_store({});
     cluster->run_for(15s);
+    const bool lacks_second_clock = is_first_give_up_alone && node == kNodeC;
+    if (lacks_second_clock) cluster->kill_node(kNodeB);
     const auto restore_logs = [&] {
-      return cluster->run_call(cluster->restore_logs(node == kNodeA ? kNodeC : kNodeA, {{node}}));
+      return cluster->run_call(cluster->restore_logs(node == kNodeA ? kNodeC : kNodeA, {{node}, allows_data_loss}));
     };
     if (const Status status = restore_logs(); !status) {
       ASSERT_THAT(status.get_error().message, testing::HasSubstr("correct the wrong clock"));
@@ -47,6 +50,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
       cluster->set_wall_clock_offset(node == kNodeA ? kNodeC : kNodeA, 0s);
       ASSERT_TRUE(restore_logs());
     }
+    if (lacks_second_clock) cluster->start_node(kNodeB);
     cluster->run_for(10s);
   }
 
@@ -67,6 +71,8 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
   // Of the node that runs each history's give-up.
   Duration first_clock_offset{};
   Duration second_clock_offset{};
+  bool allows_data_loss = false;
+  bool is_first_give_up_alone = false;
   bool deletes_common_piece = false;
   Position old_position;
 };
@@ -124,17 +130,39 @@ INSTANTIATE_TEST_SUITE_P(RestoreCount, DrainAfterRepeatedGiveUp, testing::Values
 class GiveUpUnderFastClock : public RepeatedGiveUp {
  protected:
   GiveUpUnderFastClock() { first_clock_offset = 1h; }
+
+  bool adopts_later_map() {
+    set_merges_paused(true, kNodeB);
+    cluster->start_node(kNodeA);
+    cluster->run_for(10s);
+    return cluster->find_process(kNodeA)->directory->get_map()->are_merges_paused;
+  }
 };
 
-TEST_P(GiveUpUnderFastClock, ReturningMachineAdoptsTheLaterMap) {
-  set_merges_paused(true, kNodeB);
-  cluster->start_node(kNodeA);
-  cluster->run_for(10s);
-  const bool has_later_map = cluster->find_process(kNodeA)->directory->get_map()->are_merges_paused;
-  EXPECT_TRUE(has_later_map);
-}
+TEST_P(GiveUpUnderFastClock, ReturningMachineAdoptsTheLaterMap) { EXPECT_TRUE(adopts_later_map()); }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpUnderFastClock, testing::Values(1));
+
+class DataLossUnderFastClock : public GiveUpUnderFastClock {
+ protected:
+  DataLossUnderFastClock() { allows_data_loss = true; }
+};
+
+TEST_P(DataLossUnderFastClock, ReturningMachineAdoptsTheLaterMap) { EXPECT_TRUE(adopts_later_map()); }
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, DataLossUnderFastClock, testing::Values(1));
+
+class DataLossUnderOnlyClock : public DataLossUnderFastClock {
+ protected:
+  DataLossUnderOnlyClock() { is_first_give_up_alone = true; }
+};
+
+TEST_P(DataLossUnderOnlyClock, ReturningMachineAdoptsTheLaterMap) {
+  const bool has_later_map = adopts_later_map();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_map), "has_later_map");
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, DataLossUnderOnlyClock, testing::Values(1));
 
 class GiveUpUnderSlowClock : public RepeatedGiveUp {
  protected:
