@@ -58,10 +58,9 @@ std::string make_word_pattern(const std::string& word, WordScope scope) {
 HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, const std::string& cursor) {
   NameValuePairs parameters = search.other_parameters;
   parameters.insert(parameters.end(), {{"query", search.logql},
-                                       {"start", format_rfc3339(search.start_ns)},
-                                       {"end", format_rfc3339(search.end_ns)},
                                        {"direction", search.is_forward ? "forward" : "backward"},
                                        {"limit", fmt::to_string(line_count)}});
+  add_time_range(parameters, search);
   if (!cursor.empty()) parameters.emplace_back("cursor", cursor);
   HttpRequest request = make_query_request("/api/v1/query", std::move(parameters));
   if (line_count > 1) request.max_response_bytes = 2 * kPageBytes;
@@ -106,6 +105,16 @@ int64_t parse_time_flag(std::string_view flag, std::string_view text, int64_t no
   throw_failure(ErrorCode::kBadRequest,
                 "invalid {} \"{}\": expected a duration such as 15m or 2d, or a time such as 2027-01-08T03:00:00Z",
                 flag, text);
+}
+
+void add_time_range(NameValuePairs& parameters, const LogSearch& search) {
+  int64_t range_ns = 0;
+  if (search.has_relative_start && !__builtin_sub_overflow(search.end_ns, search.start_ns, &range_ns)) {
+    parameters.emplace_back("since", fmt::format("{}ns", range_ns));
+  } else {
+    parameters.emplace_back("start", format_rfc3339(search.start_ns));
+  }
+  if (!search.has_default_end) parameters.emplace_back("end", format_rfc3339(search.end_ns));
 }
 
 HttpRequest make_query_request(std::string path, NameValuePairs parameters) {

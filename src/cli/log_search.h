@@ -33,11 +33,17 @@ struct LogSearch {
   NameValuePairs other_parameters;
   // `logql` with its words in WordScope::kMessage, or empty.
   std::string message_only_logql;
+  // The node then sets that end of the range by its own clock, from which the client's may differ.
+  bool has_default_end = false;
+  bool has_relative_start = false;  // Only with has_default_end.
 };
 
 // A replica of release 0.1 cannot parse any_field(). If `error` is that refusal, this warns, switches `search` to
 // message_only_logql and returns true, so that a rolling upgrade fails no query.
 bool fall_back_to_messages(LogSearch& search, const Error& error);
+
+// Adds the start, and the end unless it is the default one.
+void add_time_range(NameValuePairs& parameters, const LogSearch& search);
 
 // Uses POST only for long parameters, because a proxy repeats a failed GET by itself.
 HttpRequest make_query_request(std::string path, NameValuePairs parameters);

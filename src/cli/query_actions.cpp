@@ -33,6 +33,9 @@ LogSearch make_search(const QueryCommandOptions& options, int64_t now_ns) {
     throw_failure(ErrorCode::kBadRequest, "the start, {}, is not before the end, {}", format_rfc3339(search.start_ns),
                   format_rfc3339(search.end_ns));
   }
+  search.has_default_end = options.end.empty();
+  search.has_relative_start =
+      search.has_default_end && !parse_timestamp(options.start.empty() ? options.search.since : options.start);
   NameValuePairs& parameters = search.other_parameters;
   if (!options.min_positions.empty()) parameters.emplace_back("min_positions", options.min_positions);
   if (options.allows_stale) parameters.emplace_back("allow_stale", "true");
@@ -51,16 +54,9 @@ Task<> print_metric_query(ApiClient& client, const LinePrinter& printer, const Q
         "without --step, a metric query has one value for each series, which covers the query's own [range]");
   }
   // Without an end, the node includes the lines that are ahead of its clock.
-  if (!options.end.empty()) parameters.emplace_back(is_instant ? "time" : "end", format_rfc3339(search.end_ns));
+  if (is_instant && !search.has_default_end) parameters.emplace_back("time", format_rfc3339(search.end_ns));
   if (!is_instant) {
-    int64_t range_ns = 0;
-    // A duration counts from the node's clock, like the default end.
-    if (options.end.empty() && options.start.empty() && !parse_timestamp(options.search.since) &&
-        !__builtin_sub_overflow(search.end_ns, search.start_ns, &range_ns)) {
-      parameters.emplace_back("since", fmt::format("{}ns", range_ns));
-    } else {
-      parameters.emplace_back("start", format_rfc3339(search.start_ns));
-    }
+    add_time_range(parameters, search);
     parameters.emplace_back("step", options.step);
   }
   std::string text;
@@ -119,7 +115,6 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
   scope.spawn_task(release_free_memory(loop));
   LogSearch search = make_search(options, loop.get_unix_time_ns());
   const bool is_log_query = logql::is_log_query(search.logql);
-  if (is_log_query && options.end.empty()) search.end_ns += kClockSkewAllowance.count();
   if (!is_log_query) {
     loop.run_task(print_metric_query(client, printer, options, search));
   } else if (options.before_count > 0 || options.after_count > 0) {

@@ -5,6 +5,7 @@ import time
 
 import pytest
 from local_cluster import LocalCluster
+from tcp_proxy import run_tcp_proxy
 
 BASE_PORT = 17100
 SECOND_NS = 10**9
@@ -63,6 +64,17 @@ def test_range_query_counts_a_line_ahead_of_the_clock_only_in_its_window(cluster
         assert value == 1 + (ahead_ns <= seconds * SECOND_NS) or abs(ahead_ns / SECOND_NS - seconds) < 0.002
     [series] = get_json(cluster, "/api/v1/query", query=query, step="1m", end=ahead_ns)["series"]
     assert series["values"][-1][1] == 2
+
+
+def test_log_query_of_the_command_ends_by_the_clock_of_the_node(cluster):
+    def delay_query(chunk):
+        """To the node, the client's clock then seems 2 s slow."""
+        time.sleep(2 if chunk.startswith(b"GET /api/v1/query") else 0)
+        return chunk
+
+    insert_events(cluster, "slow-client", [{"timestamp": time.time_ns() + 6900 * 10**6}])
+    with run_tcp_proxy(cluster.get_process("node-0")["url"], delay_query) as url:
+        assert len(cluster.run_command("query", '{service="slow-client"}', "--url", url).stdout.splitlines()) == 1
 
 
 def test_steps_of_the_command_begin_at_an_absolute_since(cluster):
