@@ -8,4 +8,4 @@ Found by two independent testers (models) of the `omprog` setup, by killing rsys
 
 Since [the spool](bug-rsyslog-replays-main-queue.md), an orphan and its successor send the same batch under one key, and the orphan ends within 20 s.
 
-**Test.** `test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key`.
+**Test.** `test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key` and `test_no_insert_outlives_rsyslog_by_more_than_the_stop_timeouts`.

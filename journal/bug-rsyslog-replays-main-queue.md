@@ -23,16 +23,16 @@ The documented `--batch-size` is 512 KiB, because another tester showed that a b
 - The first spool was an SQLite database, written once for each transaction. A second tester lost up to 999 lines with each SIGHUP of Debian's log rotation, and with any kill of the
   program: rsyslog continues a transaction in the next program without its earlier lines. The program now ignores SIGHUP, and uses no transactions.
 - That database could not delete on a full disk, and the 256 MiB that it left free for this kept a small disk's backlog in memory, which a restart lost. The same tester showed both.
-  Deleting a file needs no space, so there is no reserve.
+  Without any reserve, the spool took the space that nodes on its disk need, and then could never drain. So only a spool of under 64 MiB, or one at a stop, may use the last 384 MiB.
 - A stop right after a burst of 1,500,000 lines lost the last 28,000 to 50,000, also with a long `queue.timeoutShutdown`. The action's queue was full, and rsyslog seems
   not to wait for room during a stop. Without that queue, a full disk would block every other output. The page names this limit.
 
 ## Cost
 
-The spool can fill its disk. A kill of the program alone between a line's write and its confirmation repeats that line; confirming first would lose it.
+The spool can take all but that reserve. At a stop it can take that too, and a node on its disk then needs an operator to free space. A kill of the program alone between a line's write and its confirmation repeats that line; confirming first would lose it.
 `omelasticsearch` keeps the bug.
 
 ## Test
 
 `test_rsyslog_stores_lines_once_if_it_is_killed_while_it_drains_a_saved_backlog`, which is expected to fail with `omelasticsearch`, `test_rsyslog_loses_nothing_if_its_program_is_signalled`,
-`test_rsyslog_program_uses_all_free_space_and_continues_on_a_full_disk`, `test_rsyslog_stores_a_backlog_behind_the_default_body_limit_of_nginx` and `test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key`.
+`test_large_spool_leaves_a_reserve_until_rsyslog_stops`, `test_small_spool_uses_all_free_space_and_continues_on_a_full_disk`, `test_rsyslog_stores_a_backlog_behind_the_default_body_limit_of_nginx` and `test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key`.

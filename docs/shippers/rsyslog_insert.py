@@ -8,6 +8,7 @@ sent, because the program of an earlier rsyslog may still be running.
 
 import fcntl
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -20,6 +21,10 @@ from io import FileIO
 from pathlib import Path
 
 MAX_FILE_BYTES = 32 << 20
+# A node on the same disk refuses inserts once 256 MiB are left, and the spool could then never drain. A small spool may
+# use the reserve, and so may one at a stop, because rsyslog would discard the lines that it holds in memory.
+RESERVED_BYTES = 384 << 20
+SMALL_SPOOL_BYTES = 64 << 20
 POLL_SECONDS = 0.1
 # After the end of the input, files start for this long, and the last one gets as long again. A file that is
 # abandoned may be stored, and its key may expire before the next start.
@@ -31,12 +36,16 @@ class Spool:
         self.directory = directory
         self.lock = threading.RLock()
         self.current_file: FileIO | None = None
+        self.is_stopping = False
 
     def list_files(self) -> list[Path]:
         return sorted(self.directory.glob("*.ndjson"))
 
     def create_file(self) -> FileIO:
         self.directory.mkdir(exist_ok=True)
+        if (not self.is_stopping and shutil.disk_usage(self.directory).free < RESERVED_BYTES and
+                sum(path.stat().st_size for path in self.list_files()) >= SMALL_SPOOL_BYTES):
+            raise OSError(f"the disk of {self.directory} is down to its reserve of {RESERVED_BYTES} bytes")
         path = self.directory / f"{time.time_ns()}-{uuid.uuid4().hex}"
         file = FileIO(path, "x")
         fcntl.flock(file, fcntl.LOCK_EX)
@@ -96,11 +105,11 @@ def send_files(spool: Spool, command: list[str], input_ended: threading.Event, m
 
 
 def main() -> None:
-    # A service manager, and log rotation, also signal this program, which must outlive rsyslog's last line.
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.SIG_IGN)
     os.umask(0o077)
     spool = Spool(Path(sys.argv[1]))
+    # A service manager, and log rotation, also signal this program, which must outlive rsyslog's last line.
+    signal.signal(signal.SIGTERM, lambda *_: setattr(spool, "is_stopping", True))
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
     input_ended, must_stop = threading.Event(), threading.Event()
     sender = threading.Thread(target=repeat_until_success, daemon=True,
                               args=(send_files, spool, sys.argv[2:], input_ended, must_stop))

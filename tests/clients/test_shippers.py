@@ -1,5 +1,6 @@
 """Real shippers against a real cluster, with a node killed in the middle of the stream."""
 
+import fcntl
 import http.client
 import itertools
 import os
@@ -649,15 +650,41 @@ def test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key(tmp_pat
         assert [program.stdout.readline() for _ in range(3)] == 3 * [b"OK\n"]
         program.kill()
         assert program.stderr.read() == b""
+    for path in (tmp_path / "spool").iterdir():
+        with path.open() as file:
+            fcntl.flock(file, fcntl.LOCK_EX)  # The killed processes have released it.
     with max((tmp_path / "spool").iterdir()).open("ab") as file:
         file.write(b"partly writ")
     with start_rsyslog_program(tmp_path, "echo $1 $(cat) >&2") as program:
         batches = program.communicate(timeout=TIMEOUT_SECONDS)[1].splitlines(keepends=True)
-    assert first_batch in batches and sorted(batch.split()[1:] for batch in batches) == [[b"first"], [b"second"]]
+    assert batches[0] == first_batch and [batch.split()[1:] for batch in batches] == [[b"first"], [b"second"]]
     assert len({batch.split()[0] for batch in batches}) == 2
 
 
-def test_rsyslog_program_uses_all_free_space_and_continues_on_a_full_disk(tmp_path):
+def test_no_insert_outlives_rsyslog_by_more_than_the_stop_timeouts(tmp_path):
+    with start_rsyslog_program(tmp_path, "echo started >&2; sleep 60 2>&- <&-; echo outlived >&2") as program:
+        program.stdin.write(b"line\n")
+        assert program.stderr.readline() == b"started\n"
+        program.stdin.close()
+        assert program.stderr.read() == b""
+
+
+def test_large_spool_leaves_a_reserve_until_rsyslog_stops(tmp_path):
+    (tmp_path / "spool").mkdir()
+    with (tmp_path / "spool/0.ndjson").open("wb") as backlog:
+        backlog.truncate(100 << 20)
+        fcntl.flock(backlog, fcntl.LOCK_EX)
+        code = ("import runpy, shutil; shutil.disk_usage = lambda path: shutil._ntuple_diskusage(0, 0, 300 << 20);"
+                f"runpy.run_path('{RSYSLOG_PROGRAM}', {{}}, '__main__')")
+        with subprocess.Popen([sys.executable, "-c", code, tmp_path / "spool", "sh", "-c", "cat >&2"], bufsize=0,
+                              stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as program:
+            program.stdin.write(b"line\n")
+            first_output = program.stderr.readline()
+            program.terminate()
+            assert program.communicate(timeout=TIMEOUT_SECONDS)[1].endswith(b"line\n") and b"reserve" in first_output
+
+
+def test_small_spool_uses_all_free_space_and_continues_on_a_full_disk(tmp_path):
     """A limit of 16 bytes for each file stands for the disk, of which little is reported free."""
     code = (f"import resource, runpy, shutil; shutil.disk_usage = lambda path: shutil._ntuple_diskusage(16, 0, 16);"
             f"resource.setrlimit(resource.RLIMIT_FSIZE, (16, 16));"
