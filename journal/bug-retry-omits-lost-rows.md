@@ -9,6 +9,9 @@ shard's block. The next retry got 200 with every line deduplicated, and 136 of 1
 For each service, a retry takes the first group that has the batch, and asks it for the omission keys of the service's earlier groups. The rows of one that it finds are
 lost, and go out as a batch under a key derived from it.
 
+A second tester (a model) showed that a widening divided the lost rows into two batches under one key, so that the alias rows of one hid the other's lines. Each key now has one batch.
+`WideningOfAServiceChangesNoBatchOfLostRows` tests that grouping; the whole case was run only on real processes.
+
 **Rejected unbuilt.** Another key for a partial piece turns the loss into duplicates, and the gateways of two releases would not recognise each other's pieces. Asking for omission keys
 after every duplicate would add a round trip to each failover.
 

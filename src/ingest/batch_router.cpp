@@ -1,9 +1,7 @@
 #include "ingest/batch_router.h"
 
 #include <numeric>
-#include <set>
 
-#include "common/encoding.h"
 #include "ingest/omitted_rows.h"
 #include "ingest/piece_splitter.h"
 
@@ -151,19 +149,17 @@ Task<Status> BatchRouter::store_lost_rows(const RoutedBatch& batch, std::vector<
   }
   const auto positions = co_await key_finder_.find_keys(lookups, runtime.get_time() + kRoutingTimeout);
   if (!positions) co_return positions.get_error();
-  std::set<uint64_t> stored_hashes;
+  std::vector<PossibleOmission> found;
   for (size_t index = 0; index < lookups.size(); ++index) {
-    if (!(*positions)[index]) continue;
-    std::set<uint64_t>& hashes = (*omissions)[index].service_hashes;
-    std::erase_if(hashes, [&](uint64_t hash) { return !stored_hashes.insert(hash).second; });
-    if (hashes.empty()) continue;
+    if ((*positions)[index]) found.push_back(std::move((*omissions)[index]));
+  }
+  for (const auto& [key, hashes] : group_lost_services(batch.key, found)) {
     const ServicePredicate is_omitted = [hashes](uint64_t hash) { return !hashes.contains(hash); };
     auto lost_pieces =
         co_await run_work(runtime, WorkClass::kDecode, std::bind_front(select_rows, pieces, batch.router, is_omitted));
     if (!lost_pieces) co_return lost_pieces.get_error();
     const uint64_t row_count = count_rows(*lost_pieces);
-    RoutedBatch lost_batch{batch.router, compute_batch_key("lost rows", encode_value(lookups[index].key)),
-                           std::move(*lost_pieces), batch.is_sender_waiting, batch.classify_piece};
+    RoutedBatch lost_batch{batch.router, key, std::move(*lost_pieces), batch.is_sender_waiting, batch.classify_piece};
     const auto lost_receipt =
         co_await send_batch(std::move(lost_batch), {.tenant_hash = tenant_hash, .is_resent = true});
     if (!lost_receipt) co_return lost_receipt.get_error();

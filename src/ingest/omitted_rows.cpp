@@ -50,4 +50,18 @@ std::vector<PossibleOmission> list_possible_omissions(std::span<const DecodedPie
   return omissions;
 }
 
+std::map<BatchKey, std::set<uint64_t>> group_lost_services(const BatchKey& batch_key,
+                                                           std::span<const PossibleOmission> found) {
+  std::map<BatchKey, std::set<uint64_t>> services_by_key;
+  std::set<uint64_t> listed_hashes;
+  for (const PossibleOmission& omission : found) {
+    const BatchKey omission_key = make_omission_key(omission.holder.group.make_piece_key(batch_key), omission.source);
+    const BatchKey key = compute_batch_key("lost rows", encode_value(omission_key));
+    for (const uint64_t hash : omission.service_hashes) {
+      if (listed_hashes.insert(hash).second) services_by_key[key].insert(hash);
+    }
+  }
+  return services_by_key;
+}
+
 }  // namespace wintrail

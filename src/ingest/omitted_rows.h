@@ -2,6 +2,7 @@
 // thread. See docs/routing.md.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -27,5 +28,10 @@ std::vector<BatchKey> list_omission_keys(const BatchKey& piece_key, const ShardR
 // group that held the service before. The result is in the order of the sources' versions. Throws Failure.
 std::vector<PossibleOmission> list_possible_omissions(std::span<const DecodedPiece> pieces, const ShardRouter& router,
                                                       std::span<const FormerGroup> holders);
+
+// The services of each batch of lost rows, by its key. `found` have been confirmed for the batch with `batch_key`. A
+// holder has several end versions once a service has left it, and a retry's batches must not depend on that.
+std::map<BatchKey, std::set<uint64_t>> group_lost_services(const BatchKey& batch_key,
+                                                           std::span<const PossibleOmission> found);
 
 }  // namespace wintrail
