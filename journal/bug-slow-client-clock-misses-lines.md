@@ -4,8 +4,10 @@
 
 **Cause.** Without `--until`, a log query ended 5 s after the client's clock, so a client that was slower than that missed acknowledged lines.
 
-**Fix.** It leaves the end to the node, and sends a duration as `since`, as a metric query does. Later pages take the range from their cursor.
+**Fix.** It leaves the end to the node. Later pages take the range from their cursor.
 
-**Cost.** None. The history of `tail` still starts by the client's clock.
+**Wrong guess.** The first fix also sent a duration as `since`. A tester showed that the start then moved with each attempt, so a failover omitted the oldest 2.5 s.
 
-**Test.** `test_log_query_of_the_command_ends_by_the_clock_of_the_node`.
+**Cost.** None. A log query and the history of `tail` start by the client's clock.
+
+**Tests.** `test_log_query_of_the_command_ends_by_the_clock_of_the_node` and `test_start_of_a_log_query_is_absolute_so_that_a_failover_does_not_move_it`.

@@ -14,3 +14,6 @@ removed the line above, and that the exception hid words in Java stack traces.
 **Cost.** A candidate value with a backslash is scanned once more, and for `--word` twice.
 
 **Test.** The cases `truncated` and `truncated-id` in `tests/cluster/test_word_search.py`.
+
+**Third fix.** Another tester showed that a deletion still took the opening quote of a later value, as in `{"name":"Jo... user=CORP\nsmith agent="curl"`, for the end of the excerpt's string.
+A member now counts as certain only before a comma, a closing bracket or the end of the text.

@@ -69,21 +69,25 @@ void parse_integers_as_decimal(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands({})) parse_integers_as_decimal(*command);
 }
 
-// CLI11 reads `--flag=` as `--flag`, so an unset shell variable would make it take the next argument for its value.
-// The result is in the reverse order that CLI11 expects.
-std::vector<std::string> split_empty_values(std::span<const char* const> arguments) {
-  std::vector<std::string> result;
-  bool are_positional = false;
+bool has_option(const CLI::App& app, const std::string& name) {
+  return app.get_option_no_throw(name) != nullptr ||
+         std::ranges::any_of(app.get_subcommands({}),
+                             [&](const CLI::App* command) { return has_option(*command, name); });
+}
+
+// Such a value comes from an unset shell variable. CLI11 would read `--flag=` as `--flag`, and take the next argument.
+void refuse_empty_values(const CLI::App& app, std::span<const char* const> arguments) {
+  std::string previous;
   for (const std::string_view argument : arguments) {
-    are_positional |= argument == "--";
-    if (!are_positional && argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
-      result.insert(result.end(), {std::string(argument.substr(0, argument.size() - 1)), ""});
-    } else {
-      result.emplace_back(argument);
+    if (argument == "--") return;
+    const std::string name = argument.empty() ? previous : std::string(argument.substr(0, argument.size() - 1));
+    // Without a value, these two would switch off a protection.
+    if (argument.empty() ? name == "--token-file" || name == "--idempotency-key"
+                         : argument.starts_with("--") && argument.ends_with('=') && has_option(app, name)) {
+      throw_failure(ErrorCode::kBadRequest, "{} has an empty value", name);
     }
+    previous = argument;
   }
-  std::ranges::reverse(result);
-  return result;
 }
 
 }  // namespace
@@ -103,7 +107,8 @@ int run_command_line(int argument_count, const char* const* arguments) {
   parse_integers_as_decimal(app);
   app.require_subcommand(1);
   try {
-    app.parse(split_empty_values(std::span(arguments, argument_count).subspan(1)));
+    refuse_empty_values(app, std::span(arguments, argument_count).subspan(1));
+    app.parse(argument_count, arguments);
     return 0;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

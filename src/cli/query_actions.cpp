@@ -34,8 +34,9 @@ LogSearch make_search(const QueryCommandOptions& options, int64_t now_ns) {
                   format_rfc3339(search.end_ns));
   }
   search.has_default_end = options.end.empty();
-  search.has_relative_start =
-      search.has_default_end && !parse_timestamp(options.start.empty() ? options.search.since : options.start);
+  // A relative start moves with each attempt, so a log query would skip lines after a failover.
+  search.has_relative_start = search.has_default_end && !logql::is_log_query(search.logql) &&
+                              !parse_timestamp(options.start.empty() ? options.search.since : options.start);
   NameValuePairs& parameters = search.other_parameters;
   if (!options.min_positions.empty()) parameters.emplace_back("min_positions", options.min_positions);
   if (options.allows_stale) parameters.emplace_back("allow_stale", "true");

@@ -197,13 +197,15 @@ def test_signal_stores_the_lines_of_an_open_pipe_before_the_flush_interval(clust
     assert list_indexes(cluster.export_lines("signalled")) == list(range(5000))
 
 
-def test_flag_with_an_empty_value_leaves_the_next_argument(cluster, tmp_path):
+def test_flag_with_an_empty_value_is_refused(cluster, tmp_path):
     (tmp_path / "a.ndjson").write_bytes(make_lines("empty-flag", 3))
-    cluster.run_command("insert", "--service=", tmp_path / "a.ndjson")
-    assert len(cluster.export_lines("empty-flag")) == 3
-    result = cluster.run_command("admin", "delete", '{service="empty-flag"}', "--tenant=", "--dry-run", "--yes",
-                                 expected_exit_code=2)
-    assert b"the name is empty" in result.stderr
+    for arguments in (["insert", "--service=", tmp_path / "a.ndjson"],
+                      ["insert", "--idempotency-key", "", tmp_path / "a.ndjson"],
+                      ["admin", "delete", '{service="empty-flag"}', "--tenant=", "--dry-run", "--yes"],
+                      ["node", "--token-file="], ["node", "--token-file", ""]):
+        assert b"has an empty value" in cluster.run_command(*arguments, expected_exit_code=2).stderr
+    assert cluster.export_lines("empty-flag") == []
+    cluster.run_command("query", "{}", "--word", "--password=")
 
 
 def test_commands_for_all_tenants_refuse_a_tenant(cluster, tmp_path):

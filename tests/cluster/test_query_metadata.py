@@ -77,6 +77,17 @@ def test_log_query_of_the_command_ends_by_the_clock_of_the_node(cluster):
         assert len(cluster.run_command("query", '{service="slow-client"}', "--url", url).stdout.splitlines()) == 1
 
 
+def test_start_of_a_log_query_is_absolute_so_that_a_failover_does_not_move_it(cluster):
+    def record_request(chunk):
+        request_lines.append(chunk.split(b"\r\n")[0])
+        return chunk
+
+    request_lines = []
+    with run_tcp_proxy(cluster.get_process("node-0")["url"], record_request) as url:
+        cluster.run_command("query", '{service="delayed"}', "--since", "1m", "--url", url)
+    assert any(b"start=" in line for line in request_lines) and not any(b"since=" in line for line in request_lines)
+
+
 def test_steps_of_the_command_begin_at_an_absolute_since(cluster):
     insert_events(cluster, "stepped", [{"timestamp": START_NS + 1}])
     output = cluster.run_command("query", 'count_over_time({service="stepped"}[10s])', "--since", START_NS,

@@ -168,6 +168,14 @@ def test_the_hint_normalises_a_level_as_the_node_does(cluster, open_search, brow
             f'{{level="{line["level"]}"}}')
 
 
+@pytest.mark.parametrize("stage", ["drop pod", "keep pod, app"])
+def test_exclusion_by_path_parses_after_a_list_of_labels(cluster, open_search, browser, stage):
+    open_search()
+    field = {"label": "a", "text": "b", "name": "a", "isShadowed": True}
+    query = call_function(browser, "search/logql", "addFieldFilter", "{} | " + stage, field, "!=")
+    cluster.send_request("GET", "/api/v1/query", query=query).require_success()
+
+
 LINE_COUNT = 24
 NAMES = ["service", "service_name", "service.name", "service_raw", "level", "detected_level", "level_raw", "message",
          "message_raw", "timestamp", "app", "app_extracted"]

@@ -165,7 +165,10 @@ export function addFilter(query, label, operator, value) {
 export function addFieldFilter(query, { label, text, name, isShadowed }, operator) {
   if (!isShadowed) return addFilter(query, label, operator, text);
   const pattern = JSON.stringify(`^${escapeRegularExpression(text)}$`);
-  return `${normalizeLogQuery(query)} ${operator === "=" ? "|~" : "!~"} any_field(${pattern}, ${JSON.stringify(name)})`;
+  // After the labels of a drop or keep stage, !~ would be read as a matcher of the last one.
+  const exclusion = /\|\s*(?:drop|keep)\s/.test(query) ? '|= "" !~' : "!~";
+  const filter = operator === "=" ? "|~" : exclusion;
+  return `${normalizeLogQuery(query)} ${filter} any_field(${pattern}, ${JSON.stringify(name)})`;
 }
 
 /**

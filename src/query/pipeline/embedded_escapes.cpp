@@ -62,7 +62,7 @@ const RE2& get_escaped_text_regex(EscapeScope scope) {
   // JSON tokens between brackets, a member of a malformed object, or a quoted logfmt value with a \u escape or JSON
   // text. Any other logfmt value may hold a literal backslash, as in Account="CORP\nsmith".
   static const std::string kCertain = R"re([\[{{](?:{token}|"{content}")*[\]}}])re"
-                                      R"re(|[{{,]\s*"[^"\\]*"\s*:\s*"{content}")re"
+                                      R"re(|(?:[{{,]\s*"[^"\\]*"\s*:\s*"{content}"\s*)+(?:[,\]}}]|$))re"
                                       R"re(|\w="{content}(?:\\u[[:xdigit:]]{{4}}|[\[{{]\s*\\"){content}")re";
   // An unclosed object or array after other text. Its first string must begin like a word, or else the closing quote
   // of `msg="expected [" user=CORP\nsmith` would pass for an opening one.
