@@ -16,3 +16,4 @@ A later tester (a model) got the wrong context after `drop a_o`, the folded spel
 (`test_context_is_refused_if_a_stage_drops_a_label_by_its_folded_name`).
 That still guessed if the other line lacked the field, as a third tester (a model) showed. The client now compares folded names, as the nodes do.
 It also resolves the alias of a field, which a fourth showed with `drop service_name="b"` (`test_context_is_refused_if_a_stage_drops_a_service_name_field`).
+A fifth showed it with `drop timestamp`, whose label the line shows as `timestamp_raw` (`test_context_is_refused_if_a_stage_drops_a_label_that_is_shown_as_raw`).

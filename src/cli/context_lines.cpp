@@ -162,6 +162,10 @@ class LabelChange {
 
   // A field may be an object, whose labels start with its name.
   bool may_change(const std::string& field_name) const {
+    // A line shows a label that has the name of a core field with this suffix.
+    constexpr std::string_view kRawSuffix = "_raw";
+    if (field_name.ends_with(kRawSuffix) && may_change(field_name.substr(0, field_name.size() - kRawSuffix.size())))
+      return true;
     const std::string folded_name = logql::fold_label_name(field_name);
     const auto is_in_field = [&](const std::string& name) {
       return (logql::fold_label_name(name) + '_').starts_with(folded_name + '_');

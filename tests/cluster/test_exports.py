@@ -149,6 +149,17 @@ def test_death_of_a_node_resets_an_unchunked_response(cluster):
                 pass
 
 
+@pytest.mark.parametrize("name", ["timestamp", "message"])
+def test_context_is_refused_if_a_stage_drops_a_label_that_is_shown_as_raw(cluster, name):
+    service, time_ns = f"raw-{name}", str(time.time_ns())
+    stream = {"stream": {"service_name": service}, "values": [[time_ns, "same"], [time_ns, "same", {name: "b"}]]}
+    cluster.send_request("POST", "/loki/api/v1/push", json.dumps({"streams": [stream]}),
+                         {"Content-Type": "application/json"}).require_success()
+    result = cluster.run_command("query", f'{{service="{service}"}} | {name}="b" | drop {name}', "-A", 1,
+                                 expected_exit_code=2)
+    assert b"keeps the labels" in result.stderr
+
+
 def test_context_is_refused_if_a_stage_drops_a_service_name_field(cluster):
     events = [(0, {"message": "same", "service": "aliased", **fields}) for fields in ({}, {"service_name": "b"})]
     query_context(cluster, "aliased", events, '| service_name = "b"')
