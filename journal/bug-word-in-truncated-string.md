@@ -16,4 +16,4 @@ removed the line above, and that the exception hid words in Java stack traces.
 **Test.** The cases `truncated` and `truncated-id` in `tests/cluster/test_word_search.py`.
 
 **Third fix.** Another tester showed that a deletion still took the opening quote of a later value, as in `{"name":"Jo... user=CORP\nsmith agent="curl"`, for the end of the excerpt's string.
-A member now counts as certain only before a comma, a closing bracket or the end of the text.
+A member now counts as certain only before a comma, a closing bracket or the end of the text. Any other member is ambiguous; the first version forgot that for keys such as `/path`.

@@ -669,7 +669,8 @@ def test_no_insert_outlives_rsyslog_by_more_than_the_stop_timeouts(tmp_path):
         assert program.stderr.read() == b""
 
 
-def test_large_spool_leaves_a_reserve_until_rsyslog_stops(tmp_path):
+def stop_program_beside_large_spool(tmp_path):
+    """Returns its first line of errors, and the rest, which includes what it has spooled."""
     (tmp_path / "spool").mkdir()
     with (tmp_path / "spool/0.ndjson").open("wb") as backlog:
         backlog.truncate(100 << 20)
@@ -681,7 +682,20 @@ def test_large_spool_leaves_a_reserve_until_rsyslog_stops(tmp_path):
             program.stdin.write(b"line\n")
             first_output = program.stderr.readline()
             program.terminate()
-            assert program.communicate(timeout=TIMEOUT_SECONDS)[1].endswith(b"line\n") and b"reserve" in first_output
+            return first_output, program.communicate(timeout=TIMEOUT_SECONDS)[1]
+
+
+def test_large_spool_leaves_a_reserve_until_rsyslog_stops(tmp_path):
+    first_output, last_output = stop_program_beside_large_spool(tmp_path)
+    assert last_output.endswith(b"line\n") and b"reserve" in first_output
+
+
+@known_bug("at a stop, the lines in memory can only be lost or take the nodes' reserve")
+def test_large_spool_leaves_a_reserve_after_rsyslog_stops(tmp_path):
+    first_output, last_output = stop_program_beside_large_spool(tmp_path)
+    assert b"reserve" in first_output
+    with expect_known_bug():
+        assert not last_output.endswith(b"line\n")
 
 
 def test_small_spool_uses_all_free_space_and_continues_on_a_full_disk(tmp_path):

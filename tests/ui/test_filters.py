@@ -168,7 +168,7 @@ def test_the_hint_normalises_a_level_as_the_node_does(cluster, open_search, brow
             f'{{level="{line["level"]}"}}')
 
 
-@pytest.mark.parametrize("stage", ["drop pod", "keep pod, app"])
+@pytest.mark.parametrize("stage", ["drop pod", "KEEP pod, app"])
 def test_exclusion_by_path_parses_after_a_list_of_labels(cluster, open_search, browser, stage):
     open_search()
     field = {"label": "a", "text": "b", "name": "a", "isShadowed": True}

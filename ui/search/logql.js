@@ -166,7 +166,7 @@ export function addFieldFilter(query, { label, text, name, isShadowed }, operato
   if (!isShadowed) return addFilter(query, label, operator, text);
   const pattern = JSON.stringify(`^${escapeRegularExpression(text)}$`);
   // After the labels of a drop or keep stage, !~ would be read as a matcher of the last one.
-  const exclusion = /\|\s*(?:drop|keep)\s/.test(query) ? '|= "" !~' : "!~";
+  const exclusion = /\|\s*(?:drop|keep)\s/i.test(query) ? '|= "" !~' : "!~";
   const filter = operator === "=" ? "|~" : exclusion;
   return `${normalizeLogQuery(query)} ${filter} any_field(${pattern}, ${JSON.stringify(name)})`;
 }

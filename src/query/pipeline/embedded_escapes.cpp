@@ -69,8 +69,10 @@ const RE2& get_escaped_text_regex(EscapeScope scope) {
   static const std::string kAmbiguous =
       R"re((?:[{{,]\s*"[\w@$\x80-\xff][^"\\]*"\s*:|\[[\s\d.,-]*"\w{content}")(?:{token}|"{content}")*(?:"{truncated})?)re"
       R"re(|\[[\s\d.,-]*"\w{truncated}|)re";
+  // A member that other text follows. Its closing quote may be the opening one of a later value.
+  static const std::string kLoneMember = R"re(|[{{,]\s*"[^"\\]*"\s*:\s*"{content}")re";
   static const RE2 kCertainRegex(format_pattern(kCertain), RE2::Latin1);
-  static const RE2 kAmbiguousRegex(format_pattern(kAmbiguous + kCertain), RE2::Latin1);
+  static const RE2 kAmbiguousRegex(format_pattern(kAmbiguous + kCertain + kLoneMember), RE2::Latin1);
   return scope == EscapeScope::kCertain ? kCertainRegex : kAmbiguousRegex;
 }
 
