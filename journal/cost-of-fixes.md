@@ -34,4 +34,13 @@ And of `3982851` with `59a5b65`, which shows no further cost:
 | Newest-N p99, ms | 66; 26; 43 | 25; 26; 36 |
 | Id lookup median, ms | 8.7; 7.0; 9.5 | 7.5; 7.8; 12.7 |
 
-**Not measured:** several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bug-*.md` names its own cost.
+And of `cc4c345` with `0fddf32`. The servers' own CPU figure was not captured, so the first row is the whole machine's, with the generator and the cluster's start:
+
+| | `cc4c345` | `0fddf32` |
+|---|---|---|
+| CPU-seconds of a run | 299; 264; 276 | 284; 277; 258 |
+| Acknowledgement p99, ms | 1,278; 1,016; 1,128 | 1,032; 1,025; 1,031 |
+| Newest-N p99, ms | 31; 26; 22 | 29; 23; 21 |
+| Id lookup median, ms | 9.4; 7.7; 7.1 | 8.9; 7.4; 7.8 |
+
+**Not measured:** OTLP, several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bug-*.md` names its own cost.
