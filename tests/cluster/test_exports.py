@@ -139,16 +139,6 @@ def test_context_follows_the_stored_service_of_a_neighbour_with_a_service_label(
         assert [json.loads(line)["message"] for line in output.splitlines()] == expected
 
 
-def test_death_of_a_node_resets_an_unchunked_response(cluster):
-    with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
-        connection.sendall(f"GET {WIDE_QUERY_TARGET} HTTP/1.0\r\n\r\n".encode())
-        assert connection.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
-        cluster.send_signal(signal.SIGKILL, "node-0")
-        with pytest.raises(ConnectionResetError):
-            while connection.recv(MEBIBYTE):
-                pass
-
-
 @pytest.mark.parametrize("name", ["timestamp", "message"])
 def test_context_is_refused_if_a_stage_drops_a_label_that_is_shown_as_raw(cluster, name):
     service, time_ns = f"raw-{name}", str(time.time_ns())
@@ -158,6 +148,16 @@ def test_context_is_refused_if_a_stage_drops_a_label_that_is_shown_as_raw(cluste
     result = cluster.run_command("query", f'{{service="{service}"}} | {name}="b" | drop {name}', "-A", 1,
                                  expected_exit_code=2)
     assert b"keeps the labels" in result.stderr
+
+
+def test_death_of_a_node_resets_an_unchunked_response(cluster):
+    with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
+        connection.sendall(f"GET {WIDE_QUERY_TARGET} HTTP/1.0\r\n\r\n".encode())
+        assert connection.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+        cluster.send_signal(signal.SIGKILL, "node-0")
+        with pytest.raises(ConnectionResetError):
+            while connection.recv(MEBIBYTE):
+                pass
 
 
 def test_context_is_refused_if_a_stage_drops_a_service_name_field(cluster):
