@@ -292,8 +292,10 @@ class S3Store final : public ObjectStore {
     if (const long status = exchange.get_status(); status >= 300) {
       const ptree body = parse_xml(exchange.error_body);
       const std::string s3_code = body.get("Error.Code", "");
-      throw_failure(classify_error(status, s3_code), "{} {}: HTTP status {} {} {}", method, url, status, s3_code,
-                    body.get("Error.Message", ""));
+      // Only the code tells a transient error from a final one, and an interrupted body lacks it.
+      const bool is_code_lost = code != CURLE_OK && s3_code.empty() && status != 401 && status != 403;
+      throw_failure(is_code_lost ? ErrorCode::kUnreachable : classify_error(status, s3_code),
+                    "{} {}: HTTP status {} {} {}", method, url, status, s3_code, body.get("Error.Message", ""));
     }
     if (code == CURLE_OK) {
       curl_header* header = nullptr;

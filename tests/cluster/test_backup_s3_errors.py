@@ -189,6 +189,20 @@ def test_resumed_download_survives_a_transient_error_and_a_whole_response(cluste
     assert server.max_response_bytes is None
 
 
+def test_error_response_that_is_cut_before_its_code_is_retried(cluster, server):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    errors = [(400, "RequestTimeout")]
+
+    def cut_first_error(request):
+        is_faulty = errors and request.path.startswith("/bucket/parts/")
+        server.max_response_bytes = 10 if is_faulty else None
+        return errors.pop() if is_faulty else None
+
+    server.inject_fault = cut_first_error
+    cluster.run_command("admin", "verify-backup", "s3://bucket", "--concurrency", "1")
+    assert not errors
+
+
 def test_count_with_a_leading_zero_is_decimal(cluster, tmp_path):
     for _ in range(10):
         cluster.run_command("admin", "backup", tmp_path / "backup", "--keep", "010", "--yes")
