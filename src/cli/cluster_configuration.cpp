@@ -9,9 +9,11 @@
 #include <sstream>
 
 #include "cli/cluster_credentials.h"
+#include "cli/commands.h"
 #include "common/result.h"
 #include "coordination/etcd_store.h"
 #include "disk/posix_file_system.h"
+#include "server/access_control.h"
 #include "server/addresses.h"
 #include "server/toml.h"
 
@@ -138,6 +140,12 @@ std::string ClusterConfiguration::read_file(const std::string& name) const {
   return read_whole_file(*file_system_, directory_ + "/" + name);
 }
 
+void ClusterConfiguration::check_token_file() const {
+  if (!settings_.is_secured) return;
+  const auto tokens = capture_failure([&] { return parse_token_file(read_file("tokens.toml")); });
+  if (!tokens) throw_failure(ErrorCode::kBadRequest, "{}/tokens.toml: {}", directory_, tokens.get_error().message);
+}
+
 void ClusterConfiguration::write_file(const std::string& relative_path, std::string_view contents) const {
   const fs::path path = fs::path(directory_) / relative_path;
   file_system_->create_directories(path.parent_path());
@@ -210,6 +218,7 @@ void ClusterConfiguration::write_process_credentials(const std::string& name) co
 }
 
 void ClusterConfiguration::refresh_credentials() const {
+  check_token_file();
   for (const std::string& name : list_process_names()) write_process_credentials(name);
 }
 
@@ -221,6 +230,7 @@ std::string ClusterConfiguration::add_coordinator(const ProcessLocation& locatio
 }
 
 std::string ClusterConfiguration::add_node(const ProcessLocation& location) {
+  check_token_file();
   std::string name = fmt::format("node-{}", settings_.node_names.size());
   settings_.node_names.push_back(name);
   write_process(name, location, false);
@@ -249,10 +259,12 @@ void ClusterConfiguration::update_store_endpoints(const std::vector<std::string>
 void ClusterConfiguration::set_process_value(const std::string& name, const std::string& key,
                                              const std::string& value) const {
   const ProcessConfiguration process = read_process(name);
+  const bool changes_certificate = key == "advertise_url" || key == "peer_advertise";
+  if (changes_certificate && !process.is_coordinator) check_token_file();
   toml::table table = parse_toml_file(process.config_file);
   table.insert_or_assign(key, value);
   write_file(name + "/config.toml", format_toml(table));
-  if (key == "advertise_url" || key == "peer_advertise") write_process_credentials(name);
+  if (changes_certificate) write_process_credentials(name);
   if (key == "advertise_url" && process.is_coordinator) update_store_endpoints(list_process_names());
 }
 
@@ -275,6 +287,12 @@ void ClusterConfiguration::apply_assignments(const std::vector<std::string>& ass
     std::string key = assignment.substr(dot + 1, equals - dot - 1);
     std::ranges::replace(key, '-', '_');
     const std::string value = assignment.substr(equals + 1);
+    const Status status = capture_failure([&] {
+      check_config_value(target.starts_with("coordinator") ? register_coordinator_command : register_node_command, key,
+                         value);
+    });
+    if (!status)
+      throw_failure(ErrorCode::kBadRequest, "invalid --set \"{}\": {}", assignment, status.get_error().message);
     std::vector<std::string> names{target};
     if (target == "coordinator") names = settings_.coordinator_names;
     if (target == "node") std::tie(names, settings_.node_defaults[key]) = std::pair(settings_.node_names, value);

@@ -102,6 +102,8 @@ class ClusterConfiguration {
 
  private:
   std::string read_file(const std::string& name) const;
+  // A node does not start with an invalid copy of tokens.toml.
+  void check_token_file() const;
   void create_shared_credentials() const;
   void write_process(const std::string& name, const ProcessLocation& location, bool is_coordinator) const;
   void write_process_credentials(const std::string& name) const;

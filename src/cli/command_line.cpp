@@ -1,11 +1,11 @@
 #include "cli/command_line.h"
 
-#include <re2/re2.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <csignal>
 #include <span>
 
 #include "cli/commands.h"
@@ -56,19 +56,6 @@ ExitCode report_usage_error(const CLI::App& app, const CLI::ParseError& error) {
   return ExitCode::kUsage;
 }
 
-// CLI11 reads a leading zero as octal, so that `--keep 010` would keep eight backups.
-void parse_integers_as_decimal(CLI::App& app) {
-  const auto remove_leading_zeros = [](std::string text) {
-    RE2::Replace(&text, R"(^(\s*[-+]?)0+(\d))", R"(\1\2)");
-    return text;
-  };
-  for (CLI::Option* option : app.get_options()) {
-    const std::string type_name = option->get_type_name();
-    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) option->transform(remove_leading_zeros);
-  }
-  for (CLI::App* command : app.get_subcommands({})) parse_integers_as_decimal(*command);
-}
-
 bool has_option(const CLI::App& app, const std::string& name) {
   return app.get_option_no_throw(name) != nullptr ||
          std::ranges::any_of(app.get_subcommands({}),
@@ -90,9 +77,19 @@ void refuse_empty_values(const CLI::App& app, std::span<const char* const> argum
   }
 }
 
+// A server installs its handler only after it has read its files. SignalWatcher then receives the pending signal.
+void defer_reload_signal(std::string_view command) {
+  if (command != "node" && command != "coordinator") return;
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 }  // namespace
 
 int run_command_line(int argument_count, const char* const* arguments) {
+  if (argument_count > 1) defer_reload_signal(arguments[1]);
   spdlog::set_default_logger(spdlog::stderr_color_mt("wintrail"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
 

@@ -1,7 +1,10 @@
 #include "cli/commands.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <re2/re2.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
@@ -39,14 +42,19 @@ void add_config_value(CLI::Option& option, const toml::node& value, const std::f
   }
 }
 
+// Returns null if `key` is not valid in a configuration file of `command`.
+CLI::Option* find_config_option(CLI::App& command, std::string_view key) {
+  std::string flag = fmt::format("--{}", CLI::detail::to_lower(std::string(key)));
+  std::ranges::replace(flag, '_', '-');
+  return flag == "--config" || flag == "--help" ? nullptr : command.get_option_no_throw(flag);
+}
+
 // CLI11 converts options in the order of their definition, so it has yet to convert the values added here.
 void apply_config_file(CLI::App& command, const std::string& path) {
   const toml::table table = parse_toml_file(path);
   for (const auto& [key, value] : table) {
-    std::string flag = fmt::format("--{}", CLI::detail::to_lower(std::string(key.str())));
-    std::ranges::replace(flag, '_', '-');
-    CLI::Option* option = command.get_option_no_throw(flag);
-    if (option == nullptr || flag == "--config" || flag == "--help") {
+    CLI::Option* option = find_config_option(command, key.str());
+    if (option == nullptr) {
       throw_failure(ErrorCode::kBadRequest, "{}:{}: unknown key \"{}\"", path, key.source().begin.line, key.str());
     }
     if (option->count() == 0) add_config_value(*option, value, std::filesystem::path(path).parent_path());
@@ -66,6 +74,33 @@ void add_config_option(CLI::App& command) {
   add_parsed_option(command, "--config", "TOML file whose keys are the flags below; flags override it",
                     [&command](const std::string& path) { apply_config_file(command, path); })
       ->type_name("FILE");
+}
+
+void check_config_value(void (*register_command)(CLI::App&), const std::string& key, const std::string& value) {
+  CLI::App parent;
+  register_command(parent);
+  parse_integers_as_decimal(parent);
+  CLI::Option* option = find_config_option(*parent.get_subcommand(0), key);
+  if (option == nullptr) throw_failure(ErrorCode::kBadRequest, "unknown key \"{}\"", key);
+  // The conversion of log_level applies it to this process.
+  const absl::Cleanup restore_log_level = [level = spdlog::get_level()] { spdlog::set_level(level); };
+  try {
+    option->add_result(value)->run_callback();
+  } catch (const CLI::Error& error) {
+    throw_failure(ErrorCode::kBadRequest, "{}", error.what());
+  }
+}
+
+void parse_integers_as_decimal(CLI::App& app) {
+  const auto remove_leading_zeros = [](std::string text) {
+    RE2::Replace(&text, R"(^(\s*[-+]?)0+(\d))", R"(\1\2)");
+    return text;
+  };
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) option->transform(remove_leading_zeros);
+  }
+  for (CLI::App* command : app.get_subcommands({})) parse_integers_as_decimal(*command);
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {

@@ -43,6 +43,10 @@ void set_command_action(CLI::App& command, std::function<ExitCode()> action);
 // Adds --config FILE, a TOML file whose keys are the long flags of `command`. Flags override it. Must be the first
 // option added to `command`.
 void add_config_option(CLI::App& command);
+// Throws Failure(kBadRequest) if the command that `register_command` adds would refuse `key` or `value` in that file.
+void check_config_value(void (*register_command)(CLI::App&), const std::string& key, const std::string& value);
+// CLI11 reads a leading zero as octal, so that `--keep 010` would keep eight backups.
+void parse_integers_as_decimal(CLI::App& app);
 // These show the current `value` as the default. See common/units.h for the syntax.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help);
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& value, const std::string& help);

@@ -30,6 +30,11 @@ SignalWatcher::SignalWatcher(Poller& poller, int signal_number)
   action.sa_handler = count_signal;
   sigfillset(&action.sa_mask);
   sigaction(signal_number, &action, &previous_action_);
+  // The process may have blocked the signal until it has this handler.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
 SignalWatcher::~SignalWatcher() {

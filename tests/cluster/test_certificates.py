@@ -184,6 +184,43 @@ def test_refresh_refuses_the_key_of_another_authority(cluster, tmp_path):
     assert b"ca-key.pem" in result.stderr and (config / "node-0/certificate.pem").read_text() == expected
 
 
+@pytest.mark.parametrize("command", [["refresh-credentials"], ["add-node", "--hosts", "127.0.0.9"]])
+def test_invalid_token_file_is_refused_before_any_file_is_written(cluster, tmp_path, command):
+    config = shutil.copytree(cluster.directory / "config", tmp_path / "config")
+    token_file = config / "tokens.toml"
+    token_file.write_text(token_file.read_text().replace("rights", "rigths", 1))
+
+    def read_files():
+        return {path: path.read_bytes() for path in config.glob("*/*")}
+
+    expected = read_files()
+    result = cluster.run_command("cluster", *command, "--config-dir", config, expected_exit_code=2)
+    assert b"tokens.toml" in result.stderr and read_files() == expected
+
+
+@pytest.mark.parametrize("name", ["node-0", "coordinator-0"])
+def test_reload_signal_during_the_start_is_deferred(tmp_path, name):
+    with LocalCluster(tmp_path / "cluster", 8580, ["--secure", "--shards", "1"]) as cluster:
+        cluster.kill_processes(name)
+        key_file = cluster.directory / "config" / name / "key.pem"
+        saved_file = key_file.rename(tmp_path / "key.pem")
+        os.mkfifo(key_file)
+        log_path = tmp_path / "log"
+        with log_path.open("w") as log, cluster.start_command(
+                name.removesuffix("-0"), "--config", cluster.get_process(name)["config_file"], stderr=log) as process:
+            try:
+                # The process waits in its first read of the key until the pipe has data.
+                with key_file.open("wb", buffering=0) as pipe:
+                    saved_file.replace(key_file)
+                    process.send_signal(signal.SIGHUP)
+                    pipe.write(key_file.read_bytes())
+                wait_until(lambda: process.poll() is not None or "reloaded the TLS files" in log_path.read_text(),
+                           "the process has reloaded its files")
+                assert process.poll() is None, log_path.read_text()
+            finally:
+                process.terminate()
+
+
 def test_cluster_up_with_an_intermediate_authority_and_a_foreign_client_certificate(tmp_path):
     def issue(name, issuer=None, extensions=(), day_count=30):
         return issue_certificate(tmp_path / f"{name}.pem", tmp_path / f"{name}.key", issuer, extensions, day_count)

@@ -101,6 +101,10 @@ def test_init_and_bootstrap_refuse_to_run_twice(deployment):
     (["--hosts", "a,b,c:3100"], "without a port"),
     (["--hosts", "a,b,c", "--sites", "x"], "one for each"),
     (["--hosts", "a,b,c", "--set", "node-7.retention=1d"], "no process named"),
+    (["--hosts", "a,b,c", "--set", "node.retenton=1d"], 'unknown key "retenton"'),
+    (["--hosts", "a,b,c", "--set", "coordinator-1.retention=1d"], 'unknown key "retention"'),
+    (["--hosts", "a,b,c", "--set", "node-1.retention=soon"], "soon"),
+    (["--hosts", "a,b,c", "--set", "coordinator.etcd-threads=0"], "--etcd-threads"),
 ])
 def test_init_refuses_a_bad_description_and_writes_nothing(tmp_path, flags, expected_message):
     with make_deployment(tmp_path, 8350) as deployment:

@@ -1,0 +1,14 @@
+# Cluster commands wrote configurations with which no node starts
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** `refresh-credentials` copied an invalid `tokens.toml` to every node, and `cluster init --set node.retenton=1d` wrote the misspelt key. Both exited with 0, and the nodes failed only at their next start.
+`add-node` and invalid values of `--set` did the same.
+
+**Cause.** Only the processes parsed these files.
+
+**Fix.** The commands parse the token file before they write anything, and give each assignment to the option of `wintrail node` or `wintrail coordinator` that will read it.
+
+**Cost and limits.** An invalid token file also blocks the renewal of certificates. Whether a path exists, and whether two settings agree, is still checked only at the start, on the process's own machine.
+
+**Tests.** `test_invalid_token_file_is_refused_before_any_file_is_written` and `test_init_refuses_a_bad_description_and_writes_nothing`.
