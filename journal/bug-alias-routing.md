@@ -25,6 +25,10 @@ That is accepted as the cost of not missing a line. Lifting the horizon when the
 an old one, which nothing shows, and the outage would then become a wrong answer. `GiveUp.LeavesNoAliasHorizonOnceTheNodeHasReturnedWithoutLostEntries`,
 which checks the horizon, is expected to fail.
 
+**Why no rule can lift it.** In that test, A returns and nothing was lost. In `GiveUp.KeepsTheAliasHorizonIfTheNodeReturnsWithAnOldDisk`, A and B acknowledge one more entry, B and the store go back to before it, and the
+given-up A returns from an image of the same moment. All three logs and the store then hold the same entries in both runs, so a rule gives both the same horizon, and the second needs it if that entry had an alias row.
+Only the assumption that a given-up machine returns with its latest disk separates them. A lost machine often returns from an image, so a lift would trade a 503 for a missed line. It would also need a log entry that `1eb9553` rejects.
+
 **Still open.** An unacknowledged batch can [store a line without its alias row](bug-line-without-alias-row.md).
 
 **Failed attempt.** With an unbounded horizon, every selector read every shard after a shard's first expiry. One

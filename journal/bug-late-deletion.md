@@ -19,4 +19,8 @@ bound, because late lines carry old timestamps.
 get 400 for administrative requests. A request without `scope` that a proxy delivers late, on a connection that it keeps
 open, cannot be told from a new one.
 
+**No fix without `scope`.** In one run a client sends the request, a line is acknowledged, and the proxy then forwards the request. In another the line is acknowledged first, and the client then sends the same bytes.
+The node receives the same input at the same times. It must delete the line in the second run, so it does in the first. Loki's request has no field for the time at which it was sent, and its `end` bounds timestamps, not arrivals.
+Refusing every request without `scope` would remove Loki's deletion API.
+
 **Test.** `tests/cluster/test_late_deletion.py`.
