@@ -11,6 +11,6 @@ run a deletion, it took its blocks for a prefix and deleted them.
 **Fix.** Once shard 0 has confirmed the restored map, the holder quarantines the blocks and deletes the replica. Deletions wait for those files. A shard that is added
 after a restore begins with a `StartEpoch` in the map's epoch. `restore-log` also joins no branch that has a fence after the fork, even an equal one.
 
-**Cost.** `1eb9553` cannot start such a shard from the store, so during an upgrade one of its replicas must be upgraded.
+**Cost.** `1eb9553` cannot start such a shard from the store, so during an upgrade one of its replicas must be upgraded. `add-shards` [checks that](bug-added-shard-never-starts.md).
 
 **Test.** `tests/simulation/given_up_shard_test.cpp`.

@@ -32,7 +32,7 @@ Task<Result<NodeSettings>> SettingsNegotiator::answer_request(NodeSettingsReques
     directory_.expect_format_raise();
     co_await mark_data_directory();
   }
-  co_return NodeSettings{kClusterFormatVersion, configured_retention_};
+  co_return NodeSettings{kClusterFormatVersion, configured_retention_, /*starts_shards_after_restore=*/true};
 }
 
 // A full disk must not hold the raise back, since nothing expires before it. Peers refuse an old binary in any case.

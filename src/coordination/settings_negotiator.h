@@ -15,6 +15,8 @@ namespace wintrail {
 struct NodeSettings {
   uint32_t max_format_version = 1;
   Duration retention{};
+  // 1eb9553 does not send it, and cannot start a shard that is added after a restore without an upgraded replica.
+  bool starts_shards_after_restore = false;
 };
 
 // A node that reads only format version 1 answers kUnsupported.

@@ -4,6 +4,7 @@
 
 #include "coordination/placement.h"
 #include "coordination/routing.h"
+#include "coordination/settings_negotiator.h"
 #include "replica/map_restore.h"
 #include "replica/replica_status.h"
 #include "replica/routing_messages.h"
@@ -15,6 +16,8 @@ constexpr Duration kCallTimeout = 5s;
 constexpr Duration kChangeTimeout = 10s;
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
+// Fewer than a shard's replicas.
+constexpr size_t kMaxOldNodeCount = 2;
 
 // Succeeds once this node's map has every change that shard 0 has recorded.
 Task<Status> send_change(NodeEnvironment environment, ChangeRoutingRequest request, Duration timeout) {
@@ -37,6 +40,27 @@ Task<Status> send_change(NodeEnvironment environment, ChangeRoutingRequest reque
     }
     co_await sleep_for(environment.runtime, kRetryDelay);
   }
+}
+
+// A shard cannot be removed, and one that never starts fails every backup. See LogStore::add_replacement.
+Task<Status> check_shards_can_start(NodeEnvironment environment) {
+  const std::shared_ptr<const ClusterMap> map = environment.directory.get_map();
+  if (map->restore_count == 0) co_return Ok{};
+  TaskGroup<Result<NodeSettings>> calls(environment.runtime);
+  for (const NodeId node : list_present_nodes(*map)) {
+    const NodeRecord& record = map->nodes[node.value];
+    if (record.state == NodeState::kActive && !record.is_gateway_only)
+      calls.spawn_task(call_node(environment.network, node, NodeSettingsRequest{}));
+  }
+  size_t old_node_count = 0;
+  while (const auto reply = co_await calls.wait_for_result()) {
+    if (*reply && !(*reply)->starts_shards_after_restore) ++old_node_count;
+  }
+  if (old_node_count <= kMaxOldNodeCount) co_return Ok{};
+  co_return make_error(ErrorCode::kConflict,
+                       "after restore-log, a new shard needs an upgraded replica, but {} nodes run an earlier release; "
+                       "upgrade them first",
+                       old_node_count);
 }
 
 Task<Status> create_shards(NodeEnvironment environment, uint32_t shard_count, StoreIncarnation incarnation,
@@ -130,7 +154,8 @@ Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::
   const StoreIncarnation incarnation = directory.get_store_lease().get_incarnation().value_or(StoreIncarnation());
   co_await collect_cluster_maps(environment);
   const ChangeRoutingRequest confirmation{.prepares_growth = shard_count > directory.get_map()->shards.size()};
-  status = co_await send_change(environment, confirmation, kChangeTimeout);
+  if (confirmation.prepares_growth) status = co_await check_shards_can_start(environment);
+  if (status) status = co_await send_change(environment, confirmation, kChangeTimeout);
   if (status) status = co_await create_shards(environment, shard_count, incarnation, std::move(avoided_nodes));
   if (status) co_await collect_cluster_maps(environment);
   while (status) {
