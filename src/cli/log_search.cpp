@@ -95,7 +95,12 @@ bool fall_back_to_messages(LogSearch& search, const Error& error) {
 
 int64_t parse_time_flag(std::string_view flag, std::string_view text, int64_t now_ns) {
   if (text == "now") return now_ns;
-  // A number that would be a time before 2001 is rather a duration without its unit, or a date without separators.
+  if (is_date_without_separators(text, now_ns)) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "invalid {} \"{}\": it may be a date without separators; write a time such as 2027-01-08T03:00:00Z",
+                  flag, text);
+  }
+  // A number that would be a time before 2001 is rather a duration without its unit.
   constexpr int64_t kMinNumericTimeNs = 1'000'000'000'000'000'000;
   double number = 0;
   const bool is_number = text != "0" && absl::SimpleAtod(std::string(text), &number);

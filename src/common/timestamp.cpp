@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <chrono>
@@ -218,6 +219,22 @@ std::optional<int64_t> parse_timestamp(std::string_view text) {
   if (const auto nanoseconds = parse_epoch_time(text)) return nanoseconds;
   const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
   return stripped.size() < text.size() ? parse_timestamp({stripped.data(), stripped.size()}) : parse_other_date(text);
+}
+
+bool is_date_without_separators(std::string_view text, int64_t now_ns) {
+  const auto is_plausible = [now_ns](std::optional<int64_t> time_ns) {
+    return time_ns && *time_ns / kNanosecondsPerSecond >= 1'000'000'000 &&
+           *time_ns - (366 * kSecondsPerDay * kNanosecondsPerSecond) <= now_ns;
+  };
+  const auto is_plausible_date = [&](std::string digits) {
+    if (digits.size() < 8 || digits.size() > 14 || digits.size() % 2 != 0) return false;
+    digits.resize(14, '0');
+    digits.insert(12, ":").insert(10, ":").insert(8, "T").insert(6, "-").insert(4, "-");
+    return is_plausible(parse_rfc3339(digits));
+  };
+  const std::string digits(absl::StripAsciiWhitespace({text.data(), text.size()}));
+  return std::ranges::all_of(digits, is_digit) && !is_plausible(parse_epoch_time(digits)) &&
+         (is_plausible_date(digits) || is_plausible_date("20" + digits));
 }
 
 void append_rfc3339(std::string& output, int64_t timestamp_ns) {

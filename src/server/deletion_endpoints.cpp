@@ -35,6 +35,16 @@ void check_parameters(const HttpRequest& request, std::initializer_list<std::str
   }
 }
 
+// As a Unix time, a `start` of 20260109 is in 1970 and an `end` of 2026010912 in 2034, which would widen the deletion.
+void check_times(const QueryParameters& parameters) {
+  for (const std::string_view name : {"start", "end"}) {
+    const std::optional<std::string_view> text = parameters.find_text(name);
+    if (!text || !is_date_without_separators(*text, parameters.get_now_ns())) continue;
+    throw_failure(ErrorCode::kBadRequest, "invalid {} \"{}\": it may be a date without separators; use RFC 3339", name,
+                  *text);
+  }
+}
+
 std::optional<DeletionScope> find_scope(const HttpRequest& request) {
   const std::optional<std::string_view> text = request.find_parameter("scope");
   if (!text) return std::nullopt;
@@ -48,6 +58,7 @@ Task<HttpResponse> delete_lines(DeletionService& deletions, QueryGateway& gatewa
   add_form_parameters(request);
   check_parameters(request, {"query", "start", "end", "dry_run", "scope"});
   const QueryParameters parameters(request, gateway);
+  check_times(parameters);
   TimeRange range{.min_ns = parameters.find_time_ns("start").value_or(INT64_MIN)};
   if (const std::optional<int64_t> end_ns = parameters.find_time_ns("end")) {
     if (*end_ns <= range.min_ns) throw_failure(ErrorCode::kBadRequest, "end must be after start");
@@ -86,6 +97,7 @@ Task<HttpResponse> delete_loki_lines(DeletionService& deletions, QueryGateway& g
   add_form_parameters(request);
   check_parameters(request, {"query", "start", "end", "max_interval"});
   const QueryParameters parameters(request, gateway);
+  check_times(parameters);
   if (!parameters.find_text("start")) throw_failure(ErrorCode::kBadRequest, "the parameter start is missing");
   const TimeRange range{parameters.get_start_ns(), parameters.get_end_ns()};
   if (range.max_ns < range.min_ns) throw_failure(ErrorCode::kBadRequest, "end must not be before start");

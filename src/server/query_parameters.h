@@ -39,6 +39,7 @@ class QueryParameters {
   std::string get_optional_query() const;
   // The segment of the path before its last one, as in /fields/<name>/values.
   std::string get_path_label_name() const;
+  int64_t get_now_ns() const { return now_ns_; }
   // `end` defaults to now, and `start` to `since` or one hour before `end`.
   int64_t get_end_ns() const;
   int64_t get_start_ns() const;
