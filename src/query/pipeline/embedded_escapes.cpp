@@ -35,13 +35,36 @@ std::string decode_string_content(std::string_view content) {
   return text;
 }
 
-// Treats the text between any two unescaped quotes as a string, since only a string has escapes.
+// A string after the last open bracket has closed is no JSON, as in `[10:00] "CORP\nsmith" [200]`. A comma there shows
+// that the outer brackets are cut off.
+class BracketTracker {
+ public:
+  void add_tokens(std::string_view tokens) {
+    for (const char token : tokens) {
+      if (token == '[' || token == '{') ++open_count_;
+      if ((token == ']' || token == '}') && open_count_ > 0) --open_count_;
+      if (std::string_view("[]{},").find(token) != std::string_view::npos)
+        is_in_json_ = open_count_ > 0 || token == ',';
+    }
+  }
+
+  bool is_in_json() const { return is_in_json_; }
+
+ private:
+  size_t open_count_ = 0;
+  bool is_in_json_ = true;
+};
+
+// `json_text` must begin outside a string.
 std::string decode_strings(std::string_view json_text, EscapeScope scope, int depth) {
   std::string text;
-  for (const char* start = json_text.begin();; text += '"') {
+  BracketTracker brackets;
+  bool is_string = false;
+  for (const char* start = json_text.begin();; text += '"', is_string = !is_string) {
     bool has_escape = false;
     const char* const end = find_closing_quote(start, json_text.end(), has_escape);
-    if (has_escape) {
+    if (!is_string) brackets.add_tokens({start, end});
+    if (has_escape && brackets.is_in_json()) {
       const std::string content = decode_string_content({start, end});
       text += decode_embedded_text(content, scope, depth + 1).value_or(content);
     } else {
