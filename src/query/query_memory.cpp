@@ -35,7 +35,7 @@ void QueryMemory::add_working_bytes(uint64_t byte_count) {
 
 void QueryMemory::add_node_bytes(uint64_t byte_count) {
   const uint64_t node_bytes = *node_total_ += byte_count;
-  if (node_bytes <= max_node_bytes_ + working_bytes_) return;
+  if (node_bytes <= max_node_bytes_ + working_bytes_ || used_bytes_ + working_bytes_ <= guaranteed_bytes_) return;
   release_node_bytes(byte_count);
   throw_overloaded(max_node_bytes_);
 }

@@ -26,7 +26,7 @@ class QueryMemory {
   // readable. Throws Failure(kOverloaded) if other queries hold most of that limit.
   void add_working_bytes(uint64_t byte_count);
   // For memory that counts only against the node's limit, until it is released. Throws Failure(kOverloaded) past that,
-  // and then adds nothing.
+  // and then adds nothing, unless the query's other memory is within its guarantee. So the caller must bound the sum.
   void add_node_bytes(uint64_t byte_count);
   void release_node_bytes(uint64_t byte_count) { *node_total_ -= byte_count; }
   uint64_t get_max_bytes() const { return max_bytes_; }

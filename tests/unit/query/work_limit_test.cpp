@@ -7,9 +7,11 @@
 
 #include <ctime>
 
+#include "part/file/index_page.h"
 #include "query/logql/parser.h"
 #include "query/pipeline/regex_limits.h"
 #include "query/pipeline/scan_plan.h"
+#include "query/shard/granule_charge.h"
 #include "query/work_guard.h"
 #include "support/known_bug.h"
 #include "unit/query/test_shard.h"
@@ -360,17 +362,39 @@ TEST(GranuleLimitTest, ALongLineWaitsForTheBudgetButIsReadableBeyondIt) {
 }
 
 TEST(GranuleLimitTest, DecodingALongLineCountsAgainstTheMemoryOfAllQueries) {
+  const QueryOptions options{.max_total_memory_bytes = 64 << 20};
+  MemoryFileSystem file_system;
+  const auto total = std::make_shared<std::atomic<uint64_t>>(0);
+  ScanContext context{.caches = std::make_shared<ScanCaches>(options, file_system), .memory = {options, total}};
+  GranuleLocation location;
+  location.weight = 8 << 20;
+  Granule granule;
+  granule.location = &location;
+  GranuleReader reader;
+  const auto read_total_during_decode = [&] {
+    const GranuleCharge charge(context, granule, reader);
+    return total->load();
+  };
+  EXPECT_EQ(read_total_during_decode(), 12 << 20);
+  // Beyond its guaranteed memory, a query is refused.
+  context.memory.add_bytes(1 << 20);
+  *total += 59 << 20;
+  const Result<uint64_t> result = capture_failure(read_total_during_decode);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+  *total -= 59 << 20;
+  EXPECT_EQ(read_total_during_decode(), 13 << 20);
+  EXPECT_EQ(*total, 1 << 20);
+}
+
+TEST(GranuleLimitTest, ASmallQueryPassesALongLineWhileOthersHoldAllMemory) {
   constexpr uint64_t kTotalBytes = 64 << 20;
   TestShard shard({.max_total_memory_bytes = kTotalBytes});
   shard.insert_rows({{1, "a", "", repeat_text("word ", 1'500'000)}});
-  const auto run_scan = [&] { return shard.run_scan(LogScan{.query = "{} |= `absent`", .limit = 9}); };
-  *shard.memory_total = kTotalBytes - (4 << 20);
-  const Result<LogScanResult> result = capture_failure(run_scan);
-  ASSERT_FALSE(result);
-  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
-  *shard.memory_total -= kTotalBytes - (4 << 20);
-  EXPECT_TRUE(run_scan().lines.empty());
-  EXPECT_EQ(*shard.memory_total, 0);
+  shard.insert_rows({{2, "a", "", "match"}});
+  *shard.memory_total = kTotalBytes;
+  EXPECT_EQ(shard.run_scan(LogScan{.query = "{} |= `match`", .limit = 9}).lines.size(), 1);
+  EXPECT_EQ(*shard.memory_total, kTotalBytes);
 }
 
 TEST(CursorLimitTest, PassedTiedLinesDoNotCountAgainstTheQuerysMemory) {
