@@ -9,6 +9,9 @@ the returned line had the key twice.
 its service, so the batch key stays, and a retry across the upgrade is stored once.
 
 An attribute `level` was returned as a second `level_raw` beside that of the severity text. It is now returned as `level_raw_raw`.
+A later lead was that `| level_raw_raw="gold"` does not match it. On real processes that holds for a pushed label shown as `level_raw` and for `message_raw` too: the suffix is only
+how a line shows a built-in name, as documented. A stored `level_raw_raw` matches, and so do `any_field("gold", "level")` and Loki's `| level="gold"`. It was left so, because a second
+name would change what existing filters and deletions on `level_raw` select.
 
 A tester (a model) showed that the first version's `url_raw` hid a sender's `url.raw`. A new name must now be unused as a label (`RenamedValueHidesNoOtherLabel`).
 
