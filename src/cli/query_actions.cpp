@@ -29,14 +29,16 @@ LogSearch make_search(const QueryCommandOptions& options, int64_t now_ns) {
   search.start_ns = std::max(search.end_ns, INT64_MIN + kDefaultRangeNs) - kDefaultRangeNs;
   if (!options.search.since.empty()) search.start_ns = parse_time_flag("--since", options.search.since, now_ns);
   if (!options.start.empty()) search.start_ns = parse_time_flag("--start", options.start, now_ns);
-  if (search.start_ns >= search.end_ns) {
+  search.has_default_end = options.end.empty();
+  const bool has_absolute_start =
+      parse_timestamp(options.start.empty() ? options.search.since : options.start).has_value();
+  // Only the node can compare an absolute start with the default end, which its clock gives.
+  if (search.start_ns >= search.end_ns && !(has_absolute_start && search.has_default_end)) {
     throw_failure(ErrorCode::kBadRequest, "the start, {}, is not before the end, {}", format_rfc3339(search.start_ns),
                   format_rfc3339(search.end_ns));
   }
-  search.has_default_end = options.end.empty();
   // A relative start moves with each attempt, so a log query would skip lines after a failover.
-  search.has_relative_start = search.has_default_end && !logql::is_log_query(search.logql) &&
-                              !parse_timestamp(options.start.empty() ? options.search.since : options.start);
+  search.has_relative_start = search.has_default_end && !logql::is_log_query(search.logql) && !has_absolute_start;
   NameValuePairs& parameters = search.other_parameters;
   if (!options.min_positions.empty()) parameters.emplace_back("min_positions", options.min_positions);
   if (options.allows_stale) parameters.emplace_back("allow_stale", "true");
@@ -86,9 +88,11 @@ Task<> print_log_query(ApiClient& client, const LinePrinter& printer, LogSearch 
 }
 
 // Any node resumes from the cursor, so a failover neither skips nor repeats a line.
-Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch search, uint64_t initial_line_count) {
-  NameValuePairs parameters = {{"history", fmt::to_string(initial_line_count)},
-                               {"start", format_rfc3339(search.start_ns)}};
+Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch search,
+                    const TailCommandOptions& options) {
+  NameValuePairs parameters = {{"history", fmt::to_string(options.initial_line_count)}};
+  // By default, the history starts an hour before the node's clock.
+  if (!options.search.since.empty()) parameters.emplace_back("start", format_rfc3339(search.start_ns));
   for (RetryPolicy policy;; policy.retry_timeout = 24h) {
     parameters.emplace_back("query", search.logql);
     LinePage page;
@@ -137,7 +141,7 @@ ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions&
   ApiClient client(loop, connection);
   const LinePrinter printer(options.search.format, options.search.color, options.search.words);
   const LogSearch search = make_search({.search = options.search}, loop.get_unix_time_ns());
-  loop.run_task(follow_lines(client, printer, search, options.initial_line_count));
+  loop.run_task(follow_lines(client, printer, search, options));
   return ExitCode::kSuccess;
 }
 

@@ -1,6 +1,7 @@
 """The default time of metric queries, and the endpoints for labels, fields and volumes on irregular data."""
 
 import json
+import subprocess
 import time
 
 import pytest
@@ -75,6 +76,39 @@ def test_log_query_of_the_command_ends_by_the_clock_of_the_node(cluster):
     insert_events(cluster, "slow-client", [{"timestamp": time.time_ns() + 6900 * 10**6}])
     with run_tcp_proxy(cluster.get_process("node-0")["url"], delay_query) as url:
         assert len(cluster.run_command("query", '{service="slow-client"}', "--url", url).stdout.splitlines()) == 1
+
+
+def test_absolute_since_may_be_ahead_of_the_clock_of_the_command(cluster):
+    def delay_query(chunk):
+        """To the node, the client's clock then seems 2 s slow."""
+        time.sleep(2 if chunk.startswith(b"GET /api/v1/query") else 0)
+        return chunk
+
+    with run_tcp_proxy(cluster.get_process("node-0")["url"], delay_query) as url:
+        start_ns = time.time_ns() + 6 * SECOND_NS
+        insert_events(cluster, "ahead-of-client", [{"timestamp": start_ns - 1}, {"timestamp": start_ns}])
+        arguments = ["query", '{service="ahead-of-client"}', "--url", url, "--since"]
+        assert len(cluster.run_command(*arguments, start_ns).stdout.splitlines()) == 1
+    assert b"before" in cluster.run_command("query", "{}", "--since", "2100-01-01", expected_exit_code=2).stderr
+
+
+def test_history_of_a_tail_starts_by_the_clock_of_the_node(cluster):
+    def record_request(chunk):
+        request_lines.append(chunk.split(b"\r\n")[0])
+        return chunk
+
+    request_lines = []
+    now_ns = time.time_ns()
+    insert_events(cluster, "history", [{"timestamp": now_ns - age * 60 * SECOND_NS, "age": age} for age in (70, 50)])
+    with run_tcp_proxy(cluster.get_process("node-0")["url"], record_request) as url:
+        for flags, first_age, has_start in [([], 50, False), (["--since", "2h"], 70, True)]:
+            request_lines.clear()
+            with cluster.start_command("tail", '{service="history"}', "--url", url, *flags,
+                                       stdout=subprocess.PIPE) as tail:
+                first_line = tail.stdout.readline()
+                tail.kill()
+            assert json.loads(first_line)["age"] == first_age
+            assert any(b"start=" in line for line in request_lines) == has_start
 
 
 def test_start_of_a_log_query_is_absolute_so_that_a_failover_does_not_move_it(cluster):
