@@ -132,8 +132,9 @@ std::string DeletionVerifier::describe_pending_work() const {
   // A gateway asks another replica only after the first has failed.
   if (const ReplicaSet& replicas = get_placement(*map, core_.shard).replicas;
       !replicas.empty() && replicas.front() != core_.context.node) {
-    causes.push_back(fmt::format("{}: it runs the check of all files, and does not answer",
-                                 map->nodes.at(replicas.front().value).name));
+    causes.push_back(
+        fmt::format("{}: it runs the check of all files, and does not answer or lacks a current part or mask",
+                    map->nodes.at(replicas.front().value).name));
   }
   return fmt::to_string(fmt::join(causes, "; "));
 }

@@ -28,6 +28,15 @@ bool Merger::can_merge() const {
          core_.context.file_system.get_longest_read_time() < kDiskStallTimeout;
 }
 
+bool Merger::lacks_rewrite_input() const {
+  const auto is_unobtainable_source = [this](const auto& entry) {
+    const auto targets = find_target_parts(core_.log.get_state(), entry.second.part.blocks);
+    return entry.second.has_failed && !targets.empty() && targets.front().mask.has_value();
+  };
+  return !core_.masks.get_problem().empty() ||
+         std::ranges::any_of(core_.parts.get_missing_parts(), is_unobtainable_source);
+}
+
 Task<> Merger::run_lane(Lane lane) {
   NodeContext& context = core_.context;
   while (true) {

@@ -14,6 +14,9 @@ class Merger {
 
   // False if the next replica in the order of preference should take over.
   bool can_merge() const;
+  // True if this replica has failed to obtain a mask or a masked part. The next one should then merge too; this one
+  // continues, because every replica may lack that file.
+  bool lacks_rewrite_input() const;
   // Why the last rewrite or large merge failed. Empty if it succeeded.
   const std::string& get_rewrite_problem() const { return rewrite_problem_; }
 

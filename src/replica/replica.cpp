@@ -162,7 +162,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
       .target_part_count = state.parts.size(),
       .pending_part_count = core_.parts.get_missing_parts().size(),
       .accepts_inserts = static_cast<bool>(inserter_.check_acceptance()),
-      .can_merge = merger_.can_merge(),
+      .can_merge = merger_.can_merge() && !merger_.lacks_rewrite_input(),
       .needs_restore = log.is_fenced() || (!store && store.get_error().code == ErrorCode::kLogDiverged),
       .problem = describe_problem(),
       .unix_time_ns = context_->runtime.get_unix_time_ns()};

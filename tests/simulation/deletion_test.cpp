@@ -176,6 +176,37 @@ TEST_F(Deletion, NamesTheDiskSpaceThatItsRewriteLacks) {
   expect_completion();
 }
 
+TEST_F(Deletion, PeerRewritesThePartIfTheFirstReplicaHasNoSpaceForTheMask) {
+  start_with_secret();
+  MemoryFileSystem& disk = cluster->get_disk(kNodeA);
+  disk.set_fault_hook([](FileOperation operation, const std::string& path) {
+    const bool is_log = path.starts_with(get_shard_directory({}) + "/log");
+    return operation == FileOperation::kCreate && !is_log ? std::optional(ErrorCode::kDiskFull) : std::nullopt;
+  });
+  delete_piece(kNodeB, secret);
+  cluster->run_for(10s);
+  EXPECT_EQ(count_entries(EntryType::kMergeParts), 1);
+  EXPECT_EQ(count_entries(EntryType::kCompleteDeletion), 0);
+  expect_secret_hidden(kNodeA);
+  disk.set_fault_hook({});
+  expect_completion();
+}
+
+TEST_F(Deletion, PeerRewritesThePartIfTheFirstReplicaCannotFetchIt) {
+  start_cluster();
+  cluster->kill_node(kNodeA);
+  secret = cluster->make_piece();
+  insert_piece(kNodeB, secret);
+  drop_requests(MessageType::kFetchPart, kNodeA);
+  cluster->start_node(kNodeA);
+  cluster->run_for(1min);
+  delete_piece(kNodeB, secret);
+  cluster->run_for(10s);
+  EXPECT_EQ(count_entries(EntryType::kMergeParts), 1);
+  heal_faults();
+  expect_completion();
+}
+
 TEST_F(Deletion, DamagedMaskIsFetchedAgain) {
   start_with_secret();
   set_merges_paused(true);
