@@ -10,6 +10,6 @@ consult them. The entry is not appended if a deletion has been logged since the 
 **Rejected.** Always keeping such a part for the window breaks the upper limit of every short retention. Keeping the keys of all expired parts does not fit the log.
 
 **Cost and limits.** The state holds at most 4,096 keys. Beyond that, or while the keys cannot be read, the part and all later ones stay until the window has passed,
-which is at most an hour after their insert. Only a later expiry removes the keys, so an idle shard keeps them. A deletion that finds its lines already expired protects nothing. Replicas of earlier releases ignore the keys.
+which is at most an hour after their insert. A deletion that finds its lines already expired protects nothing. Replicas of earlier releases ignore the keys.
 
 **Tests.** `tests/simulation/expired_deletion_test.cpp`. `PartWithManyKeysExpiresInTime` is expected to fail.

@@ -29,11 +29,13 @@ Task<> RetentionEnforcer::enforce_retention() {
     observe_future_parts();
     co_await restore_longer_setting();
     if (!core_.check_proposal() ||
-        (!has_unrecorded_setting() && !has_abandoned_stage() && find_expired_parts().empty()))
+        (!has_unrecorded_setting() && !has_abandoned_stage() && find_expired_parts().empty() &&
+         !has_only_outdated_keys(core_.context.runtime.get_unix_time_ns())))
       continue;
     co_await sleep_for(core_.context.runtime, core_.get_proposal_delay());
     co_await record_setting();
     co_await drop_expired_parts();
+    co_await drop_outdated_keys();
     co_await expire_abandoned_stages();
   }
 }
@@ -176,6 +178,31 @@ Task<> RetentionEnforcer::drop_expired_parts() {
                    totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,
                    format_duration(retention.duration));
     }
+    co_return;
+  }
+}
+
+bool RetentionEnforcer::has_only_outdated_keys(int64_t time_ns) const {
+  const ExpiredKeys& keys = core_.log.get_state().expired_keys;
+  const int64_t window_start_ns = time_ns - core_.context.options.deduplication_time.count();
+  return !keys.empty() &&
+         std::ranges::all_of(keys, [&](const auto& pair) { return pair.second.insert_time_ns <= window_start_ns; });
+}
+
+// For a shard in which no further part expires. It waits for the newest key, so that one entry suffices.
+Task<> RetentionEnforcer::drop_outdated_keys() {
+  NodeContext& context = core_.context;
+  if (!has_only_outdated_keys(context.runtime.get_unix_time_ns())) co_return;
+  for (const NodeId peer : core_.log.list_peers()) {
+    const auto status = co_await call_node(context.network, peer, ReplicaStatusRequest{core_.shard});
+    if (!status) continue;
+    const int64_t time_ns = std::min(context.runtime.get_unix_time_ns(), status->unix_time_ns);
+    if (!has_only_outdated_keys(time_ns)) continue;
+    const BlockNumber first_block = core_.log.get_state().blocks.first;
+    LogEntry entry{.type = EntryType::kDropRange,
+                   .part = {.blocks = {first_block, first_block - 1}},
+                   .key_change = ExpiredKeyChange{time_ns - context.options.deduplication_time.count()}};
+    co_await quorum_.propose_entry(core_.log.get_state().head, std::move(entry));
     co_return;
   }
 }

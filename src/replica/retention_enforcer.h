@@ -34,6 +34,9 @@ class RetentionEnforcer {
   // dropped.
   Task<size_t> save_batch_keys(std::vector<LoggedPart> parts, TimeBounds time, ExpiredKeyChange& change);
   Task<> drop_expired_parts();
+  // True if the state has keys of expired parts, and all have left the deduplication window at `time_ns`.
+  bool has_only_outdated_keys(int64_t time_ns) const;
+  Task<> drop_outdated_keys();
   bool has_abandoned_stage() const;
   Task<> expire_abandoned_stages();
 

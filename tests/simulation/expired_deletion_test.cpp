@@ -94,6 +94,29 @@ TEST_F(ExpiredDeletion, KeyIsForgottenAfterTheWindow) {
   EXPECT_THAT(*read_pieces(kNodeA), ElementsAre(piece.id));
 }
 
+TEST_F(ExpiredDeletion, IdleShardForgetsTheKeyAfterTheWindow) {
+  insert_piece(kNodeA, piece);
+  delete_piece();
+  cluster->run_for(59min);
+  expect_ignored_retry(kNodeA);
+  const uint64_t drop_count = count_entries(EntryType::kDropRange);
+  cluster->run_for(2min);
+  insert_piece(kNodeA, piece);
+  EXPECT_THAT(*read_pieces(kNodeA), ElementsAre(piece.id));
+  EXPECT_EQ(count_entries(EntryType::kDropRange), drop_count + 1);
+}
+
+TEST_F(ExpiredDeletion, FastClockDoesNotForgetTheKey) {
+  insert_piece(kNodeA, piece);
+  delete_piece();
+  wait_for_expiry();
+  cluster->set_wall_clock_offset(kNodeA, 2h);
+  cluster->run_for(1min);
+  restart_node(kNodeA);
+  cluster->run_for(1min);
+  expect_ignored_retry(kNodeB);
+}
+
 TEST_F(ExpiredDeletion, PartWithManyKeysExpiresAtTheEndOfTheWindow) {
   delete_piece_among_many();
   cluster->run_for(59min);
