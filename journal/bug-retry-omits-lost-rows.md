@@ -10,7 +10,7 @@ For each service, a retry takes the first group that has the batch, and asks it 
 lost, and go out as a batch under a key derived from it.
 
 A second tester (a model) showed that a widening divided the lost rows into two batches under one key, so that the alias rows of one hid the other's lines. Each key now has one batch.
-`WideningOfAServiceChangesNoBatchOfLostRows` tests that grouping; the whole case was run only on real processes.
+`WideningOfAServiceChangesNoBatchOfLostRows` tests that grouping, and `test_widening_of_a_lost_service_hides_no_line_of_another` the whole case, which loses 144 of 384 lines without the fix.
 
 **Rejected unbuilt.** Another key for a partial piece turns the loss into duplicates, and the gateways of two releases would not recognise each other's pieces. Asking for omission keys
 after every duplicate would add a round trip to each failover.

@@ -56,7 +56,9 @@ std::map<BatchKey, std::set<uint64_t>> group_lost_services(const BatchKey& batch
   std::set<uint64_t> listed_hashes;
   for (const PossibleOmission& omission : found) {
     const BatchKey omission_key = make_omission_key(omission.holder.group.make_piece_key(batch_key), omission.source);
-    const BatchKey key = compute_batch_key("lost rows", encode_value(omission_key));
+    BatchKey key = compute_batch_key("lost rows", encode_value(omission_key));
+    // Selects the shard of the holder's piece, so that a give-up which loses the omission key loses these rows too.
+    key.middle = batch_key.middle;
     for (const uint64_t hash : omission.service_hashes) {
       if (listed_hashes.insert(hash).second) services_by_key[key].insert(hash);
     }
