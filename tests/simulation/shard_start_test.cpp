@@ -5,6 +5,7 @@
 #include "replica/log_messages.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -81,6 +82,29 @@ TEST_F(ShardStart, ReplicaThatCannotSaveItsFirstLogDoesNotVote) {
   cluster->run_for(5s);
   cut_all_power();
   expect_convergence();
+}
+
+TEST_F(ShardStart, ReplicaRestartsBesideADeadOneJustAfterAColdStart) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cut_all_power();
+  // The replicas become current with each other's evidence, before they record the store's.
+  cluster->intercept_transactions([](NodeId /*node*/, const Transaction& transaction) {
+    const bool reads_evidence = !transaction.reads.empty() && transaction.reads[0].begin.starts_with("evidence/");
+    return TransactionDelays{.request = reads_evidence ? 10s : 0s};
+  });
+  cluster->run_for(10s);
+  insert_pieces(kNodeA, 1);
+  cluster->kill_node(kNodeB);
+  cluster->kill_node(kNodeC);
+  cluster->run_for(15s);
+  cluster->intercept_transactions({});
+  cluster->start_node(kNodeB);
+  cluster->run_for(15s);
+  const ReplicaSet awaited_nodes = get_status(kNodeB).awaited_nodes;
+  heal_faults();
+  expect_convergence();
+  EXPECT_KNOWN_BUG(EXPECT_THAT(awaited_nodes, testing::IsEmpty()), "awaited_nodes");
 }
 
 TEST_F(ShardStart, StatusAdvisesARestoreIfNoLogIsLeft) {
