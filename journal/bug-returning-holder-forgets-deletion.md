@@ -14,6 +14,9 @@ only the request's tenant and time range, and no more rows than the branch delet
 The repetition logs no `ConfirmDeletion`. It does not cover a batch that was stored anew in another block, so the list must still tell the operator to repeat the request.
 `CoversABatchThatWasStoredAgainAfterTheGiveUp` is expected to fail.
 
+**No exact fix is possible with these files.** A part lists a block's batch keys, but not which rows belong to which key, and the holder's rewrite keeps nothing of a deleted row. Let the new block
+hold the retry and a later batch of the same service, with one row each. Whichever row is the retry's, both machines have the same bytes, and masking the other would lose an acknowledged line.
+
 **Cost.** For each such deletion the holder reads the parts twice, and a replica once, and they are rewritten again. The lines stay visible until then.
 
 **Tests.** `tests/simulation/deletion_replay_test.cpp`, `ForgottenDeletion.AppliesAgainWhenItsOnlyHolderReturns`, and

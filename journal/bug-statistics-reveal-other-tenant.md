@@ -18,6 +18,11 @@ Positions, granule boundaries and timing still show that other tenants insert, a
 any two that a tenant gets for its own inserts differ by the entries between them. Hiding that needs a log for each tenant, or opaque positions, which would break
 clients that compare them. Neither was built, and timing would remain.
 
+**No compatible fix is possible.** The API documents that tenants share the positions, so a program may pass one tenant's position with another's query. After tenant A's
+insert, a replica that lacks it must refuse its position, and one that has it must not. So the position rises with that insert, and tenant B's next read must report at least as
+much. Positions with random gaps would blur the amount but not the fact, and `_block` of `provenance` counts the same parts.
+`test_positions_do_not_count_the_inserts_of_another_tenant` is expected to fail.
+
 ## Cost
 
 With several tenants, an id lookup reads up to two granules in each time segment of each part, and a tenant whose lines fill no granule

@@ -38,6 +38,10 @@ second of the query's deadline. Later rounds of a query send the remaining time 
 So a query with such a match can get the time limit's error up to 10 s early, and a `--query-timeout` under 11 s lowers the limit of steps. A match that has
 started still runs to its end if the client disconnects, so `ACancelledQueryStopsWithinAMatch` is expected to fail. `NoMatchStartsThatMayOutlastTheTimeLimit` shows the bound.
 
+**Failed attempt.** With the limit lowered to 10^8 steps, no match takes over about a second. On real processes, that build refused 10 of 19 ordinary searches that take
+under 0.5 s today: `error.{0,200}timeout` and an e-mail address on a line of 256 kB, `(?s)^(?P<head>.{0,1000})(?P<rest>.*)` on 64 kB, and all on 1 MB.
+`OrdinaryExpressionsWithLargeProgramsMatchLongLines` failed too. The worst case is tens of times the usual one, so no bound is both short and above what users bring.
+
 Three ways to stop it were considered and not built. A thread of its own would free the worker but not the processor. Overwriting the text with invalid UTF-8 would end the
 NFA, but is a data race. Timing a prefix predicts nothing about the rest of the text.
 
