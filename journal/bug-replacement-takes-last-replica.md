@@ -10,6 +10,8 @@ target it also exited with 0.
 **Fix.** The command probes the nodes as self-repair does, and refuses a target that is down. Probes report the active
 replicas, and a complete replica moves only while a peer is complete too. Status names a drain that waits.
 
+It now [waits for both](bug-drain-beside-rebuild.md).
+
 **Cost.** One round of probes for the command.
 
 **Test.** `tests/cluster/test_interrupted_operations.py`, and `Placement.KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt`.

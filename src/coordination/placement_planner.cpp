@@ -98,8 +98,11 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
     return is_reachable(node) && !policy_.incomplete_replicas.contains({node, id});
   };
   const ReplicaSet peers = list_peers(shard, source);
-  // A retiring replica serves no queries.
-  return std::ranges::all_of(peers, is_reachable) && (!is_complete(source) || std::ranges::any_of(peers, is_complete));
+  if (!std::ranges::all_of(peers, is_reachable)) return false;
+  // A retiring replica serves no queries, so a complete one waits for its peers' rebuilds, unless they cannot finish.
+  const auto is_rebuilding = [&](NodeId node) { return !is_complete(node) && nodes_[node.value].is_writable; };
+  return !is_complete(source) ||
+         (std::ranges::any_of(peers, is_complete) && std::ranges::none_of(peers, is_rebuilding));
 }
 
 bool PlacementPlanner::is_throttled(NodeId node) const {

@@ -121,7 +121,8 @@ void find_waiting_moves(const json::value& status, Findings& findings) {
   const json::array& shards = get_array(status, "shards");
   const auto is_moving = [](const json::value& shard) { return !get_array(shard, "retiring").empty(); };
   if (std::ranges::any_of(shards, is_moving)) return;
-  constexpr std::string_view kCondition = "a move needs its target and the shard's other two replicas to be up";
+  constexpr std::string_view kCondition =
+      "a move needs its target and the shard's other two replicas to be up and rebuilt";
   if (get_flag(status, "rebalancing")) findings.add_finding(fmt::format("A rebalance is waiting; {}", kCondition));
   for (const json::value& node : get_array(status, "nodes")) {
     const std::string name = get_text(node, "name");

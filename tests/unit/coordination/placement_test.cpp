@@ -144,8 +144,21 @@ TEST(Placement, KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt) {
   drain_node(map, replicas[0]);
   MovePolicy policy{.incomplete_replicas = {{replicas[1], ShardId(0)}, {replicas[2], ShardId(0)}}};
   EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+  policy.unwritable_nodes = {replicas[1], replicas[2]};
+  EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+  // The other peer cannot finish, so it is not waited for.
   policy.incomplete_replicas.erase({replicas[1], ShardId(0)});
   EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
+}
+
+TEST(Placement, KeepsBothCompleteReplicasWhileTheThirdRebuilds) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ReplicaSet replicas = map.shards[0].replicas;
+  drain_node(map, replicas[0]);
+  EXPECT_THAT(plan_moves(map, {.incomplete_replicas = {{replicas[1], ShardId(0)}}}), testing::IsEmpty());
+  EXPECT_THAT(plan_moves(map, {.incomplete_replicas = {{replicas[0], ShardId(0)}, {replicas[1], ShardId(0)}}}),
+              testing::SizeIs(1));
+  EXPECT_THAT(plan_moves(map, {}), testing::SizeIs(1));
 }
 
 TEST(Placement, RebalanceOutlastsAnAbsenceButNotTheFailureOfItsTarget) {

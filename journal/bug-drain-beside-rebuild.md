@@ -1,0 +1,14 @@
+# A drain beside a rebuild let one failure stop every query
+
+**Found by** an independent tester (a model) of the core.
+
+**How it showed.** B was rebuilding, and the operator drained A. When C died, every query of the shard got 503, although A ran and held every line.
+
+**Cause.** A complete replica moved if one peer was complete. A retiring replica serves no queries, so the move left one complete replica of two.
+
+**Fix.** A complete replica waits for both peers. A peer whose disk is full or failing, or that is cut off from the store, is not waited for, because its rebuild may never end and the drain would not either.
+An incomplete or failed replica moves as before. Serving queries from a retiring replica was not tried: every read would have to count it.
+
+**Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
+
+**Test.** `Placement.KeepsBothCompleteReplicasWhileTheThirdRebuilds`. The last step of `KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt` required the old rule, and now applies to a peer that cannot finish.
