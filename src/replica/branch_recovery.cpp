@@ -162,6 +162,7 @@ Task<> BranchRecovery::recover_parts() {
       const LoggedPart part = core_.log.get_abandoned_parts().front().part;
       if (!co_await recover_part(core_.log.get_abandoned_parts().front())) {
         co_await sleep_for(core_.context.runtime, kRetryDelay);
+        if (!core_.log.has_readable_abandoned_part()) break;
       } else if (is_inside_lost_part(core_.log.get_state(), part.blocks) && !is_abandoned(part.id)) {
         core_.parts.discard_unlogged_part(part.id);
       }
@@ -237,7 +238,11 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   VisiblePart held{part, core_.parts.find_file(part.id)};
   if (!held.file) co_return co_await handle_read_error(held, make_error(ErrorCode::kNotFound, "its file is missing"));
   const Status has_mask = core_.masks.attach_masks({&held, 1});
-  if (!has_mask && core_.parts.find_file(part.mask->file_id)) co_return has_mask;
+  if (!has_mask && core_.parts.find_file(part.mask->file_id)) {
+    const Error error = co_await core_.masks.explain_missing_mask(part, has_mask.get_error());
+    if (error.code == ErrorCode::kDiskFailure) core_.log.defer_recovery(error);
+    co_return error;
+  }
   abandoned.lacks_deletions |= !has_mask;
 
   BlockRange blocks{abandoned.next_block, part.blocks.last};
@@ -272,12 +277,14 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
 
 Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
   const LoggedPart& part = held.part;
+  if (error.code == ErrorCode::kDiskFailure) core_.log.defer_recovery(error);
   if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
   // Unless it is a prefix of the log, no replica may have a better copy.
   if (error.code == ErrorCode::kCorrupt && (find_lost_part(core_.log.get_state(), part.blocks.first) != nullptr ||
                                             !core_.log.is_probable_prefix(core_.log.get_abandoned_parts().front()))) {
     const Status status =
         co_await quarantine_file(held.file, fmt::format("damaged-{:016x}", part.id), part.max_insert_time_ns);
+    if (!status && status.get_error().code == ErrorCode::kDiskFailure) core_.log.defer_recovery(status.get_error());
     if (!status) co_return status;
   }
   spdlog::error("shard {}: cannot recover part {} of an abandoned branch: {}", core_.shard, format_part_name(part),

@@ -62,7 +62,8 @@ class BranchRecovery {
   Task<Status> inspect_file(PartId id);
   Task<Status> quarantine_file(std::shared_ptr<const PartFile> file, std::string name, int64_t insert_time_ns);
   Task<Status> recover_part(AbandonedPart abandoned);
-  // Ends the recovery of a file that is damaged or gone. Yields any other error.
+  // Ends the recovery of a file that is damaged or gone. Yields any other error, and defers the part after a disk
+  // failure.
   Task<Status> handle_read_error(VisiblePart held, Error error);
   bool has_expired(int64_t insert_time_ns, RetentionSetting branch_retention) const;
   void describe_block(AppendBlockRequest& request, BlockNumber block, const AbandonedPart& abandoned) const;

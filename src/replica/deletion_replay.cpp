@@ -100,10 +100,11 @@ Task<> DeletionReplay::replay_deletions() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
     // BranchRecovery comes first, because it quarantines a block that a logged deletion may cover.
-    while (!log.get_abandoned_deletions().empty() && log.get_abandoned_parts().empty()) {
+    while (!log.get_abandoned_deletions().empty() && !log.has_readable_abandoned_part()) {
       const LoggedPart part = log.get_abandoned_deletions().front().parts.back();
       if (const Status status = co_await replay_part(log.get_abandoned_deletions().front()); !status) {
         const Error& error = status.get_error();
+        if (error.code == ErrorCode::kDiskFailure) log.defer_deletion_replay(error);
         if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) {
           co_await sleep_for(core_.context.runtime, kRetryDelay);
           continue;
@@ -124,7 +125,8 @@ Task<Status> DeletionReplay::replay_part(AbandonedDeletions abandoned) {
   VisiblePart held{abandoned.parts.back(), core_.parts.find_file(abandoned.parts.back().id)};
   if (!held.file || (held.part.mask && !core_.parts.find_file(held.part.mask->file_id)))
     co_return make_error(ErrorCode::kNotFound, "its file or its mask file is missing");
-  if (const Status status = core_.masks.attach_masks({&held, 1}); !status) co_return status;
+  if (const Status status = core_.masks.attach_masks({&held, 1}); !status)
+    co_return co_await core_.masks.explain_missing_mask(held.part, status.get_error());
   auto blocks = co_await core_.block_comparison.list_shared_blocks(held, abandoned.last_common_block);
   if (!blocks) co_return blocks.get_error();
   for (const BlockRange lost : abandoned.lost_ranges)

@@ -68,6 +68,11 @@ bool MaskCache::has_target_masks() const {
                              [this](const auto& file) { return files_.contains(file.first); });
 }
 
+Task<Error> MaskCache::explain_missing_mask(LoggedPart part, Error error) {
+  const auto bytes = co_await serve_read(part.mask->file_id);
+  co_return !bytes && bytes.get_error().code == ErrorCode::kDiskFailure ? bytes.get_error() : error;
+}
+
 Task<Result<SharedBytes>> MaskCache::serve_read(PartId id) {
   if (const auto file = files_.find(id); file != files_.end()) co_return file->second->bytes;
   co_return co_await read_local_file(id);

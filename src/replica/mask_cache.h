@@ -37,6 +37,8 @@ class MaskCache {
   // Why the masks of the target parts are not all loaded; empty if they are, or if no attempt has failed.
   const std::string& get_problem() const { return problem_; }
   bool has_target_masks() const;
+  // `error` is that of attach_masks for `part`. Yields the read error instead if the disk fails on the mask file.
+  Task<Error> explain_missing_mask(LoggedPart part, Error error);
 
   Task<Result<SharedBytes>> serve_read(PartId id);
 

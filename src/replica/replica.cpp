@@ -254,7 +254,9 @@ std::string Replica::describe_problem() const {
   if (!start_problem.empty()) return start_problem;
   if (core_.log.is_fenced()) return core_.log.check_participation().get_error().message;
   if (!core_.masks.get_problem().empty()) return core_.masks.get_problem();
-  return core_.log.get_disk_problem().empty() ? fetcher_.get_problem() : core_.log.get_disk_problem();
+  if (!core_.log.get_disk_problem().empty()) return core_.log.get_disk_problem();
+  if (std::string problem = core_.log.describe_unreadable_part(); !problem.empty()) return problem;
+  return fetcher_.get_problem();
 }
 
 }  // namespace wintrail

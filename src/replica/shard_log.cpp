@@ -153,14 +153,40 @@ void ShardLog::enter_epoch(Epoch epoch) {
 }
 
 void ShardLog::record_recovery(BlockNumber last_block) {
+  unreadable_part_problems_.erase(abandoned_parts_.front().part.id);
   abandoned_parts_.front().next_block = last_block + 1;
   if (last_block == abandoned_parts_.front().part.blocks.last) abandoned_parts_.pop_front();
   request_rewrite();
 }
 
+void ShardLog::defer_recovery(const Error& error) {
+  record_unreadable_part(abandoned_parts_.front().part, error);
+  std::ranges::rotate(abandoned_parts_, abandoned_parts_.begin() + 1);
+}
+
+bool ShardLog::has_readable_abandoned_part() const {
+  return std::ranges::any_of(abandoned_parts_, [this](const AbandonedPart& abandoned) {
+    return !unreadable_part_problems_.contains(abandoned.part.id);
+  });
+}
+
+void ShardLog::record_unreadable_part(const LoggedPart& part, const Error& error) {
+  const std::string problem = fmt::format(
+      "cannot read part {} of an abandoned branch, which may hold the only copy of acknowledged lines or deletions: {}",
+      format_part_name(part), error.message);
+  if (unreadable_part_problems_.insert_or_assign(part.id, problem).second)
+    spdlog::error("shard {}: {}", shard_, problem);
+}
+
+std::string ShardLog::describe_unreadable_part() const {
+  return unreadable_part_problems_.empty() ? "" : unreadable_part_problems_.begin()->second;
+}
+
 void ShardLog::advance_branch_point(BlockNumber last_block) {
   for (AbandonedPart& abandoned : abandoned_parts_) {
     if (abandoned.branch_end != abandoned_parts_.front().branch_end) break;
+    // The keys of a deferred part are searched from its own branch point.
+    if (abandoned.part.blocks.last < abandoned_parts_.front().part.blocks.first) continue;
     abandoned.branch_point.last_block = std::max(abandoned.branch_point.last_block, last_block);
   }
 }
@@ -205,9 +231,17 @@ void ShardLog::abandon_deletions(const ShardState& kept, BlockNumber last_common
 }
 
 void ShardLog::record_deletion_replay() {
+  unreadable_part_problems_.erase(abandoned_deletions_.front().parts.back().id);
   abandoned_deletions_.front().parts.pop_back();
   if (abandoned_deletions_.front().parts.empty()) abandoned_deletions_.pop_front();
   request_rewrite();
+}
+
+void ShardLog::defer_deletion_replay(const Error& error) {
+  std::vector<LoggedPart>& parts = abandoned_deletions_.front().parts;
+  record_unreadable_part(parts.back(), error);
+  std::ranges::rotate(parts, parts.end() - 1);
+  std::ranges::rotate(abandoned_deletions_, abandoned_deletions_.begin() + 1);
 }
 
 std::vector<LoggedPart> ShardLog::list_branch_parts() const {

@@ -111,11 +111,20 @@ class ShardLog {
   void abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost);
   // The blocks of the first abandoned part have been handled up to `last_block`.
   void record_recovery(BlockNumber last_block);
+  // Moves the first abandoned part, whose read has failed with `error`, behind the others. It may be the only copy, and
+  // the disk may recover.
+  void defer_recovery(const Error& error);
+  // False if every abandoned part has been deferred.
+  bool has_readable_abandoned_part() const;
   // The branch of the first abandoned part equals the kept history up to `last_block`.
   void advance_branch_point(BlockNumber last_block);
   const std::deque<AbandonedDeletions>& get_abandoned_deletions() const { return abandoned_deletions_; }
   // The last part of the first abandoned deletions has been handled.
   void record_deletion_replay();
+  // Like defer_recovery, for that part.
+  void defer_deletion_replay(const Error& error);
+  // Names a deferred part. Empty if there is none.
+  std::string describe_unreadable_part() const;
   // The abandoned parts, and the parts of the abandoned deletions.
   std::vector<LoggedPart> list_branch_parts() const;
   // Of this chain and of those that it has replaced.
@@ -152,6 +161,7 @@ class ShardLog {
   void abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count);
   void abandon_deletions(const ShardState& kept, BlockNumber last_common_block);
   void request_rewrite();
+  void record_unreadable_part(const LoggedPart& part, const Error& error);
   void update_quorum_durable_position();
   Task<> save_changes();
   Task<Status> write_changes();
@@ -171,6 +181,7 @@ class ShardLog {
   LogProvenance provenance_;
   std::deque<AbandonedPart> abandoned_parts_;
   std::deque<AbandonedDeletions> abandoned_deletions_;
+  std::map<PartId, std::string> unreadable_part_problems_;
   RetentionSetting abandoned_retention_;
   std::map<BlockNumber, TimePoint> block_times_;
   TimePoint last_entry_time_;

@@ -72,6 +72,56 @@ TEST_P(DeletionReplay, RemovesExactlyTheDeletedRows) {
   expect_remaining_pieces();
 }
 
+TEST_P(DeletionReplay, UnreadablePartDelaysNoOtherPartOrBlock) {
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 3);
+  std::set<std::string> unreadable_paths{find_part_path(kNodeA, 6), find_part_path(kNodeA, 8)};
+  // A merge may have joined blocks 1 and 6.
+  unreadable_paths.erase(find_part_path(kNodeA, 1));
+  give_up_holder();
+  cluster->get_disk(kNodeA).set_fault_hook([unreadable_paths](FileOperation operation, const std::string& path) {
+    return operation == FileOperation::kRead && unreadable_paths.contains(path) ? std::optional(ErrorCode::kDiskFailure)
+                                                                                : std::nullopt;
+  });
+  cluster->start_node(kNodeA);
+  cluster->run_for(30s);
+  const std::vector<PieceId> pieces = *read_pieces(kNodeB);
+  EXPECT_THAT(pieces, testing::IsSupersetOf({PieceId(19), PieceId(21)}));
+  EXPECT_THAT(pieces, testing::Not(testing::Contains(PieceId(1))));
+  EXPECT_THAT(get_status(kNodeA).problem, testing::HasSubstr("of an abandoned branch"));
+  restart_node(kNodeA);
+  cluster->run_for(30s);
+  cluster->get_disk(kNodeA).set_fault_hook({});
+  cluster->run_for(30s);
+  // A repeated deletion may cover its block by now.
+  if (get_statistics(kNodeA).quarantined_block_count == 1) acknowledged_pieces[{}].erase(PieceId(20));
+  EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
+  EXPECT_EQ(get_status(kNodeA).problem, "");
+}
+
+TEST_P(DeletionReplay, UnreadableMaskDelaysNoOtherBlock) {
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 2);
+  const auto list_files = [&] { return cluster->get_disk(kNodeA).list_directory(get_shard_directory({})); };
+  const std::vector<DirectoryEntry> old_files = list_files();
+  delete_pieces(kNodeA, "", {PieceId(19)});
+  give_up_holder();
+  std::set<std::string> mask_paths;
+  for (const DirectoryEntry& file : list_files()) {
+    if (std::ranges::count(old_files, file.name, &DirectoryEntry::name) == 0)
+      mask_paths.insert(get_shard_directory({}) + "/" + file.name);
+  }
+  ASSERT_THAT(mask_paths, testing::SizeIs(1));
+  cluster->get_disk(kNodeA).set_fault_hook([mask_paths](FileOperation operation, const std::string& path) {
+    return operation == FileOperation::kRead && mask_paths.contains(path) ? std::optional(ErrorCode::kDiskFailure)
+                                                                          : std::nullopt;
+  });
+  cluster->start_node(kNodeA);
+  cluster->run_for(30s);
+  EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
+  EXPECT_THAT(get_status(kNodeA).problem, testing::HasSubstr("of an abandoned branch"));
+}
+
 TEST_P(DeletionReplay, KeepsTheBlocksOfBothBranches) {
   insert_pieces(kNodeA, 10);
   delete_pieces(kNodeA, "", {PieceId(20), PieceId(22)});
