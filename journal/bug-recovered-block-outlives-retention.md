@@ -6,11 +6,11 @@
 
 **Cause.** The appended part gets the present insert time, and expiry drops only a prefix of the blocks.
 
-These designs were rejected on reading; none was built.
+The first design was built, and the others were rejected on reading.
 
 | Design | Why it fails |
 |---|---|
-| Keep the first insert time | The block still waits for the newer ones before it. Expiry also takes an expired part as proof that an earlier one from a fast clock has expired, so it could drop new lines. |
+| Keep the first insert time | It passed the test in an idle shard. With one newer block in the kept history, the lines were still there after 12 minutes of a retention of 10, because they wait for that block. Expiry also takes an expired part as proof that an earlier one from a fast clock has expired, so it could drop new lines. |
 | Quarantine a block that is older than an eighth of the retention | Quarantined files never expire. |
 | Mask its rows when they are due | A mask belongs to a deletion, so each block would take one of the 512 logged deletions, and stay pending while any node is down. |
 

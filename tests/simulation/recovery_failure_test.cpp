@@ -4,6 +4,7 @@
 #include "coordination/placement.h"
 #include "replica/part_messages.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -89,6 +90,37 @@ TEST_F(RecoveryFailure, PowerCutEverywhereAtEachFileOperationLosesNothing) {
     for (const TestPiece& piece : pieces) acknowledged_pieces[{}].insert(piece.id);
     expect_convergence();
   }
+}
+
+// The faults of `long-absence`. The simulation has no processor or disk costs, so it shows only the freshness check.
+TEST_F(RecoveryFailure, OnlySourceOfACloneKeepsItsReadLatency) {
+  lose_node_c(200);
+  cluster->intercept_transactions(
+      [](NodeId /*node*/, const Transaction& /*transaction*/) { return TransactionDelays{.reply = 5ms}; });
+  const auto is_cloning = [&] {
+    const auto status = cluster->get_replica_status(kNodeC);
+    return !status || status->state != ReplicaState::kActive;
+  };
+  const auto measure_p99_us = [&](bool ends_with_clone = false) {
+    std::vector<Duration> latencies;
+    while (latencies.size() < 1000 && (!ends_with_clone || is_cloning())) {
+      const TimePoint start_time = cluster->get_clock().get_time();
+      EXPECT_TRUE(cluster->run_call(cluster->read_shard(kNodeA, {}, {})));
+      latencies.push_back(cluster->get_clock().get_time() - start_time);
+      cluster->run_for(10ms);
+    }
+    std::ranges::sort(latencies);
+    return latencies.at(((latencies.size() * 99) - 1) / 100) / 1us;
+  };
+  const int64_t max_p99_us = measure_p99_us() * 12 / 10;
+  cluster->kill_node(kNodeB);
+  // This read acquires the store's lease.
+  ASSERT_TRUE(read_pieces(kNodeA));
+  cluster->start_node(kNodeC);
+  const int64_t clone_p99_us = measure_p99_us(/*ends_with_clone=*/true);
+  ASSERT_FALSE(is_cloning());
+  ASSERT_LE(measure_p99_us(), max_p99_us);
+  EXPECT_KNOWN_BUG(EXPECT_LE(clone_p99_us, max_p99_us), "clone_p99_us");
 }
 
 TEST_F(RecoveryFailure, ReplicaRepairs200DamagedParts) {
