@@ -223,6 +223,15 @@ GroupMatches locate_matches(const std::vector<std::string>& matches, std::span<c
   return located;
 }
 
+// A backward search that stops at its limit among equal lines has returned the last ones.
+GroupMatches locate_last_matches(const std::vector<std::string>& matches, std::span<const std::string> group) {
+  const std::vector<std::string> reversed_group(group.rbegin(), group.rend());
+  GroupMatches located;
+  for (auto& [index, text] : locate_matches({matches.rbegin(), matches.rend()}, reversed_group))
+    located.emplace(group.size() - 1 - index, std::move(text));
+  return located;
+}
+
 struct WindowLine {
   LineId id;
   std::string text;
@@ -231,7 +240,8 @@ struct WindowLine {
 
 std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, const std::string& service,
                                        const std::map<GroupKey, std::vector<std::string>>& matches_by_group,
-                                       const LabelChange& change) {
+                                       const LabelChange& change, bool is_forward) {
+  const auto locate_in_group = is_forward ? locate_matches : locate_last_matches;
   std::map<int64_t, std::vector<std::string>> groups;
   for (const std::string& line : lines) groups[parse_line_time(parse_result_line(line))].push_back(line);
   std::vector<WindowLine> window;
@@ -239,7 +249,7 @@ std::vector<WindowLine> identify_lines(const std::vector<std::string>& lines, co
     const GroupKey key{time_ns, service};
     const auto matches = matches_by_group.find(key);
     const GroupMatches located =
-        matches == matches_by_group.end() ? GroupMatches() : locate_matches(matches->second, group);
+        matches == matches_by_group.end() ? GroupMatches() : locate_in_group(matches->second, group);
     check_unambiguous(located, group, change);
     for (size_t index = 0; index < group.size(); ++index) {
       const bool is_match = located.contains(index);
@@ -265,7 +275,7 @@ Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, c
     const auto& [time_ns, service] = key;
     const std::vector<WindowLine> window =
         identify_lines(co_await read_window(client, time_ns, service, search.other_parameters, size), service,
-                       matches_by_group, change);
+                       matches_by_group, change, search.is_forward);
     std::set<size_t> indexes;
     for (size_t index = 0; index < window.size(); ++index) {
       if (!window[index].is_match || window[index].id.first != key) continue;

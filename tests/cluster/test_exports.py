@@ -52,11 +52,11 @@ def test_response_that_a_proxy_truncates_is_requested_again(cluster, arguments):
     assert not responses and len(actual.splitlines()) == len(expected.splitlines()) > 0
 
 
-def query_context(cluster, service, events, stages):
+def query_context(cluster, service, events, stages, *flags):
     now = int(time.time())
     lines = [json.dumps({"service": service, "ts": now - 100 + offset} | event) for offset, event in events]
     cluster.run_command("insert", stdin="\n".join(lines).encode())
-    output = cluster.run_command("query", f'{{service="{service}"}} {stages}', "-C", 1).stdout
+    output = cluster.run_command("query", f'{{service="{service}"}} {stages}', "-C", 1, *flags).stdout
     return [(line["message"], line.get("host"), "_context" in line) for line in map(json.loads, output.splitlines())]
 
 
@@ -65,6 +65,14 @@ def test_context_keeps_equal_lines_and_equal_matches(cluster):
               [(0, "hit"), (0, "hit"), (1, "same"), (1, "same"), (1, "same"), (2, "hit"), (2, "same"), (2, "same")]]
     actual = query_context(cluster, "equal", events, '|= "hit"')
     assert [text for text, _, _ in actual] == ["hit", "hit", "same", "same", "hit", "same"]
+
+
+@pytest.mark.parametrize(("service", "stage"), [("cut", ""), ("cut-changed", '| label_format node="n"')])
+def test_context_surrounds_the_equal_line_that_the_limit_selects(cluster, service, stage):
+    events = [(0, {"message": text}) for text in ["a", "hit", "b", "hit", "c"]]
+    for suffix, flags, expected in [("", [], ["b", "hit", "c"]), ("-forward", ["--forward"], ["a", "hit", "b"])]:
+        actual = query_context(cluster, service + suffix, events, f'|= "hit" {stage}', "--limit", 1, *flags)
+        assert [text for text, _, _ in actual] == expected
 
 
 def test_context_reaches_lines_that_are_days_away(cluster):
@@ -150,16 +158,6 @@ def test_context_is_refused_if_a_stage_drops_a_label_that_is_shown_as_raw(cluste
     assert b"keeps the labels" in result.stderr
 
 
-def test_death_of_a_node_resets_an_unchunked_response(cluster):
-    with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
-        connection.sendall(f"GET {WIDE_QUERY_TARGET} HTTP/1.0\r\n\r\n".encode())
-        assert connection.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
-        cluster.send_signal(signal.SIGKILL, "node-0")
-        with pytest.raises(ConnectionResetError):
-            while connection.recv(MEBIBYTE):
-                pass
-
-
 def test_context_is_refused_if_a_stage_drops_a_service_name_field(cluster):
     events = [(0, {"message": "same", "service": "aliased", **fields}) for fields in ({}, {"service_name": "b"})]
     query_context(cluster, "aliased", events, '| service_name = "b"')
@@ -175,3 +173,14 @@ def test_context_is_refused_if_a_stage_drops_a_label_by_its_folded_name(cluster,
     result = cluster.run_command("query", f'{{service="{service}"}} | a_o = "2" | drop a_o', "-A", 1,
                                  expected_exit_code=2)
     assert b"keeps the labels" in result.stderr
+
+
+# It kills node-0, so it must be the last test.
+def test_death_of_a_node_resets_an_unchunked_response(cluster):
+    with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
+        connection.sendall(f"GET {WIDE_QUERY_TARGET} HTTP/1.0\r\n\r\n".encode())
+        assert connection.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+        cluster.send_signal(signal.SIGKILL, "node-0")
+        with pytest.raises(ConnectionResetError):
+            while connection.recv(MEBIBYTE):
+                pass
