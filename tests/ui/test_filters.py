@@ -168,12 +168,23 @@ def test_the_hint_normalises_a_level_as_the_node_does(cluster, open_search, brow
             f'{{level="{line["level"]}"}}')
 
 
-@pytest.mark.parametrize("stage", ["drop pod", "KEEP pod, app"])
+@pytest.mark.parametrize("stage", ["drop pod", "keep pod, app", "KEEP pod, app"])
 def test_exclusion_by_path_parses_after_a_list_of_labels(cluster, open_search, browser, stage):
     open_search()
     field = {"label": "a", "text": "b", "name": "a", "isShadowed": True}
     query = call_function(browser, "search/logql", "addFieldFilter", "{} | " + stage, field, "!=")
     cluster.send_request("GET", "/api/v1/query", query=query).require_success()
+
+
+def test_exclusion_of_a_field_that_is_named_like_a_parser(cluster, open_search, browser):
+    names = ["json", "LOGFMT", "unpack", "decolorize"]
+    insert_lines(cluster, [{"service": "stages", "message": message, **dict.fromkeys(names, value)}
+                           for message, value in [("kept, flag=true", "false"), ("excluded", "true")]])
+    open_search()
+    for name, operator in itertools.product(names, ["!=", "!~"]):
+        query = call_function(browser, "search/logql", "addFilter", '{service="stages"}', name, operator, "true")
+        lines = cluster.send_request("GET", "/api/v1/query", query=query).require_success().parse_json()["lines"]
+        assert [line["message"] for line in lines] == ["kept, flag=true"], query
 
 
 LINE_COUNT = 24

@@ -139,7 +139,10 @@ export function addFilter(query, label, operator, value) {
     if (name === undefined || getLabelName([parseString(name) ?? ""]) !== label) return false;
     return parseString(literal) === value || (oldOperator === "=" && operator === "=");
   };
-  const newMatcher = `${label}${operator}${JSON.stringify(value)}`;
+  const comparison = `${label}${operator}${JSON.stringify(value)}`;
+  // Without parentheses, `| json!="a"` is the parser and a line filter.
+  const isAmbiguous = /^(?:json|logfmt|unpack|decolorize)!/i.test(comparison);
+  const newMatcher = isAmbiguous ? `(${comparison})` : comparison;
   const text = normalizeLogQuery(query);
   const removeReplacedStages = (/** @type {string} */ stages) =>
     stages.replace(EQUALITY_STAGE_OR_STRING, (match, matcher) => (matcher && isReplaced(matcher) ? "" : match));
