@@ -138,7 +138,7 @@ class VectorMatcher {
       return result;
     }
     for (const std::string& name : expression_.matching->included_names) {
-      result = set_key_label(result, name, get_key_label(partner.key, name, context_.dialect));
+      result = set_key_label(result, name, get_key_label(partner.key, name, context_));
     }
     return result;
   }

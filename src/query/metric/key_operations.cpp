@@ -41,8 +41,12 @@ std::string_view find_label_value(std::string_view key, std::string_view name, b
 
 }  // namespace
 
-std::string_view get_key_label(std::string_view key, std::string_view name, logql::Dialect dialect) {
-  return find_label_value(key, name, dialect == logql::Dialect::kNative);
+std::string_view get_key_label(std::string_view key, std::string_view name, const EvaluationContext& context) {
+  const bool has_aliases = context.dialect == logql::Dialect::kNative;
+  const std::string_view value = find_label_value(key, name, has_aliases);
+  if (!value.empty() || context.rules != logql::RuleSet::kVersion1) return value;
+  // The shards have folded the names of their labels.
+  return find_label_value(key, logql::fold_label_name(name), has_aliases);
 }
 
 std::string set_key_label(std::string_view key, std::string_view name, std::string_view value) {

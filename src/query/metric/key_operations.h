@@ -10,7 +10,7 @@
 namespace wintrail {
 
 // Returns the empty text for an absent label. In the native dialect, service and service_name stand in for each other.
-std::string_view get_key_label(std::string_view key, std::string_view name, logql::Dialect dialect);
+std::string_view get_key_label(std::string_view key, std::string_view name, const EvaluationContext& context);
 
 // Returns `key` with the label `name` set to `value`, or without it if `value` is empty.
 std::string set_key_label(std::string_view key, std::string_view name, std::string_view value);

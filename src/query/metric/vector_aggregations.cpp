@@ -171,7 +171,7 @@ void replace_label(const logql::LabelReplacement& arguments, RegexCompiler& comp
   std::vector<re2::StringPiece> groups(regex->NumberOfCapturingGroups() + 1);
   check_capture_size(*regex, groups.size());
   operand([&](std::string_view key, std::span<Sample> samples) {
-    const std::string_view source = get_key_label(key, arguments.source_name, context.dialect);
+    const std::string_view source = get_key_label(key, arguments.source_name, context);
     if (!match_regex(*regex, source, RE2::ANCHOR_BOTH, groups)) return sink(key, samples);
     std::string value;
     append_replacement(value, arguments.replacement, *regex, groups);

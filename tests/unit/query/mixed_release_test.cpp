@@ -177,6 +177,15 @@ TEST_F(MixedReleaseTest, GatewayExcludesANonAsciiNameThatVersion1Folds) {
   EXPECT_EQ(count_series("max without (año) (count_over_time({} |= `text` [1s]))"), 1);
 }
 
+TEST_F(MixedReleaseTest, GatewayReadsANonAsciiNameThatVersion1Folds) {
+  cluster.insert_rows({{1, "api", "", "text", {{"año", "a"}}}, {1, "api", "", "text", {{"año", "b"}}}});
+  const std::string counts = "max without (host) (count_over_time({} |= `text` [1s]))";
+  for (const uint32_t version : {2, 1}) {
+    set_format_version(version);
+    EXPECT_EQ(count_series("sum by (year) (label_replace(" + counts + ", `year`, `$1`, `año`, `(.*)`))"), 2) << version;
+  }
+}
+
 // The id index of 1eb9553 rules this line out, so its replica reports no line, as the one here does.
 TEST_F(MixedReleaseTest, ReplicaOfTheFirstVersion2FindsAnIdAfterAnEscapeOrIsRefused) {
   cluster.insert_rows({{1, "api", "", "", {{"error", "failed:\norder_48213"}}}});
