@@ -78,6 +78,7 @@ std::string decode_strings(std::string_view json_text, EscapeScope scope, int de
 std::string format_pattern(std::string_view pattern) {
   return fmt::format(fmt::runtime(pattern), fmt::arg("content", R"((?:[^"\\]|\\["\\/bfnrtu])*)"),
                      fmt::arg("truncated", R"((?:[^"\\\n]|\\["\\/bfnrtu])*\\?\s*$)"),
+                     fmt::arg("first", R"((?:[^\s",.:;)\]}\\]|\.+[\w/]|\\["\\/bfnrtu]))"),
                      fmt::arg("token", R"([\s,:\[\]{}]|[-+.\deE]|true|false|null|NaN|Infinity)"));
 }
 
@@ -87,11 +88,11 @@ const RE2& get_escaped_text_regex(EscapeScope scope) {
   static const std::string kCertain = R"re([\[{{](?:{token}|"{content}")*[\]}}])re"
                                       R"re(|(?:[{{,]\s*"[^"\\]*"\s*:\s*"{content}"\s*)+(?:[,\]}}]|$))re"
                                       R"re(|\w="{content}(?:\\u[[:xdigit:]]{{4}}|[\[{{]\s*\\"){content}")re";
-  // An unclosed object or array after other text. Its first string must begin like a word, or else the closing quote
-  // of `msg="expected [" user=CORP\nsmith` would pass for an opening one.
+  // An unclosed object or array after other text. Its first string must not begin with what usually follows a closing
+  // quote, or else that of `msg="expected [" user=CORP\nsmith` would pass for an opening one.
   static const std::string kAmbiguous =
-      R"re((?:[{{,]\s*"[\w@$\x80-\xff][^"\\]*"\s*:|\[[\s\d.,-]*"\w{content}")(?:{token}|"{content}")*(?:"{truncated})?)re"
-      R"re(|\[[\s\d.,-]*"\w{truncated}|)re";
+      R"re((?:[{{,]\s*"{first}[^"\\]*"\s*:|\[[\s\d.,-]*"{first}{content}")(?:{token}|"{content}")*(?:"{truncated})?)re"
+      R"re(|\[[\s\d.,-]*"{first}{truncated}|)re";
   // A member that other text follows. Its closing quote may be the opening one of a later value.
   static const std::string kLoneMember = R"re(|[{{,]\s*"[^"\\]*"\s*:\s*"{content}")re";
   static const RE2 kCertainRegex(format_pattern(kCertain), RE2::Latin1);
