@@ -28,7 +28,7 @@ fails as well: with the block's keys, a retry would be acknowledged without the 
 Appending a block with a moved service anyway was tried. The retry in `ReturningBlockIsAppendedUnlessOneOfItsServicesHasMoved` then stored a piece twice, and queries for the service skipped the shard that held it.
 Gateways treat a shard's answers about the time before its fence as final. A given-up routing change is the same case without the map that says which services it moved, and a forgotten deletion is a deletion without even its tenant and time range.
 
-No node deletes a quarantined file, and a removed node that holds one exits with an error that names it.
+No node deletes a quarantined file, and a removed node that holds one exits with an error that names the directory.
 
 **Cost and limits.** They outlive the retention until the operator deletes them. The search reads up to 2²⁶ keys for each 200,000 rows.
 
