@@ -31,8 +31,11 @@ NodeClient make_node_client(const ConnectionOptions& connection, RetryPolicy pol
   };
 }
 
+// Only for the progress line. Returns 0 if the token lacks the query right, which a backup does not need.
 uint64_t read_cluster_bytes(const NodeClient& client) {
-  const json::value status = json::parse(client({.method = "GET", .path = "/api/v1/status"}));
+  const auto body = capture_failure([&] { return client({.method = "GET", .path = "/api/v1/status"}); });
+  if (!body && body.get_error().code == ErrorCode::kForbidden) return 0;
+  const json::value status = json::parse(*body);
   uint64_t byte_count = 0;
   for (const json::value& shard : status_fields::get_array(status, "shards")) {
     byte_count += status_fields::get_count(shard, "bytes");

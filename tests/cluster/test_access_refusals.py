@@ -126,3 +126,10 @@ def test_cross_site_basic_authentication_is_refused(cluster):
     basic = {"Authorization": "Basic " + base64.b64encode(f"user:{SECRET}".encode()).decode()}
     for site, status in [("same-origin", 200), ("none", 200), ("cross-site", 403), ("same-site", 403)]:
         assert get_query_status(cluster, basic | {"Sec-Fetch-Site": site}) == status
+
+
+def test_backup_needs_only_the_admin_right(cluster, token_file, tmp_path):
+    secret = "backup-secret-0123456789"
+    reload_tokens(cluster, token_file, OPERATOR_TOKEN + f'[[tokens]]\nsecret = "{secret}"\nrights = ["admin"]\n')
+    cluster.run_command("admin", "backup", tmp_path / "backup", "--url", cluster.get_process("node-0")["url"],
+                        WINTRAIL_TOKEN=secret)
