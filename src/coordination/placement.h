@@ -28,6 +28,9 @@ struct MovePolicy {
   std::set<NodeId> unwritable_nodes;
   // Those that have been so for so long that their incoming replicas go elsewhere.
   std::set<NodeId> abandoned_targets;
+  // The replicas that are active, but have yet to fetch parts. No move relies on them, and they move like complete
+  // ones.
+  std::set<std::pair<NodeId, ShardId>> lagging_replicas;
 };
 
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.

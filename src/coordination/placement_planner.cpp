@@ -94,15 +94,17 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   if (!contains_node(shard.replicas, source)) return false;
   if (!shard.retiring_replicas.empty() && shard.incoming_replica != source) return false;
   const auto is_reachable = [&](NodeId node) { return nodes_[node.value].is_reachable; };
-  const auto is_complete = [&](NodeId node) {
+  const auto is_active = [&](NodeId node) {
     return is_reachable(node) && !policy_.incomplete_replicas.contains({node, id});
+  };
+  const auto is_complete = [&](NodeId node) {
+    return is_active(node) && !policy_.lagging_replicas.contains({node, id});
   };
   const ReplicaSet peers = list_peers(shard, source);
   if (!std::ranges::all_of(peers, is_reachable)) return false;
-  // A retiring replica serves no queries, so a complete one waits for its peers' rebuilds, unless they cannot finish.
-  const auto is_rebuilding = [&](NodeId node) { return !is_complete(node) && nodes_[node.value].is_writable; };
-  return !is_complete(source) ||
-         (std::ranges::any_of(peers, is_complete) && std::ranges::none_of(peers, is_rebuilding));
+  // A retiring replica serves no queries, so an active one waits for its peers' fetches, unless they cannot finish.
+  const auto is_fetching = [&](NodeId node) { return !is_complete(node) && nodes_[node.value].is_writable; };
+  return !is_active(source) || (std::ranges::any_of(peers, is_complete) && std::ranges::none_of(peers, is_fetching));
 }
 
 bool PlacementPlanner::is_throttled(NodeId node) const {

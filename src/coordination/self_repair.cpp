@@ -32,6 +32,7 @@ struct ProbeReply {
   // Earlier releases do not report them.
   std::optional<std::set<ShardId>> active_shards;
   bool has_disk_problem = false;
+  std::set<ShardId> lagging_shards;
 };
 
 // The receiver answers for itself, and probes `nodes` in turn.
@@ -102,6 +103,7 @@ class SelfRepair::Implementation {
         const auto reply = replies.find(node);
         if (reply == replies.end() || !reply->second || !reply->second->active_shards) continue;
         if (!reply->second->active_shards->contains(shard)) policy.incomplete_replicas.emplace(node, shard);
+        if (reply->second->lagging_shards.contains(shard)) policy.lagging_replicas.emplace(node, shard);
       }
     }
     co_return policy;
@@ -133,9 +135,9 @@ class SelfRepair::Implementation {
 
   Task<Result<ProbeReply>> answer_probe(ProbeRequest request) {
     std::set<NodeId> unreachable_nodes = co_await find_unreachable_nodes(std::move(request.nodes));
-    LocalHealth health = read_health_();
+    LocalHealth health = co_await read_health_();
     co_return ProbeReply{directory_.has_quorum() && !is_isolated_, std::move(unreachable_nodes),
-                         std::move(health.active_shards), health.has_disk_problem};
+                         std::move(health.active_shards), health.has_disk_problem, std::move(health.lagging_shards)};
   }
 
   // Probes the earlier nodes from the nearest, in batches that double.

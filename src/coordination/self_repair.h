@@ -22,8 +22,9 @@ class SelfRepair {
     // The shards whose local replica serves queries. Without a value, all count as active.
     std::optional<std::set<ShardId>> active_shards;
     bool has_disk_problem = false;
+    std::set<ShardId> lagging_shards;
   };
-  using HealthReader = std::function<LocalHealth()>;
+  using HealthReader = std::function<Task<LocalHealth>()>;
 
   // Starts at once. `directory` must have a map. The referenced objects outlive this one.
   SelfRepair(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,

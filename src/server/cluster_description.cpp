@@ -113,6 +113,7 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
     if (status->probe && status->probe->read_errors.contains(shard)) {
       description["query_error"] = status->probe->read_errors.at(shard).message;
     }
+    if (status->probe && status->probe->lagging_shards.contains(shard)) description["catching_up"] = true;
     replicas.push_back(std::move(description));
   }
   return {{"shard", shard.value},

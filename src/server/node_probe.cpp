@@ -24,7 +24,37 @@ Task<Ok> probe_peer(Network& network, NodeId peer, NodeProbe& probe) {
   co_return Ok{};
 }
 
+Task<Ok> probe_lag(ReplicaHost& replicas, const ReplicaStatus& status, std::set<ShardId>& lagging_shards) {
+  const auto snapshot = co_await replicas.acquire_snapshot(status.shard, {.min_position = status.log_position,
+                                                                          .allows_stale = true,
+                                                                          .timeout = kNodeProbeTimeout / 2,
+                                                                          .purpose = ReadPurpose::kNotification,
+                                                                          .is_probe = true});
+  if (snapshot) lagging_shards.erase(status.shard);
+  co_return Ok{};
+}
+
+void spawn_lag_probes(TaskGroup<Ok>& attempts, ReplicaHost& replicas, const std::vector<ReplicaStatus>& statuses,
+                      std::set<ShardId>& lagging_shards) {
+  for (const ReplicaStatus& status : statuses) {
+    if (status.state != ReplicaState::kActive || status.position >= status.log_position) continue;
+    lagging_shards.insert(status.shard);
+    attempts.spawn_task(probe_lag(replicas, status, lagging_shards));
+  }
+}
+
 }  // namespace
+
+Task<std::set<ShardId>> find_lagging_shards(Runtime& runtime, ReplicaHost& replicas,
+                                            const std::vector<ReplicaStatus>& statuses) {
+  const TimePoint deadline = runtime.get_time() + kNodeProbeTimeout;
+  std::set<ShardId> shards;
+  TaskGroup<Ok> attempts(runtime);
+  spawn_lag_probes(attempts, replicas, statuses, shards);
+  while (co_await attempts.wait_for_result(deadline)) {
+  }
+  co_return shards;
+}
 
 // Each attempt counts as failed until it has succeeded.
 Task<NodeProbe> probe_node(NodeEnvironment environment, ReplicaHost& replicas,
@@ -38,6 +68,7 @@ Task<NodeProbe> probe_node(NodeEnvironment environment, ReplicaHost& replicas,
     probe.read_errors[status.shard] = {ErrorCode::kTimeout, "neither a peer nor the store answered in time"};
     attempts.spawn_task(probe_read(replicas, status.shard, probe));
   }
+  spawn_lag_probes(attempts, replicas, statuses, probe.lagging_shards);
   // A node without replicas still sends requests to them. A spare one probes only one shard, since there can be
   // hundreds.
   if (const std::shared_ptr<const ClusterMap> map = environment.directory.get_map(); statuses.empty()) {

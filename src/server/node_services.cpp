@@ -131,14 +131,17 @@ std::vector<NodeId> NodeServices::list_expected_peers() const {
   return {peers.begin(), peers.end()};
 }
 
-SelfRepair::LocalHealth NodeServices::get_repair_health() const {
+Task<SelfRepair::LocalHealth> NodeServices::get_repair_health() {
   const NodeStatus status = get_node_status();
   std::set<ShardId> active_shards;
   for (const ReplicaStatus& replica : status.replicas) {
     if (replica.state == ReplicaState::kActive) active_shards.insert(replica.shard);
   }
-  return {std::move(active_shards),
-          status.disk_problem || std::ranges::any_of(status.replicas, &ReplicaStatus::is_incomplete_for_space)};
+  std::set<ShardId> lagging_shards = co_await find_lagging_shards(environment_.runtime, replicas_, status.replicas);
+  co_return SelfRepair::LocalHealth{
+      std::move(active_shards),
+      status.disk_problem || std::ranges::any_of(status.replicas, &ReplicaStatus::is_incomplete_for_space),
+      std::move(lagging_shards)};
 }
 
 Task<> NodeServices::drain_inserts() {

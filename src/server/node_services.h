@@ -37,7 +37,7 @@ class NodeServices {
 
  private:
   std::vector<NodeId> list_expected_peers() const;
-  SelfRepair::LocalHealth get_repair_health() const;
+  Task<SelfRepair::LocalHealth> get_repair_health();
   NodeStatus get_node_status() const;
 
   const NodeOptions& options_;

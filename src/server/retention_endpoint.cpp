@@ -47,10 +47,12 @@ Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphor
           shard);
     }
     if (!status || status->state != ReplicaState::kActive) continue;
+    // Its visible parts end before the first one that it has yet to fetch.
+    if (status->pending_part_count > 0 && status->position < status->log_position) continue;
     co_return sum_parts(
         select_expired_parts(status->parts, retention, {environment.runtime.get_unix_time_ns(), status->unix_time_ns}));
   }
-  co_return make_error(ErrorCode::kDataUnavailable, "shard {} has no active replica", shard);
+  co_return make_error(ErrorCode::kDataUnavailable, "shard {} has no complete replica", shard);
 }
 
 Task<DeletionEstimate> estimate_deletion(NodeEnvironment environment, Duration retention) {

@@ -71,6 +71,7 @@ ShardHealth judge_shard(const ClusterMap& map, const ClusterReport& report, Shar
       result.health = Health::kDegraded;
     if (replica == nullptr) continue;
     const std::optional<NodeProbe>& probe = find_node_status(report, node)->probe;
+    if (probe && probe->lagging_shards.contains(shard)) result.health = Health::kDegraded;
     if (probe && std::ranges::any_of(nodes, [&](NodeId peer) { return probe->unreachable_peers.contains(peer); })) {
       result.health = Health::kDegraded;
     }

@@ -110,6 +110,7 @@ void find_replica_problems(const json::value& status, const json::value& shard, 
     const std::string node = get_text(replica, "node");
     const std::string problem = get_text(replica, "problem");
     if (get_text(replica, "state") == "lost") findings.add_finding(node + " is rebuilding shards", name);
+    if (get_flag(replica, "catching_up")) findings.add_finding(node + " is catching up on shards", name);
     // Every replica reports a lost quorum, which has a finding of its own.
     if (!get_flag(status, "store_quorum") && problem.ends_with("store has no quorum")) continue;
     if (!problem.empty()) findings.add_finding(fmt::format("{} reports \"{}\" for shards", node, problem), name);
@@ -122,7 +123,7 @@ void find_waiting_moves(const json::value& status, Findings& findings) {
   const auto is_moving = [](const json::value& shard) { return !get_array(shard, "retiring").empty(); };
   if (std::ranges::any_of(shards, is_moving)) return;
   constexpr std::string_view kCondition =
-      "a move needs its target and the shard's other two replicas to be up and rebuilt";
+      "a move needs its target and the shard's other two replicas to be up and complete";
   if (get_flag(status, "rebalancing")) findings.add_finding(fmt::format("A rebalance is waiting; {}", kCondition));
   for (const json::value& node : get_array(status, "nodes")) {
     const std::string name = get_text(node, "name");

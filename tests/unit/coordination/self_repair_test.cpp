@@ -23,8 +23,9 @@ struct RepairingNode {
     file_system->create_directories("/data");
     directory.adopt_map(map);
     directory.start_polling();
-    repair.emplace(node, clock, *network, directory, SelfRepairOptions(), [this] { return health; });
+    repair.emplace(node, clock, *network, directory, SelfRepairOptions(), [this] { return read_health(); });
   }
+  Task<SelfRepair::LocalHealth> read_health() const { co_return health; }
 
   std::shared_ptr<MemoryFileSystem> file_system = std::make_shared<MemoryFileSystem>();
   std::unique_ptr<Network> network;
