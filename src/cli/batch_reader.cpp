@@ -191,7 +191,8 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
     const Duration remaining_time = cuts_by_time ? deadline - std::chrono::steady_clock::now() : kStopCheckInterval;
     if (remaining_time < 1ms) {
       const size_t unflushed_size = buffer_.size();
-      flush_held_array();
+      // Only the next line tells whether a shortened array is text.
+      if (!array_splitter_.holds_shortened_array()) flush_held_array();
       old_size = buffer_.size();
       // The released lines may fill a batch, which a resumed run cuts by size.
       if (buffer_.size() > unflushed_size) continue;

@@ -174,6 +174,13 @@ void JsonArraySplitter::throw_syntax_error() const {
                 fault_line_number_);
 }
 
+bool JsonArraySplitter::holds_shortened_array() const {
+  static const RE2 kOneLine(R"(\s*[^\n]*\s*)", RE2::Latin1);
+  static const RE2 kEllipsisElement(R"(\n *(?:\.\.\.|\xe2\x80\xa6))", RE2::Latin1);
+  return state_ == State::kBeforeArray && !is_confirmed_ && RE2::FullMatch(held_text_, kOneLine) &&
+         RE2::PartialMatch(held_lines_, kEllipsisElement);
+}
+
 void JsonArraySplitter::flush_held_input(std::string& buffer) {
   if (state_ == State::kBeforeArray) return flush_closed_array(buffer);
   if (state_ == State::kPassing || state_ == State::kInNullPage || is_confirmed_ || !has_object_) return;

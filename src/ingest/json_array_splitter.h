@@ -30,6 +30,8 @@ class JsonArraySplitter {
   std::string_view get_held_text() const { return held_text_; }
   std::string_view get_held_lines() const { return held_lines_; }
   bool has_split_array() const { return is_confirmed_; }
+  // True if the input so far is one line such as [{"a":1},...], which is text if another line of text follows.
+  bool holds_shortened_array() const;
 
  private:
   // kAfterFault follows a syntax error. The rest of the input tells whether it is text or a broken array.

@@ -1,5 +1,6 @@
 #include "cli/batch_reader.h"
 
+#include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 #include <sys/mman.h>
@@ -375,6 +376,51 @@ TEST_F(PipeReaderTest, ShortenedArrayDoesNotHoldBackLaterLines) {
   const std::string text = "[{\"id\":1},{\"id\":2\n{\"a\":1}\n";
   open_pipe(text);
   EXPECT_THAT(read_until_pause(), testing::ElementsAre(text));
+}
+
+TEST_F(PipeReaderTest, PauseAfterAShortenedArrayGivesTheLinesOfAFile) {
+  for (const std::string head : {"[{\"a\":1},...]\n", "\n[{\"a\":1}, ... 5 more]\r\n", "[{\"a\":1}, …, {\"a\":9}]"}) {
+    for (const std::string tail : {"", "\ntext\n", "\n[main] text\n", "\n{\"b\":2}\n", "\n[{\"b\":2}]\n"}) {
+      const std::string expected = absl::StrJoin(read_batches(head + tail, 1000), "");
+      open_pipe(head);
+      const std::string flushed = absl::StrJoin(read_until_pause(), "");
+      write_bytes(write_end, tail);
+      write_end = FileDescriptor();
+      EXPECT_EQ(flushed + read_all_batches(*reader), expected) << head << tail;
+    }
+  }
+}
+
+TEST_F(PipeReaderTest, NextLineOrAStopReleasesAShortenedArray) {
+  const std::string head = "[{\"a\":1},...]\n";
+  open_pipe(head + "text\n");
+  EXPECT_THAT(read_until_pause(), testing::ElementsAre(head + "text\n"));
+  open_pipe(head + "[{\"a\":2}]\n");
+  EXPECT_THAT(read_until_pause(), testing::ElementsAre("{\"a\":1}\n...\n{\"a\":2}\n"));
+  open_pipe(head).stop_reading();
+  EXPECT_EQ(read_all_batches(*reader), absl::StrJoin(read_batches(head, 1000), ""));
+}
+
+TEST_F(PipeReaderTest, PauseFlushesAnArrayWithAnEllipsisInAString) {
+  open_pipe("[{\"a\":\"},...\"}]\n");
+  EXPECT_THAT(read_until_pause(), testing::ElementsAre("{\"a\":\"},...\"}\n"));
+}
+
+TEST_F(PipeReaderTest, PauseFlushesAShortenedArray) {
+  open_pipe("[{\"a\":1},...]\n");
+  const bool is_flushed = !read_until_pause().empty();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_flushed), "is_flushed");
+}
+
+TEST_F(PipeReaderTest, PauseAfterACompleteArrayGivesTheLinesOfAFile) {
+  const std::string head = "[{\"a\":1},{\"a\":2}]\n";
+  const std::string expected = absl::StrJoin(read_batches(head + "text\n", 1000), "");
+  open_pipe(head);
+  std::string lines = absl::StrJoin(read_until_pause(), "");
+  write_bytes(write_end, "text\n");
+  write_end = FileDescriptor();
+  lines += read_all_batches(*reader);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(lines, expected), "lines");
 }
 
 TEST_F(PipeReaderTest, BrokenArrayIsRefusedAfterAPauseBetweenItsLines) {
