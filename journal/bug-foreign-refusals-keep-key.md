@@ -14,3 +14,5 @@ after its token had been refused for two minutes.
 
 **Still open.** A tester showed that cost: retries under a new token, which the node loaded only after 140 s, stored the batch twice. A refused request tells only its size and a token that the node
 does not know, so it equals that of another sender. That test requires the opposite result for the same requests, so no rule passes both, and a duplicate is the lesser harm.
+Renewing the key for any credentials was the earlier rule, and is the attempt that failed. `Gateway.RefusedRetriesWithANewTokenKeepTheKeyOfAKeylessBatch` is expected to fail.
+A fix would have to read and hash the bodies of requests with unknown tokens, and change both tests to pass them.

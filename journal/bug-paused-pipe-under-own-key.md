@@ -12,6 +12,10 @@ Before it sends a batch of a pipe under the user's key, the client appends its o
 run repeats each batch whose bytes it has too, and waits for one only if its first line matches. Other input is cut as before.
 A first version skipped a last batch without a final line feed, which a tester then got stored twice.
 
+Two attempts need no shared state. Never cutting by time [held back a quiet pipe](bug-keyed-pipe-not-flushed.md). A key for each line, tried with `--batch-size 1`, stored 300 lines once
+through two runs with separate state directories, where the default stored them twice. But it carried 60 lines a second, and 8 without timestamps. Sending many such keys in one request
+would add 16 bytes for each line to the shards' index.
+
 Rejected without being built:
 
 - Asking the shards for the keys of all prefixes of a batch. That fails when the second run pauses earlier than the first, since it

@@ -27,6 +27,11 @@ Before, 6,300 to 8,000 connections a second were closed throughout. Now that las
 **Failed attempt:** closing connections only after a backlog of 2 s. The onset then took 4 to 8 s, and with a connection for each query other hosts'
 inserts took 16 s, probably in the listen queue.
 
+## Later reproduction
+
+A TLS gateway that ran for 10 ms in every 40 acknowledged 5,000 lines/s within 1.07 s. With 4,000 queries a second from the same address, it closed new connections, and took up to 3.34 s
+and 137 retries. That is one run each. The load simulator, which closes no connection, kept acknowledgements under 1.1 s in seven floods of 10,000 to 70,000 queries a second, four of them with 50 or 70% of the gateways' CPU time stolen.
+
 ## Cost
 
 Refusals may take half of the event loop, and about a fifth fewer of the flood's queries were answered. This was not run on separate machines, where
@@ -34,4 +39,4 @@ the network stack costs more.
 
 ## Test
 
-`HttpTest.QueryOfAFloodingHostIsRefusedAtOnceAndKeepsItsConnection`, and `tests/cluster/test_overload_refusals.py`, whose second test is expected to fail.
+`HttpTest.QueryOfAFloodingHostIsRefusedAtOnceAndKeepsItsConnection`, and `tests/cluster/test_overload_refusals.py`, whose last two tests are expected to fail.

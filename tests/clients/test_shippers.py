@@ -65,7 +65,7 @@ def is_port_open(port):
 
 
 @contextmanager
-def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None, uses_omprog=False):
+def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None, uses_omprog=False, configuration_path=None):
     library_directory = next(RSYSLOG_DIRECTORY.glob("lib/*/rsyslog")).parent
     environment = {"LD_LIBRARY_PATH": library_directory, "SYSLOG_PORT": str(SYSLOG_PORT), "WINTRAIL_PORT": str(port),
                    "WORK_DIRECTORY": work_directory, "BULK_MODE": bulk_mode, "TOKEN": RSYSLOG_TOKEN,
@@ -73,8 +73,8 @@ def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None, uses_omprog=
                    "OUTPUT_FILE": work_directory / "insert.log",
                    "INSERT_COMMAND": f"{sys.executable} {RSYSLOG_PROGRAM} {work_directory}/spool"
                                      f" {WINTRAIL} insert --url 127.0.0.1:{port}{RSYSLOG_INSERT_FLAGS}"}
-    configuration = "rsyslog_omprog.conf" if uses_omprog else "rsyslog.conf"
-    command = [RSYSLOG_DIRECTORY / "sbin/rsyslogd", "-n", "-f", CLIENTS_DIRECTORY / configuration, "-i",
+    configuration_path = configuration_path or CLIENTS_DIRECTORY / f"rsyslog{'_omprog' if uses_omprog else ''}.conf"
+    command = [RSYSLOG_DIRECTORY / "sbin/rsyslogd", "-n", "-f", configuration_path, "-i",
                work_directory / "rsyslog.pid", "-M", library_directory / "rsyslog"]
     with subprocess.Popen(command, env=environment, start_new_session=True) as process:
         try:
@@ -327,6 +327,44 @@ def test_rsyslog_stores_lines_once_if_it_is_killed_while_it_drains_a_saved_backl
         wait_until(has_duplicate_or_every_line, "the backlog is drained")
     with expect_known_bug():
         assert count_stored_lines(cluster, service) == Counter(range(line_count))
+
+
+@contextmanager
+def run_rsyslog_with_full_queue(cluster, work_directory, service):
+    """Sends LINE_COUNT lines while the spool is unwritable, to the documented queue scaled down to 500 lines.
+
+    Yields the file of a second output, once it has the lines that fit into that queue.
+    """
+    settings = (CLIENTS_DIRECTORY / "rsyslog_omprog.conf").read_text()
+    assert 'queue.size="1000000"' in settings
+    configuration_path, output_path = work_directory / "rsyslog.conf", work_directory / "other.log"
+    configuration_path.write_text(settings.replace('queue.size="1000000"', 'queue.size="500"') +
+                                  f'action(type="omfile" file="{output_path}" flushOnTXEnd="on")\n')
+    output_path.touch()
+    (work_directory / "spool").touch()
+    with run_rsyslog(get_node_port(cluster), work_directory, configuration_path=configuration_path):
+        send_syslog_burst(f"before-{service}", 400)
+        wait_until(lambda: output_path.read_text().count(f"before-{service}") == 400, "the other output has the lines")
+        send_syslog_burst(service, LINE_COUNT)
+        yield output_path
+
+
+@known_bug("rsyslog waits 2 s for each line that its full queue does not take, and serves no other output meanwhile")
+def test_full_rsyslog_queue_does_not_stall_other_outputs(cluster, tmp_path):
+    with run_rsyslog_with_full_queue(cluster, tmp_path, "stalled") as output_path:
+        time.sleep(3)
+        with expect_known_bug():
+            assert f"line {LINE_COUNT - 1}\n" in output_path.read_text()
+
+
+@known_bug("rsyslog discards a line that its full queue has not taken within 2 s")
+def test_full_rsyslog_queue_loses_no_line(cluster, tmp_path):
+    with run_rsyslog_with_full_queue(cluster, tmp_path, "overflow"):
+        time.sleep(6)
+        (tmp_path / "spool").unlink()
+        wait_until(lambda: LINE_COUNT - 1 in count_stored_lines(cluster, "overflow"), "the last line is stored")
+    with expect_known_bug():
+        assert count_stored_lines(cluster, "overflow") == Counter(range(LINE_COUNT))
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])

@@ -1,5 +1,6 @@
 // How pieces reach their writer, and how a standby takes over.
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -268,6 +269,35 @@ TEST_P(StalledPeerLink, OfAWriterDelaysNoAcknowledgementBeyondTheLimit) {
 
 INSTANTIATE_TEST_SUITE_P(AnyPhase, StalledPeerLink,
                          testing::Combine(testing::Range(0, 900, 200), testing::Range(1U, 4U)));
+
+// On a link that loses a part of its packets, TCP delivers messages late, but neither node finds the other silent.
+class LossyStandbyLink : public InsertTransfer {
+ protected:
+  // `delay` applies to each message between the writer and its standby.
+  Duration measure_longest_acknowledgement(Duration delay) {
+    options.replica.part_interval = kDefaultPartInterval;
+    start_cluster();
+    for (const NodeId gateway : {kNodeA, kNodeB, kNodeC, kNodeD}) start_load(gateway, {}, 50ms);
+    cluster->run_for(3s);
+    cluster->intercept_messages([delay](const NetworkMessage& message) {
+      return std::set{message.sender, message.receiver} == std::set{kNodeA, kNodeB} ? delay : 0s;
+    });
+    cluster->run_for(5s);
+    heal_faults();
+    cluster->run_for(3s);
+    stop_load();
+    return std::ranges::max(acknowledgement_times);
+  }
+};
+
+TEST_F(LossyStandbyLink, WithAShortDelayKeepsTheAcknowledgementLimit) {
+  EXPECT_LT(measure_longest_acknowledgement(200ms), 2500ms);
+}
+
+TEST_F(LossyStandbyLink, WithALongerDelayKeepsTheAcknowledgementLimit) {
+  const Duration acknowledgement_time = measure_longest_acknowledgement(400ms);
+  EXPECT_KNOWN_BUG(EXPECT_LT(acknowledgement_time, 2500ms), "acknowledgement_time");
+}
 
 TEST_F(InsertTransfer, StandbyTakesOverWithoutReadingAPart) {
   start_cluster();

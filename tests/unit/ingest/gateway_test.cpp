@@ -5,6 +5,7 @@
 #include "decoding.h"
 #include "replica/insert_messages.h"
 #include "replica/routing_messages.h"
+#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -288,6 +289,20 @@ TEST_F(Gateway, OnlyRefusalsWithItsCredentialsKeepTheKeyOfAKeylessBatch) {
   EXPECT_EQ(count_new_keys(0, std::nullopt), 0);
   EXPECT_EQ(count_new_keys(1, std::nullopt), 1);
   EXPECT_EQ(count_new_keys(1, make_mixed_body().size()), 1);
+}
+
+TEST_F(Gateway, RefusedRetriesWithANewTokenKeepTheKeyOfAKeylessBatch) {
+  constexpr uint64_t kNewCredentialsHash = 1;
+  failing_shard = ShardId(1);
+  ASSERT_FALSE(insert_body(make_mixed_body()));
+  failing_shard.reset();
+  for (int attempt = 0; attempt < 14; ++attempt) {
+    runtime.run_for(10s);
+    gateway->record_unread_refusal(kNewCredentialsHash, make_mixed_body().size());
+  }
+  ASSERT_TRUE(
+      runtime.run_task(gateway->insert_batch({.body = make_mixed_body(), .credentials_hash = kNewCredentialsHash})));
+  EXPECT_KNOWN_BUG(EXPECT_EQ(stored_keys.size(), 2), "stored_keys");
 }
 
 TEST_F(Gateway, RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage) {
