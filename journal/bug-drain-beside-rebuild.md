@@ -6,9 +6,11 @@
 
 **Cause.** A complete replica moved if one peer was complete. A retiring replica serves no queries, so the move left one complete replica of two.
 
-**Fix.** A complete replica waits for both peers. A peer whose disk is full or failing, or that is cut off from the store, is not waited for, because its rebuild may never end and the drain would not either.
+**Fix.** A complete replica waits for both peers. A peer whose disk is full or failing, or that is cut off from the store, is waited for only until `--repair-after`, because its rebuild may never end. If the source's disk is full too, the move starts at once.
 An incomplete or failed replica moves as before. Serving queries from a retiring replica was not tried: every read would have to count it.
 
-**Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
+**Second fix.** At first one reply without the store exempted the peer, and a tester (a model) ended the wait with a stall of 4 s (`WaitsForAPeerThatIsUnwritableOnlyBriefly`).
+
+**Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. With self-repair off, it waits for a full peer until that has space or is drained itself. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 
 **Test.** `Placement.KeepsBothCompleteReplicasWhileTheThirdRebuilds`. The last step of `KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt` required the old rule, and now applies to a peer that cannot finish.

@@ -31,6 +31,8 @@ struct MovePolicy {
   // The replicas that are active, but have yet to fetch parts. No move relies on them, and they move like complete
   // ones.
   std::set<std::pair<NodeId, ShardId>> lagging_replicas;
+  // Those of unwritable_nodes whose disk is the cause.
+  std::set<NodeId> disk_problem_nodes;
 };
 
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.

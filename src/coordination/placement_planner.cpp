@@ -103,7 +103,11 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   const ReplicaSet peers = list_peers(shard, source);
   if (!std::ranges::all_of(peers, is_reachable)) return false;
   // A retiring replica serves no queries, so an active one waits for its peers' fetches, unless they cannot finish.
-  const auto is_fetching = [&](NodeId node) { return !is_complete(node) && nodes_[node.value].is_writable; };
+  // Two bad disks stop the shard's inserts, so neither waits for the other.
+  const auto is_fetching = [&](NodeId node) {
+    return !is_complete(node) && !policy_.abandoned_targets.contains(node) &&
+           !(policy_.disk_problem_nodes.contains(node) && policy_.disk_problem_nodes.contains(source));
+  };
   return !is_active(source) || (std::ranges::any_of(peers, is_complete) && std::ranges::none_of(peers, is_fetching));
 }
 

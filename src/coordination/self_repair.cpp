@@ -95,6 +95,7 @@ class SelfRepair::Implementation {
     MovePolicy policy;
     for (const auto& [node, reply] : replies) {
       if (!reply) policy.unreachable_nodes.insert(node);
+      if (reply && reply->has_disk_problem) policy.disk_problem_nodes.insert(node);
       if (reply && (reply->has_disk_problem || (avoids_isolated_nodes && !reply->can_observe)))
         policy.unwritable_nodes.insert(node);
     }

@@ -144,7 +144,7 @@ TEST(Placement, KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt) {
   drain_node(map, replicas[0]);
   MovePolicy policy{.incomplete_replicas = {{replicas[1], ShardId(0)}, {replicas[2], ShardId(0)}}};
   EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
-  policy.unwritable_nodes = {replicas[1], replicas[2]};
+  policy.unwritable_nodes = policy.abandoned_targets = {replicas[1], replicas[2]};
   EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
   // The other peer cannot finish, so it is not waited for.
   policy.incomplete_replicas.erase({replicas[1], ShardId(0)});
@@ -159,6 +159,19 @@ TEST(Placement, KeepsBothCompleteReplicasWhileTheThirdRebuilds) {
   EXPECT_THAT(plan_moves(map, {.incomplete_replicas = {{replicas[0], ShardId(0)}, {replicas[1], ShardId(0)}}}),
               testing::SizeIs(1));
   EXPECT_THAT(plan_moves(map, {}), testing::SizeIs(1));
+}
+
+TEST(Placement, WaitsForAPeerThatIsUnwritableOnlyBriefly) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ReplicaSet replicas = map.shards[0].replicas;
+  drain_node(map, replicas[0]);
+  MovePolicy policy{.incomplete_replicas = {{replicas[1], ShardId(0)}}, .unwritable_nodes = {replicas[0], replicas[1]}};
+  EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+  policy.disk_problem_nodes = {replicas[1]};
+  EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+  // With two full disks the shard refuses inserts, and this move is the remedy.
+  policy.disk_problem_nodes.insert(replicas[0]);
+  EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
 }
 
 TEST(Placement, RebalanceOutlastsAnAbsenceButNotTheFailureOfItsTarget) {
