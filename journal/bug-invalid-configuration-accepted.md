@@ -9,6 +9,8 @@
 
 **Fix.** The commands parse the token file before they write anything, and give each assignment to the option of `wintrail node` or `wintrail coordinator` that will read it.
 
+A second tester (a model) showed that values which only the process's own validation refuses, such as `send_bandwidth=0`, still passed. Those checks now run too, on all assignments before the first is written.
+
 **Cost and limits.** An invalid token file also blocks the renewal of certificates. Whether a path exists, and whether two settings agree, is still checked only at the start, on the process's own machine.
 
 **Tests.** `test_invalid_token_file_is_refused_before_any_file_is_written` and `test_init_refuses_a_bad_description_and_writes_nothing`.

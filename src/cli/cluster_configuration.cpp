@@ -277,6 +277,7 @@ void ClusterConfiguration::size_coordinators() const {
 }
 
 void ClusterConfiguration::apply_assignments(const std::vector<std::string>& assignments) {
+  std::vector<std::tuple<std::string, std::string, std::string>> checked_assignments;
   for (const std::string& assignment : assignments) {
     const size_t dot = assignment.find('.');
     const size_t equals = assignment.find('=');
@@ -287,12 +288,14 @@ void ClusterConfiguration::apply_assignments(const std::vector<std::string>& ass
     std::string key = assignment.substr(dot + 1, equals - dot - 1);
     std::ranges::replace(key, '-', '_');
     const std::string value = assignment.substr(equals + 1);
-    const Status status = capture_failure([&] {
-      check_config_value(target.starts_with("coordinator") ? register_coordinator_command : register_node_command, key,
-                         value);
-    });
-    if (!status)
+    const auto check_setting = target.starts_with("coordinator") ? check_coordinator_setting : check_node_setting;
+    if (const Status status = capture_failure([&] { check_setting(key, value); }); !status) {
       throw_failure(ErrorCode::kBadRequest, "invalid --set \"{}\": {}", assignment, status.get_error().message);
+    }
+    if (target != "node" && target != "coordinator") read_process(target);  // Refuses an unknown name.
+    checked_assignments.emplace_back(target, key, value);
+  }
+  for (const auto& [target, key, value] : checked_assignments) {
     std::vector<std::string> names{target};
     if (target == "coordinator") names = settings_.coordinator_names;
     if (target == "node") std::tie(names, settings_.node_defaults[key]) = std::pair(settings_.node_names, value);

@@ -76,11 +76,9 @@ void add_config_option(CLI::App& command) {
       ->type_name("FILE");
 }
 
-void check_config_value(void (*register_command)(CLI::App&), const std::string& key, const std::string& value) {
-  CLI::App parent;
-  register_command(parent);
-  parse_integers_as_decimal(parent);
-  CLI::Option* option = find_config_option(*parent.get_subcommand(0), key);
+void apply_config_value(CLI::App& command, const std::string& key, const std::string& value) {
+  parse_integers_as_decimal(command);
+  CLI::Option* option = find_config_option(command, key);
   if (option == nullptr) throw_failure(ErrorCode::kBadRequest, "unknown key \"{}\"", key);
   // The conversion of log_level applies it to this process.
   const absl::Cleanup restore_log_level = [level = spdlog::get_level()] { spdlog::set_level(level); };

@@ -43,8 +43,8 @@ void set_command_action(CLI::App& command, std::function<ExitCode()> action);
 // Adds --config FILE, a TOML file whose keys are the long flags of `command`. Flags override it. Must be the first
 // option added to `command`.
 void add_config_option(CLI::App& command);
-// Throws Failure(kBadRequest) if the command that `register_command` adds would refuse `key` or `value` in that file.
-void check_config_value(void (*register_command)(CLI::App&), const std::string& key, const std::string& value);
+// Converts one setting of that file. Throws Failure(kBadRequest).
+void apply_config_value(CLI::App& command, const std::string& key, const std::string& value);
 // CLI11 reads a leading zero as octal, so that `--keep 010` would keep eight backups.
 void parse_integers_as_decimal(CLI::App& app);
 // These show the current `value` as the default. See common/units.h for the syntax.
@@ -57,6 +57,10 @@ CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::ve
 CLI::Option* add_cluster_id_option(CLI::App& command, ClusterId& value);
 // Adds --bandwidth, --concurrency and --retry-timeout.
 void add_transfer_options(CLI::App& command, TransferOptions& options);
+
+// These throw Failure(kBadRequest) if the process would refuse the setting, whatever its other settings are.
+void check_node_setting(const std::string& key, const std::string& value);
+void check_coordinator_setting(const std::string& key, const std::string& value);
 
 void register_cluster_commands(CLI::App& parent);
 void register_coordinator_command(CLI::App& parent);

@@ -126,6 +126,15 @@ void add_process_options(CLI::App& command, NodeOptions& options) {
       ->default_str("info");
 }
 
+void add_node_options(CLI::App& command, NodeOptions& options) {
+  add_identity_options(command, options);
+  add_address_options(command, options);
+  add_security_options(command, options);
+  add_replica_options(command, options);
+  add_limit_options(command, options);
+  add_process_options(command, options);
+}
+
 // `directory` need not exist yet.
 uint64_t get_disk_capacity(const std::string& directory) {
   std::filesystem::path path = std::filesystem::absolute(directory);
@@ -146,17 +155,20 @@ ExitCode run_node(const NodeOptions& options) {
 
 }  // namespace
 
+void check_node_setting(const std::string& key, const std::string& value) {
+  NodeOptions options;
+  CLI::App command;
+  add_node_options(command, options);
+  apply_config_value(command, key, value);
+  check_option_values(options);
+}
+
 void register_node_command(CLI::App& parent) {
   const auto options = std::make_shared<NodeOptions>();
   CLI::App& command = *parent.add_subcommand("node", "Run a node: replicas, and a gateway for inserts and queries");
   add_config_option(command);
   command.option_defaults()->always_capture_default();
-  add_identity_options(command, *options);
-  add_address_options(command, *options);
-  add_security_options(command, *options);
-  add_replica_options(command, *options);
-  add_limit_options(command, *options);
-  add_process_options(command, *options);
+  add_node_options(command, *options);
   set_command_action(command, [options, &command] {
     if (command.count("--reserved-disk") == 0) {
       options->replica.reserved_disk_bytes = get_default_reserved_bytes(get_disk_capacity(options->data_directory));

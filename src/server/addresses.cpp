@@ -37,11 +37,15 @@ void check_tls_files(const TlsOptions& tls) {
   }
 }
 
-void check_listen_address(std::string_view flag, const std::string& address, bool is_secured,
-                          std::string_view required_flags) {
+void check_address_syntax(std::string_view flag, const std::string& address) {
   if (address.find(':') == std::string::npos || address.find('/') != std::string::npos) {
     throw_failure(ErrorCode::kBadRequest, "invalid {} \"{}\": expected host:port", flag, address);
   }
+}
+
+void check_listen_address(std::string_view flag, const std::string& address, bool is_secured,
+                          std::string_view required_flags) {
+  check_address_syntax(flag, address);
   if (!is_secured && !is_loopback_host(extract_host(address))) {
     throw_failure(ErrorCode::kBadRequest,
                   "{} {} is not a loopback address, so it requires {}; `wintrail cluster init` creates these files",

@@ -21,5 +21,7 @@ void check_tls_files(const TlsOptions& tls);
 // `flag` and `required_flags`.
 void check_listen_address(std::string_view flag, const std::string& address, bool is_secured,
                           std::string_view required_flags);
+// Throws Failure(kBadRequest) unless `address` has the form host:port.
+void check_address_syntax(std::string_view flag, const std::string& address);
 
 }  // namespace wintrail

@@ -25,14 +25,20 @@ void complete_tls_options(NodeOptions& options) {
 
 }  // namespace
 
-NodeOptions complete_node_options(NodeOptions options) {
-  check_option(!options.record.name.empty(), "--name must not be empty");
-  check_option(!options.data_directory.empty(), "--data-dir must not be empty");
-  check_option(!options.store.endpoints.empty(), "--store-endpoints must not be empty");
+void check_option_values(const NodeOptions& options) {
   check_option(options.replica.part_interval >= 1ms, "--part-interval must be at least 1ms");
   check_option(options.replica.retention >= 1s, "--retention must be at least 1s");
   check_option(options.replica.send_bytes_per_second > 0, "--send-bandwidth must be greater than 0");
   for (const std::string& endpoint : options.store.endpoints) parse_base_url(endpoint);
+  check_address_syntax("--listen", options.listen_address);
+  check_address_syntax("--peer-listen", options.peer_listen_address);
+}
+
+NodeOptions complete_node_options(NodeOptions options) {
+  check_option(!options.record.name.empty(), "--name must not be empty");
+  check_option(!options.data_directory.empty(), "--data-dir must not be empty");
+  check_option(!options.store.endpoints.empty(), "--store-endpoints must not be empty");
+  check_option_values(options);
   complete_tls_options(options);
   const bool has_client_tls = !options.client_tls.certificate_file.empty();
   check_listen_address("--listen", options.listen_address, has_client_tls && !options.token_file.empty(),

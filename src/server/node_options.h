@@ -42,5 +42,7 @@ struct NodeOptions {
 // Fills in the defaults that depend on other options. Throws Failure(kBadRequest) for a combination that is invalid, or
 // that would expose an unauthenticated port beyond loopback.
 NodeOptions complete_node_options(NodeOptions options);
+// Those of its checks that depend on one option each.
+void check_option_values(const NodeOptions& options);
 
 }  // namespace wintrail

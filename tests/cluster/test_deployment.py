@@ -105,6 +105,10 @@ def test_init_and_bootstrap_refuse_to_run_twice(deployment):
     (["--hosts", "a,b,c", "--set", "coordinator-1.retention=1d"], 'unknown key "retention"'),
     (["--hosts", "a,b,c", "--set", "node-1.retention=soon"], "soon"),
     (["--hosts", "a,b,c", "--set", "coordinator.etcd-threads=0"], "--etcd-threads"),
+    (["--hosts", "a,b,c", "--set", "node.send_bandwidth=0"], "greater than 0"),
+    (["--hosts", "a,b,c", "--set", "node-0.listen=3100"], "expected host:port"),
+    (["--hosts", "a,b,c", "--set", "node.store_endpoints=etcd-1:2379"], "etcd-1:2379"),
+    (["--hosts", "a,b,c", "--set", "coordinator.etcd_flag=--wal-dir=/wal"], "manages etcd's files"),
 ])
 def test_init_refuses_a_bad_description_and_writes_nothing(tmp_path, flags, expected_message):
     with make_deployment(tmp_path, 8350) as deployment:
