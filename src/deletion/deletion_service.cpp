@@ -214,7 +214,7 @@ Task<Result<DeletionBound>> DeletionService::read_bound(ShardId shard) {
   const auto snapshot = co_await replicas_.acquire_snapshot(shard, {.purpose = ReadPurpose::kTail, .is_probe = true});
   if (!snapshot) co_return snapshot.get_error();
   co_return DeletionBound{(*snapshot)->position, (*snapshot)->blocks.last, (*snapshot)->unconfirmed_hash,
-                          (*snapshot)->fence_version};
+                          (*snapshot)->fence_version, (*snapshot)->unconfirmed_session};
 }
 
 // As for a tail's cursor, a restore or a rollback may have given the bound's block numbers to later lines.
@@ -222,7 +222,8 @@ Task<Status> DeletionService::check_bound(ShardId shard, DeletionBound bound) {
   const auto snapshot = co_await replicas_.acquire_snapshot(shard, {.min_position = bound.position,
                                                                     .min_position_hash = bound.unconfirmed_hash,
                                                                     .purpose = ReadPurpose::kTail,
-                                                                    .is_probe = true});
+                                                                    .is_probe = true,
+                                                                    .min_position_session = bound.unconfirmed_session});
   if (snapshot) co_return Ok{};
   if (snapshot.get_error().code != ErrorCode::kBadRequest) co_return snapshot.get_error();
   co_return make_error(

@@ -13,6 +13,8 @@ struct DeletionBound {
   // See Snapshot::unconfirmed_hash.
   std::optional<ChainHash> unconfirmed_hash;
   RoutingVersion fence_version;
+  // See Snapshot::unconfirmed_session.
+  std::optional<WriterSession> unconfirmed_session;
 };
 
 // The blocks that a deletion covers.

@@ -1,4 +1,4 @@
-// A deletion through a node whose cluster map lacks the added shards.
+// The scope of a deletion, through a node whose cluster map lacks the added shards and after restarts.
 #include <gmock/gmock.h>
 
 #include "deletion/deletion_service.h"
@@ -76,6 +76,42 @@ TEST_F(DeletionWithOldMap, RefusesAScopeWithMoreShards) {
   const auto result = run_deletion(kNodeD, preview->scope);
   ASSERT_FALSE(result);
   EXPECT_THAT(result.get_error().message, testing::HasSubstr("scope has 2 shards"));
+}
+
+using UnconfirmedScope = Scenario;
+
+TEST_F(UnconfirmedScope, OutlivesATrimAndARestartUnlessItsBlocksDiffer) {
+  options.replica.log_retention_entries = 8;
+  start_cluster();
+  const auto run_dry_run = [&](std::optional<DeletionScope> scope) {
+    std::map<NodeId, DeletionService> services;
+    for (const NodeId node : cluster->get_nodes()) {
+      if (NodeProcess* const process = cluster->find_process(node))
+        services.try_emplace(node, process->get_environment(), *process->host);
+    }
+    DeletionService& service = services.at(kNodeC);
+    const DeleteLinesRequest request{
+        .deletion = service.make_request("", {}), .filter = R"({service="absent"})", .is_dry_run = true};
+    return cluster->run_call(service.delete_lines(request, std::move(scope)));
+  };
+  schedule_after_entry(EntryType::kCreatePart, [&] {
+    cluster->kill_node(kNodeA);
+    cluster->kill_node(kNodeB);
+  });
+  ASSERT_FALSE(try_insert(kNodeC, cluster->make_piece()));
+  const auto preview = run_dry_run(std::nullopt);
+  ASSERT_TRUE(preview) << preview.get_error().message;
+  DeletionScope scope = preview->scope;
+  ASSERT_TRUE(scope.bounds.at(0).unconfirmed_hash);
+  heal_faults();
+  cluster->run_for(10s);
+  insert_pieces(kNodeA, 90);
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  cluster->run_for(10s);
+  const auto result = run_dry_run(scope);
+  ASSERT_TRUE(result) << result.get_error().message;
+  scope.bounds[0].unconfirmed_session->id = ChainHash(1);
+  EXPECT_FALSE(run_dry_run(scope));
 }
 
 }  // namespace
