@@ -7,7 +7,9 @@
 
 #include "coordination/etcd_protocol.h"
 #include "coordination/etcd_store.h"
+#include "coordination/log_store.h"
 #include "coordination/store_lease.h"
+#include "support/known_bug.h"
 #include "support/simulated_runtime.h"
 
 namespace wintrail {
@@ -96,6 +98,43 @@ class EtcdResend : public testing::Test {
 TEST_F(EtcdResend, PrefersTheLeader) {
   measure_write();
   EXPECT_THAT(members.write_counts, testing::ElementsAre(0, 1, 0));
+}
+
+// Every transaction reads the head of shard 0.
+class MembersWithHeads : public ScriptedMembers {
+ public:
+  using ScriptedMembers::ScriptedMembers;
+
+  Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) override {
+    auto response = co_await ScriptedMembers::send_request(base_url, request, timeout);
+    if (!response || request.path != etcd::kTransactionPath) co_return response;
+    response->body.pop_back();
+    response->body +=
+        fmt::format(R"(,"responses":[{{"response_range":{{"kvs":[{{"key":"{}","value":"{}"}}]}}}}]}})",
+                    absl::Base64Escape("/wintrail/head/000000"), absl::Base64Escape(heads[std::stoul(base_url)]));
+    co_return response;
+  }
+
+  std::array<std::string, 3> heads{"1 1 7 8", "1 1 7 8", "1 1 7 8"};
+};
+
+TEST(DamagedLeader, HeadIsReadFromAnIntactMember) {
+  SimulatedRuntime runtime;
+  MembersWithHeads members(runtime);
+  EtcdStore store(runtime, members, {{"0", "1", "2"}});
+  const LogStore log(store, ShardId(0));
+  const auto read_head_repeatedly = [&] {
+    bool is_read = false;
+    for (int second = 0; second < 30; ++second) {
+      is_read = static_cast<bool>(runtime.run_task(log.read_head(0s)));
+      runtime.run_for(1s);
+    }
+    return is_read;
+  };
+  ASSERT_TRUE(read_head_repeatedly());
+  members.heads[members.leader][0] ^= 2;
+  const bool is_read = read_head_repeatedly();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_read), "is_read");
 }
 
 TEST_F(EtcdResend, CompletesAsSoonAsAnElectionEnds) {
