@@ -35,6 +35,20 @@ std::string decode_string_content(std::string_view content) {
   return text;
 }
 
+std::string format_pattern(std::string_view pattern) {
+  return fmt::format(fmt::runtime(pattern), fmt::arg("content", R"((?:[^"\\]|\\["\\/bfnrtu])*)"),
+                     fmt::arg("truncated", R"((?:[^"\\\n]|\\["\\/bfnrtu])*\\?\s*$)"),
+                     fmt::arg("escape_evidence", R"((?:\\u[[:xdigit:]]{4}|[\[{]\s*\\"))"),
+                     fmt::arg("first", R"((?:[^\s",.:;)\]}\\]|\.+[\w/]|\\["\\/bfnrtu]))"),
+                     fmt::arg("token", R"([\s,:\[\]{}]|[-+.\deE]|true|false|null|NaN|Infinity)"));
+}
+
+// True if a quoted value has a \u escape or JSON text, which shows that its backslashes are escapes.
+bool has_escape_evidence(std::string_view content) {
+  static const RE2 kEvidence(format_pattern("^{content}{escape_evidence}"), RE2::Latin1);
+  return RE2::PartialMatch(content, kEvidence);
+}
+
 // A string after the last open bracket has closed is no JSON, as in `[10:00] "CORP\nsmith" [200]`. A comma there shows
 // that the outer brackets are cut off.
 class BracketTracker {
@@ -64,7 +78,7 @@ std::string decode_strings(std::string_view json_text, EscapeScope scope, int de
     bool has_escape = false;
     const char* const end = find_closing_quote(start, json_text.end(), has_escape);
     if (!is_string) brackets.add_tokens({start, end});
-    if (has_escape && brackets.is_in_json()) {
+    if (has_escape && (brackets.is_in_json() || has_escape_evidence({start, end}))) {
       const std::string content = decode_string_content({start, end});
       text += decode_embedded_text(content, scope, depth + 1).value_or(content);
     } else {
@@ -75,19 +89,12 @@ std::string decode_strings(std::string_view json_text, EscapeScope scope, int de
   }
 }
 
-std::string format_pattern(std::string_view pattern) {
-  return fmt::format(fmt::runtime(pattern), fmt::arg("content", R"((?:[^"\\]|\\["\\/bfnrtu])*)"),
-                     fmt::arg("truncated", R"((?:[^"\\\n]|\\["\\/bfnrtu])*\\?\s*$)"),
-                     fmt::arg("first", R"((?:[^\s",.:;)\]}\\]|\.+[\w/]|\\["\\/bfnrtu]))"),
-                     fmt::arg("token", R"([\s,:\[\]{}]|[-+.\deE]|true|false|null|NaN|Infinity)"));
-}
-
 const RE2& get_escaped_text_regex(EscapeScope scope) {
   // JSON tokens between brackets, a member of a malformed object, or a quoted logfmt value with a \u escape or JSON
   // text. Any other logfmt value may hold a literal backslash, as in Account="CORP\nsmith".
   static const std::string kCertain = R"re([\[{{](?:{token}|"{content}")*[\]}}])re"
                                       R"re(|(?:[{{,]\s*"[^"\\]*"\s*:\s*"{content}"\s*)+(?:[,\]}}]|$))re"
-                                      R"re(|\w="{content}(?:\\u[[:xdigit:]]{{4}}|[\[{{]\s*\\"){content}")re";
+                                      R"re(|\w="{content}{escape_evidence}{content}")re";
   // An unclosed object or array after other text. Its first string must not begin with what usually follows a closing
   // quote, or else that of `msg="expected [" user=CORP\nsmith` would pass for an opening one.
   static const std::string kAmbiguous =
