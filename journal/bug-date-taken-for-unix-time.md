@@ -10,6 +10,9 @@
 Plausible means between 2001 and a year ahead, so Unix times of the present keep working, also from 2033 on. Refusing every end in the future would have
 broken programs that pass 2147483647 for "no end".
 
-**Cost.** A Unix time before 2001 or over a year ahead is refused if its digits spell such a date. Queries through the API are unchanged, and a date with the day first is not recognised.
+**Wrong guess.** The first fix required a valid calendar time. Another tester (a model) deleted today's lines with `--until 2026010824`. Hour 24 and any day up to 31 now count, and so do
+`YYYY`, `YYYYMM` and eight digits that end with the year. Other small numbers stay Unix times in the APIs, as documented.
+
+**Cost.** A Unix time before 2001 or over a year ahead is refused if its digits spell such a date. Queries through the API are unchanged.
 
 **Tests.** `LogSearchTest.TimeFlagRefusesADateWithoutSeparators` and `test_loki_api_includes_the_end_and_refuses_ambiguous_requests`.

@@ -226,15 +226,20 @@ bool is_date_without_separators(std::string_view text, int64_t now_ns) {
     return time_ns && *time_ns / kNanosecondsPerSecond >= 1'000'000'000 &&
            *time_ns - (366 * kSecondsPerDay * kNanosecondsPerSecond) <= now_ns;
   };
+  // It also accepts hour 24, and a day that the month lacks.
   const auto is_plausible_date = [&](std::string digits) {
     if (digits.size() < 8 || digits.size() > 14 || digits.size() % 2 != 0) return false;
     digits.resize(14, '0');
-    digits.insert(12, ":").insert(10, ":").insert(8, "T").insert(6, "-").insert(4, "-");
-    return is_plausible(parse_rfc3339(digits));
+    const auto read_field = [&](size_t offset) { return read_digit_pair(&digits[offset]); };
+    return read_field(6) >= 1 && read_field(6) <= 31 && read_field(8) <= 24 && read_field(10) <= 60 &&
+           read_field(12) <= 60 && is_plausible(parse_rfc3339(digits.substr(0, 6).insert(4, "-") + "-01"));
   };
   const std::string digits(absl::StripAsciiWhitespace({text.data(), text.size()}));
-  return std::ranges::all_of(digits, is_digit) && !is_plausible(parse_epoch_time(digits)) &&
-         (is_plausible_date(digits) || is_plausible_date("20" + digits));
+  if (!std::ranges::all_of(digits, is_digit) || is_plausible(parse_epoch_time(digits))) return false;
+  // YYYY, and a date whose year comes last.
+  if ((digits.size() == 4 || digits.size() == 8) && is_plausible_date(digits.substr(digits.size() - 4) + "0101"))
+    return true;
+  return is_plausible_date(digits.size() == 6 ? digits + "01" : digits) || is_plausible_date("20" + digits);
 }
 
 void append_rfc3339(std::string& output, int64_t timestamp_ns) {

@@ -21,8 +21,9 @@ std::optional<int64_t> parse_epoch_time(std::string_view text);
 // Parses either of the above, or an HTTP, mail, Common Log Format, date(1) or ISO 8601 basic date.
 std::optional<int64_t> parse_timestamp(std::string_view text);
 
-// True if `text` is YYYYMMDD or YYMMDD, with an optional HH, HHMM or HHMMSS, and is plausible as that date but not as a
-// Unix time. A plausible time lies between September 2001 and a year after `now_ns`.
+// True if `text` is plausible as a date but not as a Unix time. The date is YYYY, YYYYMM, DDMMYYYY or MMDDYYYY, or else
+// YYYYMMDD or YYMMDD with an optional HH, HHMM or HHMMSS. A plausible time lies between September 2001 and a year after
+// `now_ns`.
 bool is_date_without_separators(std::string_view text, int64_t now_ns);
 
 // The same as parse_timestamp, but several times faster while consecutive RFC 3339 times share their second.

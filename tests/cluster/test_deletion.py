@@ -288,7 +288,8 @@ def test_loki_api_includes_the_end_and_refuses_ambiguous_requests(cluster):
         assert cluster.send_request("POST", LOKI_PATH, **valid | change).status == 400, change
     assert cluster.send_request("POST", LOKI_PATH, query="{}").status == 400
     for path in [LOKI_PATH, "/api/v1/admin/delete"]:
-        for change in [{"start": "20260109"}, {"start": "202601091200"}, {"end": "2601091200"}]:
+        for change in [{"start": "20260109"}, {"start": "202601091200"}, {"end": "2601091200"}, {"end": "2601092400"},
+                       {"start": "2026"}, {"start": "202601"}, {"start": "09012026"}]:
             assert b"date without separators" in cluster.send_request("POST", path, **valid | change).body, change
     assert cluster.send_request("GET", LOKI_PATH).parse_json() == []
 

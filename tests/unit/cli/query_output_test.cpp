@@ -111,10 +111,12 @@ TEST(LogSearchTest, TimeFlagTakesDurationsAndTimestamps) {
 
 TEST(LogSearchTest, TimeFlagRefusesADateWithoutSeparators) {
   constexpr int64_t kSecondNs = 1'000'000'000;
-  for (const char* text : {"2026010912", "2701091200", " 2026010912", "20260109", "20260109120000"})
+  for (const char* text :
+       {"2026010912", "2701091200", " 2026010912", "20260109", "20260109120000", "2026010824", "2026022900"})
     EXPECT_THROW(parse_time_flag("--end", text, 1'800'000'000 * kSecondNs), Failure) << text;
   // These are no dates, or are plausible Unix times too.
-  for (const int64_t seconds : {2'000'000'000L, 2'147'483'647L, 4'102'444'800L, 1'801'011'200L, 1'001'011'200L})
+  for (const int64_t seconds :
+       {2'000'000'000L, 2'147'483'647L, 2'208'988'800L, 4'102'444'800L, 1'801'011'200L, 1'001'011'200L})
     EXPECT_EQ(parse_time_flag("--end", std::to_string(seconds), 1'800'000'000 * kSecondNs), seconds * kSecondNs);
   EXPECT_EQ(parse_time_flag("--end", "2026010912", 2'026'000'000 * kSecondNs), 2'026'010'912 * kSecondNs);
 }
