@@ -293,7 +293,10 @@ class S3Store final : public ObjectStore {
       const ptree body = parse_xml(exchange.error_body);
       const std::string s3_code = body.get("Error.Code", "");
       // Only the code tells a transient error from a final one, and an interrupted body lacks it.
-      const bool is_code_lost = code != CURLE_OK && s3_code.empty() && status != 401 && status != 403;
+      // Without a Content-Length, only the incomplete XML shows the interruption.
+      const bool is_xml_cut =
+          body.empty() && (exchange.error_body.starts_with("<?xml") || exchange.error_body.starts_with("<Error"));
+      const bool is_code_lost = (code != CURLE_OK || is_xml_cut) && s3_code.empty() && status != 401 && status != 403;
       throw_failure(is_code_lost ? ErrorCode::kUnreachable : classify_error(status, s3_code),
                     "{} {}: HTTP status {} {} {}", method, url, status, s3_code, body.get("Error.Message", ""));
     }

@@ -70,8 +70,9 @@ class BucketHandler(BaseHTTPRequestHandler):
             body = body[offset:]
         sent_body = body[:self.server.max_response_bytes] if self.path.startswith("/bucket/parts/") else body
         self.close_connection = sent_body != body
-        self.wfile.write(f"HTTP/1.1 {status} Status\r\n{headers}Content-Length: {len(body)}\r\n\r\n".encode()
-                         + sent_body)
+        if self.server.declares_cut_length or sent_body == body:
+            headers += f"Content-Length: {len(body)}\r\n"
+        self.wfile.write(f"HTTP/1.1 {status} Status\r\n{headers}\r\n".encode() + sent_body)
 
     do_PUT = do_POST = do_DELETE = do_GET
 
@@ -88,7 +89,7 @@ def cluster(tmp_path_factory):
 def server():
     with ThreadingHTTPServer(("127.0.0.1", S3_PORT), BucketHandler) as mock:
         mock.objects, mock.upload_parts, mock.inject_fault = {}, {}, lambda request: None
-        mock.max_response_bytes = None
+        mock.max_response_bytes, mock.declares_cut_length = None, True
         threading.Thread(target=mock.serve_forever).start()
         yield mock
         mock.shutdown()
@@ -189,7 +190,9 @@ def test_resumed_download_survives_a_transient_error_and_a_whole_response(cluste
     assert server.max_response_bytes is None
 
 
-def test_error_response_that_is_cut_before_its_code_is_retried(cluster, server):
+@pytest.mark.parametrize("declares_length", [True, False])
+def test_error_response_that_is_cut_before_its_code_is_retried(cluster, server, declares_length):
+    server.declares_cut_length = declares_length
     cluster.run_command("admin", "backup", "s3://bucket")
     errors = [(400, "RequestTimeout")]
 
