@@ -10,6 +10,6 @@ showed an unavailable shard, and every backup failed until one of the three was 
 **Fix.** Before it changes the map, the command asks the nodes that can take replicas. If three of them answer as `1eb9553` does, it refuses at once and asks for the upgrade.
 Checking each shard's placement instead was rejected: shards are created in several transactions, so a late refusal would leave the earlier ones.
 
-**Cost and limits.** One field in the settings reply, and one round of messages. It also refuses a placement that would have given each new shard an upgraded replica. A node that does not answer is not counted.
+**Cost and limits.** One field in the settings reply, and one round of messages. It also refuses a placement that would have given each new shard an upgraded replica. A node that does not answer counts as an old one if another has answered as one; at first it did not, which a tester (a model) used to pass the check.
 
 **Test.** `GivenUpShard.IsNotAddedAgainWhileThreeNodesCannotStartIt`, which emulates the earlier reply.

@@ -53,14 +53,18 @@ Task<Status> check_shards_can_start(NodeEnvironment environment) {
       calls.spawn_task(call_node(environment.network, node, NodeSettingsRequest{}));
   }
   size_t old_node_count = 0;
+  size_t silent_node_count = 0;
   while (const auto reply = co_await calls.wait_for_result()) {
+    if (!*reply) ++silent_node_count;
     if (*reply && !(*reply)->starts_shards_after_restore) ++old_node_count;
   }
-  if (old_node_count <= kMaxOldNodeCount) co_return Ok{};
-  co_return make_error(ErrorCode::kConflict,
-                       "after restore-log, a new shard needs an upgraded replica, but {} nodes run an earlier release; "
-                       "upgrade them first",
-                       old_node_count);
+  // Absent nodes count only during an upgrade, so that they block no growth of an upgraded cluster.
+  if (old_node_count == 0 || old_node_count + silent_node_count <= kMaxOldNodeCount) co_return Ok{};
+  co_return make_error(
+      ErrorCode::kConflict,
+      "after restore-log, a new shard needs an upgraded replica, but {} nodes run an earlier release and "
+      "{} do not answer; upgrade them first",
+      old_node_count, silent_node_count);
 }
 
 Task<Status> create_shards(NodeEnvironment environment, uint32_t shard_count, StoreIncarnation incarnation,

@@ -143,6 +143,11 @@ TEST_F(GivenUpShard, IsNotAddedAgainWhileThreeNodesCannotStartIt) {
   ASSERT_FALSE(status);
   EXPECT_THAT(status.get_error().message, testing::HasSubstr("upgrade"));
   EXPECT_EQ(cluster->get_newest_map().shards.size(), 1);
+  // A node that does not answer may run either release.
+  cluster->kill_node(kNodeA);
+  cluster->run_for(5s);
+  EXPECT_FALSE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2)));
+  EXPECT_EQ(cluster->get_newest_map().shards.size(), 1);
   NodeProcess& process = *cluster->find_process(kNodeB);
   const SettingsNegotiator negotiator(kNodeB, process.runtime, *process.network, *process.directory, 24h, [] {});
   add_shard(kNodeC);
