@@ -140,14 +140,18 @@ void add_elasticsearch_routes(Routes& routes, IngestGateway& gateway) {
   const auto add_probe = [&](const char* path, const char* json_text) {
     add_constant({"GET", "HEAD"}, path, make_json_text_response(json_text));
   };
-  add_probe("/_cluster/health", R"({"cluster_name":"wintrail","status":"green"})");
+  for (const char* path : {"/_cluster/health", "/_cluster/health/*"}) {
+    add_probe(path, R"({"cluster_name":"wintrail","status":"green"})");
+  }
+  for (const char* path : {"/_alias", "/*/_alias"}) add_probe(path, "{}");
   add_probe("/_license", R"({"license":{"status":"active","type":"basic"}})");
   add_probe("/_xpack", R"({"features":{}})");
   add_probe("/_nodes", R"({"nodes":{}})");
   add_constant({"GET", "HEAD"}, "/_cat/health", make_response("wintrail green\n", "text/plain"));
   // Shippers install mappings and lifecycle policies at start-up. Fields need no mapping here, so nothing is kept.
-  for (const char* path : {"/_ilm/policy/*", "/_index_template/*", "/_component_template/*", "/_template/*",
-                           "/_ingest/pipeline/*", "/_data_stream/*", "/_alias/*"}) {
+  for (const char* path :
+       {"/_ilm/policy/*", "/_index_template/*", "/_component_template/*", "/_template/*", "/_ingest/pipeline/*",
+        "/_data_stream/*", "/_alias/*", "/_aliases", "/*/_alias/*", "/*/_aliases/*"}) {
     add_probe(path, "{}");
     add_constant({"PUT", "POST"}, path, make_json_text_response(R"({"acknowledged":true})"));
   }

@@ -142,6 +142,15 @@ def test_framed_encodings_of_the_collector(cluster, encoding, body):
     assert list_messages(cluster, encoding) == ["123456789"]
 
 
+@pytest.mark.parametrize(("method", "path"), [
+    ("GET", "/_cluster/health/logs"), ("POST", "/_aliases"), ("GET", "/_aliases"), ("GET", "/_alias"),
+    ("GET", "/logs/_alias"), ("GET", "/logs/_alias/current"), ("PUT", "/logs/_alias/current"),
+    ("POST", "/logs/_aliases/current")])
+def test_elasticsearch_alias_and_health_calls_succeed(cluster, method, path):
+    response = cluster.send_request(method, path)
+    assert (response.status, response.headers.get("X-Elastic-Product")) == (200, "Elasticsearch")
+
+
 @pytest.mark.parametrize("path", ["/", "/_cluster/health", "/_cat/health", "/_license", "/_index_template/filebeat"])
 def test_elasticsearch_probes_succeed(cluster, path):
     response = cluster.send_request("GET", path)
