@@ -1,5 +1,7 @@
 #include "ingest/field_list.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 
 #include "common/result.h"
@@ -11,6 +13,7 @@ namespace wintrail {
 namespace {
 
 constexpr std::string_view kSeparator(&kPathSeparator, 1);
+constexpr std::string_view kServicePrefix = "service.";
 // Beyond this many suffixes a name may repeat, which bounds the search for a unique one.
 constexpr int kMaxSuffixCount = 4;
 
@@ -25,7 +28,19 @@ std::string_view make_unique_name(FieldList& list, CoreRole role) {
   return name;
 }
 
+std::string_view get_first_key(std::string_view path) { return path.substr(0, path.find(kPathSeparator)); }
+
+// Returns "version" for a field "service.version", and so on.
+absl::flat_hash_set<std::string_view> list_dotted_service_members(const FieldList& list) {
+  absl::flat_hash_set<std::string_view> members;
+  for (const Field& field : list.fields) {
+    if (field.path.starts_with(kServicePrefix)) members.insert(get_first_key(field.path.substr(kServicePrefix.size())));
+  }
+  return members;
+}
+
 [[gnu::noinline]] void rename_fields(FieldList& list) {
+  const auto dotted_members = list_dotted_service_members(list);
   std::array<std::string_view, kNoRole> object_names;
   std::array<int, kNoRole> leaf_counts{};
   for (Field& field : list.fields) {
@@ -35,8 +50,8 @@ std::string_view make_unique_name(FieldList& list, CoreRole role) {
     if (suffix.empty()) {
       field.path = ++leaf_counts[role] <= kMaxSuffixCount ? make_unique_name(list, role)
                                                           : list.arena.store_text(field.path, "_raw");
-    } else if (role == kServiceRole) {
-      field.path = list.arena.store_text("service.", suffix.substr(1));
+    } else if (role == kServiceRole && !dotted_members.contains(get_first_key(suffix.substr(1)))) {
+      field.path = list.arena.store_text(kServicePrefix, suffix.substr(1));
     } else {
       if (object_names[role].empty()) object_names[role] = make_unique_name(list, role);
       field.path = list.arena.store_text(object_names[role], suffix);

@@ -490,6 +490,12 @@ TEST_F(PipeReaderTest, PauseFlushesAnEventAfterALineThatEndsBeforeAValue) {
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_flushed), "is_flushed");
 }
 
+TEST(BatchReaderTest, LongObjectAfterALineThatEndsBeforeAValueIsNotCut) {
+  const std::string object = "{\n \"message\": \"event\",\n \"k\": 1\n}\n";
+  const auto batches = read_batches("{\"message\": \n" + object + "text\n", 20);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(batches, testing::Contains(testing::HasSubstr(object))), "batches");
+}
+
 TEST_F(PipeReaderTest, StopWithinAShortFirstLineFails) {
   open_pipe("half").stop_reading();
   EXPECT_THROW(reader->read_batch(1h), Failure);

@@ -49,6 +49,23 @@ TEST(LineDecoder, ReadsEachLoggersNames) {
   });
 }
 
+TEST(LineDecoder, MemberOfAServiceObjectDoesNotRepeatADottedName) {
+  EXPECT_THAT(decode_rows(R"({"service":{"name":"a","version":"1","id":7},"service.version":"2"})"),
+              ElementsAre("arrival|a|||service_raw/version='1'|service.id=7|service.version='2'"));
+  EXPECT_THAT(decode_rows(R"({"service.node":"x","service":{"name":"a","node":{"id":1,"role":2}}})"),
+              ElementsAre("arrival|a|||service.node='x'|service_raw/node/id=1|service_raw/node/role=2"));
+  EXPECT_THAT(decode_rows(R"({"service":{"name":"a","node":{"id":1,"role":2}},"service.node.id":3})"),
+              ElementsAre("arrival|a|||service.node/id=1|service.node/role=2|service.node.id=3"));
+}
+
+TEST(LineDecoder, JoinedObjectsAfterAnArrayAreEvents) {
+  const std::string objects = "text\n{\n  \"a\": 3\n}{\n  \"a\": 4\n}\n";
+  ASSERT_THAT(decode_rows(objects), testing::Contains("arrival|unknown_service|||a=3"));
+  const std::vector<std::string> rows = decode_rows("[\n  {\"a\": 1},\n  {\"a\": 2}\n]\n" + objects);
+  ASSERT_THAT(rows, testing::Contains("arrival|unknown_service|||a=2"));
+  EXPECT_THAT(rows, testing::IsSupersetOf({"arrival|unknown_service|||a=3", "arrival|unknown_service|||a=4"}));
+}
+
 TEST(LineDecoder, LeavesAmbiguousNamesAlone) {
   expect_rows({
       {R"({"name":"Alice","priority":1,"date":"1990-05-01"})",
