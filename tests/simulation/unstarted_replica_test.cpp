@@ -88,20 +88,33 @@ TEST_F(UnstartedReplica, TargetThatCannotSaveItsLogIsNoVoter) {
 }
 
 class UnstartedShard : public UnstartedReplica {
-  void SetUp() override {}
+  void SetUp() override {
+    cluster.emplace(options);
+    cluster->kill_node(kNodeC);
+    cluster->disable_checks();
+    cluster->run_for(10s);
+    // Unlike `cluster bootstrap`, the simulator leaves no evidence in the store.
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {{kNodeC}})));
+    wait_until([&] { return get_status(kNodeA).accepts_inserts && get_status(kNodeB).accepts_inserts; });
+    insert_pieces(kNodeA, 3);
+  }
 };
 
 // The disks would be the same if C had started, had acknowledged a piece with A, and had been lost too.
 TEST_F(UnstartedShard, RestoreNeedsNoConsentAfterTheLossOfTheStoreAndOneDisk) {
-  cluster.emplace(options);
-  cluster->kill_node(kNodeC);
-  cluster->disable_checks();
-  cluster->run_for(10s);
-  // Unlike `cluster bootstrap`, the simulator leaves no evidence in the store.
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {{kNodeC}})));
-  wait_until([&] { return get_status(kNodeA).accepts_inserts && get_status(kNodeB).accepts_inserts; });
-  insert_pieces(kNodeA, 3);
   lose_store_and_disk();
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeB));
+  if (!status) expect_refusal();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(status), "status");
+}
+
+// A disk from before the shard's start has no log, and the power cut ends the proof that the store was not rolled back.
+TEST_F(UnstartedShard, RestoreNeedsNoConsentAfterAPowerCutAndTheLossOfOneDisk) {
+  cluster->replace_disk(kNodeA);
+  cluster->cut_power(kNodeB);
+  cluster->roll_back_store(cluster->get_store().get_image());
+  heal_faults();
+  cluster->run_for(15s);
   const Status status = cluster->run_call(cluster->restore_logs(kNodeB));
   if (!status) expect_refusal();
   EXPECT_KNOWN_BUG(EXPECT_TRUE(status), "status");
