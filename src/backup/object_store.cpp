@@ -17,7 +17,7 @@ std::unique_ptr<ObjectStore> open_object_store(const std::string& location) {
     }
     return make_s3_store(bucket, prefix);
   }
-  if (location.empty() || location.find("://") != std::string::npos) {
+  if (location.empty() || RE2::PartialMatch(location, "(?i)^s3:|://")) {
     throw_failure(ErrorCode::kBadRequest, "invalid backup location \"{}\": expected a directory or s3://BUCKET/PREFIX",
                   location);
   }

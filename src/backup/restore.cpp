@@ -61,6 +61,13 @@ RestoreSpecification select_backup(const RestoreOptions& options) {
                   entry.number, map.format_version, kClusterFormatVersion);
   }
   repository.check_presence(manifest);
+  // After a rollback of the store, a log can have a later setting than the map, and that one would apply.
+  for (const ShardImage& image : manifest.shards) {
+    const RetentionSetting setting = decode_value<ShardState>(image.state).retention;
+    if (setting <= map.get_retention_setting()) continue;
+    map.retention = setting.duration;
+    map.retention_version = setting.version;
+  }
   if (options.retention) {
     if (*options.retention < 1s) throw_failure(ErrorCode::kBadRequest, "--restore-retention must be at least 1s");
     map.retention = options.retention;

@@ -68,9 +68,10 @@ void refuse_empty_values(const CLI::App& app, std::span<const char* const> argum
   for (const std::string_view argument : arguments) {
     if (argument == "--") return;
     const std::string name = argument.empty() ? previous : std::string(argument.substr(0, argument.size() - 1));
-    // Without a value, these two would switch off a protection.
-    if (argument.empty() ? name == "--token-file" || name == "--idempotency-key"
-                         : argument.starts_with("--") && argument.ends_with('=') && has_option(app, name)) {
+    // Without a value, these would switch off a protection, or select the newest backup.
+    if (argument.empty()
+            ? name == "--token-file" || name == "--idempotency-key" || name == "--backup" || name == "--restore-backup"
+            : argument.starts_with("--") && argument.ends_with('=') && has_option(app, name)) {
       throw_failure(ErrorCode::kBadRequest, "{} has an empty value", name);
     }
     previous = argument;

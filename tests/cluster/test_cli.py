@@ -202,6 +202,9 @@ def test_flag_with_an_empty_value_is_refused(cluster, tmp_path):
     for arguments in (["insert", "--service=", tmp_path / "a.ndjson"],
                       ["insert", "--idempotency-key", "", tmp_path / "a.ndjson"],
                       ["admin", "delete", '{service="empty-flag"}', "--tenant=", "--dry-run", "--yes"],
+                      ["admin", "verify-backup", tmp_path, "--backup", ""],
+                      ["cluster", "init", "--config-dir", tmp_path / "config", "--hosts", "a,b,c",
+                       "--restore-from", tmp_path, "--restore-backup", ""],
                       ["node", "--token-file="], ["node", "--token-file", ""]):
         assert b"has an empty value" in cluster.run_command(*arguments, expected_exit_code=2).stderr
     assert cluster.export_lines("empty-flag") == []

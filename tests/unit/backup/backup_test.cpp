@@ -179,6 +179,19 @@ TEST_F(BackupTest, RestoreExpiresNoLineUnlessItIsGivenARetention) {
   EXPECT_THAT(get_restore_error(), HasSubstr("--restore-retention"));
 }
 
+TEST_F(BackupTest, RestoredRetentionOutranksALogThatIsAheadOfTheMap) {
+  state_.retention = {2, 24h};
+  run_backup();
+  EXPECT_EQ(select_backup({.location = location_}).map.get_retention_setting(), state_.retention);
+  const ClusterMap map = select_backup({.location = location_, .retention = 90 * 24h}).map;
+  EXPECT_EQ(map.retention, 90 * 24h);
+  EXPECT_GT(map.get_retention_setting(), state_.retention);
+}
+
+TEST(ObjectStore, MisspelledS3UrlIsNoDirectory) {
+  for (const char* location : {"s3:/bucket", "S3:bucket/logs"}) EXPECT_THROW(open_object_store(location), Failure);
+}
+
 TEST_F(BackupTest, NewerFormatsAreRefused) {
   map_.format_version = kClusterFormatVersion + 1;
   const BackupResult backup = run_backup();
