@@ -9,6 +9,16 @@
 **Fix.** After a disk failure the part goes to the end of its queue. The log and the replica's status name it until it has been read. Its file stays, because the error may pass; moving it to the quarantine
 would turn a short failure of the disk into manual work.
 
-**Cost.** A deletion is now repeated while such a part waits. If the part then becomes readable, its blocks in that deletion's tenant and time range are quarantined instead of appended.
+**Second fix.** Another tester (a model) found three gaps.
 
-**Tests.** `DeletionReplay.UnreadablePartDelaysNoOtherPartOrBlock` and `UnreadableMaskDelaysNoOtherBlock`.
+| Gap | Change |
+|---|---|
+| A deletion was repeated after one failed read, so 4 s of `EIO` quarantined a block. The first fix had caused that. | It waits until every remaining part has been unreadable for a minute, and again after each of its own failures. |
+| The deletion was dropped while its part was being fetched again. | It is deferred while the log names that part and the mask is intact. |
+| Status listed no problem of a replica that had been replaced. | The node has `branch_problem`, and a finding. |
+
+**What remains.** If a part becomes readable after that minute, its blocks in a repeated deletion's tenant and time range are quarantined. Waiting for ever would leave the deleted lines visible.
+A damaged mask or rewritten part is the only record of which rows were deleted, so its deletion cannot be repeated. By reading, one is also dropped if the damaged part is merged away before it is fetched, or
+was found damaged before the log was replaced; no fix was tried for those. After `remove-node`, only the log and the metrics of that node name the part.
+
+**Tests.** `DeletionReplay.UnreadablePartDelaysNoOtherPartOrBlock` and `UnreadableMaskDelaysNoOtherBlock`, `NamesTheUnreadablePartOfAReplacedReplica`, and `DiskFailureAtReturn`, of which two are expected to fail.

@@ -99,13 +99,17 @@ Task<> DeletionReplay::replay_deletions() {
   ShardLog& log = core_.log;
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
-    // BranchRecovery comes first, because it quarantines a block that a logged deletion may cover.
-    while (!log.get_abandoned_deletions().empty() && !log.has_readable_abandoned_part()) {
+    while (!log.get_abandoned_deletions().empty() && log.may_replay_deletions()) {
       const LoggedPart part = log.get_abandoned_deletions().front().parts.back();
       if (const Status status = co_await replay_part(log.get_abandoned_deletions().front()); !status) {
         const Error& error = status.get_error();
-        if (error.code == ErrorCode::kDiskFailure) log.defer_deletion_replay(error);
-        if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) {
+        const bool is_damaged = error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound;
+        // The peers have an intact copy of a part that the log still names, but not of its mask.
+        const bool awaits_fetch = is_damaged && part.mask && core_.parts.find_file(part.mask->file_id) &&
+                                  std::ranges::count(log.get_state().parts, part.id, &LoggedPart::id) > 0;
+        if (awaits_fetch) core_.verifier.report_suspect_part(part.id);
+        if (awaits_fetch || error.code == ErrorCode::kDiskFailure) log.defer_deletion_replay(error);
+        if (awaits_fetch || !is_damaged) {
           co_await sleep_for(core_.context.runtime, kRetryDelay);
           continue;
         }

@@ -169,6 +169,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.routing = state.routing.get_progress();
   status.confirmed_routing = state.routing.confirmed;
   status.confirmed_retention = retention_.get_confirmed_setting();
+  status.branch_problem = log.describe_unreadable_part();
   status.awaited_nodes = core_.start_verifier.get_awaited_nodes();
   for (const LoggedPart& part : state.parts) {
     status.target_byte_count += part.summary.byte_count;

@@ -62,6 +62,8 @@ struct ReplicaStatus {
   bool is_incomplete_for_space = false;
   // Whether its log has given up a part. Absent from an earlier release, which cannot follow such a log.
   std::optional<bool> has_lost_part;
+  // See ShardLog::describe_unreadable_part.
+  std::string branch_problem;
 };
 
 inline bool is_disk_error(const Error& error) {

@@ -15,6 +15,7 @@ constexpr size_t kMaxRequestEntryCount = 8;
 constexpr size_t kMaxReplyEntryCount = 1024;
 constexpr uint64_t kMinKeptEntryCount = 8;
 constexpr Duration kSaveRetryDelay = 500ms;
+constexpr Duration kUnreadablePartTimeout = 1min;
 
 // A copy of the lost `blocks` counts as a branch that left the log just before them.
 BranchPoint make_loss_point(const ShardState& state, BlockRange blocks) {
@@ -160,6 +161,7 @@ void ShardLog::record_recovery(BlockNumber last_block) {
 }
 
 void ShardLog::defer_recovery(const Error& error) {
+  if (!unreadable_part_problems_.contains(abandoned_parts_.front().part.id)) deferral_time_ = context_.get_time();
   record_unreadable_part(abandoned_parts_.front().part, error);
   std::ranges::rotate(abandoned_parts_, abandoned_parts_.begin() + 1);
 }
@@ -176,6 +178,11 @@ void ShardLog::record_unreadable_part(const LoggedPart& part, const Error& error
       format_part_name(part), error.message);
   if (unreadable_part_problems_.insert_or_assign(part.id, problem).second)
     spdlog::error("shard {}: {}", shard_, problem);
+}
+
+bool ShardLog::may_replay_deletions() const {
+  return abandoned_parts_.empty() ||
+         (!has_readable_abandoned_part() && context_.get_time() >= deferral_time_ + kUnreadablePartTimeout);
 }
 
 std::string ShardLog::describe_unreadable_part() const {
@@ -239,6 +246,8 @@ void ShardLog::record_deletion_replay() {
 
 void ShardLog::defer_deletion_replay(const Error& error) {
   std::vector<LoggedPart>& parts = abandoned_deletions_.front().parts;
+  // If the whole disk fails, the recovery should run first once it works again.
+  deferral_time_ = context_.get_time();
   record_unreadable_part(parts.back(), error);
   std::ranges::rotate(parts, parts.end() - 1);
   std::ranges::rotate(abandoned_deletions_, abandoned_deletions_.begin() + 1);

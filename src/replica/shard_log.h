@@ -123,6 +123,9 @@ class ShardLog {
   void record_deletion_replay();
   // Like defer_recovery, for that part.
   void defer_deletion_replay(const Error& error);
+  // False while an abandoned part awaits its recovery, unless every such part has been unreadable for a minute. A
+  // repeated deletion makes BranchRecovery quarantine the blocks that it may cover.
+  bool may_replay_deletions() const;
   // Names a deferred part. Empty if there is none.
   std::string describe_unreadable_part() const;
   // The abandoned parts, and the parts of the abandoned deletions.
@@ -182,6 +185,8 @@ class ShardLog {
   std::deque<AbandonedPart> abandoned_parts_;
   std::deque<AbandonedDeletions> abandoned_deletions_;
   std::map<PartId, std::string> unreadable_part_problems_;
+  // Of the last abandoned part that was first deferred, or of the last deferred deletion.
+  TimePoint deferral_time_;
   RetentionSetting abandoned_retention_;
   std::map<BlockNumber, TimePoint> block_times_;
   TimePoint last_entry_time_;

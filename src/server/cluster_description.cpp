@@ -73,6 +73,11 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
                {"disk_problem", status->disk_problem ? repair_utf8(status->disk_problem->message) : ""},
                {"quarantined_blocks", status->quarantined_block_count},
                {"max_format_version", status->max_format_version}});
+  // No shard lists a replica that has been replaced.
+  for (const ReplicaStatus& replica : status->replicas) {
+    if (!replica.branch_problem.empty())
+      node["branch_problem"] = fmt::format("shard {}: {}", replica.shard, repair_utf8(replica.branch_problem));
+  }
   node["unreachable_peers"] = list_node_names(map, list_broken_links(report, *status));
   return node;
 }

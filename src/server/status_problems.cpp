@@ -89,6 +89,9 @@ void find_node_problems(const json::value& status, const json::value& node, Find
   if (get_count(node, "quarantined_blocks") > 0) {
     findings.add_finding("Nodes with quarantined lines; read them with `wintrail admin export-quarantine`", name);
   }
+  if (const std::string problem = get_text(node, "branch_problem"); !problem.empty()) {
+    findings.add_finding(fmt::format("Keep the disk of {}", name), problem);
+  }
   for (const json::value& peer : get_array(node, "unreachable_peers")) {
     findings.add_finding(fmt::format("Nodes that cannot reach {}", peer.as_string().c_str()), name);
   }

@@ -84,7 +84,7 @@ TEST_P(DeletionReplay, UnreadablePartDelaysNoOtherPartOrBlock) {
                                                                                 : std::nullopt;
   });
   cluster->start_node(kNodeA);
-  cluster->run_for(30s);
+  cluster->run_for(3min);
   const std::vector<PieceId> pieces = *read_pieces(kNodeB);
   EXPECT_THAT(pieces, testing::IsSupersetOf({PieceId(19), PieceId(21)}));
   EXPECT_THAT(pieces, testing::Not(testing::Contains(PieceId(1))));
@@ -93,8 +93,8 @@ TEST_P(DeletionReplay, UnreadablePartDelaysNoOtherPartOrBlock) {
   cluster->run_for(30s);
   cluster->get_disk(kNodeA).set_fault_hook({});
   cluster->run_for(30s);
-  // A repeated deletion may cover its block by now.
-  if (get_statistics(kNodeA).quarantined_block_count == 1) acknowledged_pieces[{}].erase(PieceId(20));
+  const uint64_t quarantined_count = get_statistics(kNodeA).quarantined_block_count;
+  if (quarantined_count == 1) acknowledged_pieces[{}].erase(PieceId(20));
   EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
   EXPECT_EQ(get_status(kNodeA).problem, "");
 }
@@ -117,10 +117,68 @@ TEST_P(DeletionReplay, UnreadableMaskDelaysNoOtherBlock) {
                                                                           : std::nullopt;
   });
   cluster->start_node(kNodeA);
-  cluster->run_for(30s);
+  cluster->run_for(3min);
   EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
   EXPECT_THAT(get_status(kNodeA).problem, testing::HasSubstr("of an abandoned branch"));
 }
+
+class DiskFailureAtReturn : public DeletionReplay {
+ protected:
+  void return_with_unreadable_block(Duration failure_time) {
+    set_merges_paused(true);
+    insert_pieces(kNodeA, 3);
+    const std::string unreadable_path = find_part_path(kNodeA, 8);
+    give_up_holder();
+    fail_reads(unreadable_path);
+    cluster->start_node(kNodeA);
+    cluster->run_for(failure_time);
+    cluster->get_disk(kNodeA).set_fault_hook({});
+    cluster->run_for(30s);
+  }
+
+  void fail_reads(const std::string& unreadable_path) {
+    cluster->get_disk(kNodeA).set_fault_hook([unreadable_path](FileOperation operation, const std::string& path) {
+      return operation == FileOperation::kRead && path == unreadable_path ? std::optional(ErrorCode::kDiskFailure)
+                                                                          : std::nullopt;
+    });
+  }
+};
+
+TEST_P(DiskFailureAtReturn, BlockIsAppendedAfterAShortFailure) {
+  return_with_unreadable_block(30s);
+  expect_remaining_pieces();
+}
+
+TEST_P(DiskFailureAtReturn, BlockIsAppendedAfterALongFailure) {
+  return_with_unreadable_block(3min);
+  const uint64_t quarantined_count = get_statistics(kNodeA).quarantined_block_count;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(quarantined_count, 0), "quarantined_count");
+}
+
+TEST_P(DiskFailureAtReturn, DeletionIsRepeatedOnceItsPartHasBeenFetchedAgain) {
+  const std::string path = find_part_path(kNodeA, 1);
+  const PartId id = cluster->find_process(kNodeA)->host->get_replica_status({}, StatusDetail::kParts)->parts.at(0).id;
+  give_up_holder();
+  fail_reads(path);
+  drop_requests(MessageType::kFetchPart, kNodeA);
+  cluster->start_node(kNodeA);
+  wait_until([&] { return get_status(kNodeA).problem.find("abandoned branch") != std::string::npos; });
+  cluster->find_process(kNodeA)->host->report_suspect_part({}, id);
+  cluster->run_for(20s);
+  cluster->get_disk(kNodeA).set_fault_hook({});
+  expect_remaining_pieces();
+}
+
+TEST_P(DiskFailureAtReturn, DeletionIsRepeatedAfterDamageToItsFiles) {
+  give_up_holder();
+  for (const std::string& path : list_part_paths(kNodeA)) cluster->get_disk(kNodeA).flip_bit(path, 20);
+  heal_faults();
+  cluster->run_for(30s);
+  const std::vector<PieceId> visible_pieces = *read_pieces(kNodeB);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(visible_pieces, testing::Not(testing::Contains(PieceId(1)))), "visible_pieces");
+}
+
+INSTANTIATE_TEST_SUITE_P(WithMasks, DiskFailureAtReturn, testing::Values(false));
 
 TEST_P(DeletionReplay, KeepsTheBlocksOfBothBranches) {
   insert_pieces(kNodeA, 10);

@@ -55,6 +55,13 @@ TEST_F(StatusReportTest, EarlierReleaseBesideALostPartNeedsAnUpgradeAndNoRestore
   EXPECT_THAT(format_report(), HasSubstr("store lost data"));
 }
 
+TEST_F(StatusReportTest, NamesTheUnreadablePartOfAReplacedReplica) {
+  map.nodes.push_back({.name = "node-3"});
+  statuses.emplace_back(NodeStatus{.has_store_quorum = true, .max_format_version = 2});
+  statuses.back()->replicas.push_back({.shard = ShardId(7), .branch_problem = "cannot read part 3"});
+  EXPECT_THAT(format_report(), HasSubstr("Keep the disk of node-3: shard 7: cannot read part 3"));
+}
+
 TEST_F(StatusReportTest, OneUnreachableNodeIsDegraded) {
   statuses[1].reset();
   EXPECT_THAT(format_report(), StartsWith("DEGRADED  2/3 nodes up, 0/60 shards healthy"));
