@@ -187,6 +187,16 @@ def test_exclusion_of_a_field_that_is_named_like_a_parser(cluster, open_search, 
         assert [line["message"] for line in lines] == ["kept, flag=true"], query
 
 
+@pytest.mark.parametrize("stage", ["drop pod", "keep zone"])
+def test_replaced_filter_after_a_list_of_labels_leaves_a_line_filter_intact(cluster, open_search, browser, stage):
+    insert_lines(cluster, [{"service": stage, "message": message, "zone": "b"} for message in ["kept", "noise"]])
+    open_search()
+    query = f'{{service="{stage}"}} | {stage} | zone="a" != "noise"'
+    query = call_function(browser, "search/logql", "addFilter", query, "zone", "=", "b")
+    lines = cluster.send_request("GET", "/api/v1/query", query=query).require_success().parse_json()["lines"]
+    assert [line["message"] for line in lines] == ["kept"], query
+
+
 LINE_COUNT = 24
 NAMES = ["service", "service_name", "service.name", "service_raw", "level", "detected_level", "level_raw", "message",
          "message_raw", "timestamp", "app", "app_extracted"]

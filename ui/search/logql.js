@@ -13,6 +13,8 @@ const OPERAND = `\\s*(?:any_field\\s*\\(\\s*(?:${STRING})[\\s\\w,]*\\)|${STRING}
 const LINE_FILTER_OR_STRING = new RegExp(`(\\|[=~])(${OPERAND}(?:\\s*or${OPERAND})*)|${STRING}`, "g");
 const LABEL_STAGE_OR_STRING = new RegExp(
   `(\\|\\s*(?:json|logfmt|regexp|pattern|unpack|label_format|drop|keep)\\b)|${STRING}`, "gi");
+// After the labels of such a stage, != and !~ would be read as a matcher of the last one.
+const PROJECTION_STAGE = /\|\s*(?:drop|keep)\s/i;
 const METACHARACTER = /[\\^$.*+?()[\]{}|]/g;
 
 /** @type {Record<string, number>} */
@@ -145,7 +147,11 @@ export function addFilter(query, label, operator, value) {
   const newMatcher = isAmbiguous ? `(${comparison})` : comparison;
   const text = normalizeLogQuery(query);
   const removeReplacedStages = (/** @type {string} */ stages) =>
-    stages.replace(EQUALITY_STAGE_OR_STRING, (match, matcher) => (matcher && isReplaced(matcher) ? "" : match));
+    stages.replace(EQUALITY_STAGE_OR_STRING, (match, matcher, _name, _operator, _literal, offset) => {
+      if (!matcher || !isReplaced(matcher)) return match;
+      const precedesExclusion = stages.slice(offset + match.length).trimStart().startsWith("!");
+      return precedesExclusion && PROJECTION_STAGE.test(text) ? ' |= ""' : "";
+    });
   const labelStage = findLastLabelStage(text);
   if (labelStage) {
     return `${text.slice(0, labelStage.index)}${removeReplacedStages(text.slice(labelStage.index))} | ${newMatcher}`;
@@ -168,8 +174,7 @@ export function addFilter(query, label, operator, value) {
 export function addFieldFilter(query, { label, text, name, isShadowed }, operator) {
   if (!isShadowed) return addFilter(query, label, operator, text);
   const pattern = JSON.stringify(`^${escapeRegularExpression(text)}$`);
-  // After the labels of a drop or keep stage, !~ would be read as a matcher of the last one.
-  const exclusion = /\|\s*(?:drop|keep)\s/i.test(query) ? '|= "" !~' : "!~";
+  const exclusion = PROJECTION_STAGE.test(query) ? '|= "" !~' : "!~";
   const filter = operator === "=" ? "|~" : exclusion;
   return `${normalizeLogQuery(query)} ${filter} any_field(${pattern}, ${JSON.stringify(name)})`;
 }
