@@ -12,4 +12,4 @@ lowered the limit for all queries.
 **Cost.** Exempt queries can exceed the total by the budget for long lines, a quarter of it. Most scans are that small until they render their lines.
 
 **Tests.** `ASmallQueryPassesALongLineWhileOthersHoldAllMemory`. `DecodingALongLineCountsAgainstTheMemoryOfAllQueries` had required that very refusal. It now
-checks the size of the charge, and the refusal of a query of 1 MiB.
+checks the size of the charge, and the refusal of a query of 1 MiB. `AScanBeyondItsGuaranteedMemoryIsRefusedAtALongLine` shows that refusal in a whole scan.

@@ -387,6 +387,20 @@ TEST(GranuleLimitTest, DecodingALongLineCountsAgainstTheMemoryOfAllQueries) {
   EXPECT_EQ(*total, 1 << 20);
 }
 
+TEST(GranuleLimitTest, AScanBeyondItsGuaranteedMemoryIsRefusedAtALongLine) {
+  constexpr uint64_t kTotalBytes = 64 << 20;
+  TestShard shard({.max_total_memory_bytes = kTotalBytes});
+  // The expressions after the eighth are charged.
+  const LogScan scan{.query = "{}" + join_numbered(" !~ `absent.+{}`", 12, "") + " |= `match`", .limit = 9};
+  *shard.memory_total = kTotalBytes - (9 << 20);
+  shard.insert_rows({{2, "a", "", "match"}});
+  EXPECT_EQ(shard.run_scan(scan).lines.size(), 1);
+  shard.insert_rows({{1, "a", "", repeat_text("word ", 1'500'000)}});
+  const Result<LogScanResult> result = capture_failure([&] { return shard.run_scan(scan); });
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+}
+
 TEST(GranuleLimitTest, ASmallQueryPassesALongLineWhileOthersHoldAllMemory) {
   constexpr uint64_t kTotalBytes = 64 << 20;
   TestShard shard({.max_total_memory_bytes = kTotalBytes});
