@@ -44,8 +44,7 @@ struct ServiceRun {
   std::optional<uint32_t> message_byte_count;
 };
 
-// What some row of a granule or part may have. The defaults are those of format version 1, whose fields never
-// replace a built-in label.
+// What some row of a granule or part may have.
 struct RowTraits {
   bool has_empty_message = true;
   bool has_stream_label = false;
@@ -55,6 +54,9 @@ struct RowTraits {
   bool has_service_key = false;
   bool has_service_name_key = false;
 };
+
+// Format version 1 stores no traits. Of its fields, only detected_level replaces a built-in label.
+inline constexpr RowTraits kVersionOneTraits{.has_detected_level_key = true};
 
 struct GranuleLocation;
 namespace columnar {

@@ -37,7 +37,7 @@ std::string encode_extension(const VersionTwoFooter& footer) {
 }
 
 void describe_version_one_part(Footer& footer) {
-  footer.trait_bits = encode_traits({});
+  footer.trait_bits = encode_traits(kVersionOneTraits);
   const std::vector<IndexPageEntry>& pages = footer.index_pages;
   if (pages.empty()) return;
   footer.segments.push_back({{std::ranges::min_element(pages, {}, &IndexPageEntry::min_timestamp_ns)->min_timestamp_ns,

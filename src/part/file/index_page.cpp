@@ -69,8 +69,8 @@ void IndexPage::read_granule(ByteReader& input, Granule& granule, GranuleLocatio
   location.time_unit_ns = input.read_bounded_varint(UINT32_MAX);
   location.is_copyable = input.read_bounded_varint(1) != 0;
   location.message_table_section = section_sizes.size();
+  granule.traits = format_version_ > 1 ? decode_traits(input.read_bounded_varint(UINT32_MAX)) : kVersionOneTraits;
   if (format_version_ > 1) {
-    granule.traits = decode_traits(input.read_bounded_varint(UINT32_MAX));
     location.has_field_table = input.read_bounded_varint(1) != 0;
     const uint32_t message_section_count =
         input.read_bounded_varint(location.has_field_table ? section_sizes.size() : 0);

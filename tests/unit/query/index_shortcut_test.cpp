@@ -1,5 +1,6 @@
 // An index may skip only rows that cannot match, in parts of every format version.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "part/service_alias.h"
@@ -25,6 +26,24 @@ TEST(IdIndexShortcutTest, FindsEveryWordOfADerivedLine) {
                                R"(|= ` \u001bzz1234 `)", R"(|~ `\bu0001item_12345 x`)", R"(|= `"key_20270108"`)",
                                R"(|~ `\\rkey_555555\b`)", R"(|= `:\norder_48213 was\t1234567 `)"}) {
       expect_line_count(shard, fmt::format("{{}} {}", filter), 1);
+    }
+  }
+}
+
+TEST(IndexShortcutTest, ADetectedLevelFieldPrecedesTheLevelInEveryFormat) {
+  for (const uint32_t format_version : {1U, kPartFormatVersion}) {
+    for (const char* const name : {"detected_level", "detected.level"}) {
+      TestShard shard;
+      shard.insert_rows({{1, "api", "info", "field", {{name, "error"}}}, {2, "api", "info", "plain"}}, format_version);
+      for (const char* const query : {R"({} | detected_level="error")", R"({detected_level="error"})"}) {
+        EXPECT_THAT(shard.read_all_pages({.query = query, .limit = 9}),
+                    testing::ElementsAre(testing::HasSubstr("field")))
+            << query << format_version;
+      }
+      EXPECT_THAT(shard.read_all_pages({.query = R"({} | detected_level="info")", .limit = 9}),
+                  testing::ElementsAre(testing::HasSubstr("plain")));
+      const CountScan count{.query = R"({} | detected_level="error")", .time_range = {1, 2}};
+      EXPECT_EQ(shard.run_scan(count), shard.compute_expected(count)) << format_version;
     }
   }
 }
