@@ -113,6 +113,20 @@ On `3982851`, one run each, on 32 cores of which other work took about half:
 On the disk, staging took up to 1.7 s and etcd lost its leader. Refused clients moved on to other gateways, until nearly every node was connecting to every other, which
 filled the cores. Neither [logging on another thread](bug-blocked-log-stops-node.md) nor keeping silent plain connections open, as with TLS, ended that. The latter was not kept.
 
+## `upgrade` on a busy host
+
+Its links lose 1% of their packets, and their delay comes from processes that compete for the host's cores. Four runs on `273ea48`:
+
+| From | Load average | Ping to a machine | Result |
+|---|---|---|---|
+| `bf096ee` | 76 to 87 | Not measured | **Failed.** Goodput fell with the first restart, and was near 0 for the last 100 s. The cluster recovered within seconds once the load had ended. |
+| `1eb9553` | 64 to 87 | Not measured | **Failed,** with an acknowledgement of 9.9 s |
+| `bf096ee` | 40 to 43 | 2 to 10 ms | Passed |
+| `273ea48` | 50 to 57, with 4 to 12% of the cores idle at first | 13 to 37 ms, later 2 to 12 ms | **Failed.** 4,000 to 12,000 of 20,000 lines/s while the ping was high, and the backlog drained as it fell |
+
+At that loss, TCP carries about 1 MB/s over a round trip of 20 ms, and the load is 9 MB/s. So the links were probably the limit, which was not confirmed by a trace.
+That does not explain a goodput of 0, where peers declared each other unresponsive. No fix was tried. No run lost a line or gave a wrong answer.
+
 ## Failed attempts
 
 - The window alone left goodput at 0, because of the refusals.
