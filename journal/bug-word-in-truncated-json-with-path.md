@@ -9,6 +9,9 @@
 **Fix.** The string may start with anything but what usually follows a closing quote: white space, `,`, `.`, `:`, `;` or a closing bracket. `./run` is accepted. A
 deletion without the flag is unchanged.
 
-**Cost.** A search can return a line in which another character follows such a closing quote. A first string that is empty, or starts with one of those characters, still counts as plain text.
+**Wrong guess.** The new rule first replaced the old one. Another tester (a model) showed that it took the closing quote of `sep="["/>` for an opening one, and then missed
+the JSON text after it. A search now tries both rules.
+
+**Cost.** A value with a backslash is decoded once more. A search can return a line in which another character follows such a closing quote. A first string that is empty, or starts with one of those characters, still counts as plain text.
 
 **Test.** `test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request`.

@@ -99,7 +99,8 @@ def test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request(clu
                  f'ran args=["backup... as CORP\\t{word}', f'body={{"name":"Jo... user=CORP\\n{word} agent="curl"',
                  f'got {{"/path":"denied for\\n{word}"... (cut)', f'stdout P {{"a":{{"b":"\\t{word} \\',
                  f'got ["a","b\\n{word}\n', f'stdout P {{"/path":"denied for\\n{word}',
-                 f'args=["/bin/sh","-c","id\\n{word}', f'args=["./run","id\\n{word}', f'got ["\\t{word}']
+                 f'args=["/bin/sh","-c","id\\n{word}', f'args=["./run","id\\n{word}', f'got ["\\t{word}',
+                 f'<split sep="["/> body={{"user":"denied for\\n{word}', f'bad "a ["! args=["run","id\\n{word}']
     others = [f'a="C:\\\\n{word}"', f'a="b" CORP\\n{word}', f'a="C:\\Users\\n{word}"', f'a="\\n{word}s"',
               f'expected "[". Sent by CORP\\n{word}', f'(expected "[") by CORP\\n{word}']
     # Without the certain line, only the index entries of the escapes lead to this part.
@@ -107,7 +108,7 @@ def test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request(clu
     assert find_values(cluster, service, word) == ambiguous
     insert_values(cluster, service, certain)
     deletion = ["admin", "delete", f'{{service="{service}"}}', "--word", word, "--yes"]
-    assert b"16 more lines stay" in cluster.run_command(*deletion).stderr
+    assert b"18 more lines stay" in cluster.run_command(*deletion).stderr
     assert [line["value"] for line in cluster.export_lines(service)] == ambiguous + others
     assert cluster.run_command(*deletion, "--ambiguous-escapes").stderr == b""
     assert [line["value"] for line in cluster.export_lines(service)] == others

@@ -1,5 +1,6 @@
 #include "query/pipeline/embedded_escapes.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
 
@@ -104,6 +105,10 @@ const RE2& get_escaped_text_regex(EscapeScope scope) {
   static const std::string kLoneMember = R"re(|[{{,]\s*"[^"\\]*"\s*:\s*"{content}")re";
   static const RE2 kCertainRegex(format_pattern(kCertain), RE2::Latin1);
   static const RE2 kAmbiguousRegex(format_pattern(kAmbiguous + kCertain + kLoneMember), RE2::Latin1);
+  static const std::string kWordStart =
+      absl::StrReplaceAll(kAmbiguous, {{"{first}[^", R"([\w@$\x80-\xff][^)"}, {"{first}{", R"(\w{)"}});
+  static const RE2 kWordStartRegex(format_pattern(kWordStart + kCertain + kLoneMember), RE2::Latin1);
+  if (scope == EscapeScope::kAmbiguousWithWordStart) return kWordStartRegex;
   return scope == EscapeScope::kCertain ? kCertainRegex : kAmbiguousRegex;
 }
 

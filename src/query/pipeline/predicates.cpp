@@ -390,7 +390,8 @@ bool MessagePredicate::matches_line(const LogLine& line) const {
       return is_found_in(text);
     }
     return matches_decoded(text, is_array, EscapeScope::kCertain) ||
-           (accepts_ambiguous_escapes_ && matches_decoded(text, is_array, EscapeScope::kAmbiguous));
+           (accepts_ambiguous_escapes_ && (matches_decoded(text, is_array, EscapeScope::kAmbiguous) ||
+                                           matches_decoded(text, is_array, EscapeScope::kAmbiguousWithWordStart)));
   };
   const auto matches_field = [&](const Field& field) {
     return matches_value(field.value, field.type == FieldType::kJson);
