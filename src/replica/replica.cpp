@@ -176,6 +176,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     status.target_row_count += part.get_visible_line_count();
     status.masked_row_count += part.get_masked_row_count();
   }
+  status.lacks_store_quorum = !context_->directory.has_quorum();
   status.has_lost_part = !state.lost_parts.empty();
   status.has_pending_deletion = state.deletion_log.is_pending();
   status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);

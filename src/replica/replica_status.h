@@ -64,6 +64,8 @@ struct ReplicaStatus {
   std::optional<bool> has_lost_part;
   // See ShardLog::describe_unreadable_part.
   std::string branch_problem;
+  // Its log may then be old without its knowledge.
+  bool lacks_store_quorum = false;
 };
 
 inline bool is_disk_error(const Error& error) {

@@ -138,6 +138,8 @@ Task<SelfRepair::LocalHealth> NodeServices::get_repair_health() {
     if (replica.state == ReplicaState::kActive) active_shards.insert(replica.shard);
   }
   std::set<ShardId> lagging_shards = co_await find_lagging_shards(environment_.runtime, replicas_, status.replicas);
+  // Without the store, a log may be old although the replica has all of its parts.
+  if (!status.has_store_quorum) lagging_shards = active_shards;
   co_return SelfRepair::LocalHealth{
       std::move(active_shards),
       status.disk_problem || std::ranges::any_of(status.replicas, &ReplicaStatus::is_incomplete_for_space),

@@ -46,7 +46,7 @@ Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphor
           "shard {} may have a later retention than the store; if this persists, run wintrail admin restore-log",
           shard);
     }
-    if (!status || status->state != ReplicaState::kActive) continue;
+    if (!status || status->state != ReplicaState::kActive || status->lacks_store_quorum) continue;
     // Its visible parts end before the first one that it has yet to fetch.
     if (status->pending_part_count > 0 && status->position < status->log_position) continue;
     co_return sum_parts(

@@ -1,11 +1,14 @@
 """A replica that is active but has yet to fetch parts does not count as complete."""
 
 import os
+import subprocess
+import threading
 import time
 
 import pytest
 from local_cluster import wait_until
 from operated_cluster import NODES, OperatedCluster
+from tcp_proxy import run_tcp_proxy
 
 BASE_PORT = 14440
 LARGE_BATCH_LINE_COUNT = 20_000
@@ -50,3 +53,31 @@ def test_retention_preview_counts_the_lines_that_it_lacks(cluster):
 def test_complete_replica_does_not_move(cluster):
     cluster.run_command("admin", "replace-node", "node-1", "node-3")
     assert cluster.get_status()["shards"][0]["placement"] == NODES
+
+
+def test_replica_without_the_store_may_have_an_old_log(tmp_path):
+    is_cut = threading.Event()
+
+    def forward_bytes(chunk):
+        return None if is_cut.is_set() else chunk
+
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT + 20, ["--shards", 1], ["--shutdown-delay", "0s"]) as cluster:
+        cluster.run_cluster_command("up", "--detach", "--nodes", 4)
+        cluster.kill_processes("node-0")
+        with run_tcp_proxy(cluster.get_process("coordinator-0")["url"], forward_bytes, forward_bytes) as store_url, \
+                cluster.start_command("node", "--config", cluster.get_process("node-0")["config_file"],
+                                      "--store-endpoints", store_url, stderr=subprocess.DEVNULL) as process:
+            try:
+                cluster.wait_until_healthy()
+                is_cut.set()
+                wait_until(lambda: "no quorum" in get_replica(cluster, "node-0").get("problem", ""), "node-0 notices")
+                cluster.send_request("POST", "/api/v1/admin/replace-node", name="node-3", old="node-1",
+                                     new="node-3").require_success()
+                placement = cluster.send_request("GET", "/api/v1/status", name="node-3").parse_json()["shards"][0][
+                    "placement"]
+                cluster.kill_processes("node-1", "node-2")
+                preview = cluster.send_request("POST", "/api/v1/admin/set-retention", name="node-3", retention="1s",
+                                               dry_run="true").parse_json()
+                assert (placement, preview["unknown_shards"]) == (NODES, 1)
+            finally:
+                process.kill()
