@@ -11,6 +11,9 @@ An incomplete or failed replica moves as before. Serving queries from a retiring
 
 **Second fix.** At first one reply without the store exempted the peer, and a tester (a model) ended the wait with a stall of 4 s (`WaitsForAPeerThatIsUnwritableOnlyBriefly`).
 
-**Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. With self-repair off, it waits for a full peer until that has space or is drained itself. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
+**Third fix.** A tester (a model) suspected that a peer that always lags, or a full one with self-repair off, would block a drain for ever. A unit test confirmed the first, and both waits now end after 30 minutes
+(`DrainWaitsForALaggingPeerOnlyForThirtyMinutes`). A move still waits while both peers lag, because queries would fail without its source.
+
+**Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 
 **Test.** `Placement.KeepsBothCompleteReplicasWhileTheThirdRebuilds`. The last step of `KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt` required the old rule, and now applies to a peer that cannot finish.

@@ -33,6 +33,8 @@ struct MovePolicy {
   std::set<std::pair<NodeId, ShardId>> lagging_replicas;
   // Those of unwritable_nodes whose disk is the cause.
   std::set<NodeId> disk_problem_nodes;
+  // Nodes that have been lagging or unwritable for so long that no move waits for them.
+  std::set<NodeId> overdue_nodes;
 };
 
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.

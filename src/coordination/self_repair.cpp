@@ -24,6 +24,8 @@ constexpr Duration kProbeTimeout = 2s;
 // good: it is a site, a network or the observer that has failed.
 constexpr size_t kMassOutageDivisor = 4;
 constexpr size_t kWitnessCount = 2;
+// A slow or full peer may never catch up, and a drain must end even if self-repair is off.
+constexpr Duration kPeerWaitTimeout = 30min;
 
 struct ProbeReply {
   // It reaches the store, and as an observer also another machine.
@@ -214,11 +216,23 @@ class SelfRepair::Implementation {
     return nodes;
   }
 
+  std::set<NodeId> find_overdue_nodes(const MovePolicy& policy) {
+    std::set<NodeId> nodes = policy.unwritable_nodes;
+    for (const auto& [node, shard] : policy.lagging_replicas) nodes.insert(node);
+    std::erase_if(lag_start_times_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+    const TimePoint time = runtime_.get_time();
+    std::erase_if(nodes, [&](NodeId node) {
+      return time - lag_start_times_.try_emplace(node, time).first->second < kPeerWaitTimeout;
+    });
+    return nodes;
+  }
+
   // Yields true if it started a move.
   Task<bool> observe_cluster() {
     MovePolicy policy = co_await survey_nodes(/*avoids_isolated_nodes=*/true);
     policy.failed_nodes = co_await find_failed_nodes(policy.unreachable_nodes);
     policy.abandoned_targets = find_abandoned_targets(policy.unwritable_nodes);
+    policy.overdue_nodes = find_overdue_nodes(policy);
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
     is_isolated_ = std::ranges::all_of(list_present_nodes(*map), [&](NodeId node) {
       return policy.unreachable_nodes.contains(node) ||
@@ -254,6 +268,7 @@ class SelfRepair::Implementation {
       if (!is_active) {
         absence_start_times_.clear();
         disk_problem_start_times_.clear();
+        lag_start_times_.clear();
         is_isolated_ = false;
       }
       const bool has_moved = is_active && co_await observe_cluster();
@@ -272,6 +287,7 @@ class SelfRepair::Implementation {
   // On the observer only.
   std::map<NodeId, TimePoint> absence_start_times_;
   std::map<NodeId, TimePoint> disk_problem_start_times_;
+  std::map<NodeId, TimePoint> lag_start_times_;
   TimePoint last_survey_time_;
   bool is_isolated_ = false;
   TaskScope tasks_;

@@ -71,6 +71,20 @@ class SelfRepairTest : public testing::Test {
   std::vector<std::unique_ptr<RepairingNode>> nodes;
 };
 
+TEST_F(SelfRepairTest, DrainWaitsForALaggingPeerOnlyForThirtyMinutes) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  SelfRepair::LocalHealth& health = nodes[replicas[1].value]->health;
+  health.active_shards.emplace();
+  for (ShardId shard; shard.value < initial_map.shards.size(); shard = shard + 1) health.active_shards->insert(shard);
+  health.lagging_shards = {ShardId(0)};
+  update_map([&](ClusterMap& map) { drain_node(map, replicas[0]); });
+  clock.run_for(25min);
+  complete_moves_repeatedly();
+  EXPECT_EQ(get_map().shards[0].replicas, replicas);
+  clock.run_for(6min);
+  EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[0]));
+}
+
 TEST_F(SelfRepairTest, RepairsTheObserversMachineAfterThirtyMinutes) {
   stop_machine(0);
   clock.run_for(29min);
