@@ -14,3 +14,6 @@ A second tester (a model) showed that values which only the process's own valida
 **Cost and limits.** An invalid token file also blocks the renewal of certificates. Whether a path exists, and whether two settings agree, is still checked only at the start, on the process's own machine.
 
 **Tests.** `test_invalid_token_file_is_refused_before_any_file_is_written` and `test_init_refuses_a_bad_description_and_writes_nothing`.
+
+**Still open.** A third tester (a model) passed a port out of range, an advertised URL without a scheme, and empty or invalid names. The process names each at its start. There was no time to attempt a fix.
+`test_init_refuses_a_port_that_is_out_of_range` is expected to fail.

@@ -10,6 +10,7 @@ import urllib.parse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster, make_lines, wait_until
 
 BASE_PORT = 15020
@@ -204,6 +205,24 @@ def test_error_response_that_is_cut_before_its_code_is_retried(cluster, server, 
     server.inject_fault = cut_first_error
     cluster.run_command("admin", "verify-backup", "s3://bucket", "--concurrency", "1")
     assert not errors
+
+
+@known_bug("a successful response without a Content-Length that is cut counts as the whole object")
+def test_download_without_a_length_that_is_cut_is_repeated(cluster, server):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    server.max_response_bytes, server.declares_cut_length = 100, False
+    part_paths = []
+
+    def cut_first_download(request):
+        if request.path.startswith("/bucket/parts/"):
+            server.max_response_bytes = None if part_paths else 100
+            part_paths.append(request.path)
+
+    server.inject_fault = cut_first_download
+    result = cluster.run_command("admin", "verify-backup", "s3://bucket", "--concurrency", "1", expected_exit_code=None)
+    assert part_paths
+    with expect_known_bug():
+        assert result.returncode == 0
 
 
 def test_count_with_a_leading_zero_is_decimal(cluster, tmp_path):

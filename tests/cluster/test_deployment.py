@@ -7,6 +7,7 @@ import socket
 import pytest
 
 from deployed_cluster import HOSTS, make_deployment, run_deployment
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import WINTRAIL, send_request, wait_until
 from operated_cluster import COORDINATORS, NODES, call_etcd
 
@@ -115,6 +116,15 @@ def test_init_refuses_a_bad_description_and_writes_nothing(tmp_path, flags, expe
         result = deployment.run_cluster_command("init", *flags, check=False)
     assert result.returncode == 2 and expected_message in result.stderr
     assert not os.listdir(tmp_path)
+
+
+@known_bug("a port, an advertised URL or a name of --set is checked only when its process starts")
+def test_init_refuses_a_port_that_is_out_of_range(tmp_path):
+    with make_deployment(tmp_path, 8350) as deployment:
+        result = deployment.run_cluster_command("init", "--hosts", "a,b,c", "--set", "node-0.listen=a:99999",
+                                                check=False)
+    with expect_known_bug():
+        assert result.returncode == 2
 
 
 def test_dead_machine_is_replaced_by_one_at_a_new_address(tmp_path):
