@@ -3,13 +3,14 @@
 Found by an independent tester (a model) of the clients, who compared `insert` with one request for 1,152 random irregular inputs. Nine differed. In three,
 [a pause had made the first line an array](bug-pause-splits-shortened-array.md).
 
-## Fixed: after an array
+## Open: after an array
 
 **Cause.** `decode_lines` read no joined or unindented object once it had split an array, although other lines may follow the array.
 
-**Fix.** It reads them there too, as it does when `insert` has split the array. Such a body already has the key of a repair.
+**Attempt.** `4ca1b99` read them there too, and was undone. It gave such a body other rows under the same key. An independent tester (a model) of that change lost 60 of 240 acknowledged events when a partly stored
+batch was retried across an upgrade from `273ea48`. Text rows keep every byte, so the old bug is the lesser one. A safe fix needs a new key suffix, with the old way among the former decodings.
 
-**Test.** `LineDecoder.JoinedObjectsAfterAnArrayAreEvents`.
+**Test.** `LineDecoder.JoinedObjectsAfterAnArrayAreEvents` is expected to fail.
 
 ## Open: after a line such as `{"message":`
 

@@ -78,7 +78,8 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
   FieldList& event = context.row_fields;
   LineReader reader(body, context.cursor, context.sink);
   if (request.follows_text) reader.mark_text_line();
-  const bool reads_irregular_objects = expects_json && context.may_repair;
+  // The elements of an array are on one line each.
+  const bool reads_irregular_objects = expects_json && context.may_repair && !array_lines;
   CanonicalLineEncoder encoder(reader, context.sink, context.canonical_buffers);
   for (;;) {
     if (!mapper.has_custom_names()) encoder.encode_lines();
