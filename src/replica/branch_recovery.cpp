@@ -259,6 +259,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
     auto requests = co_await run_work(context.runtime, WorkClass::kTransfer,
                                       std::bind_front(extract_blocks, std::ref(context.file_system), held, blocks));
     if (!requests) co_return co_await handle_read_error(held, requests.get_error());
+    core_.log.clear_deferral();
     KeySearch search;
     for (const AppendBlockRequest& request : *requests) search.keys.insert(request.keys.begin(), request.keys.end());
     for (size_t index = 0; index < requests->size(); ++index) {
@@ -278,6 +279,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
 Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
   const LoggedPart& part = held.part;
   if (error.code == ErrorCode::kDiskFailure) core_.log.defer_recovery(error);
+  if (error.code == ErrorCode::kNotEnoughReplicas) core_.log.clear_deferral();
   if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
   // Unless it is a prefix of the log, no replica may have a better copy.
   if (error.code == ErrorCode::kCorrupt && (find_lost_part(core_.log.get_state(), part.blocks.first) != nullptr ||

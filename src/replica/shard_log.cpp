@@ -154,7 +154,7 @@ void ShardLog::enter_epoch(Epoch epoch) {
 }
 
 void ShardLog::record_recovery(BlockNumber last_block) {
-  unreadable_part_problems_.erase(abandoned_parts_.front().part.id);
+  clear_deferral();
   abandoned_parts_.front().next_block = last_block + 1;
   if (last_block == abandoned_parts_.front().part.blocks.last) abandoned_parts_.pop_front();
   request_rewrite();

@@ -114,6 +114,8 @@ class ShardLog {
   // Moves the first abandoned part, whose read has failed with `error`, behind the others. It may be the only copy, and
   // the disk may recover.
   void defer_recovery(const Error& error);
+  // The first abandoned part no longer waits for this disk.
+  void clear_deferral() { unreadable_part_problems_.erase(abandoned_parts_.front().part.id); }
   // False if every abandoned part has been deferred.
   bool has_readable_abandoned_part() const;
   // The branch of the first abandoned part equals the kept history up to `last_block`.

@@ -75,7 +75,11 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
                {"max_format_version", status->max_format_version}});
   // No shard lists a replica that has been replaced.
   for (const ReplicaStatus& replica : status->replicas) {
-    if (!replica.branch_problem.empty())
+    const bool is_listed = replica.shard.value < map.shards.size() &&
+                           std::ranges::any_of(
+                               map.shards[replica.shard.value].replicas,
+                               [&](NodeId id) { return map.nodes.at(id.value).name == record.name; });
+    if (!is_listed && !replica.branch_problem.empty())
       node["branch_problem"] = fmt::format("shard {}: {}", replica.shard, repair_utf8(replica.branch_problem));
   }
   node["unreachable_peers"] = list_node_names(map, list_broken_links(report, *status));

@@ -149,6 +149,21 @@ TEST_P(DiskFailureAtReturn, BlockIsAppendedAfterAShortFailure) {
   expect_remaining_pieces();
 }
 
+TEST_P(DiskFailureAtReturn, BlockIsAppendedAfterAShortFailureAndALongOutage) {
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 1);
+  const std::string unreadable_path = find_part_path(kNodeA, 7);
+  give_up_holder();
+  fail_reads(unreadable_path);
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  cluster->get_store().set_quorum(false);
+  cluster->get_disk(kNodeA).set_fault_hook({});
+  cluster->run_for(2min);
+  EXPECT_EQ(get_status(kNodeA).branch_problem, "");
+  expect_remaining_pieces();
+}
+
 TEST_P(DiskFailureAtReturn, BlockIsAppendedAfterALongFailure) {
   return_with_unreadable_block(3min);
   const uint64_t quarantined_count = get_statistics(kNodeA).quarantined_block_count;
