@@ -84,7 +84,10 @@ TEST_P(DeletionReplay, UnreadablePartDelaysNoOtherPartOrBlock) {
                                                                                 : std::nullopt;
   });
   cluster->start_node(kNodeA);
-  cluster->run_for(3min);
+  cluster->run_for(30s);
+  EXPECT_THAT(*read_pieces(kNodeB), testing::IsSupersetOf({PieceId(19), PieceId(21)}));
+  // The deletion waits for the unreadable block first.
+  cluster->run_for(150s);
   const std::vector<PieceId> pieces = *read_pieces(kNodeB);
   EXPECT_THAT(pieces, testing::IsSupersetOf({PieceId(19), PieceId(21)}));
   EXPECT_THAT(pieces, testing::Not(testing::Contains(PieceId(1))));
@@ -117,7 +120,9 @@ TEST_P(DeletionReplay, UnreadableMaskDelaysNoOtherBlock) {
                                                                           : std::nullopt;
   });
   cluster->start_node(kNodeA);
-  cluster->run_for(3min);
+  cluster->run_for(30s);
+  EXPECT_THAT(*read_pieces(kNodeB), testing::IsSupersetOf(acknowledged_pieces[{}]));
+  cluster->run_for(150s);
   EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
   EXPECT_THAT(get_status(kNodeA).problem, testing::HasSubstr("of an abandoned branch"));
 }
