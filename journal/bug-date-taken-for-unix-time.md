@@ -11,7 +11,7 @@ Plausible means between 2001 and a year ahead, so Unix times of the present keep
 broken programs that pass 2147483647 for "no end".
 
 **Wrong guess.** The first fix required a valid calendar time. Another tester (a model) deleted today's lines with `--until 2026010824`. Hour 24 and any day up to 31 now count, and so do
-`YYYY`, `YYYYMM` and eight digits that end with the year. Other small numbers stay Unix times in the APIs, as documented.
+`YYYY`, `YYYYMM` and eight digits that end with the year. Other small numbers stay Unix times in the APIs, as documented, and so does any number with a fraction, such as `2026010912.0`.
 
 **Cost.** A Unix time before 2001 or over a year ahead is refused if its digits spell such a date. Queries through the API are unchanged.
 

@@ -14,6 +14,9 @@ An incomplete or failed replica moves as before. Serving queries from a retiring
 **Third fix.** A tester (a model) suspected that a peer that always lags, or a full one with self-repair off, would block a drain for ever. A unit test confirmed the first, and both waits now end after 30 minutes
 (`DrainWaitsForALaggingPeerOnlyForThirtyMinutes`). A move still waits while both peers lag, because queries would fail without its source.
 
+**Fourth fix.** Another tester (a model) read that a node's lag in one shard then also ended the wait for its rebuild of another. A rebuild is now exempt only on an unwritable node
+(`DrainWaitsForARebuildAlthoughThatPeerLagsInAnotherShard`). The 30 minutes have run only in unit tests. By reading, they start again at each good probe, so a peer that lags in most probes can slow a drain.
+
 **Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 
 **Test.** `Placement.KeepsBothCompleteReplicasWhileTheThirdRebuilds`. The last step of `KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt` required the old rule, and now applies to a peer that cannot finish.

@@ -105,7 +105,10 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   // A retiring replica serves no queries, so an active one waits for its peers' fetches, unless they cannot finish.
   // Two bad disks stop the shard's inserts, so neither waits for the other.
   const auto is_fetching = [&](NodeId node) {
-    return !is_complete(node) && !policy_.abandoned_targets.contains(node) && !policy_.overdue_nodes.contains(node) &&
+    // A node that only lags in other shards still finishes its rebuild of this one.
+    const bool is_overdue =
+        policy_.overdue_nodes.contains(node) && (is_active(node) || policy_.unwritable_nodes.contains(node));
+    return !is_complete(node) && !policy_.abandoned_targets.contains(node) && !is_overdue &&
            !(policy_.disk_problem_nodes.contains(node) && policy_.disk_problem_nodes.contains(source));
   };
   return !is_active(source) || (std::ranges::any_of(peers, is_complete) && std::ranges::none_of(peers, is_fetching));

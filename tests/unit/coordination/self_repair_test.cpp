@@ -85,6 +85,22 @@ TEST_F(SelfRepairTest, DrainWaitsForALaggingPeerOnlyForThirtyMinutes) {
   EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[0]));
 }
 
+TEST_F(SelfRepairTest, DrainWaitsForARebuildAlthoughThatPeerLagsInAnotherShard) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  SelfRepair::LocalHealth& health = nodes[replicas[1].value]->health;
+  health.active_shards.emplace();
+  for (ShardId shard(1); shard.value < initial_map.shards.size(); shard = shard + 1)
+    health.active_shards->insert(shard);
+  health.lagging_shards = *health.active_shards;
+  update_map([&](ClusterMap& map) { drain_node(map, replicas[0]); });
+  clock.run_for(35min);
+  complete_moves_repeatedly();
+  EXPECT_EQ(get_map().shards[0].replicas, replicas);
+  health.active_shards->insert(ShardId(0));
+  complete_moves_repeatedly();
+  EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[0]));
+}
+
 TEST_F(SelfRepairTest, RepairsTheObserversMachineAfterThirtyMinutes) {
   stop_machine(0);
   clock.run_for(29min);
