@@ -15,7 +15,11 @@ An incomplete or failed replica moves as before. Serving queries from a retiring
 (`DrainWaitsForALaggingPeerOnlyForThirtyMinutes`). A move still waits while both peers lag, because queries would fail without its source.
 
 **Fourth fix.** Another tester (a model) read that a node's lag in one shard then also ended the wait for its rebuild of another. A rebuild is now exempt only on an unwritable node
-(`DrainWaitsForARebuildAlthoughThatPeerLagsInAnotherShard`). The 30 minutes have run only in unit tests. By reading, they start again at each good probe, so a peer that lags in most probes can slow a drain.
+(`DrainWaitsForARebuildAlthoughThatPeerLagsInAnotherShard`).
+
+**Fifth fix.** A further tester (a model) showed two gaps on real processes. A stall of 4 s or a restart of the draining node made it count as incomplete, so the last complete replica moved. It now counts as complete
+for five minutes, unless self-repair has declared it failed (`ShortAbsenceOfADrainingNodeDoesNotMoveTheLastCompleteReplica`). And one missed probe restarted the 30 minutes (`MissedProbeDoesNotRestartTheWaitForALaggingPeer`).
+By reading, a change of the observer still restarts both times, and a rebuild that never ends blocks a drain until that node is drained too.
 
 **Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 

@@ -17,7 +17,8 @@ would turn a short failure of the disk into manual work.
 | The deletion was dropped while its part was being fetched again. | It is deferred while the log names that part and the mask is intact. |
 | Status listed no problem of a replica that had been replaced. | The node has `branch_problem`, and a finding. |
 
-A third tester (a model) showed that a part stayed deferred through an outage although it had been read, and that status listed a placed replica's problem twice. A successful read now ends the deferral, and `branch_problem` covers only replaced replicas.
+A third tester (a model) showed that a part stayed deferred through an outage although it had been read, and that status listed a placed replica's problem twice. A successful read now ends the deferral, and `branch_problem` is omitted if a listed replica's `problem` equals it.
+At first it was omitted for every listed replica, and a fourth tester (a model) showed that a failing write then hid it (`NamesTheUnreadablePartOfAReplacedReplica`).
 
 **What remains.** If a part becomes readable after that minute, its blocks in a repeated deletion's tenant and time range are quarantined. Waiting for ever would leave the deleted lines visible.
 A damaged mask or rewritten part is the only record of which rows were deleted, so its deletion cannot be repeated. By reading, one is also dropped if the damaged part is merged away before it is fetched, or

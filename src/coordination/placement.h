@@ -35,6 +35,9 @@ struct MovePolicy {
   std::set<NodeId> disk_problem_nodes;
   // Nodes that have been lagging or unwritable for so long that no move waits for them.
   std::set<NodeId> overdue_nodes;
+  // The unreachable or incomplete replicas that have been so only briefly. They may return complete, so they move like
+  // complete ones.
+  std::set<std::pair<NodeId, ShardId>> interrupted_replicas;
 };
 
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.

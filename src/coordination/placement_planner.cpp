@@ -111,7 +111,10 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
     return !is_complete(node) && !policy_.abandoned_targets.contains(node) && !is_overdue &&
            !(policy_.disk_problem_nodes.contains(node) && policy_.disk_problem_nodes.contains(source));
   };
-  return !is_active(source) || (std::ranges::any_of(peers, is_complete) && std::ranges::none_of(peers, is_fetching));
+  const bool may_return = policy_.interrupted_replicas.contains({source, id}) &&
+                          !policy_.failed_nodes.contains(source) && shard.retiring_replicas.empty();
+  return (!is_active(source) && !may_return) ||
+         (std::ranges::any_of(peers, is_complete) && std::ranges::none_of(peers, is_fetching));
 }
 
 bool PlacementPlanner::is_throttled(NodeId node) const {

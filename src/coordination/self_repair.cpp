@@ -26,6 +26,18 @@ constexpr size_t kMassOutageDivisor = 4;
 constexpr size_t kWitnessCount = 2;
 // A slow or full peer may never catch up, and a drain must end even if self-repair is off.
 constexpr Duration kPeerWaitTimeout = 30min;
+// Longer than a machine's restart.
+constexpr Duration kSourceWaitTimeout = 5min;
+
+// Returns the `keys` that every call of the last `timeout` has named. `start_times` holds the state between calls.
+template <class Key>
+std::set<Key> select_overdue_keys(std::map<Key, TimePoint>& start_times, std::set<Key> keys, TimePoint time,
+                                  Duration timeout) {
+  std::erase_if(start_times, [&](const auto& entry) { return !keys.contains(entry.first); });
+  std::erase_if(keys,
+                [&](const Key& key) { return time - start_times.try_emplace(key, time).first->second < timeout; });
+  return keys;
+}
 
 struct ProbeReply {
   // It reaches the store, and as an observer also another machine.
@@ -219,12 +231,24 @@ class SelfRepair::Implementation {
   std::set<NodeId> find_overdue_nodes(const MovePolicy& policy) {
     std::set<NodeId> nodes = policy.unwritable_nodes;
     for (const auto& [node, shard] : policy.lagging_replicas) nodes.insert(node);
-    std::erase_if(lag_start_times_, [&](const auto& entry) { return !nodes.contains(entry.first); });
-    const TimePoint time = runtime_.get_time();
-    std::erase_if(nodes, [&](NodeId node) {
-      return time - lag_start_times_.try_emplace(node, time).first->second < kPeerWaitTimeout;
-    });
-    return nodes;
+    // A slow node also misses probes.
+    for (const NodeId node : policy.unreachable_nodes) {
+      if (lag_start_times_.contains(node)) nodes.insert(node);
+    }
+    return select_overdue_keys(lag_start_times_, std::move(nodes), runtime_.get_time(), kPeerWaitTimeout);
+  }
+
+  std::set<std::pair<NodeId, ShardId>> find_interrupted_replicas(const ClusterMap& map, const MovePolicy& policy) {
+    auto replicas = policy.incomplete_replicas;
+    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+      for (const NodeId node : map.shards[shard.value].replicas) {
+        if (policy.unreachable_nodes.contains(node)) replicas.emplace(node, shard);
+      }
+    }
+    const auto overdue_replicas =
+        select_overdue_keys(interruption_start_times_, replicas, runtime_.get_time(), kSourceWaitTimeout);
+    for (const auto& replica : overdue_replicas) replicas.erase(replica);
+    return replicas;
   }
 
   // Yields true if it started a move.
@@ -234,6 +258,7 @@ class SelfRepair::Implementation {
     policy.abandoned_targets = find_abandoned_targets(policy.unwritable_nodes);
     policy.overdue_nodes = find_overdue_nodes(policy);
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+    policy.interrupted_replicas = find_interrupted_replicas(*map, policy);
     is_isolated_ = std::ranges::all_of(list_present_nodes(*map), [&](NodeId node) {
       return policy.unreachable_nodes.contains(node) ||
              map->nodes[node.value].machine == map->nodes.at(local_node_.value).machine;
@@ -269,6 +294,7 @@ class SelfRepair::Implementation {
         absence_start_times_.clear();
         disk_problem_start_times_.clear();
         lag_start_times_.clear();
+        interruption_start_times_.clear();
         is_isolated_ = false;
       }
       const bool has_moved = is_active && co_await observe_cluster();
@@ -288,6 +314,7 @@ class SelfRepair::Implementation {
   std::map<NodeId, TimePoint> absence_start_times_;
   std::map<NodeId, TimePoint> disk_problem_start_times_;
   std::map<NodeId, TimePoint> lag_start_times_;
+  std::map<std::pair<NodeId, ShardId>, TimePoint> interruption_start_times_;
   TimePoint last_survey_time_;
   bool is_isolated_ = false;
   TaskScope tasks_;

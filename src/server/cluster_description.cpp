@@ -73,13 +73,13 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
                {"disk_problem", status->disk_problem ? repair_utf8(status->disk_problem->message) : ""},
                {"quarantined_blocks", status->quarantined_block_count},
                {"max_format_version", status->max_format_version}});
-  // No shard lists a replica that has been replaced.
+  // No shard lists a replica that has been replaced, and a listed one shows only its first problem.
   for (const ReplicaStatus& replica : status->replicas) {
     const bool is_listed = replica.shard.value < map.shards.size() &&
                            std::ranges::any_of(
                                map.shards[replica.shard.value].replicas,
                                [&](NodeId id) { return map.nodes.at(id.value).name == record.name; });
-    if (!is_listed && !replica.branch_problem.empty())
+    if (!replica.branch_problem.empty() && !(is_listed && replica.problem == replica.branch_problem))
       node["branch_problem"] = fmt::format("shard {}: {}", replica.shard, repair_utf8(replica.branch_problem));
   }
   node["unreachable_peers"] = list_node_names(map, list_broken_links(report, *status));

@@ -62,6 +62,8 @@ TEST_F(StatusReportTest, NamesTheUnreadablePartOfAReplacedReplica) {
   EXPECT_THAT(format_report(), HasSubstr("Keep the disk of node-3: shard 7: cannot read part 3"));
   statuses[0]->replicas[0].problem = statuses[0]->replicas[0].branch_problem = "cannot read part 4";
   EXPECT_THAT(format_report(), Not(HasSubstr("Keep the disk of node-0")));
+  statuses[0]->replicas[0].problem = "cannot write the log";
+  EXPECT_THAT(format_report(), HasSubstr("Keep the disk of node-0"));
 }
 
 TEST_F(StatusReportTest, OneUnreachableNodeIsDegraded) {

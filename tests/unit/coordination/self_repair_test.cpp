@@ -64,6 +64,21 @@ class SelfRepairTest : public testing::Test {
     }
   }
 
+  // Reports every shard of `node` as active, and shard 0 as lagging.
+  void report_lag(NodeId node) {
+    SelfRepair::LocalHealth& health = nodes[node.value]->health;
+    health.active_shards.emplace();
+    for (ShardId shard; shard.value < initial_map.shards.size(); shard = shard + 1) health.active_shards->insert(shard);
+    health.lagging_shards = {ShardId(0)};
+  }
+  void interrupt_node(NodeId node, Duration duration) {
+    const SelfRepair::LocalHealth health = nodes[node.value]->health;
+    nodes[node.value].reset();
+    clock.run_for(duration);
+    nodes[node.value] = std::make_unique<RepairingNode>(node, clock, network, store, initial_map);
+    nodes[node.value]->health = health;
+  }
+
   const ClusterMap initial_map = make_placed_map(kNodeCount, kMachineCount, 32);
   SimulatedRuntime clock;
   SimulatedNetwork network{clock};
@@ -73,14 +88,40 @@ class SelfRepairTest : public testing::Test {
 
 TEST_F(SelfRepairTest, DrainWaitsForALaggingPeerOnlyForThirtyMinutes) {
   const ReplicaSet replicas = get_map().shards[0].replicas;
-  SelfRepair::LocalHealth& health = nodes[replicas[1].value]->health;
-  health.active_shards.emplace();
-  for (ShardId shard; shard.value < initial_map.shards.size(); shard = shard + 1) health.active_shards->insert(shard);
-  health.lagging_shards = {ShardId(0)};
+  report_lag(replicas[1]);
   update_map([&](ClusterMap& map) { drain_node(map, replicas[0]); });
   clock.run_for(25min);
   complete_moves_repeatedly();
   EXPECT_EQ(get_map().shards[0].replicas, replicas);
+  clock.run_for(6min);
+  EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[0]));
+}
+
+TEST_F(SelfRepairTest, MissedProbeDoesNotRestartTheWaitForALaggingPeer) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  report_lag(replicas[1]);
+  update_map([&](ClusterMap& map) { drain_node(map, replicas[0]); });
+  clock.run_for(20min);
+  interrupt_node(replicas[1], 10s);
+  complete_moves_repeatedly();
+  clock.run_for(11min);
+  EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[0]));
+}
+
+TEST_F(SelfRepairTest, ShortAbsenceOfADrainingNodeDoesNotMoveTheLastCompleteReplica) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  report_lag(replicas[1]);
+  report_lag(replicas[2]);
+  update_map([&](ClusterMap& map) { drain_node(map, replicas[0]); });
+  complete_moves_repeatedly();
+  interrupt_node(replicas[0], 3min);
+  complete_moves_repeatedly();
+  EXPECT_EQ(get_map().shards[0].replicas, replicas);
+  // It is restarting its replicas.
+  nodes[replicas[0].value]->health.active_shards.emplace();
+  complete_moves_repeatedly();
+  EXPECT_EQ(get_map().shards[0].replicas, replicas);
+  nodes[replicas[0].value].reset();
   clock.run_for(6min);
   EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[0]));
 }
