@@ -20,5 +20,4 @@ None.
 ## Test
 
 `test_field_that_equals_the_service_is_returned` in `tests/cluster/test_insert_inputs.py`.
-
-**Still open.** A `service_name` field that is empty is not returned.
+It covers the empty field too.
