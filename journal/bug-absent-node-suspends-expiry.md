@@ -13,4 +13,5 @@ until all nodes run.
 **No fix is possible** that keeps both promises, because only the absent node knows its command line. The cluster keeps the lines. Status and an alert name the node, and
 starting or removing it ends the wait.
 
-**Test.** `test_lines_expire_only_once_every_node_has_reported_its_retention`.
+**Test.** `test_lines_expire_only_once_every_node_has_reported_its_retention` checks the promise that is kept.
+`SettingsNegotiatorTest.NewClusterHasARetentionWhileANodeIsAbsent` checks the other, and is expected to fail.

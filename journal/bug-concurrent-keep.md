@@ -15,7 +15,7 @@ because a killed command would leave it behind.
 
 **Cost.** The manifest has one more trailing field. `--keep` may keep an extra backup after a collision. If two colliding
 runs both withdraw, and one of them pauses before doing so for the length of a third backup, that one keeps N - 1 backups,
-but always its own.
+but always its own. `BackupTest.PruningKeepsItsCountWhileTheSecondOfTwoCollidingRunsIsPaused` is expected to fail.
 
 **Test.** `PruningDoesNotCountAManifestThatAConcurrentRunWithdraws` and the two tests after it in
 `tests/unit/backup/backup_test.cpp`.

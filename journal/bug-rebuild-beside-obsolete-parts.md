@@ -15,6 +15,7 @@ Another tester showed that this still waited for the local log on a disk without
 have shown now suffices, as for [expiry](bug-expiry-on-full-disks.md).
 
 **Cost.** None in normal operation. With a second replica down, the files stay and the rebuild waits.
+`StorageFailure.RebuildGetsTheSpaceOfExpiredPartsWhileAPeerIsDown` is expected to fail.
 
 **Tests.** `StorageFailure.RebuildGetsTheSpaceOfObsoleteParts`, `RebuildGetsThatSpaceOnADiskWithoutAFreeByte` and
 `RebuildKeepsObsoletePartsUntilBothPeersAreComplete`.

@@ -24,6 +24,7 @@ Test: `tests/cluster/test_restored_positions.py`.
 **Third fix.** In such a cluster the map's epoch exceeds its count of `restore-log` runs by more than one. An added shard then starts in the middle of epoch 1,
 at 5 × 10^11. A later epoch was rejected, because nodes of `1eb9553` take an added shard's first epoch to be 1. An interrupted `restore-log` can
 cause the same start, which only skips positions. A shard that `1eb9553` itself added has given its positions out already, and keeps them.
+`Routing.ShardThatAnEarlierReleaseAddedAfterItsRestoreRefusesAnOldPosition` is expected to fail.
 
 The test found that a replica kept such a log when a rollback made `add-shards` place the shard again on other nodes, because only a log at position 0 counted
 as empty. One without a block and with only its `StartEpoch` now does too. Test: `AddedShard` in `tests/simulation/routing_test.cpp`.

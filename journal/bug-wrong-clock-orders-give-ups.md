@@ -13,7 +13,8 @@ Taking the earlier of two clocks only moves the bug to a slow one.
 **Fix.** Each replica reports its time. A restore takes one on which two machines agree within a minute, so with one wrong clock it is right. If the clocks disagree and there is no third, a give-up is refused before
 any fence, and names the machines.
 
-**Cost and limits.** The operator must correct the clock first. Two give-ups within two minutes can still be ordered wrongly.
+**Cost and limits.** The operator must correct the clock first. Two give-ups within two minutes can still be ordered wrongly, because a clock that is wrong by up to a minute is accepted.
+`GiveUpWithinClockTolerance` is expected to fail.
 
 **Second fix.** At first `--allow-data-loss` excused the disagreement, which a tester (a model) pointed out. It no longer does (`DataLossUnderFastClock`).
 

@@ -1,5 +1,6 @@
 """An etcd that the operator runs, in which the nodes write the heartbeat."""
 
+import math
 import shutil
 import signal
 import threading
@@ -7,6 +8,8 @@ import time
 from contextlib import contextmanager
 
 from deployed_cluster import HOSTS, make_deployment
+from harness import poll_until
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import NODES
 from tcp_proxy import run_tcp_proxy
@@ -56,6 +59,25 @@ def test_two_replicas_serve_after_the_bootstrap_without_the_third(tmp_path):
         wait_until(lambda: run_query(deployment, "node-0").status == 200, "a query succeeds")
         deployment.insert_lines(2)
         deployment.check_lines()
+
+
+@known_bug("the shards wait for the third node if no node ran during the bootstrap")
+def test_two_replicas_that_start_after_the_bootstrap_serve_without_the_third(tmp_path):
+    def is_serving():
+        return run_query(deployment, "node-0").status == 200
+
+    def is_waiting_for_third_node():
+        return "no answer from node-2" in deployment.run_text_command("status", check=False).stdout
+
+    with run_nodes(tmp_path, []) as deployment:
+        deployment.start_processes(*NODES[:2])
+        wait_until(lambda: all(is_listening(deployment, name) for name in NODES[:2]), "the nodes listen")
+        wait_until(lambda: is_serving() or is_waiting_for_third_node(), "the replicas have applied the start rule")
+        serves_without_third_node = poll_until(is_serving, 5) < math.inf
+        deployment.start_processes(NODES[2])
+        wait_until(is_serving, "a query succeeds")
+        with expect_known_bug():
+            assert serves_without_third_node
 
 
 def test_lone_replica_does_not_trust_a_store_that_was_restored_within_the_lease_time(tmp_path):

@@ -164,6 +164,19 @@ TEST_P(DataLossUnderOnlyClock, ReturningMachineAdoptsTheLaterMap) {
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, DataLossUnderOnlyClock, testing::Values(1));
 
+// The offset is below the 60 s that a give-up refuses, and above the time between the two give-ups.
+class GiveUpWithinClockTolerance : public GiveUpUnderFastClock {
+ protected:
+  GiveUpWithinClockTolerance() { first_clock_offset = 55s; }
+};
+
+TEST_P(GiveUpWithinClockTolerance, ReturningMachineAdoptsTheLaterMap) {
+  const bool has_later_map = adopts_later_map();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_map), "has_later_map");
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpWithinClockTolerance, testing::Values(1));
+
 class GiveUpUnderSlowClock : public RepeatedGiveUp {
  protected:
   GiveUpUnderSlowClock() { second_clock_offset = -1h; }

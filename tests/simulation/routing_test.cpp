@@ -4,6 +4,7 @@
 #include "coordination/placement.h"
 #include "replica/log_messages.h"
 #include "simulation/routed_client.h"
+#include "simulation/saved_state.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -306,6 +307,7 @@ class LostRoutingChange : public Routing {
       cluster->cut_power(node);
       cluster->get_disk(node).set_fault_hook({});
     }
+    if (update_kept_state) update_saved_state(*cluster, kNodeD, ShardId(1), update_kept_state);
     cluster->replace_disk(kNodeB);
     cluster->roll_back_store({});
     for (const NodeId node : {kNodeA, kNodeB, kNodeD}) cluster->start_node(node);
@@ -324,6 +326,8 @@ class LostRoutingChange : public Routing {
     expect_one_copy_of_each(batch);
   }
 
+  // Applied to the only log of shard 1 that remains.
+  std::function<void(ShardState&)> update_kept_state;
   ClusterMap changed_map;
   std::vector<TestPiece> batch;
 };
@@ -353,6 +357,20 @@ TEST_F(LostRoutingChange, ThirtyThreeChangesNeedNoConsentToDataLoss) {
   const Status status = cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}}));
   if (!status) {
     ASSERT_THAT(status.get_error().message, testing::HasSubstr("routing version 33, which the cluster map lacks"));
+  }
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(status), "status");
+}
+
+TEST_F(LostRoutingChange, FenceOfAnEarlierReleaseNeedsNoConsentToDataLoss) {
+  // A fence of 1eb9553 has only its version.
+  update_kept_state = [](ShardState& state) {
+    ASSERT_TRUE(state.routing.last_fence_change);
+    state.routing.last_fence_change.reset();
+  };
+  lose_changes(1);
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC, NodeId(4)}}));
+  if (!status) {
+    ASSERT_THAT(status.get_error().message, testing::HasSubstr("routing version 1, which the cluster map lacks"));
   }
   EXPECT_KNOWN_BUG(EXPECT_TRUE(status), "status");
 }
@@ -514,6 +532,27 @@ TEST_P(AddedShard, ReplicaReplacesItsEmptyLogWhenTheShardIsAddedAgainOnOtherNode
   const auto batch = client->make_batch(services);
   EXPECT_TRUE(insert_batch(kNodeB, batch));
   expect_one_copy_of_each(batch);
+}
+
+TEST_F(Routing, ShardThatAnEarlierReleaseAddedAfterItsRestoreRefusesAnOldPosition) {
+  start_with_two_shards();
+  // 1eb9553 starts an added shard at position 0 even in a restored cluster, so the map's epoch is raised afterwards.
+  ASSERT_TRUE(add_shards(3));
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { map.epoch = Epoch(2); })));
+  cluster->run_for(5s);
+  const NodeId replica = cluster->get_newest_map().shards[2].replicas[0];
+  // The cluster of the backup has returned this position, and the restored one has not reached it at the upgrade.
+  const Position old_position = get_status(replica, ShardId(2)).position + 1;
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  cluster->run_for(10s);
+  const auto batch = client->make_batch(services);
+  ASSERT_TRUE(insert_batch(kNodeB, batch));
+  expect_one_copy_of_each(batch);
+  ASSERT_GE(get_status(replica, ShardId(2)).position, old_position);
+  const auto pieces = read_pieces(replica, ShardId(2), {.min_position = old_position});
+  if (!pieces) ASSERT_EQ(pieces.get_error().code, ErrorCode::kLogDiverged);
+  const bool is_position_refused = !pieces;
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_position_refused), "is_position_refused");
 }
 
 TEST_F(Routing, MapThatLacksAShardDeletesNoReplica) {

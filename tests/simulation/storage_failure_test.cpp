@@ -4,6 +4,7 @@
 #include "replica/local_log.h"
 #include "replica/part_file.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -217,6 +218,19 @@ TEST_F(StorageFailure, RebuildKeepsObsoletePartsUntilBothPeersAreComplete) {
   restart_node(kNodeC);
   heal_faults();
   expect_convergence();
+}
+
+TEST_F(StorageFailure, RebuildGetsTheSpaceOfExpiredPartsWhileAPeerIsDown) {
+  expire_parts_of_absent_node();
+  cluster->kill_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(2min);
+  const ReplicaStatus status = get_status(kNodeC);
+  const bool is_rebuilt = status.state != ReplicaState::kLost;
+  if (!is_rebuilt) ASSERT_THAT(status.problem, HasSubstr("free bytes"));
+  heal_faults();
+  expect_convergence();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
 }
 
 TEST_F(StorageFailure, VanishedShardDirectoryIsRepairedWithoutARestart) {

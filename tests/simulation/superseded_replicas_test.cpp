@@ -3,6 +3,7 @@
 
 #include "coordination/placement.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -176,6 +177,24 @@ TEST_F(SupersededReplicas, RetiredNodeIsNoEmptyDiskInAForkOfTheMapWithTheSameNod
   heal_faults();
   EXPECT_EQ(restore_logs(), "");
   expect_convergence();
+}
+
+TEST_F(SupersededReplicas, NodeRetiredByAnEarlierReleaseIsNoEmptyDiskInAForkOfTheMap) {
+  replace_two_replicas();
+  fork_map_on_machine_a();
+  // An earlier release writes no retirement record.
+  std::vector<std::string> record_paths = cluster->get_disk(kNodeB).list_file_paths();
+  std::erase_if(record_paths, [](const std::string& path) { return path.find("/retired-") == std::string::npos; });
+  ASSERT_EQ(record_paths.size(), 1);
+  cluster->get_disk(kNodeB).remove_path(record_paths[0]);
+  // The checker would report the stale read as an ordinary failure.
+  cluster->disable_checks();
+  cluster->start_node(kNodeB);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->get_replica_status(kNodeB));
+  const auto pieces = read_pieces(kNodeA);
+  const size_t omitted_count = pieces ? acknowledged_pieces[{}].size() - pieces->size() : 0;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(omitted_count, 0), "omitted_count");
 }
 
 TEST_F(SupersededReplicas, RestoreFindsTheLogsThatAForkOfTheMapDoesNotPlace) {

@@ -3,6 +3,7 @@
 
 #include "replica/block_comparison.h"
 #include "replica/local_log.h"
+#include "simulation/saved_state.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -38,20 +39,8 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
     wait_until([&] { return get_status(kNodeB).accepts_inserts && get_status(survivor).accepts_inserts; });
   }
 
-  // `node` must be stopped.
-  void update_saved_state(NodeId node, const std::function<void(ShardState&)>& update) {
-    LocalLog file(cluster->get_disk(node), get_shard_directory({}),
-                  make_genesis_point(cluster->get_initial_map().cluster_id, {}));
-    LogFileContents contents = file.read_file();
-    LogChain chain(contents.header.checkpoint);
-    for (const std::string& bytes : contents.entries) chain.append_entry(decode_entry(bytes), 8);
-    contents.header.checkpoint = chain.make_checkpoint();
-    update(contents.header.checkpoint.state);
-    file.rewrite_file(contents.header);
-  }
-
   void start_returning_node(NodeId node) {
-    if (!GetParam()) update_saved_state(node, [](ShardState& state) { state.writer_sessions.clear(); });
+    if (!GetParam()) update_saved_state(*cluster, node, {}, [](ShardState& state) { state.writer_sessions.clear(); });
     cluster->start_node(node);
   }
 
@@ -216,8 +205,8 @@ TEST_P(TrimmedLog, SessionThatContinuesInBothHistoriesDoesNotHideAFork) {
   insert_pieces(kNodeB, 60);
   ChainHash session_id;
   cluster->kill_node(kNodeC);
-  update_saved_state(kNodeC, [&](ShardState& state) { session_id = state.writer_sessions.back().id; });
-  update_saved_state(kNodeA, [&](ShardState& state) { state.writer_sessions.back().id = session_id; });
+  update_saved_state(*cluster, kNodeC, {}, [&](ShardState& state) { session_id = state.writer_sessions.back().id; });
+  update_saved_state(*cluster, kNodeA, {}, [&](ShardState& state) { state.writer_sessions.back().id = session_id; });
   cluster->start_node(kNodeC);
   start_returning_node(kNodeA);
   expect_every_piece_once();

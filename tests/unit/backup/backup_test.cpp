@@ -13,6 +13,7 @@
 #include "common/encoding.h"
 #include "common/record.h"
 #include "shard_state/restore_plan.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -91,9 +92,15 @@ class BackupTest : public testing::Test {
 
   std::string location_ = fmt::format("{}/backup-test-{}", testing::TempDir(), getpid());
   std::function<void()> on_next_manifest_;
-  BackupRepository repository_{std::make_unique<ObservedStore>(location_, [this](const std::string& name) {
-    if (name.starts_with("manifests/") && on_next_manifest_) std::exchange(on_next_manifest_, nullptr)();
-  })};
+  std::function<void()> on_next_read_;
+  BackupRepository repository_{std::make_unique<ObservedStore>(
+      location_,
+      [this](const std::string& name) {
+        if (name.starts_with("manifests/") && on_next_manifest_) std::exchange(on_next_manifest_, nullptr)();
+      },
+      [this] {
+        if (on_next_read_) std::exchange(on_next_read_, nullptr)();
+      })};
   ClusterMap map_{.cluster_id = ClusterId(5), .format_version = kClusterFormatVersion, .retention = 30 * 24h};
   ShardState state_{.head = {Position(40)}, .blocks = {BlockNumber(3), BlockNumber(9)}};
   std::function<void(const HttpRequest&)> on_request_ = [](const HttpRequest&) {};
@@ -277,6 +284,26 @@ TEST_F(BackupTest, ManifestThatALaterBackupHasKeptIsNotWithdrawn) {
   on_next_manifest_ = [this] { apply_pruning(repository_, plan_pruning(repository_, run_backup(), 2)); };
   EXPECT_NO_THROW(run_backup());
   EXPECT_EQ(repository_.list_backups().size(), 2);
+}
+
+TEST_F(BackupTest, PruningKeepsItsCountWhileTheSecondOfTwoCollidingRunsIsPaused) {
+  const BackupResult first = run_backup();
+  std::optional<BackupResult> third;
+  on_next_manifest_ = [&] {
+    const BackupEntry colliding = repository_.write_manifest(first.entry.number + 1, first.manifest);
+    // The run has listed `colliding`, and pauses before it reads that manifest and withdraws its own.
+    on_next_read_ = [&, colliding] {
+      repository_.remove_object(colliding.object_name);
+      third = run_backup();
+      apply_pruning(repository_, plan_pruning(repository_, *third, 2));
+    };
+  };
+  const auto paused_run = capture_failure([&] { return run_backup(); });
+  if (!paused_run) ASSERT_THAT(paused_run.get_error().message, HasSubstr("this one is discarded"));
+  ASSERT_TRUE(third);
+  const std::vector<BackupEntry> kept_backups = repository_.list_backups();
+  ASSERT_THAT(kept_backups, testing::Contains(third->entry));
+  EXPECT_KNOWN_BUG(EXPECT_GE(kept_backups.size(), 2), "kept_backups");
 }
 
 TEST_F(BackupTest, ManifestOfAKilledConcurrentRunDoesNotHideTheCompleteBackup) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -83,6 +84,21 @@ TEST_F(SettingsNegotiatorTest, UnreachableNodeHoldsTheRaiseBackUntilItIsRemoved)
       nodes[0]->directory.update_map([](ClusterMap& map) { map.nodes[3].state = NodeState::kRemoved; })));
   clock.run_for(5s);
   EXPECT_EQ(get_map().format_version, 2);
+}
+
+// Nothing expires while the map has no retention. Two promises conflict; see
+// journal/bug-absent-node-suspends-expiry.md.
+TEST_F(SettingsNegotiatorTest, NewClusterHasARetentionWhileANodeIsAbsent) {
+  start_new_node(0, 1h);
+  // The bootstrap writes the current format version and no retention.
+  ASSERT_TRUE(clock.run_task(
+      nodes[0]->directory.update_map([](ClusterMap& map) { map.format_version = kClusterFormatVersion; })));
+  for (uint32_t index = 1; index < 3; ++index) start_new_node(index, 1h);
+  clock.run_for(70min);
+  const bool has_retention = get_map().retention.has_value();
+  start_new_node(3, 1h);
+  ASSERT_EQ(get_map().retention, 1h);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_retention), "has_retention");
 }
 
 TEST_F(SettingsNegotiatorTest, RestartsWithAnotherRetentionChangeNothing) {
