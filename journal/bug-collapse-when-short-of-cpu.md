@@ -26,7 +26,8 @@ The peers were declared silent 2,800 times in that run. In later ones the genera
 | Each resent piece forced a seal. Once commits worked again, that made up to 56 parts a second. | A token bucket for each shard. | `ResentPiecesGetABurstOfImmediateSealsAndThenFew` |
 
 The delay also applies to small bodies on a full link. That raised the load simulator's `new-agents` at full size from 0.92 to 1.07, and cut the ordinary clients' timeouts
-from 2,127 to about 670. CTest now runs it at that size.
+from 2,127 to about 670. CTest now runs it at that size. [One of five seeds](bug-lossy-link-delays-takeover.md#attempts) still misses 1.0, by under 1%, and
+`load_simulation_known_bug_new-agents-full-size` is expected to fail.
 
 ## Result
 

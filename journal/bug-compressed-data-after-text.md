@@ -10,4 +10,5 @@ gets warnings.
 
 **Cost.** Those bytes are still stored as text.
 
-**Test.** `test_compressed_data_after_text_fails_the_command`.
+**Test.** `test_compressed_data_after_text_fails_the_command`. `test_compressed_data_after_text_is_not_stored_as_text` is expected to fail, for the command,
+for a header within a line, and for a request.

@@ -42,6 +42,9 @@ But it lowered the goodput in the overload of the load simulator's `new-agents` 
 | Before | 1.23, 1.00, 0.99 | 75, 61, 86 |
 | Reverse order | 0.94, 0.96, 1.00 | 123, 90, 119 |
 
+On `b2e6b8fa`, seeds 1 to 5 reach 1.13, 1.00, 1.01, just under 1.00, and 1.12. So seed 3 passes now, and seed 4 does not:
+`load_simulation_known_bug_new-agents-full-size` is expected to fail.
+
 **Not built.** Asking the second peer too once the first is late might keep both results.
 
 ## Test

@@ -8,6 +8,6 @@
 | `index/volume?targetLabels=json` was empty, and a query in parentheses failed | The endpoint appended `json != ""` to the text, which is a stage and a line filter | The filter is in parentheses, after the parsed query's text | `test_volume_takes_a_label_named_like_a_stage` |
 
 **Undone.** `sum without (path)` keeps `{user=""}` apart from `{}` only if the shards group. Keeping it apart on the gateway too failed `ModelTest`,
-whose model of Loki drops an empty label there.
+whose model of Loki drops an empty label there. `MetricTest.ShardsAndTheGatewayGroupAnEmptyLabelAlike` is expected to fail.
 
 **Cost.** One trailing field of a scan.

@@ -32,6 +32,12 @@ inserts took 16 s, probably in the listen queue.
 A TLS gateway that ran for 10 ms in every 40 acknowledged 5,000 lines/s within 1.07 s. With 4,000 queries a second from the same address, it closed new connections, and took up to 3.34 s
 and 137 retries. That is one run each. The load simulator, which closes no connection, kept acknowledgements under 1.1 s in seven floods of 10,000 to 70,000 queries a second, four of them with 50 or 70% of the gateways' CPU time stolen.
 
+## Other hosts' cheap queries
+
+**They still fail** if a flood of equally cheap queries fills the replicas' cores. In the load simulator, beside 10,000 queries a second from another address, 400 ordinary ones had 133 failed attempts
+with seed 1, and 100 with seed 2. Replicas refused them as `short of CPU`: only the gateway's credits tell hosts apart. The refusals of the main job came from those credits instead. The simulator
+does not model the deferral of a flood's sockets, and this was not run on real processes. No fix was tried.
+
 ## Cost
 
 Refusals may take half of the event loop, and about a fifth fewer of the flood's queries were answered. This was not run on separate machines, where
@@ -40,3 +46,4 @@ the network stack costs more.
 ## Test
 
 `HttpTest.QueryOfAFloodingHostIsRefusedAtOnceAndKeepsItsConnection`, and `tests/cluster/test_overload_refusals.py`, whose last two tests are expected to fail.
+So is `load_simulation_known_bug_other-host-query-flood`.

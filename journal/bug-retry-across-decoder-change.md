@@ -40,3 +40,4 @@ for an hour after the raise or the gateway's first insert.
 `BatchKey.DiffersFromThatOfEachFormerDecoding`, and `test_retry_completes_the_attempt_of_an_earlier_release` in
 `tests/cluster/test_insert_inputs.py`.
 The two tests after it are expected to fail.
+So is `Version1Gateway.DeduplicatesTheRetryOfAnAttemptAtAGatewayWhoseMapHasVersion2`, for gateways whose maps differ.

@@ -36,3 +36,6 @@ The spool can take all but that reserve. At a stop it can take that too, and a n
 
 `test_rsyslog_stores_lines_once_if_it_is_killed_while_it_drains_a_saved_backlog`, which is expected to fail with `omelasticsearch`, `test_rsyslog_loses_nothing_if_its_program_is_signalled`,
 `test_large_spool_leaves_a_reserve_until_rsyslog_stops`, `test_small_spool_uses_all_free_space_and_continues_on_a_full_disk`, `test_rsyslog_stores_a_backlog_behind_the_default_body_limit_of_nginx` and `test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key`.
+
+The loss at a stop is open. `test_rsyslog_loses_nothing_if_it_stops_while_its_program_is_behind_a_burst` is expected to fail with a queue of 500 lines, where one run
+stored 1,554 of 20,000. It passes with the documented size.

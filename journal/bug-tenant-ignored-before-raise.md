@@ -13,3 +13,5 @@ raise, they were missing from their tenant's queries.
 ignore the header.
 
 **Test.** `OtherTenantsWaitForTheUpgrade` in `tests/unit/server/access_control_test.cpp`.
+`test_insert_at_a_node_of_the_first_release_stays_in_its_tenant` is expected to fail. Its proxy hides the header from a current node, in place of a node of 0.1.0.
+No change of this release can make it pass, because such a node passes on nothing of the header.

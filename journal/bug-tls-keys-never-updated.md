@@ -11,3 +11,4 @@ two nodes can carry that in hours.
 releases answer that inside OpenSSL. TLS 1.2, which only clients use, has no key update.
 
 **Test.** `TlsSessionTest.UpdatesTheKeysOfBothDirectionsBeforeTheirLimit`.
+`WritesNoRecordBeyondTheLimitOfAKey` is expected to fail with TLS 1.2, whose connections do not end at that limit either.

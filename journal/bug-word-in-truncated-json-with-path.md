@@ -14,4 +14,5 @@ the JSON text after it. A search now tries both rules.
 
 **Cost.** A value with a backslash is decoded once more. A search can return a line in which another character follows such a closing quote. A first string that is empty, or starts with one of those characters, still counts as plain text.
 
-**Test.** `test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request`.
+**Test.** `test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request`. For those first strings,
+`test_word_is_found_in_truncated_embedded_json_with_any_first_string` is expected to fail. Dots before a letter, as in `.env`, are accepted.

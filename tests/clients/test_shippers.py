@@ -367,6 +367,36 @@ def test_full_rsyslog_queue_loses_no_line(cluster, tmp_path):
         assert count_stored_lines(cluster, "overflow") == Counter(range(LINE_COUNT))
 
 
+@pytest.mark.parametrize("queue_size", [1_000_000, pytest.param(500, marks=known_bug(
+    "a stop of rsyslog discards the lines of a burst that exceed the action's queue"))])
+def test_rsyslog_loses_nothing_if_it_stops_while_its_program_is_behind_a_burst(cluster, tmp_path, queue_size):
+    line_count, service = 20_000, f"stopped-{queue_size}"
+    settings = (CLIENTS_DIRECTORY / "rsyslog_omprog.conf").read_text()
+    assert 'queue.size="1000000"' in settings
+    configuration_path = tmp_path / "rsyslog.conf"
+    # timeoutEnqueue excludes the loss of test_full_rsyslog_queue_loses_no_line.
+    configuration_path.write_text(
+        settings.replace('queue.size="1000000"', f'queue.size="{queue_size}" queue.timeoutEnqueue="600000"'))
+    with run_rsyslog(get_node_port(cluster), tmp_path, configuration_path=configuration_path) as process:
+        send_syslog_lines(f"before-{service}", 1)
+        wait_until_all_stored(cluster, f"before-{service}", 1)
+        # The pause keeps the program behind the burst until the stop has begun, at any speed of the host.
+        program_id = int(subprocess.check_output(["pgrep", "--parent", str(process.pid)]))
+        os.kill(program_id, signal.SIGSTOP)
+        send_syslog_burst(service, line_count)
+        os.killpg(process.pid, signal.SIGTERM)
+        wait_until(lambda: not is_port_open(SYSLOG_PORT), "rsyslog has closed its input")
+        os.kill(program_id, signal.SIGCONT)
+        assert process.wait(2 * TIMEOUT_SECONDS) == 0
+    with run_rsyslog(get_node_port(cluster), tmp_path, configuration_path=configuration_path):
+        send_syslog_lines(f"after-{service}", 1)  # It follows the lines in the spool.
+        wait_until_all_stored(cluster, f"after-{service}", 1)
+    counts = count_stored_lines(cluster, service)
+    assert set(counts.values()) == {1}
+    with expect_known_bug():
+        assert len(counts) == line_count
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
 def test_rsyslog_loses_nothing_if_its_program_is_signalled(cluster, tmp_path, signal_number):
     """Debian's log rotation sends SIGHUP to every process of the service."""

@@ -69,6 +69,21 @@ def test_compressed_data_after_text_fails_the_command(cluster, module):
     assert {"first", "last"} < set(list_values(cluster, module.__name__))
 
 
+@known_bug("compressed data after text is stored as lines of text, with U+FFFD for its invalid bytes")
+@pytest.mark.parametrize("source", ["command", "unterminated", "request"])
+def test_compressed_data_after_text_is_not_stored_as_text(cluster, source):
+    service = f"concatenated-{source}"
+    content = (b"first" if source == "unterminated" else b"first\n") + gzip.compress(b"rotated\n", mtime=0)
+    if source == "request":
+        assert cluster.send_request("POST", "/api/v1/insert", content, service=service).status in (200, 400)
+    else:
+        result = cluster.run_command("insert", "--service", service, stdin=content, expected_exit_code=None)
+        assert result.returncode in (0, 2), result.stderr
+    messages = list_values(cluster, service)
+    with expect_known_bug():
+        assert not any("\ufffd" in message for message in messages)
+
+
 def test_document_keeps_its_own_id_beside_that_of_its_action(cluster):
     body = "".join(f'{{"create":{{"_id":"action"}}}}\n{{"_id":{value}}}\n'
                    for value in ('"own"', '"action"', '{"a":1}'))

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster
 
 TRACE_ID = "7c1e55aa90d3b2f4"
@@ -112,6 +113,20 @@ def test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request(clu
     assert [line["value"] for line in cluster.export_lines(service)] == ambiguous + others
     assert cluster.run_command(*deletion, "--ambiguous-escapes").stderr == b""
     assert [line["value"] for line in cluster.export_lines(service)] == others
+
+
+@pytest.mark.parametrize(("service", "first_string"), [("cut-word", "run"), *(
+    pytest.param(*case, marks=known_bug("unclosed JSON after text counts as plain text if its first string is empty, "
+                                        "or starts like the text after a closing quote"))
+    for case in [("cut-empty", ""), ("cut-dots", "..."), ("cut-colon", ":8080"), ("cut-space", " run")])])
+def test_word_is_found_in_truncated_embedded_json_with_any_first_string(cluster, service, first_string):
+    truncated = f'exec args=["{first_string}","whoami\\nbob'
+    complete = truncated + '"]'
+    insert_values(cluster, service, [complete, truncated])
+    values = find_values(cluster, service, "bob")
+    assert complete in values
+    with expect_known_bug():
+        assert truncated in values
 
 
 def test_deletion_finds_an_id_after_a_colour_code(cluster):

@@ -77,6 +77,7 @@ void LoadScenario::exit_with_report() {
   for (const ClientGroup* group : list_ordinary_groups()) {
     for (const auto& [message, count] : group->get_failure_counts()) fmt::print("{:8} inserts: {}\n", count, message);
   }
+  for (const auto& [message, count] : readers_.get_failure_counts()) fmt::print("{:8} queries: {}\n", count, message);
   std::fflush(stdout);
   std::_Exit(has_passed ? 0 : 1);
 }
@@ -118,7 +119,8 @@ bool LoadScenario::report_phase(const Phase& phase) const {
   const LatencySummary queries = summarize_latencies({&readers_}, phase.start_time, phase.end_time);
   const PhaseLimits& limits = phase.limits;
   const bool has_passed = inserts.p99 <= limits.insert_p99 && inserts.maximum <= limits.insert_maximum &&
-                          queries.p99 <= limits.query_p99 && goodput >= limits.min_goodput;
+                          queries.p99 <= limits.query_p99 &&
+                          queries.failed_attempt_count <= limits.failed_query_count && goodput >= limits.min_goodput;
   fmt::print("{:16} {:7.2f} {:5.2f} {:6.2f} s {:6.2f} s {:8} {:6.0f} ms {:8} {:6.1f} {:8.0f} {:7.0f} {:9}{}\n",
              phase.name, goodput, storm_goodput, convert_to_seconds(inserts.p99), convert_to_seconds(inserts.maximum),
              inserts.failed_attempt_count, 1000 * convert_to_seconds(queries.p99), queries.failed_attempt_count,

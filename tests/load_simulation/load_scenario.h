@@ -24,6 +24,7 @@ struct PhaseLimits {
   Duration insert_p99 = Duration::max();
   Duration insert_maximum = Duration::max();
   Duration query_p99 = Duration::max();
+  uint64_t failed_query_count = UINT64_MAX;
   // The bytes acknowledged to all clients during the phase, relative to the ordinary load.
   double min_goodput = 0;
 };

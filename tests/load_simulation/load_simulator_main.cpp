@@ -67,6 +67,12 @@ void run_query_flood(LoadScenario& scenario) {
                {.insert_maximum = 2500ms, .min_goodput = 0.95});
 }
 
+// The flood has another address than the ordinary queries.
+void run_other_host_query_flood(LoadScenario& scenario) {
+  scenario.start_clients({.client_count = 100 * scenario.get_options().queries_per_second, .query_host_hash = 1});
+  scenario.run_phase("overload", 4s, {.failed_query_count = 0});
+}
+
 void run_slow_store(LoadScenario& scenario) {
   scenario.get_cluster().set_added_store_delay(700ms);
   scenario.run_phase("slow store", kOverloadTime, {.insert_maximum = 2500ms, .min_goodput = 0.9});
@@ -181,13 +187,20 @@ class VirtualTimeFormatter final : public spdlog::formatter {
 
 int run_load_simulator(int argument_count, char** arguments) {
   const std::map<std::string, void (*)(LoadScenario&)> scenarios = {
-      {"stalled-links", run_stalled_links},  {"slow-gateways", run_slow_gateways},
-      {"steady", run_steady_load},           {"burst", run_burst},
-      {"new-agents", run_new_agents},        {"storm", run_storm},
-      {"query-flood", run_query_flood},      {"slow-store", run_slow_store},
-      {"slow-gateway", run_slow_gateway},    {"bad-machines", run_bad_machines},
-      {"slow-network", run_slow_network},    {"burst-and-storm", run_burst_and_storm},
-      {"small-gateways", run_small_gateways}};
+      {"stalled-links", run_stalled_links},
+      {"slow-gateways", run_slow_gateways},
+      {"steady", run_steady_load},
+      {"burst", run_burst},
+      {"new-agents", run_new_agents},
+      {"storm", run_storm},
+      {"query-flood", run_query_flood},
+      {"slow-store", run_slow_store},
+      {"slow-gateway", run_slow_gateway},
+      {"bad-machines", run_bad_machines},
+      {"slow-network", run_slow_network},
+      {"burst-and-storm", run_burst_and_storm},
+      {"small-gateways", run_small_gateways},
+      {"other-host-query-flood", run_other_host_query_flood}};
   std::string name;
   LoadOptions options;
   uint32_t divisor = 1;

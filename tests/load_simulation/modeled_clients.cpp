@@ -19,11 +19,12 @@ constexpr double kServiceCount = 30'000;
 // Costs follow bytes, and long lines are quicker to simulate.
 constexpr size_t kLineBytes = 5000;
 
-Task<Status> query_newest_lines(ModeledNode& node, std::string service) {
+Task<Status> query_newest_lines(ModeledNode& node, std::string service, uint64_t host_hash) {
   const LogScan scan{.query = fmt::format(R"({{service="{}"}})", service),
                      .time_range = {0, node.runtime.get_unix_time_ns()},
                      .limit = 1};
-  const Result<LogResult> result = co_await node.queries->get_gateway().query_logs(scan, {});
+  const Result<LogResult> result =
+      co_await node.queries->get_gateway().query_logs(scan, {.client_host_hash = host_hash});
   co_return result ? Status(Ok{}) : result.get_error();
 }
 
@@ -147,7 +148,8 @@ Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
   if (is_new_connection) {
     // As in Stream::accept_tls. Queries come from the host of a dashboard server, and each agent from its own.
     const WorkTag tag(node.gateway->is_short_of_cpu() ? WorkClass::kDeferredHandshake : WorkClass::kClientHandshake,
-                      options_.batch_bytes == 0 ? 0 : request_id, (kNoDeadline - clock_.get_time()).count());
+                      options_.batch_bytes == 0 ? options_.query_host_hash : request_id,
+                      (kNoDeadline - clock_.get_time()).count());
     const HandshakeRunner run = std::bind_front(run_handshake, std::ref(runtime), costs.handshake_cost);
     Task<bool> handshake =
         options_.batch_bytes == 0 ? run(tag, kNoDeadline) : queue_handshake(runtime, tag, kNoDeadline, run);
@@ -156,7 +158,7 @@ Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
   runtime.charge_cpu_time(costs.request_cost);
   Status status = Ok{};
   if (options_.batch_bytes == 0) {
-    status = co_await query_newest_lines(node, draw_service());
+    status = co_await query_newest_lines(node, draw_service(), options_.query_host_hash);
   } else {
     const InsertRequest request{.idempotency_key = fmt::to_string(request_id),
                                 .tenant = options_.tenant,

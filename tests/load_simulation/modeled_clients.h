@@ -20,6 +20,7 @@ struct ClientGroupOptions {
   // Empty for batches that mix many services.
   std::string service;
   std::string tenant;
+  uint64_t query_host_hash = 0;  // See HttpRequest::client_host_hash.
   bool keeps_connections = true;
   // The limits on acknowledgements apply to these clients.
   bool is_ordinary = false;

@@ -510,6 +510,24 @@ TEST_F(Gateway, RetriesHaveABudget) {
 class Version1Gateway : public Gateway {
  protected:
   Version1Gateway() : Gateway(1) {}
+
+  Task<Result<std::vector<PieceOutcome>>> write_shard_pieces(InsertShardRequest request) {
+    std::vector<PieceOutcome> outcomes;
+    outcomes.reserve(request.pieces.size());
+    for (const InsertPieceRequest& piece : request.pieces) {
+      outcomes.push_back({.reply = {Position(1), !stored_keys.emplace(piece.shard, piece.batch.key).second}});
+    }
+    co_return outcomes;
+  }
+
+  Task<Result<FindKeysRequest::Reply>> find_keys(FindKeysRequest request) const {
+    FindKeysRequest::Reply results;
+    for (const KeyLookup& lookup : request.lookups) {
+      KeyLookupResult& result = results.emplace_back();
+      if (stored_keys.contains({lookup.shard, lookup.key})) result.position = Position(1);
+    }
+    co_return results;
+  }
 };
 
 TEST_F(Version1Gateway, SendsOneShardPerMessageAndNoOffer) {
@@ -536,6 +554,35 @@ TEST_F(Version1Gateway, ResendsAfterAConflictInsteadOfWaitingForANewRouting) {
   }
   EXPECT_TRUE(insert_body("line"));
   EXPECT_LT(latency, 1s);
+}
+
+TEST_F(Version1Gateway, DeduplicatesTheRetryOfAnAttemptAtAGatewayWhoseMapHasVersion2) {
+  for (const auto& writer : writers) {
+    serve_requests<InsertShardRequest>(
+        *writer, [this](NodeId, InsertShardRequest request) { return write_shard_pieces(std::move(request)); });
+    serve_requests<FindKeysRequest>(*writer,
+                                    [this](NodeId, FindKeysRequest request) { return find_keys(std::move(request)); });
+  }
+  // Node 2 raises the format version, which the fixture's gateway learns with its next poll.
+  disk.create_directories("/other");
+  ClusterDirectory other_directory{runtime, disk, store, ClusterId(1), "/other"};
+  runtime.run_task(other_directory.update_map([](ClusterMap& map) { map.format_version = 2; })).throw_if_error();
+  FlowControl other_flow_control{NodeId(2), runtime, *writers[2], [&] { return other_directory.get_map(); }};
+  IngestGateway other_gateway({NodeId(2), runtime, disk, *writers[2], store, other_directory, other_flow_control}, {});
+
+  const auto count_deduplicated_lines = [&](const std::string& body) {
+    runtime.run_task(other_gateway.insert_batch({.body = body, .idempotency_key = "key", .is_sender_waiting = true}))
+        .throw_if_error();
+    const Result<InsertResult> retry = insert_body(body, "key");
+    retry.throw_if_error();
+    return retry->deduplicated_line_count;
+  };
+  ASSERT_EQ(count_deduplicated_lines(R"({"service":"s","loss":1})"), 1U);
+  // Version 1 decodes this line as text, under another batch key.
+  const uint64_t deduplicated_line_count = count_deduplicated_lines(R"({"service":"s","loss":NaN})");
+  ASSERT_EQ(directory.get_map()->format_version, 1U);
+  ASSERT_EQ(other_directory.get_map()->format_version, 2U);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(deduplicated_line_count, 1U), "deduplicated_line_count");
 }
 
 TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {

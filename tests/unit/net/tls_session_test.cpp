@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "support/known_bug.h"
 #include "support/loopback_support.h"
 
 namespace wintrail {
@@ -169,6 +170,35 @@ TEST_P(TlsSessionTest, UpdatesTheKeysOfBothDirectionsBeforeTheirLimit) {
   ASSERT_EQ(SSL_write(peer.get(), "y", 1), 1);
   EXPECT_EQ(session->read_available(buffer), 1) << close_reason;
   EXPECT_EQ(update_counts[1] > 0, GetParam().version == TLS1_3_VERSION);
+}
+
+// A session that cannot update its key must end instead.
+TEST_P(TlsSessionTest, WritesNoRecordBeyondTheLimitOfAKey) {
+  max_records_per_key = 10;
+  peer = {SSL_new(peer_context.get()), SSL_free};
+  SetUp();
+  bool has_new_key = false;
+  SSL_set_msg_callback_arg(peer.get(), &has_new_key);
+  SSL_set_msg_callback(peer.get(), [](int is_sent, int, int type, const void* bytes, size_t, SSL*, void* flag) {
+    if (is_sent != 0 || type != SSL3_RT_HANDSHAKE) return;
+    const char message_type = *static_cast<const char*>(bytes);
+    if (message_type == SSL3_MT_KEY_UPDATE || message_type == SSL3_MT_FINISHED) *static_cast<bool*>(flag) = true;
+  });
+  std::string received;
+  uint64_t first_key_record_count = 0;
+  while (received.size() < 2 * max_records_per_key &&
+         session->write_available(std::array{std::string_view("x")}) == 1) {
+    const size_t expected_size = received.size() + 1;
+    read_at_peer(received);
+    ASSERT_EQ(received.size(), expected_size);
+    if (!has_new_key) ++first_key_record_count;
+  }
+  ASSERT_GT(first_key_record_count, 0);
+  if (GetParam().version == TLS1_3_VERSION) {
+    EXPECT_LE(first_key_record_count, max_records_per_key);
+  } else {
+    EXPECT_KNOWN_BUG(EXPECT_LE(first_key_record_count, max_records_per_key), "first_key_record_count");
+  }
 }
 
 TEST_P(TlsSessionTest, RefusesAReplayedRecord) {

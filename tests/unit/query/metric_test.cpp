@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "query/series_key.h"
+#include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -156,6 +157,22 @@ TEST(MetricTest, ShardsAndTheGatewayGroupAlike) {
   for (const auto& [query, expected] : loki_cases) {
     EXPECT_EQ(evaluate_query(cluster, query, 20 * kSecond, logql::Dialect::kLoki), expected) << query;
   }
+}
+
+TEST(MetricTest, ShardsAndTheGatewayGroupAnEmptyLabelAlike) {
+  TestCluster cluster;
+  cluster.insert_rows(
+      {{15 * kSecond, "a", "", R"({"path":"/a","user":""})"}, {15 * kSecond, "a", "", R"({"path":"/b"})"}});
+  const auto evaluate = [&](std::string_view factor) {
+    const std::string query = fmt::format("sum without (path) ({}count_over_time({{}} | json [10s]))", factor);
+    return evaluate_query(cluster, query, 20 * kSecond, logql::Dialect::kLoki);
+  };
+  const std::string shard_result = evaluate("");
+  const std::string gateway_result = evaluate("1 * ");
+  for (const std::string& result : {shard_result, gateway_result}) {
+    ASSERT_THAT(result, testing::AnyOf("service_name=a [0]2", "service_name=a [0]1; service_name=a user= [0]1"));
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(shard_result, gateway_result), "user=");
 }
 
 TEST(MetricTest, EveryGroupingKnowsTheOtherSpellingsOfALabel) {
