@@ -21,6 +21,13 @@ An incomplete or failed replica moves as before. Serving queries from a retiring
 for five minutes, unless self-repair has declared it failed (`ShortAbsenceOfADrainingNodeDoesNotMoveTheLastCompleteReplica`). And one missed probe restarted the 30 minutes (`MissedProbeDoesNotRestartTheWaitForALaggingPeer`).
 By reading, a change of the observer still restarts both times, and a rebuild that never ends blocks a drain until that node is drained too.
 
+**Sixth fix.** The fifth made the drain of a dead node wait five minutes for a full peer, while the shard refused inserts; a tester (a model) measured 304 s against 4 s. An absent source no longer waits for a bad
+disk (`AbsentSourceDoesNotWaitForAFullPeer`).
+
+**Open.** `replace-node` plans its first moves from one probe, so it moves the last complete replica if the old node stalls at that moment. Leaving those moves to the observer would delay the replacement of a dead node, and was not tried.
+The five minutes also run on the observer's own probes, without witnesses, so one broken link to a draining node moves that replica after them. No fix was tried.
+`ReplacementDuringAShortAbsenceDoesNotMoveTheLastCompleteReplica` and `BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica` are expected to fail.
+
 **Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 
 **Test.** `Placement.KeepsBothCompleteReplicasWhileTheThirdRebuilds`. The last step of `KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt` required the old rule, and now applies to a peer that cannot finish.

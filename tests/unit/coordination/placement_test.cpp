@@ -161,6 +161,21 @@ TEST(Placement, KeepsBothCompleteReplicasWhileTheThirdRebuilds) {
   EXPECT_THAT(plan_moves(map, {}), testing::SizeIs(1));
 }
 
+TEST(Placement, AbsentSourceDoesNotWaitForAFullPeer) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ReplicaSet replicas = map.shards[0].replicas;
+  drain_node(map, replicas[0]);
+  MovePolicy policy{.unreachable_nodes = {replicas[0]},
+                    .unwritable_nodes = {replicas[1]},
+                    .lagging_replicas = {{replicas[1], ShardId(0)}},
+                    .disk_problem_nodes = {replicas[1]},
+                    .interrupted_replicas = {{replicas[0], ShardId(0)}}};
+  EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
+  // It may be the last complete replica.
+  policy.lagging_replicas.emplace(replicas[2], ShardId(0));
+  EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+}
+
 TEST(Placement, WaitsForAPeerThatIsUnwritableOnlyBriefly) {
   ClusterMap map = make_placed_map(4, 4, 1);
   const ReplicaSet replicas = map.shards[0].replicas;

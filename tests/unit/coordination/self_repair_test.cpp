@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -124,6 +125,39 @@ TEST_F(SelfRepairTest, ShortAbsenceOfADrainingNodeDoesNotMoveTheLastCompleteRepl
   nodes[replicas[0].value].reset();
   clock.run_for(6min);
   EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[0]));
+}
+
+TEST_F(SelfRepairTest, ReplacementDuringAShortAbsenceDoesNotMoveTheLastCompleteReplica) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  report_lag(replicas[1]);
+  report_lag(replicas[2]);
+  // The old node's machine has a second node, which can join the same peers.
+  const NodeId new_node((replicas[0].value + kMachineCount) % kNodeCount);
+  const auto is_moved = [&] {
+    ClusterMap map = get_map();
+    MovePolicy policy = clock.run_task(nodes.back()->repair->survey_nodes());
+    policy.max_moves_per_machine = initial_map.shards.size();
+    replace_node(map, replicas[0], new_node, policy);
+    return map.shards[0].replicas != replicas;
+  };
+  ASSERT_FALSE(is_moved());
+  nodes[replicas[0].value].reset();
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_moved()), "is_moved");
+}
+
+TEST_F(SelfRepairTest, BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  ASSERT_EQ(replicas[0], NodeId(0));
+  report_lag(replicas[0]);
+  report_lag(replicas[2]);
+  update_map([&](ClusterMap& map) { drain_node(map, replicas[1]); });
+  clock.run_for(7min);
+  complete_moves_repeatedly();
+  ASSERT_EQ(get_map().shards[0].replicas, replicas);
+  network.block_link(NodeId(0), replicas[1]);
+  clock.run_for(7min);
+  const bool is_moved = get_map().shards[0].replicas != replicas;
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_moved), "is_moved");
 }
 
 TEST_F(SelfRepairTest, DrainWaitsForARebuildAlthoughThatPeerLagsInAnotherShard) {
