@@ -23,6 +23,8 @@ By reading, a change of the observer still restarts both times, and a rebuild th
 
 **Sixth fix.** The fifth made the drain of a dead node wait five minutes for a full peer, while the shard refused inserts; a tester (a model) measured 304 s against 4 s. An absent source no longer waits for a bad
 disk (`AbsentSourceDoesNotWaitForAFullPeer`).
+That was too narrow: the next tester (a model) showed the same wait beside a read-only shard directory, and beside a peer without the store. An absent source now needs only one complete peer. So its stall beside one rebuilding
+peer starts the move, as before these fixes; `BrieflyAbsentSourceWaitsForARebuildingPeer` is expected to fail.
 
 **Open.** `replace-node` plans its first moves from one probe, so it moves the last complete replica if the old node stalls at that moment. Leaving those moves to the observer would delay the replacement of a dead node, and was not tried.
 The five minutes also run on the observer's own probes, without witnesses, so one broken link to a draining node moves that replica after them. No fix was tried.

@@ -35,8 +35,8 @@ struct MovePolicy {
   std::set<NodeId> disk_problem_nodes;
   // Nodes that have been lagging or unwritable for so long that no move waits for them.
   std::set<NodeId> overdue_nodes;
-  // The unreachable or incomplete replicas that have been so only briefly. They may return complete, so they move like
-  // complete ones.
+  // The unreachable or incomplete replicas that have been so only briefly. They may return complete, so they move only
+  // beside a complete peer.
   std::set<std::pair<NodeId, ShardId>> interrupted_replicas;
 };
 

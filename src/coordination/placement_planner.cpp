@@ -103,19 +103,20 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   const ReplicaSet peers = list_peers(shard, source);
   if (!std::ranges::all_of(peers, is_reachable)) return false;
   // A retiring replica serves no queries, so an active one waits for its peers' fetches, unless they cannot finish.
-  // A bad disk beside a second one, or beside an absent source, stops the shard's inserts, so no move waits for it.
+  // Two bad disks stop the shard's inserts, so neither waits for the other.
   const auto is_fetching = [&](NodeId node) {
     // A node that only lags in other shards still finishes its rebuild of this one.
     const bool is_overdue =
         policy_.overdue_nodes.contains(node) && (is_active(node) || policy_.unwritable_nodes.contains(node));
     return !is_complete(node) && !policy_.abandoned_targets.contains(node) && !is_overdue &&
-           !(policy_.disk_problem_nodes.contains(node) &&
-             (policy_.disk_problem_nodes.contains(source) || !is_active(source)));
+           !(policy_.disk_problem_nodes.contains(node) && policy_.disk_problem_nodes.contains(source));
   };
+  const bool has_complete_peer = std::ranges::any_of(peers, is_complete);
+  if (is_active(source)) return has_complete_peer && std::ranges::none_of(peers, is_fetching);
+  // The shard may take no insert until this move, so it waits only if the source may return as the last complete one.
   const bool may_return = policy_.interrupted_replicas.contains({source, id}) &&
                           !policy_.failed_nodes.contains(source) && shard.retiring_replicas.empty();
-  return (!is_active(source) && !may_return) ||
-         (std::ranges::any_of(peers, is_complete) && std::ranges::none_of(peers, is_fetching));
+  return has_complete_peer || !may_return;
 }
 
 bool PlacementPlanner::is_throttled(NodeId node) const {

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "common/result.h"
+#include "support/known_bug.h"
 #include "unit/coordination/test_maps.h"
 
 namespace wintrail {
@@ -171,9 +172,22 @@ TEST(Placement, AbsentSourceDoesNotWaitForAFullPeer) {
                     .disk_problem_nodes = {replicas[1]},
                     .interrupted_replicas = {{replicas[0], ShardId(0)}}};
   EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
+  // A peer can also refuse inserts without a disk problem.
+  policy.unwritable_nodes = policy.disk_problem_nodes = {};
+  EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
   // It may be the last complete replica.
   policy.lagging_replicas.emplace(replicas[2], ShardId(0));
   EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+}
+
+TEST(Placement, BrieflyAbsentSourceWaitsForARebuildingPeer) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ReplicaSet replicas = map.shards[0].replicas;
+  drain_node(map, replicas[0]);
+  const auto moves = plan_moves(map, {.unreachable_nodes = {replicas[0]},
+                                      .incomplete_replicas = {{replicas[1], ShardId(0)}},
+                                      .interrupted_replicas = {{replicas[0], ShardId(0)}}});
+  EXPECT_KNOWN_BUG(EXPECT_THAT(moves, testing::IsEmpty()), "moves");
 }
 
 TEST(Placement, WaitsForAPeerThatIsUnwritableOnlyBriefly) {
