@@ -1,0 +1,58 @@
+"""Status while a replica has missed a restart of the store."""
+
+import json
+import re
+import threading
+import time
+from contextlib import ExitStack
+
+from known_bugs import expect_known_bug, known_bug
+from local_cluster import LocalCluster, make_lines, wait_until
+from operated_cluster import COORDINATORS
+from tcp_proxy import run_tcp_proxy
+
+BASE_PORT = 5600
+
+
+def set_store_endpoints(cluster, name, urls):
+    cluster.run_cluster_command("stop", name)
+    path = cluster.directory / "config" / name / "config.toml"
+    text, match_count = re.subn(r"(?m)^store_endpoints =.*", f"store_endpoints = {json.dumps(urls)}", path.read_text())
+    assert match_count == 1
+    path.write_text(text)
+    cluster.run_cluster_command("start", name)
+
+
+@known_bug("status counts a replica that has missed the store's incarnation as able to confirm inserts")
+def test_status_agrees_with_inserts_while_a_replica_has_missed_a_restart_of_the_store(tmp_path):
+    is_cut_off = threading.Event()
+
+    def forward_bytes(chunk):
+        return None if is_cut_off.is_set() else chunk
+
+    with ExitStack() as proxies, LocalCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1]) as cluster:
+        def is_insert_acknowledged():
+            return cluster.send_request("POST", "/api/v1/insert", b"line\n").status == 200
+
+        def get_status():
+            return json.loads(cluster.send_request("GET", "/api/v1/status").body)
+
+        urls = [proxies.enter_context(run_tcp_proxy(cluster.get_process(name)["url"], forward_bytes, forward_bytes))
+                for name in COORDINATORS]
+        set_store_endpoints(cluster, "node-1", urls)
+        cluster.run_command("insert", stdin=make_lines("api", 10))
+        cluster.wait_until_healthy()
+        is_cut_off.set()
+        cluster.kill_processes(*COORDINATORS)
+        cluster.run_cluster_command("start", *COORDINATORS)
+        # Each coordinator starts an incarnation once its member works.
+        wait_until(lambda: all(cluster.read_log(name).endswith(": voting\n") for name in COORDINATORS), "all vote")
+        time.sleep(3)
+        wait_until(is_insert_acknowledged, "node-0 and node-2 confirm inserts")
+        cluster.kill_processes("node-2")
+        # Status needs time to detect that node-2 is down.
+        time.sleep(6)
+        assert get_status()["store_quorum"]
+        samples = [(is_insert_acknowledged(), get_status()["shards"][0]["accepts_inserts"]) for _ in range(3)]
+        with expect_known_bug():
+            assert (False, True) not in samples, "an insert has failed while accepts_inserts is true"
