@@ -114,6 +114,9 @@ On `3982851`, one run each, on 32 cores of which other work took about half:
 On the disk, staging took up to 1.7 s and etcd lost its leader. Refused clients moved on to other gateways, until nearly every node was connecting to every other, which
 filled the cores. Neither [logging on another thread](bug-blocked-log-stops-node.md) nor keeping silent plain connections open, as with TLS, ended that. The latter was not kept.
 
+On `13f44e9`, on tmpfs and an otherwise nearly idle host, `floor` held its rate with a longest acknowledgement of 3.3 s. `many-nodes` raised the load average to 95, and the store had no leader after 20 s.
+On `273ea48`, beside other work, it ran to its end with a longest acknowledgement of 3.9 s. The difference was not traced.
+
 ## `upgrade` on a busy host
 
 Its links lose 1% of their packets, and their delay comes from processes that compete for the host's cores. Four runs on `273ea48`:

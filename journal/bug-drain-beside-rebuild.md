@@ -30,6 +30,9 @@ peer starts the move, as before these fixes; `BrieflyAbsentSourceWaitsForARebuil
 The five minutes also run on the observer's own probes, without witnesses, so one broken link to a draining node moves that replica after them. No fix was tried.
 `ReplacementDuringAShortAbsenceDoesNotMoveTheLastCompleteReplica` and `BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica` are expected to fail.
 
+**Open, and caused by these fixes.** A further tester (a model) made a peer's shard directory read-only. Its node reports no disk problem, so the drain of a second unwritable replica waits for it, while `273ea48` resumed inserts within 2 s.
+No fix was tried, and it has no test. The fixes stay, because the old bug needs only a drain, a rebuild and one failure, and stopping the drained node ends this wait.
+
 **Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 
 **Test.** `Placement.KeepsBothCompleteReplicasWhileTheThirdRebuilds`. The last step of `KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt` required the old rule, and now applies to a peer that cannot finish.

@@ -135,7 +135,7 @@ An independent reader (a model) compared each bug with its journal files and tes
 
 ## The search did not run dry
 
-The last search, of `273ea48` and of the fixes after it, gave 39 reproduced bugs, of which 33 are fixed and 6 open. Eleven of the 39 came from those fixes, and one fix was undone. The only loss of acknowledged lines
+The last search, of `273ea48` and of the fixes after it, gave 40 reproduced bugs from testers, of which 33 are fixed and 7 open. Twelve of the 40 came from those fixes, and one fix was undone. The only loss of acknowledged lines
 through an insert came from that undone fix. So more bugs are likely, most of all in replica moves, in the recovery of given-up machines, and in `--word` on malformed JSON.
 
 Three original cases give no verdict, because a fix changed their set-up: the two of rsyslog's `omelasticsearch`, and that of a superseded process. Tests of the project replace them.
