@@ -1,10 +1,17 @@
 """Each cluster leaves about 400 MB of etcd's preallocated logs, so only a failure keeps its directory."""
 
+import os
 import shutil
 
 import pytest
 
 obsolete_paths = []
+
+
+def pytest_configure():
+    """With either variable, pytest diffs the whole operands of a failed ==, which can take hours."""
+    for name in ("CI", "BUILD_NUMBER"):
+        os.environ.pop(name, None)
 
 
 @pytest.fixture(scope="module", autouse=True)
