@@ -17,4 +17,15 @@
 | 11 | Deduplication needs ten lines, or ten distinct sub-second times. | Both pages say the latter. |
 | 12 | The runbook forbade deleting files, and then advised it. | The rule lists its exceptions. |
 
-**Test.** None, since only text changed. The linked fixes have their own.
+## The tail cursor stays refused
+
+A replica that cannot reach a peer delivers an entry that only it has applied. If its disk is then lost and the store is rolled back, other lines take that position.
+These remedies were weighed, and none was built:
+
+| Remedy | Why not |
+|---|---|
+| Continue at the cursor's position | It skips the lines that have replaced the entry. |
+| Continue at the last confirmed block | The entry was never acknowledged, so its sender repeats it, and the tail delivers those lines again. To omit them, the cursor would need every batch key of the entry, and a block does not record which rows a key has. |
+| Withhold unconfirmed entries | A lone replica cannot tell them from entries that the other two have acknowledged. Its tails would stall without an error, and their `history` would lack acknowledged lines. |
+
+**Test.** `SecondHistory.TailCursorOutlivesARollbackWithoutAGiveUp` is expected to fail. For the other rows only text changed, and the linked fixes have their own.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -64,6 +65,15 @@ class SecondHistory : public Scenario {
     wait_until([&] { return get_status(kNodeC).position == position + 1; });
     cluster->intercept_transactions({});
     EXPECT_FALSE(wait_for_insert(insert));
+  }
+
+  // The cursor of a tail that has read all of C's snapshot.
+  ReadRequirement read_tail_cursor() {
+    const auto snapshot = *cluster->run_call(cluster->read_shard(kNodeC, {}, {.purpose = ReadPurpose::kTail}));
+    return {.min_position = snapshot->position,
+            .min_position_hash = snapshot->unconfirmed_hash,
+            .purpose = ReadPurpose::kTail,
+            .min_position_session = snapshot->unconfirmed_session};
   }
 
   DiskImage old_disk;
@@ -306,6 +316,29 @@ TEST_F(SecondHistory, TailCursorOfAnEntryThatARollbackReplacedIsRefused) {
                                .min_position_hash = snapshot->unconfirmed_hash,
                                .purpose = ReadPurpose::kTail};
   EXPECT_EQ(read_pieces(kNodeA, {}, cursor).get_error().code, ErrorCode::kBadRequest);
+}
+
+// Q3 lets only a give-up invalidate a cursor. A tail that withheld unconfirmed entries would pass.
+TEST_F(SecondHistory, TailCursorOutlivesARollbackWithoutAGiveUp) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  const ReadRequirement earlier_cursor = read_tail_cursor();
+  old_store = cluster->get_store().get_image();
+  append_unconfirmed_piece_on_c(cluster->make_piece(), [&] {
+    cluster->kill_node(kNodeA);
+    cluster->kill_node(kNodeB);
+  });
+  const ReadRequirement cursor = read_tail_cursor();
+  cluster->replace_disk(kNodeC);
+  cluster->roll_back_store(old_store);
+  heal_faults();
+  expect_convergence();
+  insert_pieces(kNodeA, 2);
+  ASSERT_EQ(read_pieces(kNodeA, {}, earlier_cursor)->size(), 3);
+  const auto pieces = read_pieces(kNodeA, {}, cursor);
+  const std::string error_message = pieces ? "" : pieces.get_error().message;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(error_message, ""), "the cursor names an unconfirmed entry");
 }
 
 TEST_F(SecondHistory, TailCursorOutlivesTheRecentEntriesAndARestore) {
