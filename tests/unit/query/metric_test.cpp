@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "query/series_key.h"
-#include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -162,17 +161,26 @@ TEST(MetricTest, ShardsAndTheGatewayGroupAlike) {
 TEST(MetricTest, ShardsAndTheGatewayGroupAnEmptyLabelAlike) {
   TestCluster cluster;
   cluster.insert_rows(
-      {{15 * kSecond, "a", "", R"({"path":"/a","user":""})"}, {15 * kSecond, "a", "", R"({"path":"/b"})"}});
-  const auto evaluate = [&](std::string_view factor) {
-    const std::string query = fmt::format("sum without (path) ({}count_over_time({{}} | json [10s]))", factor);
+      {{15 * kSecond, "a", "", R"({"path":"/a","n":1,"user":""})"}, {15 * kSecond, "a", "", R"({"path":"/b","n":2})"}});
+  const auto evaluate = [&](const std::string& query) {
     return evaluate_query(cluster, query, 20 * kSecond, logql::Dialect::kLoki);
   };
-  const std::string shard_result = evaluate("");
-  const std::string gateway_result = evaluate("1 * ");
-  for (const std::string& result : {shard_result, gateway_result}) {
-    ASSERT_THAT(result, testing::AnyOf("service_name=a [0]2", "service_name=a [0]1; service_name=a user= [0]1"));
+  const std::pair<std::string, std::string> cases[] = {
+      {"sum without (path, n) ({}count_over_time({{}} | json [10s]))", "service_name=a [0]2"},
+      {"sum without (path) ({}sum_over_time({{}} | json | unwrap n [10s]))", "service_name=a [0]3"},
+      {"min without (path) ({}min_over_time({{}} | json | unwrap n [10s]))", "service_name=a [0]1"},
+      {"max without (path) ({}max_over_time({{}} | json | unwrap n [10s]))", "service_name=a [0]2"},
+      {"count(sum without (path, n) ({}rate({{}} | json [10s])))", "[0]1"}};
+  for (const auto& [format, expected] : cases) {
+    // A factor prevents the shards from grouping.
+    for (const char* factor : {"", "1 * "}) {
+      const std::string query = fmt::format(fmt::runtime(format), factor);
+      EXPECT_EQ(evaluate(query), expected) << query;
+    }
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(shard_result, gateway_result), "user=");
+  // As in Loki, the series of a range aggregation keep an empty label.
+  EXPECT_EQ(evaluate("max_over_time({} | json | unwrap n [10s]) without (path)"),
+            "service_name=a [0]2; service_name=a user= [0]1");
 }
 
 TEST(MetricTest, EveryGroupingKnowsTheOtherSpellingsOfALabel) {

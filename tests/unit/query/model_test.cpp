@@ -142,7 +142,9 @@ std::optional<Points> evaluate_model(const MetricQuery& query, const std::vector
         return std::nullopt;
       windows[sample.series].push_back(sample.value);
     }
-    const bool has_outer_step = query.grouping && !query.groups_lines;
+    // A vector aggregation's `without` removes empty labels, whatever its operand.
+    const bool has_outer_step =
+        query.grouping && (!query.groups_lines || (query.grouping->is_without && !query.outer.empty()));
     SeriesValues groups;
     for (const auto& [series, values] : windows) {
       groups[query.grouping && has_outer_step ? query.grouping->project_labels(series) : series].push_back(
