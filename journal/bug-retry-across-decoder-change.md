@@ -16,7 +16,10 @@ Repairs have their own key. They and the whole index wait for format version 2. 
 asks the shards for those keys. If one has a piece, it completes that attempt in the earlier form.
 
 A retry can still be stored twice, but not lost, if it goes from a new node to one of the previous release at format version 2,
-or if it crosses the raise within the moment for which the gateways' maps differ. The old node cannot be taught the new key.
+or to one of that release that has not yet seen the raise. The old node cannot be taught the new key.
+
+A gateway of this release that has consented to the raise reads the store before each insert, until it sees version 2. So it cannot decode a retry at version 1
+after another gateway has stored it at version 2. If that read fails, the insert gets 503.
 
 A later tester found that a block of text in braces with an invalid byte also got the key of a repair, although its rows do not change. It keeps its former key now
 (`BatchKey.IsThatOfEarlierReleasesForATextBlockWithInvalidUtf8`).
@@ -40,4 +43,4 @@ for an hour after the raise or the gateway's first insert.
 `BatchKey.DiffersFromThatOfEachFormerDecoding`, and `test_retry_completes_the_attempt_of_an_earlier_release` in
 `tests/cluster/test_insert_inputs.py`.
 The two tests after it are expected to fail.
-So is `Version1Gateway.DeduplicatesTheRetryOfAnAttemptAtAGatewayWhoseMapHasVersion2`, for gateways whose maps differ.
+`GatewayBehindTheRaise` has one test of gateways whose maps differ, and one for an old gateway that is expected to fail.

@@ -203,6 +203,9 @@ class IngestGateway::Pipeline {
     FairBudget::Reservation body_reservation =
         body_budget_.reserve_bytes(flow.get_hash(), request.body.size() + kRequestOverheadBytes);
     if (!body_reservation) co_return make_overload_error("request bodies");
+    // An earlier attempt may have reached a node that has seen the raise, and version 1 does not know its key.
+    if (const Result<uint32_t> version = co_await directory_.confirm_format_version(); !version)
+      co_return version.get_error();
     ClientCredits::Credit credit;
     if (has_piece_buffer(request, byte_count)) credit = credits_.try_acquire_credit(flow, byte_count);
     if (!credit) credit = co_await wait_for_credit(request, flow, byte_count);

@@ -556,32 +556,48 @@ TEST_F(Version1Gateway, ResendsAfterAConflictInsteadOfWaitingForANewRouting) {
   EXPECT_LT(latency, 1s);
 }
 
-TEST_F(Version1Gateway, DeduplicatesTheRetryOfAnAttemptAtAGatewayWhoseMapHasVersion2) {
-  for (const auto& writer : writers) {
-    serve_requests<InsertShardRequest>(
-        *writer, [this](NodeId, InsertShardRequest request) { return write_shard_pieces(std::move(request)); });
-    serve_requests<FindKeysRequest>(*writer,
-                                    [this](NodeId, FindKeysRequest request) { return find_keys(std::move(request)); });
+// Node 2 raises the format version, which the fixture's gateway learns with its next poll.
+class GatewayBehindTheRaise : public Version1Gateway {
+ protected:
+  GatewayBehindTheRaise() {
+    for (const auto& writer : writers) {
+      serve_requests<InsertShardRequest>(
+          *writer, [this](NodeId, InsertShardRequest request) { return write_shard_pieces(std::move(request)); });
+      serve_requests<FindKeysRequest>(
+          *writer, [this](NodeId, FindKeysRequest request) { return find_keys(std::move(request)); });
+    }
+    disk.create_directories("/other");
+    runtime.run_task(other_directory.update_map([](ClusterMap& map) { map.format_version = 2; })).throw_if_error();
+    other_gateway.emplace(
+        NodeEnvironment{NodeId(2), runtime, disk, *writers[2], store, other_directory, other_flow_control},
+        IngestOptions{});
   }
-  // Node 2 raises the format version, which the fixture's gateway learns with its next poll.
-  disk.create_directories("/other");
-  ClusterDirectory other_directory{runtime, disk, store, ClusterId(1), "/other"};
-  runtime.run_task(other_directory.update_map([](ClusterMap& map) { map.format_version = 2; })).throw_if_error();
-  FlowControl other_flow_control{NodeId(2), runtime, *writers[2], [&] { return other_directory.get_map(); }};
-  IngestGateway other_gateway({NodeId(2), runtime, disk, *writers[2], store, other_directory, other_flow_control}, {});
 
-  const auto count_deduplicated_lines = [&](const std::string& body) {
-    runtime.run_task(other_gateway.insert_batch({.body = body, .idempotency_key = "key", .is_sender_waiting = true}))
+  uint64_t count_deduplicated_lines(const std::string& body) {
+    runtime.run_task(other_gateway->insert_batch({.body = body, .idempotency_key = "key", .is_sender_waiting = true}))
         .throw_if_error();
+    EXPECT_EQ(directory.get_map()->format_version, 1U);
     const Result<InsertResult> retry = insert_body(body, "key");
     retry.throw_if_error();
     return retry->deduplicated_line_count;
-  };
+  }
+
+  ClusterDirectory other_directory{runtime, disk, store, ClusterId(1), "/other"};
+  FlowControl other_flow_control{NodeId(2), runtime, *writers[2], [this] { return other_directory.get_map(); }};
+  std::optional<IngestGateway> other_gateway;
+};
+
+// Version 1 decodes a line with NaN as text, under another batch key.
+TEST_F(GatewayBehindTheRaise, DeduplicatesTheRetryOfAnAttemptAtVersion2) {
+  directory.expect_format_raise();
+  EXPECT_EQ(count_deduplicated_lines(R"({"service":"s","loss":NaN})"), 1U);
+}
+
+// Like a node of 1eb9553, a gateway that does not expect the raise relies on its last poll.
+TEST_F(GatewayBehindTheRaise, OfAnEarlierReleaseDeduplicatesTheRetryOfAnAttemptAtVersion2) {
   ASSERT_EQ(count_deduplicated_lines(R"({"service":"s","loss":1})"), 1U);
-  // Version 1 decodes this line as text, under another batch key.
   const uint64_t deduplicated_line_count = count_deduplicated_lines(R"({"service":"s","loss":NaN})");
   ASSERT_EQ(directory.get_map()->format_version, 1U);
-  ASSERT_EQ(other_directory.get_map()->format_version, 2U);
   EXPECT_KNOWN_BUG(EXPECT_EQ(deduplicated_line_count, 1U), "deduplicated_line_count");
 }
 
