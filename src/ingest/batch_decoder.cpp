@@ -7,6 +7,7 @@
 #include "http/http.h"
 #include "ingest/decoders.h"
 #include "ingest/decompressor.h"
+#include "ingest/former_decoding.h"
 
 namespace wintrail {
 namespace {
@@ -93,39 +94,56 @@ struct BodyDecoder {
     // Version 1 takes a line with NaN for text.
     if (context.cursor.has_read_non_finite_number()) key_context += "\xff";
     if (context.has_repaired) key_context += request.follows_text ? "\xfc" : "\xfe";
-    if (context.has_json_as_text && !sink.writes_version_1()) key_context += "\xfd";
+    if (context.has_json_as_text && context.may_repair) key_context += "\xfd";
     batch.content_hash = compute_batch_key(key_context, body);
     batch.report = std::move(sink.get_report());
     batch.sampled_service_hashes = sink.take_sampled_service_hashes();
     return batch;
   }
 
-  // For the `batch` that decode_rows has just returned for `request`.
-  void add_former_decodings(DecodedBatch& batch, const InsertRequest& request) const {
-    // An index with a slash does not count: its former key is also that of a request to the shorter index.
-    const bool differs_at_version_2 = context.has_repaired;
-    const bool differs_at_version_1 = request.may_repeat_version_1 && context.cursor.has_read_non_finite_number();
-    if (!batch.identifies_retry || request.format_version == 1 || (!differs_at_version_2 && !differs_at_version_1))
-      return;
-    InsertRequest former{.format = request.format,
+  // Returns std::nullopt for a request that fails in the former way, which was never stored in it.
+  std::optional<DecodedBatch> decode_former_rows(const InsertRequest& request, BodyFormat format,
+                                                 uint32_t format_version) const {
+    InsertRequest former{.format = format,
                          .parameters = request.parameters,
                          .idempotency_key = request.idempotency_key,
                          .tenant = request.tenant,
+                         .format_version = format_version,
                          .document_id = request.document_id,
                          .creates_document = request.creates_document};
     former.parameters.default_index = get_former_index(request);
-    for (const uint32_t format_version : {2, 1}) {
-      if (!(format_version == 2 ? differs_at_version_2 : differs_at_version_1 && request.tenant.empty())) continue;
-      former.format_version = format_version;
-      // A Failure leaves rows behind in its context.
-      const auto other_context = std::make_unique<DecodeContext>();
-      const BodyDecoder decoder{body, router, arrival_time_ns, max_row_bytes, *other_context};
-      Result<DecodedBatch> decoded = capture_failure([&] { return decoder.decode_rows(former, /*may_repair=*/false); });
-      // A request that fails in the former way was never stored in it.
-      if (!decoded) continue;
-      decoded->identifies_retry = true;
-      batch.former_decodings.push_back(std::move(*decoded));
-    }
+    // A Failure leaves rows behind in its context.
+    const auto other_context = std::make_unique<DecodeContext>();
+    const BodyDecoder decoder{body, router, arrival_time_ns, max_row_bytes, *other_context};
+    Result<DecodedBatch> decoded = capture_failure([&] { return decoder.decode_rows(former, /*may_repair=*/false); });
+    if (!decoded) return std::nullopt;
+    decoded->identifies_retry = true;
+    return std::move(*decoded);
+  }
+
+  // Earlier releases store a text and its JSON under one key, so a stored piece may be of either.
+  std::optional<DecodedBatch> decode_former_request(const InsertRequest& request, uint32_t format_version) const {
+    std::optional<DecodedBatch> former = decode_former_rows(request, request.format, format_version);
+    if (!former || !context.has_json_as_text) return former;
+    const std::optional<DecodedBatch> json = decode_former_rows(request, BodyFormat::kLines, format_version);
+    // If NaN gives `json` another key, that of `former` is still the key of the JSON at version 1.
+    if (!json || json->content_hash != former->content_hash || !is_safe_to_complete(router, *former, *json))
+      return std::nullopt;
+    return former;
+  }
+
+  // For the `batch` that decode_rows has just returned for `request`.
+  void add_former_decodings(DecodedBatch& batch, const InsertRequest& request) const {
+    if (!batch.identifies_retry || request.format_version == 1) return;
+    // An index with a slash does not count: its former key is also that of a request to the shorter index.
+    const bool differs_at_version_2 = context.has_repaired || context.has_json_as_text;
+    const bool differs_at_version_1 = request.may_repeat_version_1 && context.cursor.has_read_non_finite_number();
+    std::optional<DecodedBatch> version_2;
+    std::optional<DecodedBatch> version_1;
+    if (differs_at_version_2) version_2 = decode_former_request(request, 2);
+    if (differs_at_version_1 && request.tenant.empty()) version_1 = decode_former_request(request, 1);
+    if (version_2) batch.former_decodings.push_back(std::move(*version_2));
+    if (version_1) batch.former_decodings.push_back(std::move(*version_1));
   }
 
   std::string_view body;

@@ -17,7 +17,8 @@ struct DecodeContext {
   // What several rows have in common: a Loki stream's labels, an OTLP resource, or a bulk action.
   FieldList shared_fields;
   CanonicalLineEncoder::Buffers canonical_buffers;
-  // A repair reads events from an array or an indented object that earlier releases store as text.
+  // A repair reads events from an array or an indented object that earlier releases store as text. Without
+  // repairs, a batch also has the key that those releases give it.
   bool may_repair = true;
   bool has_repaired = false;
   // The body is BodyFormat::kText, and may give other rows as kLines.

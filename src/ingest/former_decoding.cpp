@@ -1,5 +1,7 @@
 #include "ingest/former_decoding.h"
 
+#include <set>
+
 #include "ingest/key_finder.h"
 
 namespace wintrail {
@@ -23,6 +25,16 @@ std::vector<KeyLookup> list_lookups(const ShardRouter& router, const DecodedBatc
 }
 
 }  // namespace
+
+bool is_safe_to_complete(const ShardRouter& router, const DecodedBatch& former, const DecodedBatch& other) {
+  const std::vector<KeyLookup> lookups = list_lookups(router, former);
+  const std::vector<KeyLookup> other_lookups = list_lookups(router, other);
+  if (lookups.size() == 1 && other_lookups.size() == 1) return true;
+  std::set<std::pair<ShardId, BatchKey>> keys;
+  for (const KeyLookup& lookup : lookups) keys.emplace(lookup.shard, lookup.key);
+  return std::ranges::none_of(other_lookups,
+                              [&](const KeyLookup& lookup) { return keys.contains({lookup.shard, lookup.key}); });
+}
 
 Task<Result<DecodedBatch>> select_decoding(NodeEnvironment environment, ShardRouter router, DecodedBatch batch) {
   const TimePoint deadline = environment.runtime.get_time() + kLookupTimeout;

@@ -153,6 +153,15 @@ def test_retry_completes_the_attempt_of_an_earlier_release(cluster):
     assert (len(cluster.export_lines("former")), cluster.export_lines("repaired")) == (1, [])
 
 
+def test_retry_as_text_completes_an_array_with_one_piece(cluster):
+    # As JSON, the body has the key that an earlier release gives its text.
+    for content_type, deduplicated_count in (("application/json", 0), ("text/plain", 1)):
+        response = cluster.send_request("POST", "/api/v1/insert", b'[{"msg":"a"},{"msg":"b"}]',
+                                        {"Content-Type": content_type, "Idempotency-Key": "1"}, service="retyped")
+        assert response.parse_json()["deduplicated"] == deduplicated_count
+    assert list_values(cluster, "retyped") == ["a", "b"]
+
+
 @known_bug("a node of 1eb9553 does not know the key under which a newer one has stored an irregular array")
 def test_retry_at_an_earlier_release_stores_an_irregular_array_once(cluster):
     body = b'[{"msg":"a"},{"msg":"\xe9"}]'

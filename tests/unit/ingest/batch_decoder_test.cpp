@@ -181,6 +181,32 @@ TEST(BatchKey, ComesFromEveryPromisedKindOfEvidence) {
                    "identifies_retry");
 }
 
+// Two groups of shards.
+constexpr size_t kTwoGroupShardCount = 4;
+
+// Returns a service whose group is, or is not, that of lines without a service.
+std::string find_service(bool is_in_default_group) {
+  const auto find_group = [](const std::string& service) {
+    const InsertRequest request{.body = "line", .parameters = {.default_service = service}};
+    return decode_request(request, kTwoGroupShardCount).pieces.at(0).group;
+  };
+  for (int index = 0;; ++index) {
+    std::string service = fmt::format("service-{}", index);
+    if ((find_group(service) == find_group("")) == is_in_default_group) return service;
+  }
+}
+
+// Whether `retry` looks up the key of `attempt`, and then divides its rows into the same pieces.
+bool completes_attempt(const DecodedBatch& retry, const DecodedBatch& attempt) {
+  const auto describe_piece = [](const DecodedPiece& piece) {
+    return std::tuple(piece.group, piece.service_hash, piece.row_count);
+  };
+  return std::ranges::any_of(retry.former_decodings, [&](const DecodedBatch& former) {
+    return former.content_hash == attempt.content_hash &&
+           std::ranges::equal(former.pieces, attempt.pieces, {}, describe_piece, describe_piece);
+  });
+}
+
 // A retry must have either the pieces or another key than its attempt at format version 1, and then look that up.
 TEST(BatchKey, CoversTheServiceOfALokiLabelThatIsAnObject) {
   InsertRequest request{.format = BodyFormat::kLokiJson,
@@ -210,14 +236,25 @@ TEST(BatchKey, DependsOnTheContentTypeOnlyIfTheRowsDo) {
   EXPECT_TRUE(has_one_key("[main] text\n{\"service\":\"a\"}"));
 }
 
+bool completes_text_of_version_1(const std::string& body) {
+  InsertRequest request{.format = BodyFormat::kText, .body = body, .idempotency_key = "1"};
+  const DecodedBatch retry = decode_request(request, kTwoGroupShardCount);
+  request.format_version = 1;
+  return completes_attempt(retry, decode_request(request, kTwoGroupShardCount));
+}
+
 TEST(BatchKey, OfJsonSentAsTextIsRecognizedAfterAnUpgrade) {
-  for (const std::string body : {R"([{"service":"a"}])", "{\n \"service\":\"a\"\n}\n"}) {
-    const DecodedBatch batch = decode_request({.format = BodyFormat::kText, .body = body});
-    const auto old_hash = decode_request({.format = BodyFormat::kText, .body = body, .format_version = 1}).content_hash;
-    const bool is_recognized = batch.content_hash == old_hash ||
-                               std::ranges::count(batch.former_decodings, old_hash, &DecodedBatch::content_hash) > 0;
-    EXPECT_KNOWN_BUG(EXPECT_TRUE(is_recognized), "is_recognized");
+  for (const bool is_in_default_group : {false, true}) {
+    const std::string service = find_service(is_in_default_group);
+    EXPECT_TRUE(completes_text_of_version_1(fmt::format(R"([{{"service":"{}"}}])", service)));
+    EXPECT_TRUE(completes_text_of_version_1(fmt::format("{{\n \"service\":\"{}\"\n}}\n", service)));
   }
+}
+
+// A piece in the text's group may be all of the text, or one of the two events of an attempt as JSON.
+TEST(BatchKey, OfJsonSentAsTextIsRecognizedIfItsEventsSpanGroups) {
+  const std::string body = fmt::format(R"([{{}},{{"service":"{}"}}])", find_service(/*is_in_default_group=*/false));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_text_of_version_1(body)), "completes_text_of_version_1");
 }
 
 TEST(BatchKey, OfAnIndexWithASlashIsThatOfItsPrefixOnlyAtVersion1) {
