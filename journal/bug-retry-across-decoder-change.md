@@ -30,7 +30,7 @@ A later tester found that a block of text in braces with an invalid byte also go
 |---|---|
 | A retry from a new node to an old one | Repairs would have to wait until no old node is left. That stores events as text for the whole upgrade, and for as long as any node is down. |
 | An index with `%2F` | `1eb9553` stores equal rows under one key for `a` and `a%2Fb`. Nothing tells which it was, so a lookup would drop a distinct request. |
-| A Loki label that is an object, such as `"app":{"name":"x"}`, across the raise from 0.1.0; found by a later tester (`CoversTheServiceOfALokiLabelThatIsAnObject`) | 0.1.0 and `1eb9553` derive different services from it, under one key. A piece in a group that both use can be either's, so completing the attempt in one form would lose rows of the other. |
+| Some Loki pushes with a label that is an object, and some JSON sent as text | Earlier releases store two forms under one key. See [the first](bug-nested-service-loses-stream.md) and [the second](bug-content-type-shares-key.md). |
 | The lookup needs the shard of the text rows, even in a new cluster (`test_irregular_array_needs_only_the_shards_of_its_events`) | No record says when an old node last ran, and skipping the lookup would store retries twice. Such a record in the cluster map was not tried. |
 
 ## Cost

@@ -85,7 +85,7 @@ struct BodyDecoder {
     sink.start_batch(router, request, arrival_time_ns, max_row_bytes);
     context.cursor.reset_non_finite_numbers(/*are_accepted=*/!sink.writes_version_1());
     context.may_repair = may_repair && !sink.writes_version_1();
-    context.has_repaired = context.has_json_as_text = false;
+    context.has_repaired = context.has_json_as_text = context.has_nested_service = false;
     decode_body(body, request, context);
 
     DecodedBatch batch{.pieces = sink.finish_pieces(), .body_bytes = body.size()};
@@ -95,6 +95,7 @@ struct BodyDecoder {
     if (context.cursor.has_read_non_finite_number()) key_context += "\xff";
     if (context.has_repaired) key_context += request.follows_text ? "\xfc" : "\xfe";
     if (context.has_json_as_text && context.may_repair) key_context += "\xfd";
+    if (context.has_nested_service && context.may_repair) key_context += "\xfb";
     batch.content_hash = compute_batch_key(key_context, body);
     batch.report = std::move(sink.get_report());
     batch.sampled_service_hashes = sink.take_sampled_service_hashes();
@@ -136,14 +137,18 @@ struct BodyDecoder {
   void add_former_decodings(DecodedBatch& batch, const InsertRequest& request) const {
     if (!batch.identifies_retry || request.format_version == 1) return;
     // An index with a slash does not count: its former key is also that of a request to the shorter index.
-    const bool differs_at_version_2 = context.has_repaired || context.has_json_as_text;
-    const bool differs_at_version_1 = request.may_repeat_version_1 && context.cursor.has_read_non_finite_number();
+    const bool differs_at_version_2 = context.has_repaired || context.has_json_as_text || context.has_nested_service;
+    const bool differs_at_version_1 =
+        context.has_nested_service || (request.may_repeat_version_1 && context.cursor.has_read_non_finite_number());
     std::optional<DecodedBatch> version_2;
     std::optional<DecodedBatch> version_1;
     if (differs_at_version_2) version_2 = decode_former_request(request, 2);
     if (differs_at_version_1 && request.tenant.empty()) version_1 = decode_former_request(request, 1);
+    // Earlier releases store a nested service under one key at both versions.
+    if (context.has_nested_service && version_2 && version_1 && !is_safe_to_complete(router, *version_2, *version_1))
+      return;
     if (version_2) batch.former_decodings.push_back(std::move(*version_2));
-    if (version_1) batch.former_decodings.push_back(std::move(*version_1));
+    if (version_1 && request.may_repeat_version_1) batch.former_decodings.push_back(std::move(*version_1));
   }
 
   std::string_view body;

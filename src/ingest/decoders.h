@@ -23,6 +23,8 @@ struct DecodeContext {
   bool has_repaired = false;
   // The body is BodyFormat::kText, and may give other rows as kLines.
   bool has_json_as_text = false;
+  // A Loki stream's service is a member of a label that is an object. Format version 1 selects another service.
+  bool has_nested_service = false;
 };
 
 void decode_lines(std::string_view body, const InsertRequest& request, DecodeContext& context);

@@ -41,6 +41,13 @@ class StreamWriter {
     sink_.add_stream_row(row, timestamp_ns);
   }
 
+  std::string_view select_service() const {
+    std::string_view service = find_service(kServiceLabels);
+    if (service.empty()) service = default_service_;
+    if (service.empty()) service = find_service(kInferredServiceLabels);
+    return service.empty() ? kUnknownService : service;
+  }
+
  private:
   // Returns the first value of a label in `names` that is a valid service, or an empty string.
   std::string_view find_service(std::span<const std::string_view> names) const {
@@ -51,13 +58,6 @@ class StreamWriter {
       }
     }
     return {};
-  }
-
-  std::string_view select_service() const {
-    std::string_view service = find_service(kServiceLabels);
-    if (service.empty()) service = default_service_;
-    if (service.empty()) service = find_service(kInferredServiceLabels);
-    return service.empty() ? kUnknownService : service;
   }
 
   // Equal label sets give equal fields: sorted by name, without empty values, and with the last value of a repeated
@@ -247,24 +247,28 @@ void read_json_entry(StreamWriter& writer, DecodeContext& context) {
   writer.add_entry(timestamp_ns, texts[1]);
 }
 
-void read_json_labels(DecodeContext& context) {
+void read_json_labels(const StreamWriter& writer, DecodeContext& context) {
   JsonCursor& cursor = context.cursor;
   FieldList& labels = context.shared_fields;
-  // A stream label has no nesting, so {"a":{"b":1}} gives a_b.
+  std::vector<size_t> nested_indexes;
   const auto read_other_value = [&](std::string_view name) {
-    const size_t first_index = labels.fields.size();
+    size_t index = labels.fields.size();
     labels.read_value(cursor, name);
-    if (context.sink.writes_version_1()) return;
-    for (Field& label : std::span(labels.fields).subspan(first_index)) {
-      std::string path(label.path);
-      std::ranges::replace(path, kPathSeparator, '_');
-      label.path = labels.arena.store_text(path);
-    }
+    while (index < labels.fields.size()) nested_indexes.push_back(index++);
   };
   cursor.visit_members(
       labels.arena, [&](std::string_view name, std::string_view value) { labels.add_field(name, value); },
       [&](std::string_view name, std::string_view text) { labels.add_field(name, text, FieldType::kJson); },
       read_other_value);
+  if (nested_indexes.empty() || context.sink.writes_version_1()) return;
+  const std::string_view version_1_service = writer.select_service();
+  // A stream label has no nesting, so {"a":{"b":1}} gives a_b.
+  for (const size_t index : nested_indexes) {
+    std::string path(labels.fields[index].path);
+    std::ranges::replace(path, kPathSeparator, '_');
+    labels.fields[index].path = labels.arena.store_text(path);
+  }
+  context.has_nested_service |= writer.select_service() != version_1_service;
 }
 
 void read_json_stream(StreamWriter& writer, DecodeContext& context) {
@@ -272,7 +276,7 @@ void read_json_stream(StreamWriter& writer, DecodeContext& context) {
   FieldList& labels = context.shared_fields;
   labels.clear_fields();
   cursor.visit_header_and_list(
-      "stream", "values", labels.arena, [&] { read_json_labels(context); }, [&] { writer.start_stream(); },
+      "stream", "values", labels.arena, [&] { read_json_labels(writer, context); }, [&] { writer.start_stream(); },
       [&] { read_json_entry(writer, context); });
 }
 

@@ -207,16 +207,50 @@ bool completes_attempt(const DecodedBatch& retry, const DecodedBatch& attempt) {
   });
 }
 
-// A retry must have either the pieces or another key than its attempt at format version 1, and then look that up.
+// Returns a keyed push with one line for each of the JSON values of the label "app".
+InsertRequest make_loki_push(const std::vector<std::string>& values, uint32_t format_version) {
+  std::vector<std::string> streams;
+  streams.reserve(values.size());
+  for (const std::string& value : values)
+    streams.push_back(fmt::format(R"({{"stream":{{"app":{}}},"values":[["1","a"]]}})", value));
+  return {.format = BodyFormat::kLokiJson,
+          .body = fmt::format(R"({{"streams":[{}]}})", fmt::join(streams, ",")),
+          .idempotency_key = "1",
+          .format_version = format_version,
+          .may_repeat_version_1 = true};
+}
+
 TEST(BatchKey, CoversTheServiceOfALokiLabelThatIsAnObject) {
-  InsertRequest request{.format = BodyFormat::kLokiJson,
-                        .body = R"({"streams":[{"stream":{"app":{"name":"shop"}},"values":[["1","a"]]}]})",
-                        .idempotency_key = "1",
-                        .may_repeat_version_1 = true};
-  const DecodedBatch retry = decode_request(request);
-  request.format_version = 1;
-  const bool has_same_service = retry.pieces.at(0).service_hash == decode_request(request).pieces.at(0).service_hash;
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_same_service || !retry.former_decodings.empty()), "has_same_service");
+  for (const bool is_in_default_group : {false, true}) {
+    const std::string value = fmt::format(R"({{"name":"{}"}})", find_service(is_in_default_group));
+    const DecodedBatch attempt = decode_request(make_loki_push({value}, 1), kTwoGroupShardCount);
+    const DecodedBatch retry = decode_request(make_loki_push({value}, 2), kTwoGroupShardCount);
+    EXPECT_TRUE(completes_attempt(retry, attempt));
+    // 1eb9553 stores the rows of `retry` under the key of `attempt`.
+    EXPECT_TRUE(completes_attempt(retry, {.content_hash = attempt.content_hash, .pieces = retry.pieces}));
+  }
+}
+
+TEST(BatchKey, IsThatOfEarlierReleasesIfALabelThatIsAnObjectSelectsNoService) {
+  const DecodedBatch retry = decode_request(make_loki_push({R"({"version":"1"})"}, 2));
+  EXPECT_EQ(retry.content_hash, decode_request(make_loki_push({R"({"version":"1"})"}, 1)).content_hash);
+  EXPECT_TRUE(retry.former_decodings.empty());
+}
+
+// The piece of the first stream may be stored without the second stream, which version 2 adds to it.
+TEST(BatchKey, OfAPushIsNewIfANestedServiceJoinsAnotherPiece) {
+  const std::string service = find_service(/*is_in_default_group=*/false);
+  const std::vector<std::string> values = {fmt::format(R"("{}")", service), fmt::format(R"({{"name":"{}"}})", service)};
+  const DecodedBatch attempt = decode_request(make_loki_push(values, 1), kTwoGroupShardCount);
+  for (const bool may_repeat_version_1 : {false, true}) {
+    InsertRequest request = make_loki_push(values, 2);
+    request.may_repeat_version_1 = may_repeat_version_1;
+    const DecodedBatch retry = decode_request(request, kTwoGroupShardCount);
+    EXPECT_NE(retry.content_hash, attempt.content_hash);
+    EXPECT_FALSE(completes_attempt(retry, {.content_hash = attempt.content_hash, .pieces = retry.pieces}));
+  }
+  const DecodedBatch retry = decode_request(make_loki_push(values, 2), kTwoGroupShardCount);
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_attempt(retry, attempt)), "completes_attempt");
 }
 
 TEST(BatchKey, DoesNotComeFromTimestampsThatAreDurations) {
