@@ -15,3 +15,6 @@ went further (`test_run_with_fewer_pages_does_not_shift_the_batches_of_later_run
 
 **It remains** if `[]` or another line follows an array. Earlier clients send the rest of such an input as text, so repeating their bytes would store its events as text again. So it does for
 [joined objects](bug-concatenated-objects.md) that earlier clients cut. `SendsTheBatchesOfEarlierReleasesForEveryInput` is expected to fail.
+
+The client alone cannot choose between the two. A run of `1eb9553` left no file in an empty home directory, so the new client sees the same input and state whether or not that run took place.
+The only way to ask a node about the old bytes is to insert them, which stored a second array as one line of text. A request that only looks up a key was not built: an old node would not know it.

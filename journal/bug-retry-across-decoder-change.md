@@ -29,9 +29,22 @@ A later tester found that a block of text in braces with an invalid byte also go
 | Case | Why |
 |---|---|
 | A retry from a new node to an old one | Repairs would have to wait until no old node is left. That stores events as text for the whole upgrade, and for as long as any node is down. |
-| An index with `%2F` | `1eb9553` stores equal rows under one key for `a` and `a%2Fb`. Nothing tells which it was, so a lookup would drop a distinct request. |
+| An index with `%2F` | `1eb9553` stores equal rows under one key for `a` and `a%2Fb`. With its binary, the second request was taken for a retry of the first, and under another key it stored the same service and `_index`. Nothing tells which it was, and the lookup [did drop a distinct request](bug-bulk-index-with-slash-dropped.md). No fix is possible. |
 | Some Loki pushes with a label that is an object, and some JSON sent as text | Earlier releases store two forms under one key. See [the first](bug-nested-service-loses-stream.md) and [the second](bug-content-type-shares-key.md). |
 | The lookup needs the shard of the text rows, even in a new cluster (`test_irregular_array_needs_only_the_shards_of_its_events`) | No record says when an old node last ran, and skipping the lookup would store retries twice. Such a record in the cluster map was not tried. |
+
+## Failed attempt: an empty piece under the former key
+
+An old node cannot look up the new key, but its shard can already hold the old one. So a prototype stored the repaired events, and then a piece without rows under each former key.
+It ran on one node of a cluster of `1eb9553` with two groups, and the retry went to an old node.
+
+| First attempt | Result |
+|---|---|
+| Acknowledged | The retry was deduplicated. |
+| 503, with one of two shards down | The retry stored the array as text beside the event that the other shard had stored, as without the prototype. |
+
+Storing the empty piece first would lose the second event instead. Even when it is stored last, it vouches for rows in other shards, so after a give-up of one of those, a retry would be
+acknowledged without storing them again (argued, not run). That trades a duplicate for a loss, and costs each such batch a second commit.
 
 ## Cost
 
