@@ -26,12 +26,14 @@ disk (`AbsentSourceDoesNotWaitForAFullPeer`).
 That was too narrow: the next tester (a model) showed the same wait beside a read-only shard directory, and beside a peer without the store. An absent source now needs only one complete peer. So its stall beside one rebuilding
 peer starts the move, as before these fixes; `BrieflyAbsentSourceWaitsForARebuildingPeer` is expected to fail.
 
+**Seventh fix.** A further tester (a model) made a peer's shard directory read-only. Its node reported no disk problem, so the drain of a second unwritable replica waited 30 minutes for it while inserts were refused; `273ea48` resumed them within 2 s.
+A probe's reply now ends with the shards that have `ReplicaStatus::disk_error`, and they count in the rule for two bad disks, and nowhere else. Setting the node's `has_disk_problem` would have barred it as a target and ended the waits of its other shards.
+The move still needs one complete peer, so no error moves the last complete replica. The error of a part's write lasts 5 s, so an idle shard may wait until its next insert, and a node of an earlier release reports none
+(`tests/cluster/test_unwritable_shard.py`, `UnwritableReplicaDoesNotWaitForAnUnwritablePeerButForACompleteOne`).
+
 **Open.** `replace-node` plans its first moves from one probe, so it moves the last complete replica if the old node stalls at that moment. Leaving those moves to the observer would delay the replacement of a dead node, and was not tried.
 The five minutes also run on the observer's own probes, without witnesses, so one broken link to a draining node moves that replica after them. No fix was tried.
 `ReplacementDuringAShortAbsenceDoesNotMoveTheLastCompleteReplica` and `BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica` are expected to fail.
-
-**Open, and caused by these fixes.** A further tester (a model) made a peer's shard directory read-only. Its node reports no disk problem, so the drain of a second unwritable replica waits for it, while `273ea48` resumed inserts within 2 s.
-No fix was tried, and it has no test. The fixes stay, because the old bug needs only a drain, a rebuild and one failure, and stopping the drained node ends this wait.
 
 **Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 

@@ -38,6 +38,8 @@ struct MovePolicy {
   // The unreachable or incomplete replicas that have been so only briefly. They may return complete, so they move only
   // beside a complete peer.
   std::set<std::pair<NodeId, ShardId>> interrupted_replicas;
+  // The replicas whose latest write failed. Their nodes' disks may work for other shards, and still receive replicas.
+  std::set<std::pair<NodeId, ShardId>> unwritable_replicas;
 };
 
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.

@@ -100,6 +100,9 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   const auto is_complete = [&](NodeId node) {
     return is_active(node) && !policy_.lagging_replicas.contains({node, id});
   };
+  const auto has_disk_problem = [&](NodeId node) {
+    return policy_.disk_problem_nodes.contains(node) || policy_.unwritable_replicas.contains({node, id});
+  };
   const ReplicaSet peers = list_peers(shard, source);
   if (!std::ranges::all_of(peers, is_reachable)) return false;
   // A retiring replica serves no queries, so an active one waits for its peers' fetches, unless they cannot finish.
@@ -109,7 +112,7 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
     const bool is_overdue =
         policy_.overdue_nodes.contains(node) && (is_active(node) || policy_.unwritable_nodes.contains(node));
     return !is_complete(node) && !policy_.abandoned_targets.contains(node) && !is_overdue &&
-           !(policy_.disk_problem_nodes.contains(node) && policy_.disk_problem_nodes.contains(source));
+           !(has_disk_problem(node) && has_disk_problem(source));
   };
   const bool has_complete_peer = std::ranges::any_of(peers, is_complete);
   if (is_active(source)) return has_complete_peer && std::ranges::none_of(peers, is_fetching);

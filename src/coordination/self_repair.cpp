@@ -47,6 +47,7 @@ struct ProbeReply {
   std::optional<std::set<ShardId>> active_shards;
   bool has_disk_problem = false;
   std::set<ShardId> lagging_shards;
+  std::set<ShardId> unwritable_shards;
 };
 
 // The receiver answers for itself, and probes `nodes` in turn.
@@ -119,6 +120,7 @@ class SelfRepair::Implementation {
         if (reply == replies.end() || !reply->second || !reply->second->active_shards) continue;
         if (!reply->second->active_shards->contains(shard)) policy.incomplete_replicas.emplace(node, shard);
         if (reply->second->lagging_shards.contains(shard)) policy.lagging_replicas.emplace(node, shard);
+        if (reply->second->unwritable_shards.contains(shard)) policy.unwritable_replicas.emplace(node, shard);
       }
     }
     co_return policy;
@@ -152,7 +154,8 @@ class SelfRepair::Implementation {
     std::set<NodeId> unreachable_nodes = co_await find_unreachable_nodes(std::move(request.nodes));
     LocalHealth health = co_await read_health_();
     co_return ProbeReply{directory_.has_quorum() && !is_isolated_, std::move(unreachable_nodes),
-                         std::move(health.active_shards), health.has_disk_problem, std::move(health.lagging_shards)};
+                         std::move(health.active_shards),          health.has_disk_problem,
+                         std::move(health.lagging_shards),         std::move(health.unwritable_shards)};
   }
 
   // Probes the earlier nodes from the nearest, in batches that double.

@@ -23,6 +23,8 @@ class SelfRepair {
     std::optional<std::set<ShardId>> active_shards;
     bool has_disk_problem = false;
     std::set<ShardId> lagging_shards;
+    // See ReplicaStatus::disk_error.
+    std::set<ShardId> unwritable_shards;
   };
   using HealthReader = std::function<Task<LocalHealth>()>;
 

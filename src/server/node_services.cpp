@@ -134,8 +134,10 @@ std::vector<NodeId> NodeServices::list_expected_peers() const {
 Task<SelfRepair::LocalHealth> NodeServices::get_repair_health() {
   const NodeStatus status = get_node_status();
   std::set<ShardId> active_shards;
+  std::set<ShardId> unwritable_shards;
   for (const ReplicaStatus& replica : status.replicas) {
     if (replica.state == ReplicaState::kActive) active_shards.insert(replica.shard);
+    if (replica.disk_error) unwritable_shards.insert(replica.shard);
   }
   std::set<ShardId> lagging_shards = co_await find_lagging_shards(environment_.runtime, replicas_, status.replicas);
   // Without the store, a log may be old although the replica has all of its parts.
@@ -143,7 +145,7 @@ Task<SelfRepair::LocalHealth> NodeServices::get_repair_health() {
   co_return SelfRepair::LocalHealth{
       std::move(active_shards),
       status.disk_problem || std::ranges::any_of(status.replicas, &ReplicaStatus::is_incomplete_for_space),
-      std::move(lagging_shards)};
+      std::move(lagging_shards), std::move(unwritable_shards)};
 }
 
 Task<> NodeServices::drain_inserts() {

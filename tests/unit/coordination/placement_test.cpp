@@ -203,6 +203,30 @@ TEST(Placement, WaitsForAPeerThatIsUnwritableOnlyBriefly) {
   EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
 }
 
+TEST(Placement, UnwritableReplicaDoesNotWaitForAnUnwritablePeerButForACompleteOne) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ReplicaSet replicas = map.shards[0].replicas;
+  const std::pair source(replicas[0], ShardId(0));
+  const std::pair peer(replicas[1], ShardId(0));
+  drain_node(map, replicas[0]);
+  MovePolicy policy{.lagging_replicas = {peer}};
+  for (const auto& replica : {source, peer}) {
+    policy.unwritable_replicas = {replica, {replicas[0], ShardId(1)}, {replicas[1], ShardId(1)}};
+    EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+  }
+  policy.unwritable_replicas = {source, peer};
+  EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
+  for (const auto& [full_replica, unwritable_replica] : {std::pair(source, peer), std::pair(peer, source)}) {
+    policy.unwritable_nodes = policy.disk_problem_nodes = {full_replica.first};
+    policy.unwritable_replicas = {unwritable_replica};
+    EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
+  }
+  // The source is the last complete replica.
+  policy.lagging_replicas.emplace(replicas[2], ShardId(0));
+  policy.unwritable_replicas = {source, peer, {replicas[2], ShardId(0)}};
+  EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+}
+
 TEST(Placement, RebalanceOutlastsAnAbsenceButNotTheFailureOfItsTarget) {
   ClusterMap map = make_placed_map(3, 3, 12);
   const NodeId new_node = add_node(map, make_node_record(3, 3));
