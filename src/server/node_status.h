@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "coordination/store_inspector.h"
+#include "coordination/store_lease.h"
 #include "replica/replica_host.h"
 #include "server/node_probe.h"
 
@@ -26,6 +27,8 @@ struct NodeStatus {
   std::optional<Error> disk_problem;
   std::optional<NodeProbe> probe;  // Only in a reply, and not in that of a node that reads only format version 1.
   uint64_t quarantined_block_count = 0;
+  // The one that the node last saw, or 0 before its first read. Absent from an earlier release.
+  std::optional<StoreIncarnation> store_incarnation;
 };
 
 struct NodeStatusRequest {

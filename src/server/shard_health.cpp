@@ -19,13 +19,20 @@ std::optional<ErrorCode> find_disk_error(const ClusterReport& report, NodeId nod
   return problem ? problem->code : replica->disk_error;
 }
 
+// Without the store, a replica confirms an entry only if the writer has seen it there in the same incarnation.
+bool has_missed_incarnation(const NodeStatus* node, const NodeStatus* writer) {
+  return node != nullptr && writer != nullptr && !node->has_store_quorum && node->store_incarnation &&
+         writer->store_incarnation && node->store_incarnation != writer->store_incarnation;
+}
+
 bool can_store_copy(const ClusterReport& report, const NodeStatus& writer, NodeId node, ShardId shard) {
   if (writer.probe && writer.probe->unreachable_peers.contains(node)) return false;
   // The writer may reach a node that this one does not.
   if (find_node_status(report, node) == nullptr) return writer.probe.has_value();
   const ReplicaStatus* replica = find_replica(report, node, shard);
   return replica != nullptr && replica->state != ReplicaState::kStarting && replica->is_voting &&
-         !replica->needs_restore && !find_disk_error(report, node, shard);
+         !replica->needs_restore && !find_disk_error(report, node, shard) &&
+         !has_missed_incarnation(find_node_status(report, node), &writer);
 }
 
 bool can_commit(const ClusterReport& report, NodeId writer, ShardId shard) {
@@ -44,6 +51,10 @@ std::optional<ErrorCode> find_insert_error(const ClusterReport& report, const Re
     const ReplicaStatus* replica = find_replica(report, node, shard);
     if (replica != nullptr && replica->needs_restore) return ErrorCode::kLogDiverged;
     if (const auto code = find_disk_error(report, node, shard)) return code;
+    for (const NodeId writer : nodes) {
+      if (has_missed_incarnation(find_node_status(report, node), find_node_status(report, writer)))
+        return ErrorCode::kNoQuorum;
+    }
   }
   return ErrorCode::kNotEnoughReplicas;
 }

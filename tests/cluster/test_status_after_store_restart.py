@@ -3,10 +3,8 @@
 import json
 import re
 import threading
-import time
 from contextlib import ExitStack
 
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster, make_lines, wait_until
 from operated_cluster import COORDINATORS
 from tcp_proxy import run_tcp_proxy
@@ -23,7 +21,6 @@ def set_store_endpoints(cluster, name, urls):
     cluster.run_cluster_command("start", name)
 
 
-@known_bug("status counts a replica that has missed the store's incarnation as able to confirm inserts")
 def test_status_agrees_with_inserts_while_a_replica_has_missed_a_restart_of_the_store(tmp_path):
     is_cut_off = threading.Event()
 
@@ -45,14 +42,18 @@ def test_status_agrees_with_inserts_while_a_replica_has_missed_a_restart_of_the_
         is_cut_off.set()
         cluster.kill_processes(*COORDINATORS)
         cluster.run_cluster_command("start", *COORDINATORS)
-        # Each coordinator starts an incarnation once its member works.
         wait_until(lambda: all(cluster.read_log(name).endswith(": voting\n") for name in COORDINATORS), "all vote")
-        time.sleep(3)
         wait_until(is_insert_acknowledged, "node-0 and node-2 confirm inserts")
         cluster.kill_processes("node-2")
-        # Status needs time to detect that node-2 is down.
-        time.sleep(6)
+        # Each coordinator starts an incarnation once its member works. node-1 confirms inserts until then.
+        wait_until(lambda: not is_insert_acknowledged(), "node-1 has missed an incarnation")
         assert get_status()["store_quorum"]
         samples = [(is_insert_acknowledged(), get_status()["shards"][0]["accepts_inserts"]) for _ in range(3)]
-        with expect_known_bug():
-            assert (False, True) not in samples, "an insert has failed while accepts_inserts is true"
+        assert samples == [(False, False)] * 3
+        error_code = get_status()["shards"][0]["insert_error"]
+        assert f'"{error_code}"'.encode() in cluster.send_request("POST", "/api/v1/insert", b"line\n").body
+
+        is_cut_off.clear()
+        wait_until(is_insert_acknowledged, "node-0 and node-1 confirm inserts")
+        # node-1 confirms from the store before its next poll of the map reports the quorum.
+        wait_until(lambda: get_status()["shards"][0]["accepts_inserts"], "status counts node-1 again")

@@ -111,6 +111,22 @@ TEST_F(StatusReportTest, FailedWritesOfOneShardAffectOnlyThatShard) {
   EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (disk_failure): 7\n"));
 }
 
+TEST_F(StatusReportTest, ReplicaWithoutTheStoreConfirmsInsertsOnlyInTheWritersIncarnation) {
+  statuses[2].reset();
+  for (ReplicaStatus& replica : statuses[1]->replicas) replica.accepts_inserts = false;
+  statuses[0]->probe = {.unreachable_peers = {NodeId(2)}};
+  statuses[0]->store_incarnation = StoreIncarnation(3);
+  statuses[1]->store_incarnation = StoreIncarnation(5);
+  EXPECT_THAT(format_report(), StartsWith("DEGRADED"));
+  statuses[1]->has_store_quorum = false;
+  EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (no_quorum): 0, 1"));
+  statuses[1]->store_incarnation = statuses[0]->store_incarnation;
+  EXPECT_THAT(format_report(), StartsWith("DEGRADED"));
+  // An earlier release does not report it.
+  statuses[1]->store_incarnation.reset();
+  EXPECT_THAT(format_report(), StartsWith("DEGRADED"));
+}
+
 TEST_F(StatusReportTest, InsertsNeedALinkFromAWriterToAPeer) {
   statuses[0]->probe = {.unreachable_peers = {NodeId(1), NodeId(2)}};
   statuses[1]->probe = {.unreachable_peers = {NodeId(0), NodeId(2)}};
