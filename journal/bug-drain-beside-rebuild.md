@@ -31,9 +31,12 @@ A probe's reply now ends with the shards that have `ReplicaStatus::disk_error`, 
 The move still needs one complete peer, so no error moves the last complete replica. The error of a part's write lasts 5 s, so an idle shard may wait until its next insert, and a node of an earlier release reports none
 (`tests/cluster/test_unwritable_shard.py`, `UnwritableReplicaDoesNotWaitForAnUnwritablePeerButForACompleteOne`).
 
-**Open.** `replace-node` plans its first moves from one probe, so it moves the last complete replica if the old node stalls at that moment. Leaving those moves to the observer would delay the replacement of a dead node, and was not tried.
-The five minutes also run on the observer's own probes, without witnesses, so one broken link to a draining node moves that replica after them. No fix was tried.
-`ReplacementDuringAShortAbsenceDoesNotMoveTheLastCompleteReplica` and `BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica` are expected to fail.
+**Eighth fix.** `replace-node` planned its first moves from one probe, so it moved the last complete replica if the old node stalled at that moment. The command now takes every absence for a brief one, and leaves such moves to the observer
+(`ReplacementDuringAShortAbsenceDoesNotMoveTheLastCompleteReplica`). Only one state changes: the source is absent or incomplete, both peers answer, neither is complete, and the shard is not moving. As in a drain, that replica now waits for a complete peer,
+or until it has been away for five minutes, even if inserts are refused meanwhile (`ReplacementOfADeadNodeWaitsForACompletePeerOnlyForFiveMinutes`).
+
+**Open.** The five minutes run on the observer's own probes, without witnesses, so one broken link to a draining node moves that replica after them. No fix was tried.
+`BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica` is expected to fail.
 
 **Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 

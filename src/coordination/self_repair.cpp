@@ -64,6 +64,16 @@ std::set<NodeId> list_replica_holders(const ClusterMap& map) {
   return nodes;
 }
 
+std::set<std::pair<NodeId, ShardId>> list_inactive_replicas(const ClusterMap& map, const MovePolicy& policy) {
+  auto replicas = policy.incomplete_replicas;
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    for (const NodeId node : map.shards[shard.value].replicas) {
+      if (policy.unreachable_nodes.contains(node)) replicas.emplace(node, shard);
+    }
+  }
+  return replicas;
+}
+
 bool has_requested_moves(const ClusterMap& map) {
   const auto is_draining = [&](NodeId node) { return map.nodes[node.value].state == NodeState::kDraining; };
   return map.is_rebalancing || std::ranges::any_of(map.shards, [&](const ShardPlacement& shard) {
@@ -123,6 +133,8 @@ class SelfRepair::Implementation {
         if (reply->second->unwritable_shards.contains(shard)) policy.unwritable_replicas.emplace(node, shard);
       }
     }
+    // Only the observer knows which of them have been away for long.
+    policy.interrupted_replicas = list_inactive_replicas(*map, policy);
     co_return policy;
   }
 
@@ -242,12 +254,7 @@ class SelfRepair::Implementation {
   }
 
   std::set<std::pair<NodeId, ShardId>> find_interrupted_replicas(const ClusterMap& map, const MovePolicy& policy) {
-    auto replicas = policy.incomplete_replicas;
-    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-      for (const NodeId node : map.shards[shard.value].replicas) {
-        if (policy.unreachable_nodes.contains(node)) replicas.emplace(node, shard);
-      }
-    }
+    auto replicas = list_inactive_replicas(map, policy);
     const auto overdue_replicas =
         select_overdue_keys(interruption_start_times_, replicas, runtime_.get_time(), kSourceWaitTimeout);
     for (const auto& replica : overdue_replicas) replicas.erase(replica);

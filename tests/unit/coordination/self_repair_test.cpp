@@ -142,7 +142,23 @@ TEST_F(SelfRepairTest, ReplacementDuringAShortAbsenceDoesNotMoveTheLastCompleteR
   };
   ASSERT_FALSE(is_moved());
   nodes[replicas[0].value].reset();
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_moved()), "is_moved");
+  EXPECT_FALSE(is_moved());
+  nodes[replicas[1].value]->health.lagging_shards.clear();
+  EXPECT_TRUE(is_moved());
+}
+
+TEST_F(SelfRepairTest, ReplacementOfADeadNodeWaitsForACompletePeerOnlyForFiveMinutes) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  report_lag(replicas[1]);
+  report_lag(replicas[2]);
+  const NodeId new_node((replicas[0].value + kMachineCount) % kNodeCount);
+  nodes[replicas[0].value].reset();
+  const MovePolicy policy = clock.run_task(nodes.back()->repair->survey_nodes());
+  update_map([&](ClusterMap& map) { replace_node(map, replicas[0], new_node, policy); });
+  complete_moves_repeatedly();
+  EXPECT_EQ(get_map().shards[0].replicas, replicas);
+  clock.run_for(5min);
+  EXPECT_TRUE(contains_node(get_map().shards[0].replicas, new_node));
 }
 
 TEST_F(SelfRepairTest, BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica) {
