@@ -35,8 +35,10 @@ The move still needs one complete peer, so no error moves the last complete repl
 (`ReplacementDuringAShortAbsenceDoesNotMoveTheLastCompleteReplica`). Only one state changes: the source is absent or incomplete, both peers answer, neither is complete, and the shard is not moving. As in a drain, that replica now waits for a complete peer,
 or until it has been away for five minutes, even if inserts are refused meanwhile (`ReplacementOfADeadNodeWaitsForACompletePeerOnlyForFiveMinutes`).
 
-**Open.** The five minutes run on the observer's own probes, without witnesses, so one broken link to a draining node moves that replica after them. No fix was tried.
-`BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica` is expected to fail.
+**Ninth fix.** The five minutes ran on the observer's own probes, so one broken link to a draining node moved the last complete replica after them. The witnesses of self-repair must now confirm the absence, and the five minutes start again if one reaches the node
+(`BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica`). The same state changes as in the eighth fix. While a draining node is away for longer and has not been declared failed, each of the observer's rounds takes up to 4 s more.
+
+**Open.** A source that the observer does not reach still moves beside one complete peer, as the sixth fix describes.
 
 **Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 

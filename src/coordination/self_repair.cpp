@@ -204,7 +204,9 @@ class SelfRepair::Implementation {
       for (const NodeId suspect : std::set(suspects)) {
         if (reply && reply->unreachable_nodes.contains(suspect)) continue;
         suspects.erase(suspect);
-        if (reply) absence_start_times_.erase(suspect);
+        if (!reply) continue;
+        absence_start_times_.erase(suspect);
+        std::erase_if(interruption_start_times_, [&](const auto& entry) { return entry.first.first == suspect; });
       }
     }
     co_return suspects;
@@ -253,12 +255,23 @@ class SelfRepair::Implementation {
     return select_overdue_keys(lag_start_times_, std::move(nodes), runtime_.get_time(), kPeerWaitTimeout);
   }
 
-  std::set<std::pair<NodeId, ShardId>> find_interrupted_replicas(const ClusterMap& map, const MovePolicy& policy) {
-    auto replicas = list_inactive_replicas(map, policy);
+  // An absence counts only if witnesses confirm it, because this node's link may be the cause.
+  Task<std::set<std::pair<NodeId, ShardId>>> find_interrupted_replicas(MovePolicy policy) {
+    const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+    auto replicas = list_inactive_replicas(*map, policy);
     const auto overdue_replicas =
         select_overdue_keys(interruption_start_times_, replicas, runtime_.get_time(), kSourceWaitTimeout);
-    for (const auto& replica : overdue_replicas) replicas.erase(replica);
-    return replicas;
+    std::set<NodeId> absent_nodes;
+    for (const auto& [node, shard] : overdue_replicas) {
+      if (policy.unreachable_nodes.contains(node) && !policy.failed_nodes.contains(node) &&
+          map->nodes[node.value].state == NodeState::kDraining)
+        absent_nodes.insert(node);
+    }
+    if (!absent_nodes.empty()) absent_nodes = co_await confirm_failures(absent_nodes, policy.unreachable_nodes);
+    for (const auto& [node, shard] : overdue_replicas) {
+      if (!policy.unreachable_nodes.contains(node) || absent_nodes.contains(node)) replicas.erase({node, shard});
+    }
+    co_return replicas;
   }
 
   // Yields true if it started a move.
@@ -267,8 +280,8 @@ class SelfRepair::Implementation {
     policy.failed_nodes = co_await find_failed_nodes(policy.unreachable_nodes);
     policy.abandoned_targets = find_abandoned_targets(policy.unwritable_nodes);
     policy.overdue_nodes = find_overdue_nodes(policy);
+    policy.interrupted_replicas = co_await find_interrupted_replicas(policy);
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
-    policy.interrupted_replicas = find_interrupted_replicas(*map, policy);
     is_isolated_ = std::ranges::all_of(list_present_nodes(*map), [&](NodeId node) {
       return policy.unreachable_nodes.contains(node) ||
              map->nodes[node.value].machine == map->nodes.at(local_node_.value).machine;

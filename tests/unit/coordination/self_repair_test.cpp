@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -172,8 +171,14 @@ TEST_F(SelfRepairTest, BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplic
   ASSERT_EQ(get_map().shards[0].replicas, replicas);
   network.block_link(NodeId(0), replicas[1]);
   clock.run_for(7min);
-  const bool is_moved = get_map().shards[0].replicas != replicas;
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_moved), "is_moved");
+  EXPECT_EQ(get_map().shards[0].replicas, replicas);
+  // The five minutes have started again.
+  interrupt_node(replicas[1], 1min);
+  clock.run_for(10s);
+  EXPECT_EQ(get_map().shards[0].replicas, replicas);
+  nodes[replicas[1].value].reset();
+  clock.run_for(6min);
+  EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[1]));
 }
 
 TEST_F(SelfRepairTest, DrainWaitsForARebuildAlthoughThatPeerLagsInAnotherShard) {
