@@ -220,6 +220,8 @@ struct ShardQueryReply {
   bool has_requested_rules = false;
   std::optional<WriterSession> unconfirmed_session;  // See Snapshot.
   uint32_t fence_restore_count = 0;                  // See Snapshot.
+  // As alias_horizon_ns, but for every alias, because fence_horizons apply to the queries of all services.
+  std::optional<int64_t> shard_alias_horizon_ns;
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.

@@ -198,8 +198,10 @@ void ScatterGather::select_service_shards() {
     for (ShardId shard; shard.value < router_.get_shard_count(); shard = shard + 1) select_shard(shard);
     return;
   }
+  const int64_t min_aliased_ns = find_min_aliased_timestamp();
   for (const uint64_t service_hash : *service_hashes_) {
-    for (const ShardId shard : locator_->list_shards(router_, service_hash, min_timestamp_ns_)) select_shard(shard);
+    for (const ShardId shard : locator_->list_shards(router_, service_hash, min_timestamp_ns_, min_aliased_ns))
+      select_shard(shard);
   }
 }
 
@@ -207,11 +209,15 @@ void ScatterGather::select_all_shards() {
   if (std::exchange(service_hashes_, std::nullopt)) select_service_shards();
 }
 
+// Only its history gives a tail a time range. Its later polls need no line that has outlived the retention.
+int64_t ScatterGather::find_min_aliased_timestamp() const {
+  const bool has_time_range = !is_tail_ || (!request_.log_scan->is_forward && request_.log_scan->limit > 0);
+  return has_time_range ? find_min_timestamp(request_) : INT64_MAX;
+}
+
 void ScatterGather::follow_aliases(const ShardQueryReply& reply) {
   if (!service_hashes_) return;
-  // Only its history gives a tail a time range. Its later polls need no line that has outlived the retention.
-  const bool has_time_range = !is_tail_ || (!request_.log_scan->is_forward && request_.log_scan->limit > 0);
-  const int64_t min_ns = has_time_range ? find_min_timestamp(request_) : INT64_MAX;
+  const int64_t min_ns = find_min_aliased_timestamp();
   const std::optional<int64_t> restore_time_ns = get_map_()->restore_time_ns;
   if (reply.aliased_services.size() > kMaxLocatedAliasCount || reply.alias_horizon_ns >= min_ns ||
       (restore_time_ns && *restore_time_ns + kClockSkewAllowance.count() >= min_ns)) {
@@ -304,7 +310,9 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (!charge) co_return charge.get_error();
     const bool is_first_reply = coverage_.positions.emplace(shard, reply->position).second;
     coverage_.statistics += reply->statistics;
-    locator_->record_horizons(shard, reply->fence_horizons);
+    // An earlier release reports no alias horizon, and a recorded horizon never rises.
+    if (reply->has_requested_rules)
+      locator_->record_horizons(shard, reply->fence_horizons, reply->shard_alias_horizon_ns);
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
                                reply->unconfirmed_hash, reply->unconfirmed_session);
     if (request_.log_scan) removed_lines_.add_reply(shard, min_unread_times[shard], *reply);

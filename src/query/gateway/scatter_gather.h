@@ -69,6 +69,8 @@ class ScatterGather {
   void add_services(const std::vector<std::string>& services);
   void select_service_shards();
   void select_all_shards();
+  // The request needs every shard if an alias horizon reaches this timestamp.
+  int64_t find_min_aliased_timestamp() const;
   // Selects the shards that can hold lines of the aliases in a shard's first `reply`.
   void follow_aliases(const ShardQueryReply& reply);
   // Selects the shards that `fence_version` adds.

@@ -47,4 +47,7 @@ AliasedServices find_aliased_services(Slice& slice, std::span<const std::string>
 // timestamp that such a line of `snapshot`'s aliases has if it was not ahead of its insert, unless nothing has expired.
 std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_ns);
 
+// The latest horizon of any alias, for the alias rows that `snapshot` no longer has.
+std::optional<int64_t> find_shard_alias_horizon(const Snapshot& snapshot, int64_t now_ns);
+
 }  // namespace wintrail

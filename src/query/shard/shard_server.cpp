@@ -180,8 +180,9 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                         .fence_horizons = snapshot->fence_horizons,
                         .has_requested_rules = true,
                         .unconfirmed_session = snapshot->unconfirmed_session};
-  reply.alias_horizon_ns =
-      std::max(execution->context.alias_horizon_ns, find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns()));
+  const int64_t now_ns = context_.runtime.get_unix_time_ns();
+  reply.alias_horizon_ns = std::max(execution->context.alias_horizon_ns, find_alias_horizon(*snapshot, now_ns));
+  if (!reply.fence_horizons.empty()) reply.shard_alias_horizon_ns = find_shard_alias_horizon(*snapshot, now_ns);
   reply.fence_restore_count = snapshot->fence_restore_count;
   if (request.log_scan) describe_removable_lines(*snapshot, request.tenant, reply);
   co_return reply;

@@ -55,6 +55,13 @@ class ChangingShardsTest : public testing::Test {
     }
   }
 
+  // Returns after the gateway has recorded the horizon of kAliasShard.
+  void move_alias() {
+    cluster.change_routing({.spreads = {{compute_checksum("alias"), ShardId(1), 1}}});
+    ASSERT_TRUE(query_logs({.query = "{}", .limit = 1}));
+    ASSERT_TRUE(query_logs(scan));
+  }
+
   void record_deletion() {
     for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
       Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
@@ -117,6 +124,43 @@ TEST_F(ChangingShardsTest, LineFarAheadOfItsInsertIsFoundAfterItsAliasRowHasExpi
   insert_lines(2000);
   expire_first_part();
   EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
+}
+
+TEST_F(ChangingShardsTest, LineIsFoundAfterItsAliasRowHasExpiredOnAFormerShard) {
+  insert_aliased_line(1000);
+  move_alias();
+  expire_first_part();
+  TailRequest tail{.query = scan.query, .history_limit = 1000};
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+    EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->lines.size(), 1);
+  }
+  // A later range needs only the present shard, although the former shard's own horizon follows the clock.
+  cluster.clock.run_for(2min);
+  ASSERT_TRUE(query_logs(scan));
+  scan.time_range.min_ns = tail.history_start_ns = cluster.clock.get_unix_time_ns() - Duration(1min).count();
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+  EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->cursor.shards.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, FutureLineIsFoundAfterItsAliasRowHasExpiredOnAFormerShard) {
+  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1h).count();
+  insert_aliased_line(scan.time_range.min_ns);
+  insert_lines(2000);
+  expire_first_part();
+  move_alias();
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, LineIsFoundAfterAFormerShardHasLostItsAliasRow) {
+  cluster.insert_rows(
+      {{1000, "stored", "", "aliased", {{"service_name", "alias"}}}, make_alias_row("alias", "stored", "stored")});
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+    cluster.get_node(index).snapshots[kAliasShard.value].lost_alias_horizon_ns = 1000;
+  move_alias();
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  scan.time_range.min_ns = 1001;
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
 }
 
 TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
