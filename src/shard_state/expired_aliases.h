@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "part/service_alias.h"
 #include "shard_state/logged_part.h"
 
 namespace wintrail {
@@ -19,11 +20,18 @@ struct ExpiredAlias {
 // The PartSummary::future_alias_times of expired parts.
 using ExpiredAliases = std::map<uint32_t, ExpiredAlias>;
 
+// No result of get_alias_slot. Its entry has no timestamp, and says that any alias rows have expired. Until then, a
+// retry may have stored their lines with a later arrival time, while the piece with those rows counted as a duplicate.
+inline constexpr uint32_t kAnyAliasSlot = UINT32_MAX;
+
+inline bool has_alias_rows(const LoggedPart& part) { return part.summary.min_timestamp_ns == kAliasTimestampNs; }
+
 // `last_block` is the newest block of the shard.
 inline void record_expired_aliases(ExpiredAliases& aliases, std::span<const LoggedPart> expired_parts,
                                    BlockNumber last_block) {
   for (const LoggedPart& part : expired_parts) {
     std::erase_if(aliases, [&](const auto& entry) { return entry.second.next_block <= part.blocks.last; });
+    if (has_alias_rows(part)) aliases[kAnyAliasSlot].next_block = last_block + 1;
     for (const auto& [slot, time_ns] : part.summary.future_alias_times) {
       aliases[slot] = {std::max(aliases[slot].max_timestamp_ns, time_ns), last_block + 1};
     }
@@ -32,7 +40,11 @@ inline void record_expired_aliases(ExpiredAliases& aliases, std::span<const Logg
 
 struct ShardState;
 
-// Lines of other shards up to this timestamp may have lost their alias row with data that the operator gave up.
+// Updates state.expired_aliases. Must precede the other effects of a DropRange of `blocks`.
+void record_dropped_aliases(ShardState& state, BlockRange blocks);
+
+// Lines of other shards up to this timestamp may have lost their alias row with data that the operator gave up, or lack
+// it because its batch key has outlived it.
 std::optional<int64_t> find_lost_alias_horizon(const ShardState& state);
 
 }  // namespace wintrail

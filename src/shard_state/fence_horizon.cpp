@@ -1,6 +1,5 @@
 #include "shard_state/fence_horizon.h"
 
-#include "part/service_alias.h"
 #include "shard_state/shard_state.h"
 
 namespace wintrail {
@@ -18,8 +17,7 @@ std::vector<FenceHorizon> list_fence_horizons(const ShardState& state) {
   int64_t max_timestamp_ns = INT64_MIN;
   for (const LoggedPart& part : find_target_parts(state, {state.blocks.first, last_block})) {
     // An alias row stands for lines of any time on other shards.
-    const bool has_alias_rows = part.summary.min_timestamp_ns == kAliasTimestampNs;
-    max_timestamp_ns = std::max(max_timestamp_ns, has_alias_rows ? INT64_MAX : part.summary.max_timestamp_ns);
+    max_timestamp_ns = std::max(max_timestamp_ns, has_alias_rows(part) ? INT64_MAX : part.summary.max_timestamp_ns);
   }
   horizons.push_back({confirmed_version, max_timestamp_ns});
   return horizons;

@@ -179,7 +179,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       state.parts.insert(erase_target_parts(state, entry.part.blocks), entry.part);
       break;
     case EntryType::kDropRange:
-      record_expired_aliases(state.expired_aliases, find_target_parts(state, entry.part.blocks), state.blocks.last);
+      record_dropped_aliases(state, entry.part.blocks);
       if (!entry.part.blocks.empty()) erase_target_parts(state, entry.part.blocks);
       state.blocks.first = entry.part.blocks.last + 1;
       if (entry.key_change) apply_key_change(state.expired_keys, *entry.key_change);

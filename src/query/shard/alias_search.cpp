@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "common/encoding.h"
+#include "part/key_window.h"
 #include "part/service_alias.h"
 #include "query/shard/open_granule.h"
 
@@ -58,7 +59,7 @@ CachedAliases read_alias_pairs(Slice& slice, const std::vector<std::string>& key
   size_t read_count = 0;
   for (const VisiblePart& visible :
        std::span(std::ranges::partition_point(snapshot.parts, is_known), snapshot.parts.end())) {
-    const bool is_read = visible.part.summary.min_timestamp_ns == kAliasTimestampNs && !known.is_truncated;
+    const bool is_read = has_alias_rows(visible.part) && !known.is_truncated;
     if (is_read) add_part_aliases(slice, visible, key_prefixes, known);
     known.blocks.last = visible.part.blocks.last;
     if (&visible == &snapshot.parts.back() || (is_read && ++read_count % kPartsPerCacheUpdate == 0)) {
@@ -66,6 +67,18 @@ CachedAliases read_alias_pairs(Slice& slice, const std::vector<std::string>& key
     }
   }
   return known;
+}
+
+// Returns a time after which no retry counted as a duplicate of expired alias rows. Those were inserted before
+// `insert_time_ns`, and expired before `next_block`.
+int64_t find_last_retry_time(const Snapshot& snapshot, BlockNumber next_block, int64_t insert_time_ns, int64_t now_ns) {
+  for (const VisiblePart& visible : snapshot.parts) {
+    const LoggedPart& part = visible.part;
+    const bool ends_key_window = part.blocks.last >= snapshot.blocks.first + kKeyWindowBlocks &&
+                                 part.max_insert_time_ns > insert_time_ns + kKeyWindowTime.count();
+    if (ends_key_window || part.blocks.last >= next_block) return std::min(now_ns, part.max_insert_time_ns);
+  }
+  return now_ns;
 }
 
 }  // namespace
@@ -101,7 +114,13 @@ std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_
   // Every expired block was inserted before this.
   const int64_t insert_time_ns =
       snapshot.parts.empty() ? now_ns : std::min(now_ns, snapshot.parts.front().part.min_insert_time_ns);
-  return insert_time_ns + std::max((now_ns - insert_time_ns) / kClockErrorDivisor, kClockSkewAllowance.count());
+  const auto expired = snapshot.expired_aliases.find(kAnyAliasSlot);
+  const int64_t arrival_time_ns =
+      expired == snapshot.expired_aliases.end()
+          ? insert_time_ns
+          : find_last_retry_time(snapshot, expired->second.next_block, insert_time_ns, now_ns);
+  return std::max(insert_time_ns + ((now_ns - insert_time_ns) / kClockErrorDivisor),
+                  std::max(insert_time_ns, arrival_time_ns) + kClockSkewAllowance.count());
 }
 
 std::optional<int64_t> find_shard_alias_horizon(const Snapshot& snapshot, int64_t now_ns) {

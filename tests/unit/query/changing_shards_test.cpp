@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "part/key_window.h"
 #include "part/service_alias.h"
 #include "unit/query/test_cluster.h"
 
@@ -53,6 +54,30 @@ class ChangingShardsTest : public testing::Test {
       snapshot.parts.erase(snapshot.parts.begin());
       snapshot.position = snapshot.position + 1;
     }
+  }
+
+  // Appends a part with `block_count` blocks that were inserted now.
+  void insert_timed_part(uint64_t block_count) {
+    insert_lines(2000);
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+      Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
+      LoggedPart& part = snapshot.parts.back().part;
+      part.min_insert_time_ns = part.max_insert_time_ns = cluster.clock.get_unix_time_ns();
+      snapshot.blocks.last = part.blocks.last = part.blocks.first + (block_count - 1);
+    }
+  }
+
+  // Stores a line without a timestamp `delay` after its alias row, and returns its arrival time.
+  int64_t insert_retried_line(Duration delay, uint64_t block_count) {
+    cluster.insert_rows({make_alias_row("alias", "stored", "alias")});
+    insert_timed_part(block_count);
+    cluster.clock.run_for(delay / 2);
+    insert_timed_part(1);
+    cluster.clock.run_for(delay / 2);
+    const int64_t time_ns = cluster.clock.get_unix_time_ns();
+    cluster.insert_rows(
+        {{time_ns, "stored", "", "aliased", {{"service_name", "alias"}}}, make_alias_row("alias", "stored", "stored")});
+    return time_ns;
   }
 
   // Returns after the gateway has recorded the horizon of kAliasShard.
@@ -160,6 +185,38 @@ TEST_F(ChangingShardsTest, LineIsFoundAfterAFormerShardHasLostItsAliasRow) {
   move_alias();
   EXPECT_EQ(query_logs(scan)->lines.size(), 1);
   scan.time_range.min_ns = 1001;
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, RetriedLineIsFoundAfterItsAliasRowHasExpired) {
+  scan.time_range.min_ns = insert_retried_line(50min, kKeyWindowBlocks);
+  expire_first_part();
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  move_alias();
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, LateRetryOnAQuietShardIsFoundAfterItsAliasRowHasExpired) {
+  scan.time_range.min_ns = insert_retried_line(3h, 1);
+  expire_first_part();
+  insert_timed_part(1);
+  cluster.clock.run_for(2min);
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  scan.time_range.min_ns += Duration(1min).count();
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, RangeAfterTheDeduplicationWindowOfExpiredAliasRowsNeedsOneShard) {
+  scan.time_range.min_ns = insert_retried_line(3h, kKeyWindowBlocks) + 1;
+  expire_first_part();
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, RecentRangeNeedsOneShardIfNoAliasRowHasExpired) {
+  for (int index = 0; index < 2; ++index) insert_timed_part(1);
+  cluster.clock.run_for(10min);
+  expire_first_part();
+  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() - Duration(5min).count();
   EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
 }
 
