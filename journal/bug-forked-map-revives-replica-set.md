@@ -15,8 +15,7 @@ unless two replicas have run throughout: the given-up voter and an old disk may 
 
 A version for each shard's placement was rejected: a fork can move the shard too, and the previous release would drop the field.
 
-**Cost and limits.** Retirements under earlier releases have no record, so such a node still passes for the empty disk:
-`SupersededReplicas.NodeRetiredByAnEarlierReleaseIsNoEmptyDiskInAForkOfTheMap` is expected to fail. The outranking map still reverts the placement, so
+**Cost and limits.** Retirements under earlier releases have no record, and have [another fix](bug-retirement-without-record.md). The outranking map still reverts the placement, so
 the replicas move back.
 
 **Test.** `SupersededReplicas.RetiredNodeIsNoEmptyDiskInAForkOfTheMapWithTheSameNodes`,

@@ -288,7 +288,10 @@ void ClusterDirectory::load_map() {
   has_map_read_error_ =
       !map && (map.get_error().code == ErrorCode::kDiskFailure || map.get_error().code == ErrorCode::kOverloaded);
   if (map) {
-    if (map->cluster_id == cluster_id_) saved_shard_count_ = map->shards.size();
+    if (map->cluster_id == cluster_id_) {
+      saved_shard_count_ = map->shards.size();
+      loaded_map_ = std::make_shared<const ClusterMap>(*map);
+    }
     adopt_map(std::move(*map));
     changed_.notify_all();
   } else if (map.get_error().code != ErrorCode::kNotFound) {

@@ -45,6 +45,8 @@ class ClusterDirectory {
 
   // Null until a map has been read from the disk or the store. It never goes back to an older map.
   const std::shared_ptr<const ClusterMap>& get_map() const { return map_; }
+  // The map that an earlier process had saved on this disk, or null.
+  const std::shared_ptr<const ClusterMap>& get_loaded_map() const { return loaded_map_; }
   // Notified when the map or has_quorum changes.
   Signal& get_change_signal() { return changed_; }
   // False once the store has failed to answer for about two seconds.
@@ -128,6 +130,7 @@ class ClusterDirectory {
   ClusterId cluster_id_;
   std::string data_directory_;
   std::shared_ptr<const ClusterMap> map_;
+  std::shared_ptr<const ClusterMap> loaded_map_;
   std::string version_value_;
   // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;

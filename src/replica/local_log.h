@@ -39,6 +39,12 @@ struct AbandonedDeletions {
   std::vector<BlockRange> lost_ranges;
 };
 
+// A shard's replicas in a cluster map that did not place it on this node.
+struct FormerPlacement {
+  ReplicaSet replicas;
+  uint64_t map_version = 0;
+};
+
 struct LogFileHeader {
   Checkpoint checkpoint;
   // See FenceLogRequest.
@@ -60,6 +66,8 @@ struct LogFileHeader {
   std::deque<AbandonedDeletions> abandoned_deletions;
   // See ShardLog::get_latest_retention.
   RetentionSetting abandoned_retention;
+  // See ShardLog::list_predecessors.
+  std::optional<FormerPlacement> former_placement;
 };
 
 // True if release 1eb9553, which drops the fields that it does not know, would lose or duplicate lines, or revive

@@ -230,7 +230,7 @@ Task<Result<EpochPosition>> Replica::open_files() {
   auto found = co_await core_.directory.scan_files();
   if (!found) co_return found.get_error();
   for (auto& [id, file] : found->complete) core_.parts.add_unlogged_part(id, std::move(file), std::nullopt);
-  const Status status = co_await core_.log.open_log(core_.parts);
+  const Status status = co_await core_.log.open_log(core_.parts, *retirement != EpochPosition());
   if (!status) co_return status.get_error();
   fetcher_.start_fetching(std::move(found->partial));
   co_return retirement;

@@ -278,6 +278,7 @@ class ShardRestore {
         std::ranges::copy(list_logged_nodes(report.checkpoint.state), std::back_inserter(nodes));
       }
       // A fork of the map may not name the replicas that a node has retired for.
+      if (calls.empty() && has_log()) std::ranges::copy(list_missing_nodes(RestorePlan(reports_)), std::back_inserter(nodes));
       if (calls.empty() && (has_unexplained_retirement() || (has_log() && may_give_up_move(RestorePlan(reports_))))) {
         std::ranges::copy(list_storage_nodes(), std::back_inserter(nodes));
       }

@@ -23,6 +23,16 @@ BranchPoint make_loss_point(const ShardState& state, BlockRange blocks) {
   return {blocks.first - 1, fences, find_block_version(fences, blocks.last), /*is_lower_bound=*/true};
 }
 
+std::optional<FormerPlacement> find_former_placement(NodeContext& context, ShardId shard) {
+  const auto& map = context.directory.get_loaded_map();
+  // A shard to which nothing is routed may have been added again, and then its former replicas hold no line.
+  if (!map || shard.value >= std::min<size_t>(map->shards.size(), context.get_router().get_shard_count()) ||
+      contains_node(map->shards[shard.value].replicas, context.node)) {
+    return std::nullopt;
+  }
+  return FormerPlacement{map->shards[shard.value].replicas, map->version};
+}
+
 }  // namespace
 
 ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& directory, Signal& changed)
@@ -33,7 +43,7 @@ ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& direc
                                        make_genesis_point(context.directory.get_map()->cluster_id, shard),
                                        context.prevent_downgrade)) {}
 
-Task<Status> ShardLog::open_log(LogObserver& observer) {
+Task<Status> ShardLog::open_log(LogObserver& observer, bool has_retirement_record) {
   auto contents = co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->read_file(); });
   if (!contents) co_return contents.get_error();
   observer_ = &observer;
@@ -54,6 +64,9 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   for (const auto& [block, age] : contents->header.block_ages) block_times_[block] = context_.get_time() - age;
   provenance_ = contents->header.provenance;
   provenance_.is_incomplete |= contents->is_damaged || get_epoch() == Epoch(0);
+  former_placement_ = std::move(contents->header.former_placement);
+  if (get_epoch() == Epoch(0) && !former_placement_ && !has_retirement_record)
+    former_placement_ = find_former_placement(context_, shard_);
   if (!provenance_.last_current_position) provenance_.last_current_position = get_position();
   // The file may end in a torn record, or hold bytes that were never synced, so nothing is durable until a rewrite.
   request_rewrite();
@@ -110,8 +123,15 @@ ReplicaSet ShardLog::list_peers() const {
 }
 
 ReplicaSet ShardLog::list_predecessors() const {
+  if (!is_incomplete()) return {};
   const ShardPlacement& placement = context_.get_placement(shard_);
-  return is_incomplete() && placement.incoming_replica == context_.node ? placement.retiring_replicas : ReplicaSet();
+  ReplicaSet nodes = placement.incoming_replica == context_.node ? placement.retiring_replicas : ReplicaSet();
+  // A move onto this node that followed the former placement has logged a later map version.
+  if (former_placement_ && get_state().map_version <= former_placement_->map_version &&
+      (get_epoch() == Epoch(0) || contains_node(list_logged_nodes(get_state()), context_.node))) {
+    std::ranges::copy(former_placement_->replicas, std::back_inserter(nodes));
+  }
+  return nodes;
 }
 
 void ShardLog::mark_complete() {
@@ -457,6 +477,7 @@ Task<Status> ShardLog::write_changes() {
   header.provenance = provenance_;
   header.abandoned_deletions = abandoned_deletions_;
   header.abandoned_retention = abandoned_retention_;
+  if (is_incomplete()) header.former_placement = former_placement_;
   for (const AbandonedPart& abandoned : abandoned_parts_) {
     (is_probable_prefix(abandoned) ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);
   }

@@ -31,8 +31,8 @@ class ShardLog {
   // `changed` is notified after every change, here and in the replica's other components.
   ShardLog(NodeContext& context, ShardId shard, const std::string& directory, Signal& changed);
 
-  // Replays the file and starts to save changes.
-  Task<Status> open_log(LogObserver& observer);
+  // Replays the file and starts to save changes. See read_retirement for `has_retirement_record`.
+  Task<Status> open_log(LogObserver& observer, bool has_retirement_record);
 
   // Expires once this object is gone and no write of its file is running.
   std::weak_ptr<const void> get_usage() const { return file_; }
@@ -82,7 +82,9 @@ class ShardLog {
   // The other nodes of the logged replica set.
   ReplicaSet list_peers() const;
   // The retiring nodes, while this log is incomplete and a move to this node is in progress. The node may have held the
-  // shard before and deleted its log, so their logs must answer for it.
+  // shard before and deleted its log, so their logs must answer for it. An earlier release deleted a log without a
+  // retirement record. So the replicas in the node's saved map must answer too, if that map did not place the shard
+  // here and is later than this log.
   ReplicaSet list_predecessors() const;
 
   // Ends is_incomplete without making the replica current.
@@ -184,6 +186,7 @@ class ShardLog {
   std::optional<uint64_t> abandoned_generation_;
   ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
   LogProvenance provenance_;
+  std::optional<FormerPlacement> former_placement_;
   std::deque<AbandonedPart> abandoned_parts_;
   std::deque<AbandonedDeletions> abandoned_deletions_;
   std::map<PartId, std::string> unreadable_part_problems_;

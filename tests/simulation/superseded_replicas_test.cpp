@@ -118,6 +118,16 @@ class SupersededReplicas : public Scenario {
     for (int count = 0; count < 10; ++count) set_merges_paused(count % 2 == 0);
   }
 
+  // Leaves B stopped, as an earlier release would have left it.
+  void fork_map_without_retirement_record() {
+    replace_two_replicas();
+    fork_map_on_machine_a();
+    std::vector<std::string> record_paths = cluster->get_disk(kNodeB).list_file_paths();
+    std::erase_if(record_paths, [](const std::string& path) { return path.find("/retired-") == std::string::npos; });
+    ASSERT_EQ(record_paths.size(), 1);
+    cluster->get_disk(kNodeB).remove_path(record_paths[0]);
+  }
+
   DiskImage old_disk;
   StoreImage old_store;
 };
@@ -180,21 +190,54 @@ TEST_F(SupersededReplicas, RetiredNodeIsNoEmptyDiskInAForkOfTheMapWithTheSameNod
 }
 
 TEST_F(SupersededReplicas, NodeRetiredByAnEarlierReleaseIsNoEmptyDiskInAForkOfTheMap) {
-  replace_two_replicas();
-  fork_map_on_machine_a();
-  // An earlier release writes no retirement record.
-  std::vector<std::string> record_paths = cluster->get_disk(kNodeB).list_file_paths();
-  std::erase_if(record_paths, [](const std::string& path) { return path.find("/retired-") == std::string::npos; });
-  ASSERT_EQ(record_paths.size(), 1);
-  cluster->get_disk(kNodeB).remove_path(record_paths[0]);
+  fork_map_without_retirement_record();
+  cluster->start_node(kNodeB);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->get_replica_status(kNodeB));
+  expect_old_replicas_to_wait();
+  // B has saved the forked map by now.
+  restart_node(kNodeB);
+  cluster->run_for(10s);
+  expect_old_replicas_to_wait();
+  EXPECT_THAT(restore_logs(), HasSubstr("--give-up machine-3 --give-up machine-4"));
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, NodeRetiredByAnEarlierReleaseIsNoEmptyDiskAfterItHasSavedTheFork) {
+  fork_map_without_retirement_record();
   // The checker would report the stale read as an ordinary failure.
   cluster->disable_checks();
+  // B stops after it has saved the forked map, and before it has written a log.
+  cluster->get_disk(kNodeB).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
+    return path.find("/shards/") != std::string::npos ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+  });
+  cluster->start_node(kNodeB);
+  cluster->run_for(10s);
+  cluster->kill_node(kNodeB);
+  cluster->get_disk(kNodeB).set_fault_hook({});
   cluster->start_node(kNodeB);
   cluster->run_for(10s);
   ASSERT_TRUE(cluster->get_replica_status(kNodeB));
   const auto pieces = read_pieces(kNodeA);
   const size_t omitted_count = pieces ? acknowledged_pieces[{}].size() - pieces->size() : 0;
   EXPECT_KNOWN_BUG(EXPECT_EQ(omitted_count, 0), "omitted_count");
+}
+
+TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItStartsAfterAPowerCutWithoutTheFormerReplica) {
+  start_with_stopped_replica();
+  old_disk = cluster->get_disk(kNodeD).take_image();
+  move_replica(kNodeC, kNodeD);
+  insert_pieces(kNodeA, 3);
+  cluster->run_for(2s);
+  for (const NodeId node : {kNodeA, kNodeB}) cluster->cut_power(node);
+  cluster->replace_disk(kNodeD, old_disk);
+  // The store keeps its keys, and starts another incarnation.
+  cluster->roll_back_store(cluster->get_store().get_image());
+  for (const NodeId node : {kNodeA, kNodeB, kNodeD}) cluster->start_node(node);
+  expect_convergence(kNodeC);
 }
 
 TEST_F(SupersededReplicas, RestoreFindsTheLogsThatAForkOfTheMapDoesNotPlace) {
