@@ -1,5 +1,6 @@
 #include "coordination/cluster_directory.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "common/checksum.h"
@@ -22,6 +23,7 @@ constexpr int kMaxUpdateAttempts = 200;
 constexpr size_t kShardsPerCreation = 30;
 constexpr const char* kVersionKey = ClusterDirectory::kVersionKey;
 constexpr const char* kMapKey = "map";
+constexpr const char* kGiveUpKey = "give_up_incarnation";
 constexpr const char* kMapFileName = "cluster_map";
 
 // Set in the version byte of a map with fields that 1eb9553 would drop when it changes the map.
@@ -191,6 +193,31 @@ Task<Status> ClusterDirectory::restore_map(std::vector<ClusterMap> peer_maps) {
   co_return Ok{};
 }
 
+Task<> ClusterDirectory::record_give_up(StoreIncarnation incarnation) {
+  Transaction transaction{.puts = {{kGiveUpKey, fmt::format("{}", incarnation)}}};
+  (void)co_await store_.execute_transaction(std::move(transaction), kUpdateTimeout);
+}
+
+// `restore_count` is that of a map which this node held before it read `stored`. If the store has lost no write since
+// its last give-up, a higher count than the store's is from an earlier give-up, which a wrong clock has dated later.
+// Yields true if the store's map must be read again.
+Task<bool> ClusterDirectory::outrank_abandoned_map(StoredMap stored, uint32_t restore_count) {
+  // After a rollback, the challenges of a proof would compete with the start of the next incarnation.
+  if (!stored.map || stored.map->restore_count >= restore_count || lease_.is_stalled() ||
+      lease_.get_incarnation() != stored.give_up_incarnation ||
+      !co_await lease_.prove_incarnation(stored.give_up_incarnation)) {
+    co_return false;
+  }
+  ClusterMap& map = *stored.map;
+  map.restore_count = restore_count + 1;
+  ++map.version;
+  const auto swapped = co_await store_.execute_transaction(make_map_swap(stored.version_value, map), kUpdateTimeout);
+  if (swapped && swapped->is_applied)
+    spdlog::warn(
+        "this node's cluster map was from an earlier give-up than the store's, but had a later time; check the clocks");
+  co_return true;
+}
+
 Task<> ClusterDirectory::poll_store() {
   tasks_.spawn_task(save_maps());
   while (true) {
@@ -229,7 +256,9 @@ Task<Status> ClusterDirectory::refresh_map() {
     co_return Ok{};
   }
   const auto known_map = map_;
-  const auto stored = co_await read_stored_map();
+  auto stored = co_await read_stored_map();
+  if (stored && known_map && co_await outrank_abandoned_map(*stored, known_map->restore_count))
+    stored = co_await read_stored_map();
   if (!stored) co_return stored.get_error();
   if (stored->map) adopt_map(*stored->map);
   is_store_behind_ =
@@ -325,13 +354,16 @@ Task<> ClusterDirectory::save_maps() {
 }
 
 Task<Result<ClusterDirectory::StoredMap>> ClusterDirectory::read_stored_map() {
-  const auto result = co_await store_.execute_transaction({.reads = {{kVersionKey}, {kMapKey}}}, kUpdateTimeout);
+  const auto result =
+      co_await store_.execute_transaction({.reads = {{kVersionKey}, {kMapKey}, {kGiveUpKey}}}, kUpdateTimeout);
   if (!result) co_return result.get_error();
   co_return capture_failure([&] {
     is_store_foreign_ = false;
     StoredMap stored;
     if (!result->reads.at(0).empty()) stored.version_value = result->reads[0][0].value;
     if (result->reads.at(1).empty()) return stored;
+    if (const auto& values = result->reads.at(2); !values.empty())
+      (void)absl::SimpleAtoi(values[0].value, &stored.give_up_incarnation.value);
     // etcd has no checksums. The raw bytes count, because another release encodes the same map differently.
     const std::string& bytes = result->reads[1][0].value;
     stored.is_damaged = !stored.version_value || !stored.version_value->ends_with(format_checksum(bytes));

@@ -104,6 +104,9 @@ class ClusterDirectory {
   // Merges this node's map, the store's and `peer_maps`. Unless the store holds the result, writes it under a new
   // epoch.
   Task<Status> restore_map(std::vector<ClusterMap> peer_maps = {});
+  // Records that the store's map includes a give-up that has just ended. `incarnation` must have been read before that
+  // map was written. Without the record, only the clocks order this give-up and earlier ones.
+  Task<> record_give_up(StoreIncarnation incarnation);
   // Takes `map` if it is a successor of the current one.
   void adopt_map(ClusterMap map);
   // Does nothing unless the current map is the one that precedes `update`.
@@ -115,6 +118,8 @@ class ClusterDirectory {
     // Absent if it is missing, or if it is damaged and this node has no copy of that version.
     std::optional<ClusterMap> map;
     bool is_damaged = false;
+    // See record_give_up.
+    StoreIncarnation give_up_incarnation;
   };
 
   Task<> poll_store();
@@ -122,6 +127,7 @@ class ClusterDirectory {
   Task<> save_maps();
   Task<Result<StoredMap>> read_stored_map();
   Task<Result<bool>> swap_stored_map(Transaction swap, ClusterMap map);
+  Task<bool> outrank_abandoned_map(StoredMap stored, uint32_t restore_count);
   Task<> poll_for_routing();
 
   Runtime& runtime_;

@@ -278,7 +278,8 @@ class ShardRestore {
         std::ranges::copy(list_logged_nodes(report.checkpoint.state), std::back_inserter(nodes));
       }
       // A fork of the map may not name the replicas that a node has retired for.
-      if (calls.empty() && has_log()) std::ranges::copy(list_missing_nodes(RestorePlan(reports_)), std::back_inserter(nodes));
+      if (calls.empty() && has_log())
+        std::ranges::copy(list_missing_nodes(RestorePlan(reports_)), std::back_inserter(nodes));
       if (calls.empty() && (has_unexplained_retirement() || (has_log() && may_give_up_move(RestorePlan(reports_))))) {
         std::ranges::copy(list_storage_nodes(), std::back_inserter(nodes));
       }
@@ -497,8 +498,16 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
     // The map is all that knows a shard's epoch once its logs are lost.
     const Epoch shard_epoch = std::ranges::max(reports, {}, &ShardRestoreReport::epoch).epoch;
     const Epoch epoch = *previous_epoch == Epoch(0) ? Epoch(0) : std::max(*previous_epoch, shard_epoch - 1);
+    const auto incarnation = environment.directory.get_store_lease().get_incarnation();
     const Status status = co_await record_restore(environment, epoch, is_complete, min_restore_count);
     if (!status) co_return status.get_error();
+    const auto is_give_up = [](const ShardRestoreReport& report) {
+      return report.is_restored && report.give_up_time_ms != 0;
+    };
+    if (is_complete && incarnation && std::ranges::any_of(reports, is_give_up) &&
+        environment.directory.get_map()->format_version >= 2) {
+      co_await environment.directory.record_give_up(*incarnation);
+    }
   }
   co_return reports;
 }

@@ -26,6 +26,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     old_position = get_status(kNodeA).position;
     insert_pieces(kNodeA, 100);
     if (deletes_common_piece) delete_pieces(kNodeA, "", {PieceId(2)});
+    first_history_store = cluster->get_store().get_image();
     cluster->kill_node(kNodeA);
     cluster->replace_disk(kNodeB);
     cluster->roll_back_store({});
@@ -54,7 +55,8 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     cluster->run_for(10s);
   }
 
-  void expect_second_history(const ReplicaSet& restarted_nodes) {
+  // Returns true if restore-log keeps the second history once A has returned.
+  bool keeps_second_history(const ReplicaSet& restarted_nodes) {
     // Neither blocks nor deletions are recovered, so the result is the kept log alone.
     for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
     delete_pieces(kNodeB, "", {PieceId(2)});
@@ -63,10 +65,12 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     cluster->run_for(3s);
     for (const NodeId node : restarted_nodes) restart_node(node);
     cluster->run_for(10s);
-    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+    EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
     cluster->run_for(30s);
-    EXPECT_EQ(*read_pieces(kNodeA), *expected_pieces);
+    return *read_pieces(kNodeA) == *expected_pieces;
   }
+
+  void expect_second_history(const ReplicaSet& restarted_nodes) { EXPECT_TRUE(keeps_second_history(restarted_nodes)); }
 
   // Of the node that runs each history's give-up.
   Duration first_clock_offset{};
@@ -75,6 +79,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
   bool is_first_give_up_alone = false;
   bool deletes_common_piece = false;
   Position old_position;
+  StoreImage first_history_store;
 };
 
 TEST_P(RepeatedGiveUp, PositionOfTheFirstHistoryIsRefused) {
@@ -89,6 +94,15 @@ TEST_P(RepeatedGiveUp, ReturningMachineAdoptsTheLaterMap) {
   set_merges_paused(true, kNodeB);
   cluster->start_node(kNodeA);
   cluster->run_for(10s);
+  for (const NodeId node : cluster->get_nodes())
+    EXPECT_TRUE(cluster->find_process(node)->directory->get_map()->are_merges_paused);
+}
+
+TEST_P(RepeatedGiveUp, StoreThatReturnsToTheEarlierGiveUpDoesNotOutrankTheLaterMap) {
+  set_merges_paused(true, kNodeB);
+  cluster->roll_back_store(first_history_store);
+  cluster->start_node(kNodeA);
+  cluster->run_for(30s);
   for (const NodeId node : cluster->get_nodes())
     EXPECT_TRUE(cluster->find_process(node)->directory->get_map()->are_merges_paused);
 }
@@ -157,7 +171,18 @@ class DataLossUnderOnlyClock : public DataLossUnderFastClock {
   DataLossUnderOnlyClock() { is_first_give_up_alone = true; }
 };
 
-TEST_P(DataLossUnderOnlyClock, ReturningMachineAdoptsTheLaterMap) {
+TEST_P(DataLossUnderOnlyClock, ReturningMachineAdoptsTheLaterMap) { EXPECT_TRUE(adopts_later_map()); }
+
+TEST_P(DataLossUnderOnlyClock, RestoreKeepsTheLogOfTheRunningReplicas) { expect_second_history({}); }
+
+TEST_P(DataLossUnderOnlyClock, RestoreKeepsTheLogOfTheLaterGiveUpAfterARestart) {
+  const bool has_later_log = keeps_second_history({kNodeB, kNodeC});
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_log), "has_later_log");
+}
+
+TEST_P(DataLossUnderOnlyClock, ReturningMachineAdoptsTheLaterMapAfterAColdStartOfTheStore) {
+  cluster->roll_back_store(cluster->get_store().get_image());
+  cluster->run_for(15s);
   const bool has_later_map = adopts_later_map();
   EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_map), "has_later_map");
 }
@@ -170,10 +195,7 @@ class GiveUpWithinClockTolerance : public GiveUpUnderFastClock {
   GiveUpWithinClockTolerance() { first_clock_offset = 55s; }
 };
 
-TEST_P(GiveUpWithinClockTolerance, ReturningMachineAdoptsTheLaterMap) {
-  const bool has_later_map = adopts_later_map();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_map), "has_later_map");
-}
+TEST_P(GiveUpWithinClockTolerance, ReturningMachineAdoptsTheLaterMap) { EXPECT_TRUE(adopts_later_map()); }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpWithinClockTolerance, testing::Values(1));
 
