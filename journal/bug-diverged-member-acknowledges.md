@@ -32,6 +32,16 @@ Each process sends an empty write at its start and after an outage of the store.
 append is not enough: the two replicas then read the diverged member's heartbeat, and follow its incarnation. They would also have to void the evidence, unconditionally, before their first append in any incarnation, and
 `1eb9553` writes the heartbeat without that key. Both ways miss old disks whose heartbeat equals the third member's, because the next incarnation then starts on all three.
 
+**Built for an external etcd, and not kept.** Raft applies an unconditional put on the quorum and on the diverged member alike. So the writer put each appended chain point under a separate key, and a lone replica refused
+if such a point was not on the store's chain. Two versions ran in scripted simulations, and neither on a real etcd:
+
+| Version | Writes for each append | Passed | Still answered stale |
+|---|--:|---|---|
+| One key, put after the append | 2 | The test below | The writer died before its put, and a retry was acknowledged as a duplicate. Or a delayed put restored an earlier point. |
+| A key for each position, and the predecessor put before the append | 3 | Also the writer's death | The member had missed an entry that the quorum held, and the writer died before its second put. |
+
+In the last case the quorum sees only an append that lost a race, which is ordinary. Every healthy cluster with an external etcd would pay for those sequential writes, the keys need trimming, and earlier releases do not write them.
+
 **Still open.** Nothing raises the terms of an external etcd. `UnnoticedRollback.EntryThatOnlyADivergedMemberHoldsIsNotAcknowledged` now runs without coordinators, and is expected to fail.
 
 **Test.** `test_rolled_back_members_do_not_repeat_the_term_of_a_frozen_one` in `tests/cluster/test_diverged_store.py`, and the unit tests `RaftTerm`,
