@@ -18,5 +18,8 @@ a follower that cannot reach the store from confirming inserts. These were reaso
 **Second fix.** A fence also carries the changes since the shard's previous fence, which closes those gaps, and the state keeps the last 32.
 That adds at most 24 kB to an entry and to a checkpoint. The whole history, up to 768 KiB, would not fit the store beside that of every other shard.
 
+**Why the rest is refused.** A fence of `1eb9553` never held its change, so no reachable disk says which services moved where. A substitute change would split a retried batch differently, and store lines twice,
+which needs the operator's consent. A limit above 32 only moves the other case. Neither was built.
+
 **Tests.** `LostRoutingChange` in `tests/simulation/routing_test.cpp`. Its test of 33 changes is expected to fail, and so is
 `FenceOfAnEarlierReleaseNeedsNoConsentToDataLoss`.
