@@ -10,5 +10,4 @@
 
 **Test.** `test_error_response_that_is_cut_before_its_code_is_retried`.
 
-**Still open.** A tester (a model) cut successful responses that have no length: a part or manifest then counts as damaged, and a listing as invalid. So is an error that is cut before its body final. A repetition of the command succeeds.
-Comparing with the listed size would fix objects, but changes how real damage is recognised, and there was no time to verify that. `test_download_without_a_length_that_is_cut_is_repeated` is expected to fail.
+**The rest** is in [bug-cut-s3-response.md](bug-cut-s3-response.md).

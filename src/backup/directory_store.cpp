@@ -29,6 +29,10 @@ class DirectoryStore final : public ObjectStore {
     return objects;
   }
 
+  uint64_t get_object_size(const std::string& name, Duration /*retry_timeout*/) override {
+    return file_system_->open_file(root_ / name)->get_size();
+  }
+
   void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
                     Duration /*retry_timeout*/) override {
     const fs::path path = root_ / name;

@@ -28,11 +28,13 @@ class ObjectStore {
   virtual std::string get_location() const = 0;
   // A listing may take many requests, so the store itself retries each of them for `retry_timeout`.
   virtual ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) = 0;
+  virtual uint64_t get_object_size(const std::string& name, Duration retry_timeout) = 0;
   // Atomic and durable. Nothing changes if `source` throws. The store retries each of its requests for `retry_timeout`,
   // and then throws kTimeout.
   virtual void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
                             Duration retry_timeout) = 0;
-  // Passes the bytes from `offset` on, which must be 0 or below the size.
+  // Passes the bytes from `offset` on, which must be 0 or below the size. It may end early without a failure, because
+  // an HTTP response without a length that is cut looks complete.
   virtual void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) = 0;
   // Does nothing if the object is missing.
   virtual void remove_object(const std::string& name) = 0;

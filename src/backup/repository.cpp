@@ -42,12 +42,13 @@ BackupEntry BackupRepository::find_backup(std::optional<uint32_t> number) const 
 }
 
 Manifest BackupRepository::read_manifest(const BackupEntry& entry) const {
-  const std::string bytes = run_with_retries(retry_timeout_, [&] {
+  Result<Manifest> manifest = Manifest();
+  run_with_retries(retry_timeout_, [&] {
     std::string contents;
     store_->read_object(entry.object_name, 0, [&](std::string_view chunk) { contents += chunk; });
-    return contents;
+    manifest = capture_failure([&] { return decode_manifest(contents); });
+    if (!manifest) check_download_length(entry.object_name, contents.size(), 0s).throw_if_error();
   });
-  auto manifest = capture_failure([&] { return decode_manifest(bytes); });
   if (manifest) return std::move(*manifest);
   const Error& error = manifest.get_error();
   throw_failure(error.code == ErrorCode::kCorrupt ? ErrorCode::kNotFound : error.code, "{}/{} is unusable: {}",
@@ -97,7 +98,8 @@ void BackupRepository::read_file(ShardId shard, const ShardFile& file, Duration 
   };
   const Status status = capture_failure([&] {
     do {
-      const Status attempt = capture_failure(read_remainder);
+      Status attempt = capture_failure(read_remainder);
+      if (attempt && byte_count < file.byte_count) attempt = check_download_length(name, byte_count, retry_timeout);
       if (attempt || is_in_sink) return attempt.throw_if_error();
       backoff.wait_after_failure(attempt.get_error());
     } while (byte_count < file.byte_count);
@@ -181,6 +183,14 @@ void BackupRepository::verify_contents(const Manifest& manifest, const TransferO
   });
   std::erase(problems, "");
   report_damage(problems);
+}
+
+Status BackupRepository::check_download_length(const std::string& name, uint64_t byte_count,
+                                               Duration retry_timeout) const {
+  const uint64_t stored_byte_count = store_->get_object_size(name, retry_timeout);
+  if (byte_count >= stored_byte_count) return Ok{};
+  return make_error(ErrorCode::kUnreachable, "the download of {}/{} ended after {} of {} bytes", get_location(), name,
+                    byte_count, stored_byte_count);
 }
 
 void BackupRepository::report_damage(const std::vector<std::string>& problems) {

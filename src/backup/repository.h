@@ -58,6 +58,8 @@ class BackupRepository {
   void verify_contents(const Manifest& manifest, const TransferOptions& options) const;
 
  private:
+  // Tells a cut download from a short object: returns kUnreachable if the object has more than `byte_count` bytes.
+  Status check_download_length(const std::string& name, uint64_t byte_count, Duration retry_timeout) const;
   static void report_damage(const std::vector<std::string>& problems);
 
   std::unique_ptr<ObjectStore> store_;

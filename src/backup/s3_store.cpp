@@ -55,12 +55,22 @@ ptree parse_xml(const std::string& text) {
   return tree;
 }
 
+// True if `text`, which did not parse, may be the start of a document whose root element is `root_name`.
+bool is_xml_prefix(std::string_view text, const std::string& root_name) {
+  const auto matches_opening = [&](std::string_view opening) {
+    return opening.starts_with(text.substr(0, opening.size()));
+  };
+  return matches_opening("<?xml") || matches_opening("<" + root_name);
+}
+
 ErrorCode classify_error(long status, const std::string& s3_code) {
   if (status >= 500 || status == 408 || status == 429 || s3_code.find("Throttl") != std::string::npos ||
       std::ranges::count(kTransientCodes, s3_code) > 0) {
     return ErrorCode::kUnreachable;
   }
   if (status == 401 || status == 403) return ErrorCode::kForbidden;
+  // The object ends before the offset of a resumed download.
+  if (status == 416) return ErrorCode::kCorrupt;
   return status == 404 && s3_code != "NoSuchBucket" ? ErrorCode::kNotFound : ErrorCode::kBadRequest;
 }
 
@@ -103,11 +113,26 @@ struct Exchange {
   CURL* handle = nullptr;
   std::string error_body;
   std::exception_ptr exception;
+  bool is_header_complete = false;
 
   long get_status() const {
     long status = 0;
     curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
     return status;
+  }
+
+  std::optional<std::string> find_header(const char* name) const {
+    curl_header* header = nullptr;
+    if (curl_easy_header(handle, name, 0, CURLH_HEADER, -1, &header) != CURLHE_OK) return std::nullopt;
+    return header->value;
+  }
+
+  static size_t receive_header_line(char* bytes, size_t /*item_size*/, size_t byte_count, Exchange* self) {
+    const std::string_view line(bytes, byte_count);
+    // An interim response, or that of a proxy to CONNECT, may precede the final one.
+    if (line.starts_with("HTTP/")) self->is_header_complete = false;
+    if (line == "\r\n" || line == "\n") self->is_header_complete = self->get_status() >= 200;
+    return byte_count;
   }
 
   static size_t receive_bytes(char* bytes, size_t /*item_size*/, size_t byte_count, Exchange* self) try {
@@ -158,30 +183,14 @@ class S3Store final : public ObjectStore {
   }
 
   ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) override {
-    ObjectSizes objects;
-    // libcurl before 8.3 signs the query as it is, so it must be sorted and encoded already.
-    const std::string query =
-        "list-type=2&prefix=" + urls::encode(key_prefix_ + directory + "/", urls::unreserved_chars);
-    std::string continuation;
-    do {
-      const ptree response = run_with_retries(
-          retry_timeout, [&] { return request_xml("GET", fmt::format("{}/?{}{}", bucket_url_, continuation, query)); });
-      try {
-        const ptree& page = response.get_child("ListBucketResult");
-        for (const auto& [tag, object] : page) {
-          if (tag != "Contents") continue;
-          objects[object.get<std::string>("Key").substr(key_prefix_.size())] = object.get<uint64_t>("Size");
-        }
-        continuation.clear();
-        if (page.get("IsTruncated", false)) {
-          const auto token = page.get<std::string>("NextContinuationToken");
-          continuation = fmt::format("continuation-token={}&", urls::encode(token, urls::unreserved_chars));
-        }
-      } catch (const std::exception& error) {
-        throw_failure(ErrorCode::kBadRequest, "{} did not answer with an S3 listing: {}", bucket_url_, error.what());
-      }
-    } while (!continuation.empty());
-    return objects;
+    return list_prefix(directory + "/", retry_timeout);
+  }
+
+  // A server that omits the Content-Length of a GET may omit that of a HEAD too.
+  uint64_t get_object_size(const std::string& name, Duration retry_timeout) override {
+    const ObjectSizes objects = list_prefix(name, retry_timeout);
+    if (!objects.contains(name)) throw_failure(ErrorCode::kNotFound, "{}/{} is missing", get_location(), name);
+    return objects.at(name);
   }
 
   void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
@@ -206,10 +215,37 @@ class S3Store final : public ObjectStore {
     return bucket_url_ + "/" + urls::encode(key_prefix_ + name, urls::unreserved_chars + '/');
   }
 
+  ObjectSizes list_prefix(const std::string& name_prefix, Duration retry_timeout) const {
+    ObjectSizes objects;
+    // libcurl before 8.3 signs the query as it is, so it must be sorted and encoded already.
+    const std::string query = "list-type=2&prefix=" + urls::encode(key_prefix_ + name_prefix, urls::unreserved_chars);
+    std::string continuation;
+    do {
+      const ptree response = run_with_retries(retry_timeout, [&] {
+        return request_xml("GET", fmt::format("{}/?{}{}", bucket_url_, continuation, query), "ListBucketResult");
+      });
+      try {
+        const ptree& page = response.get_child("ListBucketResult");
+        for (const auto& [tag, object] : page) {
+          if (tag != "Contents") continue;
+          objects[object.get<std::string>("Key").substr(key_prefix_.size())] = object.get<uint64_t>("Size");
+        }
+        continuation.clear();
+        if (page.get("IsTruncated", false)) {
+          const auto token = page.get<std::string>("NextContinuationToken");
+          continuation = fmt::format("continuation-token={}&", urls::encode(token, urls::unreserved_chars));
+        }
+      } catch (const std::exception& error) {
+        throw_failure(ErrorCode::kBadRequest, "{} did not answer with an S3 listing: {}", bucket_url_, error.what());
+      }
+    } while (!continuation.empty());
+    return objects;
+  }
+
   void upload_in_parts(const std::string& url, uint64_t byte_count, const ChunkSource& source,
                        Duration retry_timeout) const {
     const std::string upload_id = retry_upload_request(retry_timeout, [&] {
-      const ptree response = request_xml("POST", url + "?uploads=", "");
+      const ptree response = request_xml("POST", url + "?uploads=", "InitiateMultipartUploadResult", "");
       return urls::encode(response.get("InitiateMultipartUploadResult.UploadId", ""), urls::unreserved_chars);
     });
     if (upload_id.empty()) throw_failure(ErrorCode::kBadRequest, "POST {}?uploads returned no UploadId", url);
@@ -232,7 +268,7 @@ class S3Store final : public ObjectStore {
     boost::property_tree::write_xml(text, completion);
     retry_upload_request(retry_timeout, [&] {
       // This request can fail after its status of 200.
-      const ptree response = request_xml("POST", upload_url, text.str());
+      const ptree response = request_xml("POST", upload_url, "CompleteMultipartUploadResult", text.str());
       if (response.count("CompleteMultipartUploadResult") > 0) return std::string();
       throw_failure(ErrorCode::kUnreachable, "POST {} did not complete the upload: {}", upload_url,
                     response.get("Error.Code", ""));
@@ -240,11 +276,16 @@ class S3Store final : public ObjectStore {
     std::move(abort_upload).Cancel();
   }
 
-  ptree request_xml(const char* method, const std::string& url,
+  ptree request_xml(const char* method, const std::string& url, const std::string& root_name,
                     std::optional<std::string_view> body = std::nullopt) const {
     std::string response;
     send_request(method, url, {.sink = [&](std::string_view bytes) { response += bytes; }, .body = body});
-    return parse_xml(response);
+    ptree tree = parse_xml(response);
+    if (tree.empty() && is_xml_prefix(response, root_name)) {
+      throw_failure(ErrorCode::kUnreachable, "{} {}: the response ended after {} bytes, before the end of its {}",
+                    method, url, response.size(), root_name);
+    }
+    return tree;
   }
 
   // Returns the response's ETag, if it has one.
@@ -277,6 +318,8 @@ class S3Store final : public ObjectStore {
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
     curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kBufferBytes);
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
+    curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, Exchange::receive_header_line);
+    curl_easy_setopt(handle, CURLOPT_HEADERDATA, &exchange);
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, Exchange::receive_bytes);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &exchange);
     // CURLOPT_RESUME_FROM would discard the body of an error.
@@ -287,7 +330,9 @@ class S3Store final : public ObjectStore {
       curl_easy_setopt(handle, CURLOPT_READFUNCTION, Exchange::send_bytes);
       curl_easy_setopt(handle, CURLOPT_READDATA, &*exchange.body);
     }
-    const CURLcode code = curl_easy_perform(handle);
+    CURLcode code = curl_easy_perform(handle);
+    // libcurl reports success if the connection ends within a header, even that of "100 Continue".
+    if (code == CURLE_OK && !exchange.is_header_complete) code = CURLE_PARTIAL_FILE;
     if (exchange.exception) std::rethrow_exception(exchange.exception);
     if (const long status = exchange.get_status(); status >= 300) {
       const ptree body = parse_xml(exchange.error_body);
@@ -295,15 +340,12 @@ class S3Store final : public ObjectStore {
       // Only the code tells a transient error from a final one, and an interrupted body lacks it.
       // Without a Content-Length, only the incomplete XML shows the interruption.
       const bool is_xml_cut =
-          body.empty() && (exchange.error_body.starts_with("<?xml") || exchange.error_body.starts_with("<Error"));
+          body.empty() && is_xml_prefix(exchange.error_body, "Error") && exchange.find_header("Content-Length") != "0";
       const bool is_code_lost = (code != CURLE_OK || is_xml_cut) && s3_code.empty() && status != 401 && status != 403;
       throw_failure(is_code_lost ? ErrorCode::kUnreachable : classify_error(status, s3_code),
                     "{} {}: HTTP status {} {} {}", method, url, status, s3_code, body.get("Error.Message", ""));
     }
-    if (code == CURLE_OK) {
-      curl_header* header = nullptr;
-      return curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
-    }
+    if (code == CURLE_OK) return exchange.find_header("ETag").value_or("");
     const bool is_misconfigured = code == CURLE_URL_MALFORMAT || code == CURLE_UNSUPPORTED_PROTOCOL ||
                                   code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE;
     throw_failure(is_misconfigured ? ErrorCode::kBadRequest : ErrorCode::kUnreachable, "{} {}: {}", method, url,

@@ -10,7 +10,6 @@ import urllib.parse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster, make_lines, wait_until
 
 BASE_PORT = 15020
@@ -43,10 +42,13 @@ class BucketHandler(BaseHTTPRequestHandler):
             return "<CompleteMultipartUploadResult/>"
         return ""
 
+    def read_body(self):
+        return self.rfile.read(int(self.headers.get("Content-Length", 0)))
+
     def make_response(self):
         url = urllib.parse.urlsplit(self.path)
         key = url.path.removeprefix("/bucket/")
-        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.body = self.read_body()
         error = self.server.inject_fault(self)
         if self.headers.get("Content-MD5") not in (None, base64.b64encode(hashlib.md5(self.body).digest()).decode()):
             error = 400, "BadDigest"
@@ -58,11 +60,18 @@ class BucketHandler(BaseHTTPRequestHandler):
         if self.command == "PUT":
             self.server.objects[key] = self.body
             return 200, b""
+        if self.command == "DELETE":
+            self.server.objects.pop(key, None)
+            return 200, b""
         if key:
             return 200, self.server.objects[key]
         return 200, self.make_listing(parameters).encode()
 
     def do_GET(self):
+        if (response := self.server.replace_response(self)) is not None:
+            self.close_connection = True
+            self.wfile.write(response)
+            return
         status, body = self.make_response()
         headers = ""
         if status == 200 and "Range" in self.headers:
@@ -91,6 +100,7 @@ def server():
     with ThreadingHTTPServer(("127.0.0.1", S3_PORT), BucketHandler) as mock:
         mock.objects, mock.upload_parts, mock.inject_fault = {}, {}, lambda request: None
         mock.max_response_bytes, mock.declares_cut_length = None, True
+        mock.replace_response = lambda request: None
         threading.Thread(target=mock.serve_forever).start()
         yield mock
         mock.shutdown()
@@ -207,7 +217,6 @@ def test_error_response_that_is_cut_before_its_code_is_retried(cluster, server, 
     assert not errors
 
 
-@known_bug("a successful response without a Content-Length that is cut counts as the whole object")
 def test_download_without_a_length_that_is_cut_is_repeated(cluster, server):
     cluster.run_command("admin", "backup", "s3://bucket")
     server.max_response_bytes, server.declares_cut_length = 100, False
@@ -221,8 +230,52 @@ def test_download_without_a_length_that_is_cut_is_repeated(cluster, server):
     server.inject_fault = cut_first_download
     result = cluster.run_command("admin", "verify-backup", "s3://bucket", "--concurrency", "1", expected_exit_code=None)
     assert part_paths
-    with expect_known_bug():
-        assert result.returncode == 0
+    assert result.returncode == 0
+
+
+def cut_first_attempts(server, method, path_part, make_cut_response):
+    """Answers every other matching request with `make_cut_response(body)`, and closes. Returns the matching paths."""
+    paths = []
+
+    def replace_response(request):
+        if request.command != method or path_part not in request.path:
+            return None
+        paths.append(request.path)
+        if paths.count(request.path) % 2 == 0:
+            return None
+        return make_cut_response(request.make_response()[1] if method == "GET" else request.read_body())
+
+    server.replace_response = replace_response
+    return paths
+
+
+@pytest.mark.parametrize("path_part", ["/parts/", "/manifests/", "list-type"])
+@pytest.mark.parametrize("header, body_bytes", [
+    (b"HTTP/1.1 200 OK\r\n", 0), (b"HTTP/1.1 200 OK\r\n\r\n", 0), (b"HTTP/1.1 200 OK\r\n\r\n", 3),
+    (b"HTTP/1.1 200 OK\r\n\r\n", 18), (b"HTTP/1.1 200 OK\r\n\r\n", -1), (b"HTTP/1.1 400 Bad Request\r\n\r\n", 0),
+    (b"HTTP/1.1 404 Not Found\r\n", 0), (b"HTTP/1.1 400 Bad Request\r\n\r\n<Er", 0)])
+def test_cut_response_without_a_length_is_retried(cluster, server, path_part, header, body_bytes):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    paths = cut_first_attempts(server, "GET", path_part, lambda body: header + body[:body_bytes])
+    cluster.run_command("admin", "verify-backup", "s3://bucket", "--retry-timeout", "10s")
+    assert len(paths) >= 2
+
+
+@pytest.mark.parametrize("response", [b"HTTP/1.1 100 Continue\r\n", b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 50"])
+def test_manifest_upload_without_a_final_response_is_repeated_before_pruning(cluster, server, response):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    cut_first_attempts(server, "PUT", "/manifests/", lambda body: response)
+    cluster.run_command("admin", "backup", "s3://bucket", "--keep", "1", "--yes")
+    assert b"Backup 2 is intact" in cluster.run_command("admin", "verify-backup", "s3://bucket").stdout
+
+
+@pytest.mark.parametrize("directory", ["parts/", "manifests/"])
+def test_truncated_object_is_damaged_without_a_retry(cluster, server, directory):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    key = next(key for key in server.objects if key.startswith(directory))
+    server.objects[key] = server.objects[key][:-1]
+    errors = cluster.run_command("admin", "verify-backup", "s3://bucket", expected_exit_code=2).stderr.decode()
+    assert key in errors and "retrying" not in errors
 
 
 def test_count_with_a_leading_zero_is_decimal(cluster, tmp_path):

@@ -33,6 +33,9 @@ class ObservedStore final : public ObjectStore {
   ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) override {
     return store_->list_objects(directory, retry_timeout);
   }
+  uint64_t get_object_size(const std::string& name, Duration retry_timeout) override {
+    return store_->get_object_size(name, retry_timeout);
+  }
   void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
                     Duration retry_timeout) override {
     store_->write_object(name, byte_count, source, retry_timeout);
