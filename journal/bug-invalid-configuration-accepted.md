@@ -15,5 +15,7 @@ A second tester (a model) showed that values which only the process's own valida
 
 **Tests.** `test_invalid_token_file_is_refused_before_any_file_is_written` and `test_init_refuses_a_bad_description_and_writes_nothing`.
 
-**Still open.** A third tester (a model) passed a port out of range, an advertised URL without a scheme, and empty or invalid names. The process names each at its start. There was no time to attempt a fix.
-`test_init_refuses_a_port_that_is_out_of_range` is expected to fail.
+**Ports, URLs and names.** A third tester (a model) passed a port out of range, an advertised URL without a scheme, and empty or invalid names, which the processes check only when they use them.
+`--set` now parses all four addresses with the processes' own parsers, refuses an empty value for any required option, and applies the coordinator's rule for names.
+A node's `advertise_url` needs its scheme too, and a coordinator's cannot be empty, because it becomes every process's `store_endpoints`. The processes accept what they did before, so no existing configuration stops working.
+The expected failure for a port became one of the cases of `test_init_refuses_a_bad_description_and_writes_nothing`.

@@ -13,6 +13,8 @@
 #include "backup/transfer.h"
 #include "common/result.h"
 #include "common/units.h"
+#include "net/socket.h"
+#include "server/addresses.h"
 #include "server/toml.h"
 
 namespace wintrail {
@@ -80,6 +82,9 @@ void apply_config_value(CLI::App& command, const std::string& key, const std::st
   parse_integers_as_decimal(command);
   CLI::Option* option = find_config_option(command, key);
   if (option == nullptr) throw_failure(ErrorCode::kBadRequest, "unknown key \"{}\"", key);
+  if (option->get_required() && value.empty()) {
+    throw_failure(ErrorCode::kBadRequest, "{} must not be empty", option->get_name());
+  }
   // The conversion of log_level applies it to this process.
   const absl::Cleanup restore_log_level = [level = spdlog::get_level()] { spdlog::set_level(level); };
   try {
@@ -87,6 +92,16 @@ void apply_config_value(CLI::App& command, const std::string& key, const std::st
   } catch (const CLI::Error& error) {
     throw_failure(ErrorCode::kBadRequest, "{}", error.what());
   }
+}
+
+void check_process_addresses(const std::string& listen_address, const std::string& peer_listen_address,
+                             const std::string& advertised_url, const std::string& advertised_peer_address) {
+  parse_host_and_port(listen_address);
+  parse_host_and_port(peer_listen_address);
+  if (!advertised_url.empty()) parse_base_url(advertised_url);
+  if (advertised_peer_address.empty()) return;
+  check_address_syntax("--peer-advertise", advertised_peer_address);
+  parse_host_and_port(advertised_peer_address);
 }
 
 void parse_integers_as_decimal(CLI::App& app) {

@@ -45,6 +45,9 @@ void set_command_action(CLI::App& command, std::function<ExitCode()> action);
 void add_config_option(CLI::App& command);
 // Converts one setting of that file. Throws Failure(kBadRequest).
 void apply_config_value(CLI::App& command, const std::string& key, const std::string& value);
+// Throws Failure(kBadRequest) for an address or URL that cannot be parsed. The advertised ones may be empty.
+void check_process_addresses(const std::string& listen_address, const std::string& peer_listen_address,
+                             const std::string& advertised_url, const std::string& advertised_peer_address);
 // CLI11 reads a leading zero as octal, so that `--keep 010` would keep eight backups.
 void parse_integers_as_decimal(CLI::App& app);
 // These show the current `value` as the default. See common/units.h for the syntax.

@@ -13,6 +13,10 @@ namespace {
 
 // The checks that depend on one option each.
 void check_option_values(const SupervisorOptions& options) {
+  if (options.name.empty() || options.name.find_first_of(",=") != std::string::npos) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "invalid --name \"{}\": it must not be empty or contain , or =", options.name);
+  }
   for (const std::string& endpoint : options.endpoints) parse_base_url(endpoint);
   check_address_syntax("--listen", options.listen_address);
   check_address_syntax("--peer-listen", options.peer_listen_address);
@@ -32,10 +36,6 @@ SupervisorOptions complete_supervisor_options(SupervisorOptions options) {
   constexpr std::string_view kTlsFlags = "--tls-ca-file, --tls-cert-file and --tls-key-file";
   check_listen_address("--listen", options.listen_address, options.uses_tls(), kTlsFlags);
   check_listen_address("--peer-listen", options.peer_listen_address, options.uses_tls(), kTlsFlags);
-  if (options.name.empty() || options.name.find_first_of(",=") != std::string::npos) {
-    throw_failure(ErrorCode::kBadRequest,
-                  "invalid --name \"{}\": it must not be empty or contain , or =", options.name);
-  }
   if (options.advertised_url.empty())
     options.advertised_url = options.make_url(make_advertised_address(options.listen_address));
   if (options.advertised_peer_address.empty()) {
@@ -70,11 +70,15 @@ void add_coordinator_options(CLI::App& command, SupervisorOptions& options) {
 }  // namespace
 
 void check_coordinator_setting(const std::string& key, const std::string& value) {
-  SupervisorOptions options;
+  SupervisorOptions options{.name = "coordinator", .advertised_url = "http://localhost"};
   CLI::App command;
   add_coordinator_options(command, options);
   apply_config_value(command, key, value);
   check_option_values(options);
+  check_process_addresses(options.listen_address, options.peer_listen_address, options.advertised_url,
+                          options.advertised_peer_address);
+  // It is copied into the store_endpoints of every process, so it has no default here.
+  parse_base_url(options.advertised_url);
 }
 
 void register_coordinator_command(CLI::App& parent) {

@@ -161,6 +161,8 @@ void check_node_setting(const std::string& key, const std::string& value) {
   add_node_options(command, options);
   apply_config_value(command, key, value);
   check_option_values(options);
+  check_process_addresses(options.listen_address, options.peer_listen_address, options.record.url,
+                          options.record.peer_address);
 }
 
 void register_node_command(CLI::App& parent) {

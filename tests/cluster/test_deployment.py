@@ -7,7 +7,6 @@ import socket
 import pytest
 
 from deployed_cluster import HOSTS, make_deployment, run_deployment
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import WINTRAIL, send_request, wait_until
 from operated_cluster import COORDINATORS, NODES, call_etcd
 
@@ -110,21 +109,20 @@ def test_init_and_bootstrap_refuse_to_run_twice(deployment):
     (["--hosts", "a,b,c", "--set", "node-0.listen=3100"], "expected host:port"),
     (["--hosts", "a,b,c", "--set", "node.store_endpoints=etcd-1:2379"], "etcd-1:2379"),
     (["--hosts", "a,b,c", "--set", "coordinator.etcd_flag=--wal-dir=/wal"], "manages etcd's files"),
+    *[(["--hosts", "a,b,c", "--set", f"{target}.{assignment}"], expected_message)
+      for target in ["node-0", "coordinator-0"] for assignment, expected_message in [
+          ("listen=a:99999", "not host:port"), ("peer_listen=a:port", "not host:port"),
+          ("peer_advertise=a", "expected host:port"), ("peer_advertise=a:-1", "not host:port"),
+          ("advertise_url=a:3100", "is not http://"), ("advertise_url=https://a:99999", "not host:port"),
+          ("name=", "must not be empty"), ("data_dir=", "must not be empty")]],
+    (["--hosts", "a,b,c", "--set", "coordinator-0.name=a,b"], "invalid --name"),
+    (["--hosts", "a,b,c", "--set", "coordinator-0.advertise_url="], "is not http://"),
 ])
 def test_init_refuses_a_bad_description_and_writes_nothing(tmp_path, flags, expected_message):
     with make_deployment(tmp_path, 8350) as deployment:
         result = deployment.run_cluster_command("init", *flags, check=False)
     assert result.returncode == 2 and expected_message in result.stderr
     assert not os.listdir(tmp_path)
-
-
-@known_bug("a port, an advertised URL or a name of --set is checked only when its process starts")
-def test_init_refuses_a_port_that_is_out_of_range(tmp_path):
-    with make_deployment(tmp_path, 8350) as deployment:
-        result = deployment.run_cluster_command("init", "--hosts", "a,b,c", "--set", "node-0.listen=a:99999",
-                                                check=False)
-    with expect_known_bug():
-        assert result.returncode == 2
 
 
 def test_dead_machine_is_replaced_by_one_at_a_new_address(tmp_path):
