@@ -13,9 +13,7 @@ it as kept; a manifest now names its predecessor, which then stays. And a loser 
 hide the complete backup of the same number; a restore now takes the one whose files exist. A lock object was rejected,
 because a killed command would leave it behind.
 
-**Cost.** The manifest has one more trailing field. `--keep` may keep an extra backup after a collision. If two colliding
-runs both withdraw, and one of them pauses before doing so for the length of a third backup, that one keeps N - 1 backups,
-but always its own. `BackupTest.PruningKeepsItsCountWhileTheSecondOfTwoCollidingRunsIsPaused` is expected to fail.
+**Cost.** The manifest has one more trailing field. `--keep` may keep an extra backup after a collision.
 
 **Test.** `PruningDoesNotCountAManifestThatAConcurrentRunWithdraws` and the two tests after it in
 `tests/unit/backup/backup_test.cpp`.
@@ -23,3 +21,12 @@ but always its own. `BackupTest.PruningKeepsItsCountWhileTheSecondOfTwoColliding
 **A second bug, in that fix.** Another independent tester (a model) showed that a run deleted its own files if the next run pruned
 its manifest between its listing and its read, and the next run needed those files. A run now always spares the files of the
 manifest that it holds in memory. Test: `BackupTest.RunWhoseManifestTheNextRunHasPrunedKeepsTheirCommonFiles`.
+
+**A third bug: one backup too few.** If two colliding runs both withdrew, and the second paused before doing so, a third backup saw its manifest alone under
+its number, counted it, and kept N - 1. Another listing before the withdrawal would only have moved the pause. Now a run writes an empty marker, lists again, and only then decides.
+A later backup writes its manifest, and then lists the markers. So either it does not count the manifest, or the paused run sees that it was counted and keeps it.
+The run reads every concurrent manifest for that, not just the first, and a backup that begins during a collision marks the colliding manifests and their predecessor, since no lasting manifest may name them. That keeps up to two extra backups until they age out, also after a killed loser.
+Markers only lower the count, so no backup is removed that was kept before. Earlier releases ignore them.
+
+A lasting marker for the collision's number was rejected: two schedules that always collide would never prune. The cost is one listing for each `--keep`, and three more requests after a collision.
+Tests: `PruningKeepsItsCountWhileTheSecondOfTwoCollidingRunsIsPaused` and the four after it.

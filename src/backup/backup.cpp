@@ -80,6 +80,12 @@ class BackupRun {
     stored_files_ = repository_.list_files();
     if (!earlier_backups.empty() && has_unique_number(earlier_backups, earlier_backups.back())) {
       manifest.previous_manifest = earlier_backups.back().object_name;
+    } else {
+      // No lasting manifest may name the colliding ones or their predecessor, so their runs may yet withdraw them.
+      for (const BackupEntry& entry : std::views::reverse(earlier_backups)) {
+        repository_.write_marker(entry);
+        if (has_unique_number(earlier_backups, entry)) break;
+      }
     }
     copy_shards(manifest);
     BackupEntry entry = commit_manifest(manifest, earlier_backups);
@@ -266,12 +272,19 @@ class BackupRun {
       std::vector<BackupEntry> others = list_concurrent_backups();
       std::erase(others, entry);
       if (others.empty()) return entry;
-      const std::optional<Manifest> next = repository_.find_manifest(others.front());
+      // A later backup either sees the marker when it prunes, or has written its manifest before the next listing.
+      repository_.write_marker(entry);
+      const auto names_entry_as_previous = [&](const BackupEntry& other) {
+        const std::optional<Manifest> next = other == entry ? std::nullopt : repository_.find_manifest(other);
+        return next && next->previous_manifest == entry.object_name;
+      };
       // A repeated upload may have brought the manifest back after the next backup pruned it.
-      if (next && next->previous_manifest == entry.object_name && repository_.list_absent_files(manifest).empty()) {
-        return entry;
-      }
-      repository_.remove_object(entry.object_name);
+      const bool is_kept = std::ranges::any_of(list_concurrent_backups(), names_entry_as_previous) &&
+                           repository_.list_absent_files(manifest).empty();
+      if (!is_kept) repository_.remove_object(entry.object_name);
+      // A marker that stays only makes pruning keep more.
+      std::ignore = capture_failure([&] { repository_.remove_object(entry.get_marker_name()); });
+      if (is_kept) return entry;
     }
     throw_failure(ErrorCode::kConflict, "another backup to {} has completed meanwhile, so this one is discarded",
                   repository_.get_location());
@@ -294,6 +307,8 @@ BackupResult create_backup(const BackupRepository& repository, const BackupOptio
 
 // A known file that `newest` does not name has left its shard's state for good, so no later backup can need it.
 PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& newest, size_t kept_count) {
+  // A run removes its marker after its manifest, so the markers are listed first.
+  const std::vector<BackupEntry> marked_entries = repository.list_marked_backups();
   const std::vector<BackupEntry> entries = repository.list_backups();
   // Only `newest` and the backups that it followed count as kept, since any other may yet be withdrawn.
   uint32_t first_kept_number = newest.entry.number;
@@ -301,9 +316,14 @@ PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& n
   for (const BackupEntry& entry : std::views::reverse(newest.earlier_backups)) {
     if (count >= kept_count) break;
     first_kept_number = entry.number;
-    if (has_unique_number(newest.earlier_backups, entry)) count += std::ranges::count(entries, entry);
+    if (has_unique_number(newest.earlier_backups, entry) && std::ranges::count(marked_entries, entry) == 0) {
+      count += std::ranges::count(entries, entry);
+    }
   }
   PrunePlan plan{.files = newest.known_files};
+  for (const BackupEntry& entry : marked_entries) {
+    if (entry.number < first_kept_number) plan.files.emplace(entry.get_marker_name(), 0);
+  }
   // A later backup, which is not in `entries`, may need these even if it has pruned their manifest.
   for (const auto& [shard, file] : newest.manifest.list_files()) plan.files.erase(format_object_name(shard, file));
   for (const BackupEntry& entry : entries) {

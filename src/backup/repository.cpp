@@ -13,12 +13,17 @@ std::string format_object_name(ShardId shard, const ShardFile& file) {
   return fmt::format("parts/{}-{:016x}-{:016x}", shard, file.id, file.checksum);
 }
 
-std::vector<BackupEntry> BackupRepository::list_backups() const {
+std::vector<BackupEntry> BackupRepository::list_backups() const { return list_entries(""); }
+
+std::vector<BackupEntry> BackupRepository::list_marked_backups() const { return list_entries(kMarkerSuffix); }
+
+std::vector<BackupEntry> BackupRepository::list_entries(std::string_view suffix) const {
   static const RE2 pattern(R"(manifests/(\d{8})-([0-9a-f]{16})-\d+)");
   std::vector<BackupEntry> entries;
   for (const auto& object : store_->list_objects("manifests", retry_timeout_)) {
-    BackupEntry entry{.object_name = object.first};
-    if (RE2::FullMatch(object.first, pattern, &entry.number, RE2::Hex(&entry.cluster_id.value))) {
+    if (!object.first.ends_with(suffix)) continue;
+    BackupEntry entry{.object_name = object.first.substr(0, object.first.size() - suffix.size())};
+    if (RE2::FullMatch(entry.object_name, pattern, &entry.number, RE2::Hex(&entry.cluster_id.value))) {
       entries.push_back(std::move(entry));
     }
   }
@@ -70,6 +75,10 @@ BackupEntry BackupRepository::write_manifest(uint32_t number, const Manifest& ma
   std::string bytes = encode_manifest(manifest);
   store_->write_object(entry.object_name, bytes.size(), [&] { return bytes; }, retry_timeout_);
   return entry;
+}
+
+void BackupRepository::write_marker(const BackupEntry& entry) const {
+  store_->write_object(entry.get_marker_name(), 0, nullptr, retry_timeout_);
 }
 
 ObjectSizes BackupRepository::list_files() const {

@@ -2,6 +2,7 @@
 // damaged object is kNotFound.
 //
 //   manifests/<number>-<cluster id>-<start time>   written last, so a backup exists only once it is complete
+//   manifests/<the same>.contested                 an empty marker: the manifest's run may yet withdraw it
 //   parts/<shard>-<file id>-<checksum>             shared by all the backups that name the file
 #pragma once
 
@@ -13,11 +14,14 @@
 
 namespace wintrail {
 
+inline constexpr const char* kMarkerSuffix = ".contested";
+
 struct BackupEntry {
   uint32_t number = 0;
   ClusterId cluster_id;
   std::string object_name;
 
+  std::string get_marker_name() const { return object_name + kMarkerSuffix; }
   bool operator==(const BackupEntry&) const = default;
 };
 
@@ -39,6 +43,9 @@ class BackupRepository {
   // Returns std::nullopt if another run has removed the manifest since it was listed.
   std::optional<Manifest> find_manifest(const BackupEntry& entry) const;
   BackupEntry write_manifest(uint32_t number, const Manifest& manifest) const;
+  void write_marker(const BackupEntry& entry) const;
+  // The entries that have a marker, whether or not their manifest still exists.
+  std::vector<BackupEntry> list_marked_backups() const;
 
   // Includes the leftovers of interrupted writes, but no object that another program has stored.
   ObjectSizes list_files() const;
@@ -58,6 +65,7 @@ class BackupRepository {
   void verify_contents(const Manifest& manifest, const TransferOptions& options) const;
 
  private:
+  std::vector<BackupEntry> list_entries(std::string_view suffix) const;
   // Tells a cut download from a short object: returns kUnreachable if the object has more than `byte_count` bytes.
   Status check_download_length(const std::string& name, uint64_t byte_count, Duration retry_timeout) const;
   static void report_damage(const std::vector<std::string>& problems);

@@ -13,7 +13,6 @@
 #include "common/encoding.h"
 #include "common/record.h"
 #include "shard_state/restore_plan.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -306,7 +305,58 @@ TEST_F(BackupTest, PruningKeepsItsCountWhileTheSecondOfTwoCollidingRunsIsPaused)
   ASSERT_TRUE(third);
   const std::vector<BackupEntry> kept_backups = repository_.list_backups();
   ASSERT_THAT(kept_backups, testing::Contains(third->entry));
-  EXPECT_KNOWN_BUG(EXPECT_GE(kept_backups.size(), 2), "kept_backups");
+  EXPECT_GE(kept_backups.size(), 2);
+}
+
+TEST_F(BackupTest, ManifestThatALaterBackupHasKeptIsNotWithdrawnAfterALateCollision) {
+  const BackupResult first = run_backup();
+  std::optional<BackupEntry> colliding;
+  on_next_manifest_ = [&] {
+    apply_pruning(repository_, plan_pruning(repository_, run_backup(), 2));
+    colliding = repository_.write_manifest(first.entry.number + 1, first.manifest);
+  };
+  EXPECT_NO_THROW(run_backup());
+  ASSERT_TRUE(colliding);
+  repository_.remove_object(colliding->object_name);
+  EXPECT_EQ(repository_.list_backups().size(), 2);
+}
+
+TEST_F(BackupTest, PruningKeepsItsCountWhileACollidingRunIsPausedForTwoBackups) {
+  const BackupResult first = run_backup();
+  on_next_manifest_ = [&] {
+    const BackupEntry colliding = repository_.write_manifest(first.entry.number + 1, first.manifest);
+    run_backup();
+    repository_.remove_object(colliding.object_name);
+    apply_pruning(repository_, plan_pruning(repository_, run_backup(), 3));
+  };
+  EXPECT_THAT([&] { run_backup(); }, testing::ThrowsMessage<Failure>(HasSubstr("this one is discarded")));
+  EXPECT_EQ(repository_.list_backups().size(), 3);
+  // The marker of `colliding` is removed too.
+  apply_pruning(repository_, plan_pruning(repository_, run_backup(), 3));
+  EXPECT_EQ(make_directory_store(location_)->list_objects("manifests", 0s).size(), 3);
+}
+
+TEST_F(BackupTest, PruningDoesNotCountAPausedRunWhoseSuccessorsCollideAndWithdraw) {
+  const BackupResult first = run_backup();
+  on_next_manifest_ = [&] {
+    Manifest manifest = first.manifest;
+    const BackupEntry left = repository_.write_manifest(first.entry.number + 2, manifest);
+    ++manifest.start_time_ns;
+    const BackupEntry right = repository_.write_manifest(left.number, manifest);
+    const BackupResult newest = run_backup();
+    for (const BackupEntry& entry : {left, right}) repository_.remove_object(entry.object_name);
+    apply_pruning(repository_, plan_pruning(repository_, newest, 2));
+  };
+  EXPECT_THROW(run_backup(), Failure);
+  EXPECT_EQ(repository_.list_backups().size(), 2);
+}
+
+TEST_F(BackupTest, WinnerOfACollisionCountsAsKept) {
+  const BackupResult first = run_backup();
+  on_next_manifest_ = [&] { repository_.write_manifest(first.entry.number + 1, first.manifest); };
+  EXPECT_THROW(run_backup(), Failure);
+  apply_pruning(repository_, plan_pruning(repository_, run_backup(), 2));
+  EXPECT_EQ(make_directory_store(location_)->list_objects("manifests", 0s).size(), 2);
 }
 
 TEST_F(BackupTest, ManifestOfAKilledConcurrentRunDoesNotHideTheCompleteBackup) {
