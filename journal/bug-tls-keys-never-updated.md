@@ -11,4 +11,9 @@ two nodes can carry that in hours.
 releases answer that inside OpenSSL. TLS 1.2, which only clients use, has no key update.
 
 **Test.** `TlsSessionTest.UpdatesTheKeysOfBothDirectionsBeforeTheirLimit`.
-`WritesNoRecordBeyondTheLimitOfAKey` is expected to fail with TLS 1.2, whose connections do not end at that limit either.
+
+**TLS 1.2.** Only a new connection has a new key. After 2^22 records, the server's next response has `Connection: close`, which fails no request and costs one handshake.
+Tests: `HttpTest.ConnectionClosesAfterAResponseOnceItsFixedTlsKeyReachesTheLimit` and the one after it.
+
+**Still open.** A TLS 1.2 connection keeps its key within one response or WebSocket, and if its client pipelines requests. Closing there would cut a tail or drop a request that is on its way.
+The same holds for a node's connections to an external etcd that offers only TLS 1.2. `WritesNoRecordBeyondTheLimitOfAKey` is expected to fail with TLS 1.2.

@@ -9,6 +9,7 @@
 
 #include "http/http.h"
 #include "net/tls.h"
+#include "net/tls_session.h"
 #include "runtime/event_loop.h"
 
 namespace wintrail {
@@ -32,6 +33,8 @@ struct HttpServerLimits {
   Duration body_timeout = 30s;
   size_t min_body_bytes_per_second = size_t{16} << 10;
   Duration idle_timeout = 300s;  // Between requests; the connection is closed silently.
+  // TLS 1.2 cannot update its key, so the next response after this many records closes the connection.
+  uint64_t max_records_per_fixed_key = kMaxRecordsPerKey;
 };
 
 struct HttpServerOptions {

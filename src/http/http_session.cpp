@@ -160,7 +160,10 @@ void HttpSession::notify_stopping() {
 
 Task<bool> HttpSession::wait_for_request(TimePoint deadline, bool follows_request) {
   // Yields to other connections between pipelined requests.
-  if (connection_.get_unparsed_size() > 0 && follows_request) co_await yield_to_sockets(server_.loop);
+  if (connection_.get_unparsed_size() > 0 && follows_request) {
+    has_pipelined_ = true;
+    co_await yield_to_sockets(server_.loop);
+  }
   while (connection_.get_unparsed_size() == 0) {
     if (server_.is_stopping) co_return connection_.read_available() > 0;
     if (!co_await connection_.get_stream().wait_until_readable(deadline) || !connection_.read_available()) {
@@ -368,8 +371,8 @@ Task<bool> HttpSession::send_response(Exchange& exchange) {
   HttpResponse& response = *exchange.response;
   // HTTP/1.0 has no chunked coding, so closing the connection ends a streamed body.
   const bool is_close_delimited = response.body_producer && exchange.is_http_1_0;
-  const bool keeps_alive =
-      exchange.keeps_alive && !refusal_ && !server_.is_stopping && !is_close_delimited && !is_drained();
+  const bool keeps_alive = exchange.keeps_alive && !refusal_ && !server_.is_stopping && !is_close_delimited &&
+                           !is_drained() && !should_close_for_new_key();
   const bool has_body = response.status != 204 && response.status != 304;
 
   std::string header;
@@ -425,6 +428,12 @@ Task<> HttpSession::run_web_socket_until_stop(Exchange& exchange) {
 bool HttpSession::is_drained() const {
   const auto& get_start_time = server_.options.get_drain_start_time;
   return get_start_time && get_start_time().value_or(TimePoint::min()) > start_time_;
+}
+
+// A client that pipelines may already have sent its next request, which the close would fail.
+bool HttpSession::should_close_for_new_key() {
+  return !has_pipelined_ && connection_.get_unparsed_size() == 0 &&
+         connection_.get_stream().count_fixed_key_records() > server_.options.limits.max_records_per_fixed_key;
 }
 
 // A client whose upload has just waited for ten poll periods, as an insert does, will not notice one more. Neither will

@@ -64,6 +64,7 @@ class HttpSession {
   void update_priority();
   void refuse_query_of_flood(Exchange& exchange);
   bool is_drained() const;
+  bool should_close_for_new_key();
   TransferDeadline make_body_deadline() const;
 
   HttpServerContext& server_;
@@ -73,6 +74,7 @@ class HttpSession {
   std::optional<Error> refusal_;
   std::shared_ptr<uint64_t> connection_tag_ = std::make_shared<uint64_t>();
   std::function<void()> on_stopping_;
+  bool has_pipelined_ = false;
 };
 
 }  // namespace wintrail

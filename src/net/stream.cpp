@@ -56,6 +56,8 @@ Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoin
   return run_tls_handshake(Socket::kWrite, deadline, WorkClass::kHandshake);
 }
 
+uint64_t Stream::count_fixed_key_records() const { return tls_ ? tls_->count_fixed_key_records() : 0; }
+
 Task<> Stream::run_tls_handshake(Socket::Direction first_direction, TimePoint deadline, WorkTag tag,
                                  bool may_join_late_flow) {
   TlsSession::HandshakeStep step{.direction = first_direction};

@@ -74,6 +74,8 @@ class Stream {
 
   // The Unix time at which the other side's certificate expires, if it has sent one.
   std::optional<int64_t> get_peer_expiry_seconds() const;
+  // The records of both directions under a key that cannot be updated. 0 without TLS, and from TLS 1.3 on.
+  uint64_t count_fixed_key_records() const;
   EventLoop& get_loop() const { return socket_.get_loop(); }
   // Why the last operation failed.
   const std::string& get_close_reason() const { return close_reason_; }

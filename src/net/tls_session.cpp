@@ -193,6 +193,10 @@ std::optional<size_t> TlsSession::read_available(std::span<char> buffer) {
   return size;
 }
 
+bool TlsSession::can_update_key() const { return SSL_version(session_.get()) >= TLS1_3_VERSION; }
+
+uint64_t TlsSession::count_fixed_key_records() const { return can_update_key() ? 0 : count_key_records(); }
+
 std::string_view TlsSession::encrypt_records(std::span<const std::string_view> ranges, size_t offset) {
   std::array<char, kTlsRecordBytes> buffer;
   clear_error_queue();
@@ -200,8 +204,7 @@ std::string_view TlsSession::encrypt_records(std::span<const std::string_view> r
   while (!ranges.empty() && *collected_bytes_ + kTlsRecordBytes <= kBatchBytes) {
     const std::string_view record = gather_record(ranges, offset, buffer);
     const size_t start = *collected_bytes_;
-    if (written_record_count_ + (read_byte_count_ / kTlsRecordBytes) >= max_records_per_key_ &&
-        SSL_version(session_.get()) >= TLS1_3_VERSION) {
+    if (count_key_records() >= max_records_per_key_ && can_update_key()) {
       // The message precedes this record. It asks the other side to update too, since few clients do so unasked.
       if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_REQUESTED) == 1) written_record_count_ = read_byte_count_ = 0;
       clear_error_queue();

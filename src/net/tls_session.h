@@ -54,6 +54,7 @@ class TlsSession {
   std::optional<size_t> write_available(std::span<const std::string_view> ranges);
   void shut_down_output();
   std::optional<int64_t> get_peer_expiry_seconds() const;
+  uint64_t count_fixed_key_records() const;
 
   // True if it holds input, or the end of input, that the reactor will not report.
   bool has_buffered_input() const;
@@ -67,6 +68,8 @@ class TlsSession {
     size_t plain_bytes;
   };
 
+  uint64_t count_key_records() const { return written_record_count_ + (read_byte_count_ / kTlsRecordBytes); }
+  bool can_update_key() const;
   bio_st* create_bio();
   // OpenSSL's callbacks, which return a byte count or -1.
   int supply_input(std::span<char> buffer);

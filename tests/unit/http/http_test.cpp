@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 
 #include "http/http_client.h"
+#include "http/http_connection.h"
 #include "http/http_server.h"
 #include "http/url.h"
 #include "runtime/work_scheduler.h"
@@ -627,6 +629,44 @@ TEST_F(HttpTest, TlsCarriesLargeBodiesAndVerifiesTheServer) {
   use_tls_client({.ca_file = create_certificate(directory, "other").ca_file});
   EXPECT_THAT(post_body("/").get_error().message, HasSubstr("certificate verify failed"));
   EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n\r\n"), Not(HasSubstr("200")));
+}
+
+TEST_F(HttpTest, ConnectionClosesAfterAResponseOnceItsFixedTlsKeyReachesTheLimit) {
+  const TlsOptions tls = create_certificate(directory, "server");
+  options.limits.max_records_per_fixed_key = 10;
+  start_tls_server(tls);
+  for (const int version : {TLS1_3_VERSION, TLS1_2_VERSION}) {
+    SSL_CTX_set_max_proto_version(options.tls->get_handle(), version);
+    use_tls_client({.ca_file = tls.ca_file});
+    std::set<std::shared_ptr<uint64_t>> connection_tags;
+    const auto check_echo = [&](const std::string& body) {
+      EXPECT_TRUE(post_body("/", body)->body == body);
+      connection_tags.insert(last_request->connection_tag);
+    };
+    for (int index = 0; index < 25; ++index) check_echo("small");
+    EXPECT_EQ(connection_tags.size(), version == TLS1_2_VERSION ? 3 : 1);
+    // Each passes the limit by itself.
+    for (int index = 0; index < 3; ++index) check_echo(std::string(20 * kTlsRecordBytes, 'x'));
+    EXPECT_EQ(connection_tags.size(), version == TLS1_2_VERSION ? 5 : 1);
+  }
+}
+
+TEST_F(HttpTest, PipeliningClientLosesNoRequestAtTheLimitOfAFixedTlsKey) {
+  const TlsOptions tls = create_certificate(directory, "server");
+  options.limits.max_records_per_fixed_key = 0;
+  start_tls_server(tls);
+  SSL_CTX_set_max_proto_version(options.tls->get_handle(), TLS1_2_VERSION);
+  const TimePoint deadline = loop.get_time() + kTestTimeout;
+  HttpConnection connection(
+      loop.run_task(connect_stream(loop, {host, port}, make_client_tls_context({.ca_file = tls.ca_file}), deadline)));
+  constexpr std::string_view kRequest = "GET / HTTP/1.1\r\n\r\n";
+  ASSERT_TRUE(loop.run_task(connection.write_message(kRequest, kRequest, {deadline})));
+  for (int index = 0; index < 2; ++index) {
+    const auto parser = make_response_parser({1000, 1000}, /*is_head_request=*/false);
+    loop.run_task(connection.read_header(*parser, deadline));
+    loop.run_task(connection.read_body(*parser, {deadline}));
+    EXPECT_TRUE(parser->get_message().keeps_alive);
+  }
 }
 
 TEST_F(HttpTest, TlsCanRequireAClientCertificate) {
