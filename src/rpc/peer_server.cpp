@@ -9,15 +9,19 @@ constexpr Duration kHandshakeTimeout = 10s;
 // A peer has given up its connection by then.
 constexpr Duration kMinEvictionAge = 500ms;
 
+std::optional<Error> check_format_version(uint32_t max_version, const TcpNetworkOptions& options) {
+  const uint32_t required_version = options.get_required_version();
+  if (max_version >= required_version) return std::nullopt;
+  return make_error(ErrorCode::kUnsupported, "the cluster uses format version {}; upgrade the calling node",
+                    required_version);
+}
+
 std::optional<Error> check_hello(const PeerHello& hello, const TcpNetworkOptions& options) {
   if (hello.version == 0 || hello.version > kPeerProtocolVersion) {
     return make_error(ErrorCode::kUnsupported, "the node speaks peer protocol version {}, not {}", kPeerProtocolVersion,
                       hello.version);
   }
-  if (const uint32_t required_version = options.get_required_version(); hello.max_version < required_version) {
-    return make_error(ErrorCode::kUnsupported, "the cluster uses format version {}; upgrade the calling node",
-                      required_version);
-  }
+  if (auto refusal = check_format_version(hello.max_version, options)) return refusal;
   if (hello.cluster != options.cluster) {
     return make_error(ErrorCode::kForbidden, "its address belongs to a cluster other than {:016x}", hello.cluster);
   }
@@ -89,6 +93,10 @@ class PeerServer::Connection final : public FrameConnection {
     if (!is_established() && kind == FrameKind::kHello) {
       accept_hello(decode_value<PeerHello>(frame.payload));
     } else if (sender_ && (kind == FrameKind::kRequest || kind == FrameKind::kCancellableRequest)) {
+      // A removed node of an earlier release may have connected before the raise. It would turn an error frame into a
+      // 400, which makes shippers drop a batch, and turns a closed connection into a 503.
+      if (const auto refusal = check_format_version(sender_max_version_, get_context().options))
+        throw Failure(*refusal);
       server_.on_frame_(*sender_, kind);
       start_call(std::move(frame));
     } else if (sender_ && kind == FrameKind::kCancel) {
@@ -109,6 +117,7 @@ class PeerServer::Connection final : public FrameConnection {
     complete_handshake(welcome);
     end_handshake();
     sender_ = hello.sender;
+    sender_max_version_ = hello.max_version;
     server_.on_frame_(hello.sender, FrameKind::kHello);
   }
 
@@ -155,6 +164,7 @@ class PeerServer::Connection final : public FrameConnection {
       server_.handshakes_.insert(server_.handshakes_.end(), this);
   Socket socket_;  // Until open_stream.
   std::optional<NodeId> sender_;
+  uint32_t sender_max_version_ = 0;
   // When the client began to wait for a byte.
   TimePoint silence_start_;
   absl::flat_hash_map<uint64_t, Call> running_calls_;

@@ -352,6 +352,27 @@ TEST_P(TcpNetworkTest, ChecksTheHandshakeAndSendsHeartbeatsDuringAnUpload) {
   EXPECT_FALSE(last_sender);
 }
 
+TEST_P(TcpNetworkTest, ServesNoOpenConnectionOfAnOldNodeAfterTheRaise) {
+  options.tls.reset();
+  const auto format_version = std::make_shared<uint32_t>(1);
+  options.get_required_version = [format_version] { return *format_version; };
+  start_nodes();
+  ASSERT_TRUE(call_echo());
+  RawClient old_node(loop, server->get_port());
+  const PeerHello hello{1, options.cluster, kClient, kServer};
+  old_node.send_bytes(encode_frame({FrameKind::kHello, 0, SharedBytes(encode_value(hello))}) +
+                      encode_frame({FrameKind::kRequest, 1, SharedBytes("before"), kEcho}));
+  ASSERT_THAT(old_node.read_until("before"), HasSubstr("before"));
+
+  *format_version = 2;
+  last_sender.reset();
+  old_node.send_bytes(encode_frame({FrameKind::kRequest, 2, SharedBytes("after"), kEcho}));
+  EXPECT_THAT(old_node.read_until_closed(), testing::Not(HasSubstr("after")));
+  EXPECT_FALSE(last_sender);
+  // This connection also began at version 1, but its caller reads version 2.
+  EXPECT_TRUE(call_echo());
+}
+
 TEST_P(TcpNetworkTest, KeepsPayloadChecksumsWithoutTls) {
   options.tls.reset();
   start_nodes();
