@@ -17,6 +17,7 @@
 #include "disk/posix_file_system.h"
 #include "http/http_client.h"
 #include "net/socket.h"
+#include "replica/part_directory.h"
 #include "runtime/async.h"
 #include "server/responses.h"
 #include "server/status_fields.h"
@@ -303,6 +304,25 @@ void print_summary(const std::string& directory, const ClusterConfiguration& con
   std::fflush(stdout);
 }
 
+std::set<std::filesystem::path> list_part_files(const std::filesystem::path& directory,
+                                                const ClusterConfiguration& configuration) {
+  std::set<std::filesystem::path> paths;
+  for (const std::string& name : configuration.get_settings().node_names) {
+    if (!std::filesystem::is_directory(directory / name)) continue;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory / name)) {
+      if (entry.path().extension() == kPartExtension) paths.insert(entry.path());
+    }
+  }
+  return paths;
+}
+
+// A failed `up` undoes its work, which must not be another one's. The lock of `directory` is for starts and stops, and
+// `config` may be created or removed meanwhile.
+FileDescriptor lock_cluster_up(const std::string& directory) {
+  make_posix_file_system()->create_directories(directory);
+  return wait_for_file_lock(directory + "/up.lock");
+}
+
 // Keeps the logs.
 void remove_cluster(const std::filesystem::path& directory, const ClusterConfiguration& configuration) {
   for (const std::string& name : configuration.list_process_names()) std::filesystem::remove_all(directory / name);
@@ -344,6 +364,7 @@ void run_in_foreground(EventLoop& loop, const std::string& directory) {
 
 void run_cluster_up(const LocalClusterOptions& options) {
   const std::string directory = resolve_directory(options.directory);
+  FileDescriptor up_lock = lock_cluster_up(directory);
   FileDescriptor configuration_lock = lock_configuration(directory + "/config");
   const bool is_new = !ClusterConfiguration::is_present(directory + "/config");
   ClusterConfiguration configuration =
@@ -362,6 +383,7 @@ void run_cluster_up(const LocalClusterOptions& options) {
   LocalProcesses processes(loop, directory, configuration);
   const bool was_running = processes.count_running(configuration.list_process_names()) > 0;
   bool may_hold_lines = !is_new;
+  const auto restored_files = is_new ? list_part_files(directory, configuration) : std::set<std::filesystem::path>();
   try {
     std::vector<std::string> started_names;
     start_and_wait(loop, configuration, processes, settings.coordinator_names, started_names);
@@ -376,9 +398,12 @@ void run_cluster_up(const LocalClusterOptions& options) {
     if (!was_running) stop_cluster(configuration, processes);
     settings.node_flags = previous_node_flags;
     configuration.save_settings();
-    if (!may_hold_lines) remove_cluster(directory, configuration);
+    // The first nodes acknowledge inserts while a later one may still fail to start.
+    if (!may_hold_lines && list_part_files(directory, configuration) == restored_files)
+      remove_cluster(directory, configuration);
     throw;
   }
+  up_lock = FileDescriptor();
   if (!options.detaches) run_in_foreground(loop, directory);
 }
 

@@ -368,6 +368,12 @@ class PosixFileSystem final : public FileSystem {
 
 std::unique_ptr<FileSystem> make_posix_file_system() { return std::make_unique<PosixFileSystem>(); }
 
+FileDescriptor wait_for_file_lock(const std::string& path) {
+  FileDescriptor lock = open_path(path, O_RDONLY | O_CREAT);
+  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) throw_file_error("lock", path);
+  return lock;
+}
+
 FileDescriptor lock_directory(const std::string& directory) {
   FileDescriptor lock = open_path(directory, O_RDONLY | O_DIRECTORY);
   if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;

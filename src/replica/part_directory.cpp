@@ -6,7 +6,6 @@
 namespace wintrail {
 namespace {
 
-constexpr std::string_view kPartExtension = ".part";
 constexpr std::string_view kTemporaryExtension = ".tmp";
 
 struct FileName {

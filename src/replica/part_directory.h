@@ -10,6 +10,8 @@
 
 namespace wintrail {
 
+constexpr std::string_view kPartExtension = ".part";
+
 std::string format_part_file_name(PartId id, uint64_t sequence_number, bool is_temporary);
 
 struct FoundFiles {

@@ -2,12 +2,13 @@
 
 import os
 import shutil
+import socket
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 from coordinator_disks import DISK_FAULTS, VICTIM, get_voter_ids, run_checked_cluster, wait_for_new_member
-from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, send_request, wait_until
 
 BASE_PORT = 14000
 
@@ -134,3 +135,51 @@ def test_first_up_keeps_a_file_that_is_named_like_a_node(tmp_path):
         "cluster", "up", "--detach", "--data-dir", tmp_path, "--base-port", BASE_PORT,
         "--set", "coordinator.etcd_program=no-such-etcd", expected_exit_code=2)
     assert (tmp_path / "node-0").read_text() == "notes"
+
+
+@contextmanager
+def run_first_up(cluster, *flags):
+    with cluster.start_command("cluster", "up", "--detach", "--data-dir", cluster.directory, "--base-port", BASE_PORT,
+                               *flags) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+            cluster.run_cluster_command("down", check=False)
+
+
+def test_failed_first_up_keeps_acknowledged_lines(tmp_path):
+    def is_insert_acknowledged():
+        with suppress(OSError):
+            return send_request("POST", f"http://127.0.0.1:{BASE_PORT}", "/api/v1/insert", make_lines("early", 1),
+                                {"Idempotency-Key": "1"}).status == 200
+
+    cluster = LocalCluster(tmp_path / "cluster", BASE_PORT, ["--set", "node-3.token_file="])
+    # node-3 waits at its start until the pipe has data, and then exits.
+    token_file = tmp_path / "tokens.toml"
+    os.mkfifo(token_file)
+    with run_first_up(cluster, "--nodes", 4, "--shards", 1, "--set", f"node-3.token_file={token_file}") as first_up:
+        wait_until(is_insert_acknowledged, "node-0 has acknowledged a line")
+        # On a slow host, `up` has stopped waiting for node-3 by now, and may succeed.
+        with suppress(OSError), open(os.open(token_file, os.O_WRONLY | os.O_NONBLOCK), "w") as pipe:
+            pipe.write("invalid")
+        first_up.wait(TIMEOUT_SECONDS)
+    assert (cluster.directory / "node-0").exists()
+    with cluster:
+        assert len(cluster.export_lines("early")) == 1
+
+
+def test_failed_restore_keeps_the_cluster_of_a_concurrent_up(tmp_path):
+    cluster = LocalCluster(tmp_path / "cluster", BASE_PORT)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(TIMEOUT_SECONDS)
+        cluster.environment |= {"AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret",
+                                "AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.getsockname()[1]}"}
+        with (run_first_up(cluster, "--restore-from", "s3://bucket") as restore, server.accept()[0] as connection,
+              run_first_up(cluster, "--shards", 1) as second_up):
+            connection.recv(65536)
+            with suppress(subprocess.TimeoutExpired):
+                second_up.wait(8)  # It either waits for the restore, or has written its configuration by then.
+            connection.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
+            assert restore.wait(TIMEOUT_SECONDS) != 0 and second_up.wait(TIMEOUT_SECONDS) == 0
+            assert (cluster.config_directory / "cluster.toml").exists()
