@@ -218,3 +218,46 @@ def test_totals_of_more_streams_than_an_answer_may_have(cluster):
     assert {"label": "pod", "cardinality": 1200} in labels
     volumes = get_json(cluster, "/loki/api/v1/index/volume", aggregateBy="labels", **parameters)["data"]["result"]
     assert {series["value"][1] for series in volumes} == {"1200"}
+
+
+def export_records(cluster, resource, records):
+    """`records` maps the body of each OTLP record to its attributes."""
+    def make_attributes(values):
+        return [{"key": key, "value": {"stringValue": value}} for key, value in values.items()]
+
+    log_records = [{"timeUnixNano": str(START_NS + index), "body": {"stringValue": body},
+                    "attributes": make_attributes(attributes)}
+                   for index, (body, attributes) in enumerate(records.items())]
+    body = {"resourceLogs": [{"resource": {"attributes": make_attributes(resource)},
+                              "scopeLogs": [{"logRecords": log_records}]}]}
+    cluster.send_request("POST", "/v1/logs", json.dumps(body), {"Content-Type": "application/json"}).require_success()
+
+
+@pytest.mark.parametrize("protocol", ["otlp", "loki"])
+def test_metadata_does_not_replace_the_service_name_of_a_stream(cluster, protocol):
+    service, other = f"{protocol}-checkout", f"{protocol}-payments"
+    records = {"plain": {}, "dotted": {"service.name": other}, "other": {"service_name": other},
+               "same": {"service_name": service}}
+    if protocol == "otlp":
+        export_records(cluster, {"service.name": service, "k8s.pod.name": "pod"}, records)
+    else:
+        values = [[str(START_NS + index), *record] for index, record in enumerate(records.items())]
+        push_stream(cluster, service, values)
+    insert_events(cluster, service, [{"message": "native", "service": service, "service_name": other}])
+
+    def list_messages(query):
+        native = sorted(line["message"] for line in get_json(cluster, "/api/v1/query", query=query)["lines"])
+        streams = get_json(cluster, "/loki/api/v1/query_range", query=query)["data"]["result"]
+        assert sorted(value[1] for stream in streams for value in stream["values"]) == native
+        return native
+
+    selector = f'{{service_name="{service}"}}'
+    assert list_messages(selector) == sorted(records)
+    assert list_messages(f'{{service_name="{other}"}}') == ["native"]
+    assert list_messages(f'{selector} | service_name_extracted="{other}"') == ["dotted", "other"]
+    query = f'sum by (service_name) (count_over_time({{service_name=~"{protocol}-.+"}}[1h]))'
+    all_series = get_json(cluster, "/loki/api/v1/query", query=query)["data"]["result"]
+    assert {series["metric"]["service_name"]: series["value"][1] for series in all_series} == {service: "4", other: "1"}
+    assert "service_name_extracted" in get_json(cluster, "/loki/api/v1/labels", query=selector)["data"]
+    cluster.run_command("admin", "delete", f'{{service_name="{other}"}}', "--yes")
+    assert [line["message"] for line in cluster.export_lines(service)] == list(records)

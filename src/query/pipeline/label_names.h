@@ -4,7 +4,8 @@
 //   2. The last field with that name. One that is named like a stream label of its row gets kConflictSuffix.
 //   3. A built-in label, if it is visible. It also replaces an empty value of 1 or 2.
 //
-// In the native dialect, `level` is always the row's normalised level, and no field replaces `service`.
+// In the native dialect, `level` is always the row's normalised level, and no field replaces `service`. On a row with
+// stream labels, no field replaces `service_name`.
 #pragma once
 
 #include <string>
@@ -52,6 +53,10 @@ inline bool is_built_in_visible(std::string_view name, bool has_stream_labels, l
 inline bool has_raw_service_label(logql::Dialect dialect, logql::RuleSet rules) {
   return dialect == logql::Dialect::kNative && rules == logql::RuleSet::kCurrent;
 }
+
+// True if `service_name` displaces fields on every row with stream labels, even where it is only built in. Loki adds it
+// to each stream.
+inline bool reserves_service_name(logql::RuleSet rules) { return rules == logql::RuleSet::kCurrent; }
 
 // Returns the label name of a stored field or stream label. The result refers to `path` or to `buffer`.
 std::string_view get_field_label_name(std::string_view path, std::string& buffer);

@@ -238,6 +238,7 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   }
   LabelReference label{.name = name, .dialect = name_dialect, .is_built_in_only = rules == logql::RuleSet::kVersion1};
   label.ignores_other_services = has_raw_service && name == kServiceLabel;
+  label.ignores_stream_fields = reserves_service_name(rules) && name == kServiceAliasLabel;
   std::ranges::copy_if(parsers, std::back_inserter(label.parsers), [&](const auto& parser) {
     return parser->paths.empty() || parser->paths.contains(name) || name == kErrorLabel;
   });

@@ -43,6 +43,7 @@ void LabelLister::add_row_names(const RowList& rows) {
   for (const FieldKey& key : keys) {
     if (is_stream_label(key.path)) stream_names.insert(compute_name_code(key.path));
   }
+  if (!stream_names.empty() && reserves_service_name(rules)) stream_names.insert(compute_name_code(kServiceAliasLabel));
   enum class KeyState : uint8_t { kNew, kListed, kDependsOnRecord };
   std::vector<KeyState> key_states(keys.size());
   // For each record that has been listed: whether it has a stream label.

@@ -151,6 +151,11 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
         return BlockNumber(value.empty() || value == get_key_service(service_key) ? 0 : UINT64_MAX);
       });
     }
+    if (rank.parser == nullptr && label_.ignores_stream_fields && !is_stream_label(key.path)) {
+      column.codes = granule_.combine_entries(
+          column.codes, read_stream_presence(granule_),
+          [](uint32_t code, bool has_stream_labels) { return has_stream_labels ? kAbsentCode : code; });
+    }
     // A parsed label replaces a stream label that is only a placeholder.
     if (rank.has_stream_labels && ranks_.back().parser != nullptr) {
       const std::span values = granule_.allocate_array<std::string_view>(column.values.size());
