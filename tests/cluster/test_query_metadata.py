@@ -261,3 +261,15 @@ def test_metadata_does_not_replace_the_service_name_of_a_stream(cluster, protoco
     assert "service_name_extracted" in get_json(cluster, "/loki/api/v1/labels", query=selector)["data"]
     cluster.run_command("admin", "delete", f'{{service_name="{other}"}}', "--yes")
     assert [line["message"] for line in cluster.export_lines(service)] == list(records)
+
+
+def test_level_metadata_is_no_part_of_a_stream(cluster):
+    push_stream(cluster, "levels", [[str(START_NS), "line", {"level": level}] for level in ("info", "warn", "error")])
+    selector = '{app="levels"}'
+    assert get_json(cluster, "/loki/api/v1/series", match=selector)["data"] == [
+        {"app": "levels", "service_name": "levels"}]
+    assert get_json(cluster, "/loki/api/v1/index/stats", query=selector)["streams"] == 1
+    all_series = get_json(cluster, "/loki/api/v1/query", query=f"count_over_time({selector}[1h])")["data"]["result"]
+    assert sorted(series["metric"]["level"] for series in all_series) == ["error", "info", "warn"]
+    volumes = get_json(cluster, "/loki/api/v1/index/volume", query=selector, targetLabels="level")["data"]["result"]
+    assert sorted(series["metric"]["level"] for series in volumes) == ["error", "info", "warn"]

@@ -44,7 +44,11 @@ void SeriesKeyBuilder::collect_labels(LogLine& line) {
     labels_.push_back({name, labels_.size(), line.find_label_value(name)});
   };
   add_named_label(selection.uses_service_alias ? kServiceAliasLabel : kServiceLabel);
-  add_named_label(kLevelLabel);
+  // Where `level` is not built in, the loop has taken it if it belongs to the key.
+  if (line.get_rules() != logql::RuleSet::kCurrent ||
+      is_built_in_visible(kLevelLabel, line.has_stream_labels(), line.get_dialect())) {
+    add_named_label(kLevelLabel);
+  }
   if (selection.mode == Mode::kStream) std::ranges::for_each(selection.names, add_named_label);
   std::ranges::sort(labels_, {}, [](const KeyLabel& label) { return std::pair(label.name, ~label.index); });
   labels_.erase(std::ranges::unique(labels_, {}, &KeyLabel::name).begin(), labels_.end());
