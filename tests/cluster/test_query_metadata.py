@@ -273,3 +273,15 @@ def test_level_metadata_is_no_part_of_a_stream(cluster):
     assert sorted(series["metric"]["level"] for series in all_series) == ["error", "info", "warn"]
     volumes = get_json(cluster, "/loki/api/v1/index/volume", query=selector, targetLabels="level")["data"]["result"]
     assert sorted(series["metric"]["level"] for series in volumes) == ["error", "info", "warn"]
+
+
+@pytest.mark.parametrize(("service", "message", "stages", "expected"), [
+    ("parsed-key", '{"user":"a"}', "| json", {"user_extracted": "a"}),
+    ("filtered-key", "user=a", '| logfmt | user="a" | user_extracted="a"', {"user_extracted": "a"}),
+    ("formatted-key", "text", '| label_format user="a"', {"user_extracted": "a"}),
+    ("suffixed-key", "user=a user_extracted=b", "| logfmt", {"user_extracted_extracted": "a", "user_extracted": "b"}),
+])
+def test_label_of_a_stage_does_not_repeat_the_key_of_an_object(cluster, service, message, stages, expected):
+    insert_events(cluster, service, [{"message": message, "user": {"id": 7}}])
+    [line] = get_json(cluster, "/api/v1/query", query=f'{{service="{service}"}} {stages}')["lines"]
+    assert {key: value for key, value in line.items() if key.startswith("user")} == {"user": {"id": 7}} | expected

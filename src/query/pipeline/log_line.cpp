@@ -135,6 +135,17 @@ Label* LogLine::find_label(std::string_view name) {
   return label == labels_.rend() ? nullptr : &*label;
 }
 
+const Label* LogLine::find_label_beside_object(std::string_view name) {
+  if (dialect_ != Dialect::kNative || rules_ != RuleSet::kCurrent) return nullptr;
+  const Label* const label = find_label(name);
+  if (label == nullptr || label->origin != Origin::kStage) return nullptr;
+  const auto is_member = [&](const Label& other) {
+    return other.origin == Origin::kField && other.field->path.starts_with(name) &&
+           other.field->path.substr(name.size()).starts_with(kPathSeparator);
+  };
+  return std::ranges::any_of(labels_, is_member) ? label : nullptr;
+}
+
 bool LogLine::is_shown_as(std::string_view label_name, std::string_view queried_name) const {
   return dialect_ == Dialect::kNative && rules_ == RuleSet::kCurrent && is_extracted_name(label_name, queried_name);
 }
@@ -145,6 +156,8 @@ std::optional<std::string_view> LogLine::find_label_value(std::string_view name)
     for (const Label& label : labels_) {
       if (label.origin == Origin::kStage && is_shown_as(label.name, name)) return label.find_value();
     }
+    if (const Label* label = find_label_beside_object(name.substr(0, name.size() - kConflictSuffix.size())))
+      return label->find_value();
   }
   const LabelSource source = get_label_source(name);
   if (source == LabelSource::kField || !is_built_in_visible(name, has_stream_labels_, dialect_)) return std::nullopt;

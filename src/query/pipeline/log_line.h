@@ -145,6 +145,8 @@ class LogLine {
   void rename_conflicting_fields();
   void add_version_1_label(std::string_view name, std::string_view value);
   Label* find_label(std::string_view name);
+  // Returns a stage's label `name` if a native line shows it with kConflictSuffix, because an object has that key.
+  const Label* find_label_beside_object(std::string_view name);
   // True if `name`, which is service or level, is another name of service_name or detected_level on this line.
   bool is_alias_of_built_in(std::string_view name) const {
     return is_built_in_visible(name, has_stream_labels_, dialect_);

@@ -1,5 +1,6 @@
 #include "query/shard/line_renderer.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -20,6 +21,27 @@ constexpr size_t kEscapeChunkBytes = 4096;
 constexpr size_t kMaxEscapedBytes = size_t{1} << 20;
 
 bool is_control_character(uint8_t byte) { return byte < ' '; }
+
+// Adds kConflictSuffix to the fields at the ascending `stage_indexes` until no other member of the line has their key.
+// `texts` holds the new paths.
+void rename_duplicate_keys(std::span<Field> fields, std::span<const size_t> stage_indexes,
+                           std::forward_list<std::string>& texts) {
+  if (stage_indexes.empty()) return;
+  absl::flat_hash_set<std::string_view> keys(fields.size());
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const std::string_view path = fields[index].path;
+    if (!std::ranges::binary_search(stage_indexes, index)) keys.insert(path.substr(0, path.find(kPathSeparator)));
+  }
+  std::vector<size_t> duplicate_indexes;
+  for (const size_t index : stage_indexes) {
+    if (!keys.insert(fields[index].path).second) duplicate_indexes.push_back(index);
+  }
+  for (const size_t index : duplicate_indexes) {
+    std::string& path = texts.emplace_front(fields[index].path);
+    while (keys.contains(path)) path.append(kConflictSuffix);
+    keys.insert(fields[index].path = path);
+  }
+}
 
 }  // namespace
 
@@ -60,6 +82,7 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     return format_ == LineFormat::kNativeWithProvenance && (name == "_shard" || name == "_block");
   };
   absl::InlinedVector<Field, 32> fields;
+  absl::InlinedVector<size_t, 32> stage_indexes;
   std::forward_list<std::string> texts;
   const bool returns_alias_fields = line.get_rules() != logql::RuleSet::kFirstVersion2;
   // An OTLP record may have an attribute `level` beside the level_raw of its severity text.
@@ -96,8 +119,10 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
       std::ranges::replace_if(texts.emplace_front(field.value), is_control_character, ' ');
       field.value = texts.front();
     }
+    if (!is_stored) stage_indexes.push_back(fields.size());
     fields.push_back(field);
   }
+  if (line.get_rules() == logql::RuleSet::kCurrent) rename_duplicate_keys(fields, stage_indexes, texts);
   std::unordered_set<std::string_view> paths;  // Of the first `listed_count` fields.
   size_t listed_count = 0;
   // An empty field under an alias of a built-in name is no label.
