@@ -285,3 +285,13 @@ def test_label_of_a_stage_does_not_repeat_the_key_of_an_object(cluster, service,
     insert_events(cluster, service, [{"message": message, "user": {"id": 7}}])
     [line] = get_json(cluster, "/api/v1/query", query=f'{{service="{service}"}} {stages}')["lines"]
     assert {key: value for key, value in line.items() if key.startswith("user")} == {"user": {"id": 7}} | expected
+
+
+def test_empty_attribute_with_a_built_in_name_is_returned(cluster):
+    names = ["message", "level", "service", "timestamp"]
+    export_records(cluster, {"service.name": "empty-attributes"},
+                   {"empty": dict.fromkeys(names, ""), "taken": {"level": "", "level_raw": "text"}})
+    empty, taken = cluster.export_lines("empty-attributes")
+    assert [empty.get(f"{name}_raw") for name in names] == ["", "", "", ""]
+    assert (empty["message"], empty["service"]) == ("empty", "empty-attributes")
+    assert (taken["level_raw"], taken["level_raw_raw"]) == ("text", "")

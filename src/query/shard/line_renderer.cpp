@@ -125,12 +125,19 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   if (line.get_rules() == logql::RuleSet::kCurrent) rename_duplicate_keys(fields, stage_indexes, texts);
   std::unordered_set<std::string_view> paths;  // Of the first `listed_count` fields.
   size_t listed_count = 0;
-  // An empty field under an alias of a built-in name is no label.
+  // An empty field under a built-in name or its alias is no label.
   for (const Label& label : line.get_empty_built_in_fields()) {
-    if (!returns_alias_fields || label.origin == Origin::kStream || resolve_label_alias(label.name) == label.name)
-      continue;
+    if (!returns_alias_fields || label.origin == Origin::kStream) continue;
     const Field& field = *label.field;
     while (listed_count < fields.size()) paths.insert(fields[listed_count++].path);
+    if (resolve_label_alias(label.name) == label.name) {
+      // On a row without stream labels, it only marks an event whose message is empty.
+      if (!line.has_stream_labels() || line.get_rules() != logql::RuleSet::kCurrent) continue;
+      std::string& path = texts.emplace_front(std::string(field.path).append("_raw"));
+      while (paths.contains(path)) path.append("_raw");
+      fields.push_back({path});
+      continue;
+    }
     const bool is_displaced = paths.contains(field.path);
     fields.push_back(is_displaced ? Field{texts.emplace_front(std::string(field.path).append(kConflictSuffix))}
                                   : field);
