@@ -31,8 +31,10 @@ absl::TimeZone load_zone(const std::string& name) {
 }
 
 // Text that does not parse gives Go's zero time.
-Value parse_date(const std::string& layout, const std::string& text, absl::TimeZone zone) {
-  return parse_time_layout(layout, text, zone).value_or(TemplateTime{absl::UniversalEpoch()});
+Value parse_date(const Call& call, const std::string& text, absl::TimeZone zone) {
+  const auto parse_time =
+      call.line.get_rules() == logql::RuleSet::kCurrent ? parse_time_layout : parse_former_time_layout;
+  return parse_time(call.get_text(0), text, zone).value_or(TemplateTime{absl::UniversalEpoch()});
 }
 
 Value format_date(const Call& call) {
@@ -78,10 +80,9 @@ constexpr TemplateFunction kFunctions[] = {
     {".Format", 2, 2,
      [](const Call& call) -> Value { return format_time_layout(call.get_text(1), get_first_time(call)); }},
     {"date", 2, 2, format_date},
-    {"toDate", 2, 2,
-     [](const Call& call) { return parse_date(call.get_text(0), call.get_text(1), absl::UTCTimeZone()); }},
+    {"toDate", 2, 2, [](const Call& call) { return parse_date(call, call.get_text(1), absl::UTCTimeZone()); }},
     {"toDateInZone", 3, 3,
-     [](const Call& call) { return parse_date(call.get_text(0), call.get_text(2), load_zone(call.get_text(1))); }},
+     [](const Call& call) { return parse_date(call, call.get_text(2), load_zone(call.get_text(1))); }},
     {"unixEpoch", 1, 1, format_epoch_time<absl::ToUnixSeconds>},
     {"unixEpochMillis", 1, 1, format_epoch_time<absl::ToUnixMillis>},
     {"unixEpochNanos", 1, 1, format_epoch_time<absl::ToUnixNanos>},

@@ -215,6 +215,39 @@ TEST(TemplateTest, ExpandsAsGoDoes) {
   for (const auto& [text, expected] : cases) EXPECT_EQ(expand_template(text), expected) << text;
 }
 
+// The expected times are those of Go's time.ParseInLocation.
+TEST(TemplateTest, ToDateReadsEveryLayoutElement) {
+  constexpr std::string_view kZeroTime = "0001-01-01T00:00:00Z";
+  const std::array<std::string_view, 3> cases[] = {
+      {"060102 150405", "270108 023736", "2027-01-08T02:37:36Z"},
+      {"1/2/06 3:4:5pm", "3/9/69 1:2:3pm", "1969-03-09T13:02:03Z"},
+      {"2006-002", "2027-040", "2027-02-09T00:00:00Z"},
+      {"2006 __2", "2028  60", "2028-02-29T00:00:00Z"},
+      {"Monday January _2 _2006 03PM", "friday JANUARY  8 _2027 12AM", "2027-01-08T00:00:00Z"},
+      {"[Mon Jan 2 2006 MST]", "[Fri Jan 8 2027 UTC]", "2027-01-08T00:00:00Z"},
+      {"20060102150405,000", "20270108023736,120", "2027-01-08T02:37:36.12Z"},
+      {"2006 05", "2027 36.5", "2027-01-01T00:00:36.5Z"},
+      {"2006 05.999 -07", "2027 36 +01", "2026-12-31T23:00:36Z"},
+      {"2006 -070000", "2027 -010203", "2027-01-01T01:02:03Z"},
+      {"2006 Z07:00:00", "2027 -01:02:03", "2027-01-01T01:02:03Z"},
+      {"2006 Z070000", "2027 Z", "2027-01-01T00:00:00Z"},
+      {"2006-002", "2027-366", kZeroTime},
+      {"2006-01 002", "2027-01 040", kZeroTime},
+      {"2006-01-02", "2027-02-29", kZeroTime},
+      {"2006 05.000", "2027 36.5", kZeroTime},
+      {"2006", "2027 text", kZeroTime},
+  };
+  for (const auto& [layout, text, expected] : cases) {
+    EXPECT_EQ(expand_template(
+                  fmt::format(R"({{{{toDate "{}" "{}" | date "2006-01-02T15:04:05.999Z07:00"}}}})", layout, text)),
+              expected)
+        << layout;
+  }
+  EXPECT_EQ(expand_template(R"({{toDateInZone "2006 15 MST" "Europe/Berlin" "2027 12 CEST" | date "15"}})"), "10");
+  EXPECT_EQ(expand_template(R"({{toDateInZone "2006 15 MST" "Europe/Berlin" "2027 12 UTC" | date "15"}})"), "12");
+  EXPECT_EQ(expand_template(R"({{toDate "2006-01-02" "2027-02-09" | date "__2 -070000 Z070000"}})"), " 40 +000000 Z");
+}
+
 TEST(TemplateTest, FromJsonAcceptsAllValidJson) {
   const std::string stages = "| line_format `{{fromJson __line__}}`";
   check_stages({
