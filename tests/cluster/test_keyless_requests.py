@@ -41,6 +41,20 @@ def test_equal_bodies_with_durations_are_both_stored(cluster):
     assert list_messages(cluster, "laps") == 2 * messages
 
 
+@known_bug("a time without a date in a message may be a duration or data, so it does not identify a retry")
+@pytest.mark.parametrize(("service", "seconds"), [("clock", "02:37:36"), ("epoch", "1799375856")])
+def test_retry_with_times_in_messages_is_stored_once(cluster, service, seconds):
+    messages = [f"{seconds}.{index:03} GET /" for index in range(1, 21)]
+    timestamp = int(time.time()) - 10
+    body = json.dumps([{"timestamp": timestamp, "message": message} for message in messages])
+    for _ in range(2):
+        cluster.send_request("POST", "/api/v1/insert", body, service=service).require_success()
+    stored_messages = list_messages(cluster, service)
+    assert set(stored_messages) == set(messages)
+    with expect_known_bug():
+        assert stored_messages == messages
+
+
 @pytest.mark.parametrize(("service", "endpoint", "parameters", "expected"), [
     ("indexed", "_doc", {}, ["open", "closed", "open"]),
     ("created", "_create", {}, ["open", "closed"]),
