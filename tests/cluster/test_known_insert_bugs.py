@@ -30,3 +30,14 @@ def test_irregular_array_needs_only_the_shards_of_its_events(tmp_path):
         wait_until(lambda: insert_array(b"regular") == 200, "the shard of the events takes inserts")
         with expect_known_bug():
             assert insert_array(b"\xe9") == 200
+
+
+@known_bug("insert cuts batches by bytes alone, so the rows of very short text lines exceed the limit of one request")
+def test_insert_stores_a_file_of_short_lines_under_a_long_service(tmp_path):
+    path = tmp_path / "short.log"
+    path.write_bytes(b"x\n" * 1_000_000)
+    with LocalCluster(tmp_path / "cluster", BASE_PORT) as cluster:
+        result = cluster.run_command("insert", "--service", "s" * 200, path, expected_exit_code=None)
+        assert result.returncode == 0 or b"was not stored: the request expands" in result.stderr, result.stderr
+        with expect_known_bug():
+            assert result.returncode == 0
