@@ -40,6 +40,8 @@ struct MovePolicy {
   std::set<std::pair<NodeId, ShardId>> interrupted_replicas;
   // The replicas whose latest write failed. Their nodes' disks may work for other shards, and still receive replicas.
   std::set<std::pair<NodeId, ShardId>> unwritable_replicas;
+  // Those of unwritable_replicas whose local log may be the cause.
+  std::set<std::pair<NodeId, ShardId>> unwritable_logs;
 };
 
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.

@@ -100,8 +100,12 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   const auto is_complete = [&](NodeId node) {
     return is_active(node) && !policy_.lagging_replicas.contains({node, id});
   };
+  // A change of replicas completes only once it is in the local logs of two of the old ones.
+  const auto can_write_log = [&](NodeId node) { return !policy_.unwritable_logs.contains({node, id}); };
+  const bool can_record_change = std::ranges::count_if(shard.replicas, can_write_log) >= 2;
   const auto has_disk_problem = [&](NodeId node) {
-    return policy_.disk_problem_nodes.contains(node) || policy_.unwritable_replicas.contains({node, id});
+    return policy_.disk_problem_nodes.contains(node) ||
+           (can_record_change && policy_.unwritable_replicas.contains({node, id}));
   };
   const ReplicaSet peers = list_peers(shard, source);
   if (!std::ranges::all_of(peers, is_reachable)) return false;

@@ -48,6 +48,7 @@ struct ProbeReply {
   bool has_disk_problem = false;
   std::set<ShardId> lagging_shards;
   std::set<ShardId> unwritable_shards;
+  std::set<ShardId> unwritable_log_shards;
 };
 
 // The receiver answers for itself, and probes `nodes` in turn.
@@ -131,6 +132,7 @@ class SelfRepair::Implementation {
         if (!reply->second->active_shards->contains(shard)) policy.incomplete_replicas.emplace(node, shard);
         if (reply->second->lagging_shards.contains(shard)) policy.lagging_replicas.emplace(node, shard);
         if (reply->second->unwritable_shards.contains(shard)) policy.unwritable_replicas.emplace(node, shard);
+        if (reply->second->unwritable_log_shards.contains(shard)) policy.unwritable_logs.emplace(node, shard);
       }
     }
     // Only the observer knows which of them have been away for long.
@@ -167,7 +169,8 @@ class SelfRepair::Implementation {
     LocalHealth health = co_await read_health_();
     co_return ProbeReply{directory_.has_quorum() && !is_isolated_, std::move(unreachable_nodes),
                          std::move(health.active_shards),          health.has_disk_problem,
-                         std::move(health.lagging_shards),         std::move(health.unwritable_shards)};
+                         std::move(health.lagging_shards),         std::move(health.unwritable_shards),
+                         std::move(health.unwritable_log_shards)};
   }
 
   // Probes the earlier nodes from the nearest, in batches that double.

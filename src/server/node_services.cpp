@@ -135,9 +135,14 @@ Task<SelfRepair::LocalHealth> NodeServices::get_repair_health() {
   const NodeStatus status = get_node_status();
   std::set<ShardId> active_shards;
   std::set<ShardId> unwritable_shards;
+  std::set<ShardId> unwritable_log_shards;
   for (const ReplicaStatus& replica : status.replicas) {
     if (replica.state == ReplicaState::kActive) active_shards.insert(replica.shard);
-    if (replica.disk_error) unwritable_shards.insert(replica.shard);
+    if (!replica.disk_error) continue;
+    unwritable_shards.insert(replica.shard);
+    // Replica::describe_problem names a failed fetch only if the local log is writable. Other problems can hide that.
+    if (!replica.problem.empty() && !replica.problem.starts_with("cannot obtain part"))
+      unwritable_log_shards.insert(replica.shard);
   }
   std::set<ShardId> lagging_shards = co_await find_lagging_shards(environment_.runtime, replicas_, status.replicas);
   // Without the store, a log may be old although the replica has all of its parts.
@@ -145,7 +150,7 @@ Task<SelfRepair::LocalHealth> NodeServices::get_repair_health() {
   co_return SelfRepair::LocalHealth{
       std::move(active_shards),
       status.disk_problem || std::ranges::any_of(status.replicas, &ReplicaStatus::is_incomplete_for_space),
-      std::move(lagging_shards), std::move(unwritable_shards)};
+      std::move(lagging_shards), std::move(unwritable_shards), std::move(unwritable_log_shards)};
 }
 
 Task<> NodeServices::drain_inserts() {
