@@ -9,6 +9,9 @@
 **Fix.** `NodeStatus` ends with the incarnation that the node last saw. A replica does not count if its node lacks the store and that incarnation differs from the writer's; the shard's `insert_error` is then `no_quorum`.
 A node that reaches the store counts in any incarnation, because it reads the new one when it confirms.
 
+**Second fix.** A further tester (a model) restarted a node without the store. It reports incarnation 0, so `insert_error` was `no_quorum` while inserts got `not_enough_replicas`. The incarnation now names the error only for a replica that votes
+(`StartingReplicaWithoutTheStoreIsAMissingReplica`).
+
 **Cost and limits.** One optional field in a peer message. If the replica or the writer runs an earlier release, which does not send it, the replica counts as before.
 
 **Test.** `tests/cluster/test_status_after_store_restart.py`, and `StatusReportTest.ReplicaWithoutTheStoreConfirmsInsertsOnlyInTheWritersIncarnation`.

@@ -25,13 +25,16 @@ bool has_missed_incarnation(const NodeStatus* node, const NodeStatus* writer) {
          writer->store_incarnation && node->store_incarnation != writer->store_incarnation;
 }
 
+bool is_voting(const ReplicaStatus* replica) {
+  return replica != nullptr && replica->state != ReplicaState::kStarting && replica->is_voting;
+}
+
 bool can_store_copy(const ClusterReport& report, const NodeStatus& writer, NodeId node, ShardId shard) {
   if (writer.probe && writer.probe->unreachable_peers.contains(node)) return false;
   // The writer may reach a node that this one does not.
   if (find_node_status(report, node) == nullptr) return writer.probe.has_value();
   const ReplicaStatus* replica = find_replica(report, node, shard);
-  return replica != nullptr && replica->state != ReplicaState::kStarting && replica->is_voting &&
-         !replica->needs_restore && !find_disk_error(report, node, shard) &&
+  return is_voting(replica) && !replica->needs_restore && !find_disk_error(report, node, shard) &&
          !has_missed_incarnation(find_node_status(report, node), &writer);
 }
 
@@ -51,6 +54,8 @@ std::optional<ErrorCode> find_insert_error(const ClusterReport& report, const Re
     const ReplicaStatus* replica = find_replica(report, node, shard);
     if (replica != nullptr && replica->needs_restore) return ErrorCode::kLogDiverged;
     if (const auto code = find_disk_error(report, node, shard)) return code;
+    // A replica that does not vote refuses the part, before any incarnation is compared.
+    if (!is_voting(replica)) continue;
     for (const NodeId writer : nodes) {
       if (has_missed_incarnation(find_node_status(report, node), find_node_status(report, writer)))
         return ErrorCode::kNoQuorum;

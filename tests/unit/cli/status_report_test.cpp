@@ -127,6 +127,16 @@ TEST_F(StatusReportTest, ReplicaWithoutTheStoreConfirmsInsertsOnlyInTheWritersIn
   EXPECT_THAT(format_report(), StartsWith("DEGRADED"));
 }
 
+TEST_F(StatusReportTest, StartingReplicaWithoutTheStoreIsAMissingReplica) {
+  statuses[2].reset();
+  statuses[0]->probe = {.unreachable_peers = {NodeId(2)}};
+  statuses[0]->store_incarnation = StoreIncarnation(3);
+  statuses[1]->store_incarnation = StoreIncarnation();
+  statuses[1]->has_store_quorum = false;
+  for (ReplicaStatus& replica : statuses[1]->replicas) replica = {.shard = replica.shard, .is_voting = false};
+  EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (not_enough_replicas): 0, 1"));
+}
+
 TEST_F(StatusReportTest, InsertsNeedALinkFromAWriterToAPeer) {
   statuses[0]->probe = {.unreachable_peers = {NodeId(1), NodeId(2)}};
   statuses[1]->probe = {.unreachable_peers = {NodeId(0), NodeId(2)}};
