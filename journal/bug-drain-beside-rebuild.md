@@ -47,6 +47,12 @@ A probe's reply now also names the shards whose log may be unwritable, and the s
 
 **Open.** A source that the observer does not reach still moves beside one complete peer, as the sixth fix describes.
 
+**Open.** The witnesses confirm one instant, and only for a draining node. A tester (a model) broke the observer's link to the last complete replica for 345 s, and then drained its node during a stall of 10 s: it moved, and queries failed until a peer had caught up.
+No fix was tried; the witnesses would have to be asked while the five minutes run (`EarlierBrokenLinkDoesNotShortenTheWaitForTheLastCompleteReplica` is expected to fail).
+
+**Open, and caused by the eighth fix.** Beside one unwritable and one lagging peer, `replace-node` of a dead node left inserts refused for about 305 s instead of seconds, as the same tester measured. One probe cannot tell a death from a stall, so no fix was tried.
+The eighth fix stays: this wait is bounded and needs three faults, while the old bug stopped queries until a backlog was fetched (`ReplacementOfADeadNodeDoesNotWaitWhileInsertsAreRefused` is expected to fail).
+
 **Cost and limits.** A drain, rebalance or replacement waits for the rebuilds in its shards, and status says so. An observer of `1eb9553` keeps the old rule, and its replicas count as complete.
 
 **Test.** `Placement.KeepsBothCompleteReplicasWhileTheThirdRebuilds`. The last step of `KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt` required the old rule, and now applies to a peer that cannot finish.

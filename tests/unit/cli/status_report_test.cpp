@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "server/node_status.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -145,6 +146,16 @@ TEST_F(StatusReportTest, InsertsNeedALinkFromAWriterToAPeer) {
   EXPECT_THAT(format_report(), HasSubstr("! Nodes that cannot reach node-0: node-1, node-2\n"));
   statuses[2]->replicas[5].accepts_inserts = false;
   EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (not_enough_replicas): 5\n"));
+}
+
+// The report that node-1 collects if it cannot reach node-2, and neither can write shard 7.
+TEST_F(StatusReportTest, UnwritableReplicaBehindABrokenLinkDoesNotCount) {
+  statuses[0]->probe.emplace();
+  statuses[1]->probe = {.unreachable_peers = {NodeId(2)}};
+  statuses[1]->replicas[7].disk_error = ErrorCode::kDiskFailure;
+  statuses[2].reset();
+  EXPECT_KNOWN_BUG(EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (disk_failure): 7\n")),
+                   "DEGRADED");
 }
 
 TEST_F(StatusReportTest, ActiveReplicasThatCannotReadServeNoQueries) {

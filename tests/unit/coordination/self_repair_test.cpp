@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -179,6 +180,34 @@ TEST_F(SelfRepairTest, BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplic
   nodes[replicas[1].value].reset();
   clock.run_for(6min);
   EXPECT_FALSE(contains_node(get_map().shards[0].replicas, replicas[1]));
+}
+
+TEST_F(SelfRepairTest, EarlierBrokenLinkDoesNotShortenTheWaitForTheLastCompleteReplica) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  ASSERT_EQ(replicas[0], NodeId(0));
+  report_lag(replicas[0]);
+  report_lag(replicas[2]);
+  network.block_link(NodeId(0), replicas[1]);
+  clock.run_for(7min);
+  nodes[replicas[1].value].reset();
+  update_map([&](ClusterMap& map) { drain_node(map, replicas[1]); });
+  complete_moves_repeatedly();
+  const bool is_moved = get_map().shards[0].replicas != replicas;
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_moved), "is_moved");
+}
+
+TEST_F(SelfRepairTest, ReplacementOfADeadNodeDoesNotWaitWhileInsertsAreRefused) {
+  const ReplicaSet replicas = get_map().shards[0].replicas;
+  report_lag(replicas[1]);
+  report_lag(replicas[2]);
+  nodes[replicas[1].value]->health.unwritable_shards = {ShardId(0)};
+  const NodeId new_node((replicas[0].value + kMachineCount) % kNodeCount);
+  nodes[replicas[0].value].reset();
+  const MovePolicy policy = clock.run_task(nodes.back()->repair->survey_nodes());
+  update_map([&](ClusterMap& map) { replace_node(map, replicas[0], new_node, policy); });
+  complete_moves_repeatedly();
+  const bool is_moved = get_map().shards[0].replicas != replicas;
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_moved), "is_moved");
 }
 
 TEST_F(SelfRepairTest, DrainWaitsForARebuildAlthoughThatPeerLagsInAnotherShard) {
