@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/series_key.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
@@ -47,6 +48,27 @@ void CountMerger::merge_results() {
 SharedBytes CountMerger::encode_result() {
   merge_results();
   return encode_count_result(scan_, encodings_[0], is_truncated_);
+}
+
+void CountMerger::remove_empty_labels() {
+  std::string new_key;
+  for (SharedBytes& encoded : encodings_) {
+    // A key with an empty label has these bytes.
+    if (encoded.get_view().find("=\xff") == std::string_view::npos) continue;
+    std::string rewritten;
+    rewritten.reserve(encoded.size());
+    visit_encoded_series(encoded.get_view(), [&](std::string_view key, std::string_view log) {
+      check_cancellation(is_cancelled_);
+      if (key.starts_with(kErrorKeyPrefix)) return append_encoded_series(rewritten, key, log);
+      new_key.clear();
+      visit_key_labels(key,
+                       [&](std::string_view name, std::string_view value) { append_key_label(new_key, name, value); });
+      append_encoded_series(rewritten, new_key, log);
+    });
+    // Frees the source before the sort makes its copy.
+    encoded = {};
+    encoded = SharedBytes(sort_encoded_series(std::move(rewritten), is_cancelled_));
+  }
 }
 
 void CountMerger::visit_series(SeriesVisitor visit) const {

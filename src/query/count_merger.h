@@ -23,6 +23,8 @@ class CountMerger {
   void add_result(const SharedBytes& encoded_result);
   // Returns the sum as one encoded CountScanResult.
   SharedBytes encode_result();
+  // Series whose keys become equal are then summed like those of different shards.
+  void remove_empty_labels();
   void visit_series(SeriesVisitor visit) const;
   void clear();
 

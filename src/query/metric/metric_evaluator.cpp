@@ -99,6 +99,7 @@ class Evaluator {
       for (uint32_t index = 0; index < plan_.point_count; ++index) samples[index].point_index = index;
       sink("", samples);
     } else if (expression.is_range_aggregation()) {
+      if (plan_.removes_empty_labels[scan_index]) results_[scan_index].remove_empty_labels();
       aggregate_windows(expression, plan_.scans[scan_index], results_[scan_index], context_, sink);
       results_[scan_index].clear();
     } else if (expression.is_binary()) {

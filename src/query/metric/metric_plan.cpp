@@ -48,19 +48,16 @@ bool are_names_resolved_by_shards(const MetricExpression& expression) {
   return std::ranges::all_of(expression.operands, are_names_resolved_by_shards);
 }
 
-void push_down_groupings(MetricExpression& expression, logql::Dialect dialect) {
-  for (MetricExpression& operand : expression.operands) push_down_groupings(operand, dialect);
+// Appends to plan.removes_empty_labels for each range aggregation.
+void push_down_groupings(MetricExpression& expression, MetricPlan& plan) {
+  if (expression.is_range_aggregation()) plan.removes_empty_labels.push_back(false);
+  for (MetricExpression& operand : expression.operands) push_down_groupings(operand, plan);
   if (is_vector_aggregation(expression) && expression.grouping)
     expression.grouping->has_resolved_names = are_names_resolved_by_shards(expression.operands[0]);
   if (!is_pushed_down(expression)) return;
-  const logql::Grouping grouping = expression.grouping.value_or(logql::Grouping{});
-  expression.operands[0].grouping = grouping;
-  if (grouping.is_without && dialect == logql::Dialect::kLoki) {
-    // The shards keep empty labels, as a range aggregation must. The gateway's `without ()` removes them.
-    expression.grouping = logql::Grouping{.is_without = true};
-    return;
-  }
   MetricExpression operand = std::move(expression.operands[0]);
+  operand.grouping = expression.grouping.value_or(logql::Grouping{});
+  plan.removes_empty_labels.back() = operand.grouping->is_without && plan.dialect == logql::Dialect::kLoki;
   expression = std::move(operand);
 }
 
@@ -212,7 +209,7 @@ MetricPlan make_metric_plan(const MetricRequest& request) {
   auto* expression = std::get_if<MetricExpression>(&query);
   if (expression == nullptr) throw_failure(ErrorCode::kBadRequest, "expected a metric query, but got a log query");
   MetricPlan plan{std::move(*expression), count_points(request), request.dialect};
-  push_down_groupings(plan.expression, request.dialect);
+  push_down_groupings(plan.expression, plan);
   collect_scans(plan.expression, {Mode::kStream}, request, plan);
   std::set<std::string> names;
   if (request.dialect == logql::Dialect::kLoki) collect_non_ascii_names(plan.expression, names);

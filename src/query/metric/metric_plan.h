@@ -14,6 +14,9 @@ struct MetricPlan {
   logql::Dialect dialect = logql::Dialect::kNative;
   // One for each range aggregation, in the order of a depth-first, left-to-right walk of `expression`.
   std::vector<CountScan> scans;
+  // For each of `scans`: its grouping is a vector aggregation's `without`, which removes the empty labels that the
+  // shards keep.
+  std::vector<bool> removes_empty_labels;
 };
 
 // Throws Failure with kBadRequest, kUnsupported or kLimitExceeded.

@@ -183,6 +183,33 @@ TEST(MetricTest, ShardsAndTheGatewayGroupAnEmptyLabelAlike) {
             "service_name=a [0]2; service_name=a user= [0]1");
 }
 
+TEST(MetricTest, WithoutThatShardsComputeDoesNotHoldEveryPointOfEverySeries) {
+  TestCluster cluster(1, {.max_query_memory_bytes = 8 << 20});
+  std::vector<TestRow> rows;
+  for (int index = 0; index < 1000; ++index) {
+    rows.push_back({kSecond, "a", "", fmt::format(R"({{"path":"/a","user":"u{}"}})", index)});
+    rows.push_back({kSecond, "a", "", fmt::format(R"({{"path":"/b","user":"u{}","zone":""}})", index)});
+  }
+  cluster.insert_rows(std::move(rows));
+  const std::string query = "topk(5, sum without (path) (count_over_time({} | json [1h])))";
+  const Result<MetricResult> result = cluster.run_query(
+      cluster.get_gateway().query_metric({query, kSecond, 1000 * kSecond, 1s, true, logql::Dialect::kLoki}, {}));
+  ASSERT_TRUE(result) << result.get_error().message;
+  ASSERT_EQ(result->series.size(), 5U);
+  for (const Series& series : result->series)
+    EXPECT_THAT(series.samples,
+                testing::AllOf(testing::SizeIs(1000), testing::Each(testing::Field(&Sample::value, 2))));
+}
+
+TEST(MetricTest, OnlyTheOperandOfAWithoutLosesItsEmptyLabels) {
+  TestCluster cluster;
+  cluster.insert_rows({{15 * kSecond, "a", "", R"({"n":1,"user":""})"}, {15 * kSecond, "a", "", R"({"n":2})"}});
+  const std::string merged = "count(max without (path) (max_over_time({} | json | unwrap n [10s])))";
+  const std::string separate = "count(max_over_time({} | json | unwrap n [10s]) without (path))";
+  EXPECT_EQ(evaluate_query(cluster, merged + " - " + separate, 20 * kSecond, logql::Dialect::kLoki), "[0]-1");
+  EXPECT_EQ(evaluate_query(cluster, separate + " - " + merged, 20 * kSecond, logql::Dialect::kLoki), "[0]1");
+}
+
 TEST(MetricTest, EveryGroupingKnowsTheOtherSpellingsOfALabel) {
   TestCluster cluster;
   for (const char* value : {"a", "b"})
