@@ -14,6 +14,10 @@ piece of the text, or each form is one piece. With the binaries of 0.1.0 and `1e
 **Still open.** If the forms share a group and one has a second, now or before a routing change, a piece there is all of the text's rows or some of the JSON's events. A shard keeps only its key, so
 the retry is stored again. `BatchKey.OfJsonSentAsTextIsRecognizedIfItsEventsSpanGroups` is expected to fail. A node of an earlier release does not know the new key.
 
+**Regression of the second fix.** An independent tester (a model) of it sent a text with `NaN`, an indented object and lines of two groups. Its retry across the raise from 0.1.0 stored 70 lines instead of 50,
+because the lookup for `NaN` now needs an unambiguous piece too. The unconditional lookup could take a piece of a JSON attempt for the text's, and lose the rows that differ, so it was not restored.
+`BatchKey.OfTextWithNanIsRecognizedIfItHasAnIndentedObjectAndSpansGroups` is expected to fail.
+
 **Cost.** Such a text under a key is decoded three times and waits for one lookup, which may need a second shard of its group.
 
 **Test.** `BatchKey.DependsOnTheContentTypeOnlyIfTheRowsDo`, `OfJsonSentAsTextIsRecognizedAfterAnUpgrade`, and `test_retry_as_text_completes_an_array_with_one_piece`.

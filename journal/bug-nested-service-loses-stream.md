@@ -16,4 +16,15 @@ A gateway of `1eb9553` still loses the stream.
 **Cost.** Those pushes are now stored twice if their retry crosses the upgrade from `1eb9553`, as is any such push whose retry goes from a new node to one of that release. Both were stored once before.
 Such a push under a key is decoded three times and waits for a lookup. For an hour after a gateway's first insert, it may need the shard of its service at version 1.
 
-**Test.** `BatchKey.CoversTheServiceOfALokiLabelThatIsAnObject` and `OfAPushIsNewIfANestedServiceJoinsAnotherPiece`, whose last check is expected to fail.
+**Regressions.** An independent tester (a model) of this fix showed both costs on real processes, in clusters that never ran 0.1.0. Retries across the upgrade from `1eb9553` stored 38 lines instead of 20.
+In a new cluster, 8 to 13 of 20 pushes got 503 while a shard of `unknown_service` was down. The fix stays, because the old bug lost acknowledged lines.
+Both need a record that no attempt at version 1 can exist, and the cluster map has none. Without it, completing the form of `1eb9553` brings the loss back, and omitting the lookup of version 1 stores those retries twice.
+Adding that record changes the map's format, and was not tried.
+
+**Test.** `BatchKey.CoversTheServiceOfALokiLabelThatIsAnObject`. These are expected to fail:
+
+| Test | Case |
+|---|---|
+| `BatchKey.OfAPushIsNewIfANestedServiceJoinsAnotherPiece` | The duplicates, after an attempt at either release |
+| `BatchKey.OfAPushAtAnEarlierReleaseIsNewIfANestedServiceJoinsAnotherPiece` | The loss at a gateway of `1eb9553`, modelled by that release's key |
+| `Gateway.PushWithANestedServiceNeedsOnlyTheShardOfThatService` | The lookup at an unrelated shard |

@@ -118,6 +118,18 @@ TEST_F(SettingsNegotiatorTest, NodeThatMissedTheRaiseNeverConfirmsTheOldVersion)
   EXPECT_EQ(*clock.run_task(nodes[2]->directory.confirm_format_version()), 2);
 }
 
+TEST_F(SettingsNegotiatorTest, NodeThatRestartsBetweenItsConsentAndTheRaiseNeverConfirmsTheOldVersion) {
+  // Node 3 is absent, so only this test raises the version.
+  for (uint32_t index = 0; index < 3; ++index) start_new_node(index);
+  ASSERT_TRUE(clock.run_task(call_node(*nodes[0]->network, NodeId(2), NodeSettingsRequest{.prepares_raise = true})));
+  ASSERT_TRUE(marked_nodes.contains(2));
+  start_new_node(2);
+  ASSERT_EQ(*clock.run_task(nodes[2]->directory.confirm_format_version()), 1);
+  ASSERT_TRUE(clock.run_task(nodes[0]->directory.update_map([](ClusterMap& map) { map.format_version = 2; })));
+  const uint32_t confirmed_version = *clock.run_task(nodes[2]->directory.confirm_format_version());
+  EXPECT_KNOWN_BUG(EXPECT_EQ(confirmed_version, 2), "confirmed_version");
+}
+
 TEST_F(SettingsNegotiatorTest, LaterMapOfTheOldFormatIsIgnored) {
   for (uint32_t index = 0; index < kNodeCount; ++index) start_new_node(index);
   ClusterMap rolled_back_map = initial_map;

@@ -247,10 +247,24 @@ TEST(BatchKey, OfAPushIsNewIfANestedServiceJoinsAnotherPiece) {
     request.may_repeat_version_1 = may_repeat_version_1;
     const DecodedBatch retry = decode_request(request, kTwoGroupShardCount);
     EXPECT_NE(retry.content_hash, attempt.content_hash);
-    EXPECT_FALSE(completes_attempt(retry, {.content_hash = attempt.content_hash, .pieces = retry.pieces}));
+    // 1eb9553 stores the rows of `retry` under the key of `attempt`.
+    const DecodedBatch version_2_attempt{.content_hash = attempt.content_hash, .pieces = retry.pieces};
+    EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_attempt(retry, version_2_attempt)), "version_2_attempt");
   }
   const DecodedBatch retry = decode_request(make_loki_push(values, 2), kTwoGroupShardCount);
   EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_attempt(retry, attempt)), "completes_attempt");
+}
+
+// A shard that has the piece of version 1 takes the larger piece of 1eb9553 for its duplicate.
+TEST(BatchKey, OfAPushAtAnEarlierReleaseIsNewIfANestedServiceJoinsAnotherPiece) {
+  const std::string service = find_service(/*is_in_default_group=*/false);
+  const std::vector<std::string> values = {fmt::format(R"("{}")", service), fmt::format(R"({{"name":"{}"}})", service)};
+  const DecodedBatch attempt = decode_request(make_loki_push(values, 1), kTwoGroupShardCount);
+  ASSERT_EQ(attempt.pieces.size(), 2U);
+  ASSERT_EQ(decode_request(make_loki_push(values, 2), kTwoGroupShardCount).pieces.size(), 1U);
+  // With one group, the first former decoding is that of 1eb9553. Its key does not depend on the routing.
+  const auto earlier_release_hash = decode_request(make_loki_push(values, 2), 1).former_decodings.at(0).content_hash;
+  EXPECT_KNOWN_BUG(EXPECT_NE(earlier_release_hash, attempt.content_hash), "earlier_release_hash");
 }
 
 TEST(BatchKey, DoesNotComeFromTimestampsThatAreDurations) {
@@ -289,6 +303,21 @@ TEST(BatchKey, OfJsonSentAsTextIsRecognizedAfterAnUpgrade) {
 TEST(BatchKey, OfJsonSentAsTextIsRecognizedIfItsEventsSpanGroups) {
   const std::string body = fmt::format(R"([{{}},{{"service":"{}"}}])", find_service(/*is_in_default_group=*/false));
   EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_text_of_version_1(body)), "completes_text_of_version_1");
+}
+
+TEST(BatchKey, OfTextWithNanIsRecognizedIfItHasAnIndentedObjectAndSpansGroups) {
+  const auto completes_version_1 = [](std::string_view suffix) {
+    const std::string service = find_service(/*is_in_default_group=*/false);
+    InsertRequest request{.format = BodyFormat::kText,
+                          .body = fmt::format("{{\"service\":\"{}\"}}\n{{\"loss\":NaN}}\n{}", service, suffix),
+                          .idempotency_key = "1",
+                          .may_repeat_version_1 = true};
+    const DecodedBatch retry = decode_request(request, kTwoGroupShardCount);
+    request.format_version = 1;
+    return completes_attempt(retry, decode_request(request, kTwoGroupShardCount));
+  };
+  ASSERT_TRUE(completes_version_1(""));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_version_1("{\n \"a\": 1\n}\n")), "completes_version_1");
 }
 
 TEST(BatchKey, OfAnIndexWithASlashIsThatOfItsPrefixOnlyAtVersion1) {

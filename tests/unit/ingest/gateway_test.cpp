@@ -23,6 +23,8 @@ struct WriterScript {
   std::optional<Error> error;
   Duration offer_delay = 0s;
   std::optional<Error> offer_error;
+  Duration lookup_delay = 0s;
+  std::optional<Error> lookup_error;
 };
 
 struct Attempt {
@@ -48,6 +50,9 @@ class Gateway : public testing::Test {
       writers.push_back(network.attach_node(NodeId(node), runtime));
       serve_requests<InsertPiecesRequest>(*writers.back(), [this, node](NodeId, InsertPiecesRequest request) {
         return write_pieces(node, std::move(request));
+      });
+      serve_requests<FindKeysRequest>(*writers.back(), [this, node](NodeId, FindKeysRequest request) {
+        return find_keys(node, std::move(request));
       });
     }
     gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory, flow_control},
@@ -88,6 +93,18 @@ class Gateway : public testing::Test {
       }
     }
     co_return reply;
+  }
+
+  Task<Result<FindKeysRequest::Reply>> find_keys(uint32_t node, FindKeysRequest request) {
+    co_await sleep_for(runtime, scripts[node].lookup_delay);
+    if (scripts[node].lookup_error) co_return *scripts[node].lookup_error;
+    FindKeysRequest::Reply results;
+    for (const KeyLookup& lookup : request.lookups) {
+      lookup_shards.insert(lookup.shard);
+      KeyLookupResult& result = results.emplace_back();
+      if (stored_keys.contains({lookup.shard, lookup.key})) result.position = Position(1);
+    }
+    co_return results;
   }
 
   static std::string make_line(std::string_view service, size_t message_size) {
@@ -144,6 +161,7 @@ class Gateway : public testing::Test {
   std::optional<ShardId> failing_shard;
   std::vector<Attempt> attempts;
   std::set<std::pair<ShardId, BatchKey>> stored_keys;
+  std::set<ShardId> lookup_shards;
   std::vector<std::unique_ptr<Network>> writers;
   std::unique_ptr<Network> gateway_network = network.attach_node(kGatewayNode, runtime);
   FlowControl flow_control{kGatewayNode, runtime, *gateway_network, [this] { return directory.get_map(); }};
@@ -512,6 +530,7 @@ class Version1Gateway : public Gateway {
   Version1Gateway() : Gateway(1) {}
 
   Task<Result<std::vector<PieceOutcome>>> write_shard_pieces(InsertShardRequest request) {
+    co_await sleep_for(runtime, transit_time);
     std::vector<PieceOutcome> outcomes;
     outcomes.reserve(request.pieces.size());
     for (const InsertPieceRequest& piece : request.pieces) {
@@ -520,14 +539,7 @@ class Version1Gateway : public Gateway {
     co_return outcomes;
   }
 
-  Task<Result<FindKeysRequest::Reply>> find_keys(FindKeysRequest request) const {
-    FindKeysRequest::Reply results;
-    for (const KeyLookup& lookup : request.lookups) {
-      KeyLookupResult& result = results.emplace_back();
-      if (stored_keys.contains({lookup.shard, lookup.key})) result.position = Position(1);
-    }
-    co_return results;
-  }
+  Duration transit_time{};
 };
 
 TEST_F(Version1Gateway, SendsOneShardPerMessageAndNoOffer) {
@@ -563,9 +575,10 @@ class GatewayBehindTheRaise : public Version1Gateway {
     for (const auto& writer : writers) {
       serve_requests<InsertShardRequest>(
           *writer, [this](NodeId, InsertShardRequest request) { return write_shard_pieces(std::move(request)); });
-      serve_requests<FindKeysRequest>(
-          *writer, [this](NodeId, FindKeysRequest request) { return find_keys(std::move(request)); });
     }
+  }
+
+  void raise_format_version() {
     disk.create_directories("/other");
     runtime.run_task(other_directory.update_map([](ClusterMap& map) { map.format_version = 2; })).throw_if_error();
     other_gateway.emplace(
@@ -589,16 +602,49 @@ class GatewayBehindTheRaise : public Version1Gateway {
 
 // Version 1 decodes a line with NaN as text, under another batch key.
 TEST_F(GatewayBehindTheRaise, DeduplicatesTheRetryOfAnAttemptAtVersion2) {
+  raise_format_version();
   directory.expect_format_raise();
   EXPECT_EQ(count_deduplicated_lines(R"({"service":"s","loss":NaN})"), 1U);
 }
 
 // Like a node of 1eb9553, a gateway that does not expect the raise relies on its last poll.
 TEST_F(GatewayBehindTheRaise, OfAnEarlierReleaseDeduplicatesTheRetryOfAnAttemptAtVersion2) {
+  raise_format_version();
   ASSERT_EQ(count_deduplicated_lines(R"({"service":"s","loss":1})"), 1U);
   const uint64_t deduplicated_line_count = count_deduplicated_lines(R"({"service":"s","loss":NaN})");
   ASSERT_EQ(directory.get_map()->format_version, 1U);
   EXPECT_KNOWN_BUG(EXPECT_EQ(deduplicated_line_count, 1U), "deduplicated_line_count");
+}
+
+TEST_F(GatewayBehindTheRaise, StoresABatchOnceIfItsAttemptAtVersion1ArrivesAfterTheRetry) {
+  const InsertRequest request{.body = R"({"loss":NaN})", .idempotency_key = "key", .is_sender_waiting = true};
+  directory.expect_format_raise();
+  transit_time = 700ms;
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  inserts.spawn_task(gateway->insert_batch(request));
+  runtime.run_for(200ms);
+  transit_time = 0s;
+  raise_format_version();
+  ASSERT_TRUE(runtime.run_task(other_gateway->insert_batch(request)));
+  ASSERT_EQ(stored_keys.size(), 1U);
+  ASSERT_EQ(finish_inserts(inserts), 1);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(stored_keys.size(), 1U), "stored_keys");
+}
+
+// The cluster has never had format version 1, at which the stream belongs to unknown_service.
+TEST_F(Gateway, PushWithANestedServiceNeedsOnlyTheShardOfThatService) {
+  size_t max_shard_count = 0;
+  for (int index = 0; index < 8; ++index) {
+    lookup_shards.clear();
+    const Result<InsertResult> result = runtime.run_task(gateway->insert_batch(
+        {.format = BodyFormat::kLokiJson,
+         .body = fmt::format(R"({{"streams":[{{"stream":{{"app":{{"name":"s{}"}}}},"values":[["1","a"]]}}]}})", index),
+         .idempotency_key = "key"}));
+    ASSERT_TRUE(result);
+    for (const auto& [shard, position] : result->positions) lookup_shards.insert(shard);
+    max_shard_count = std::max(max_shard_count, lookup_shards.size());
+  }
+  EXPECT_KNOWN_BUG(EXPECT_EQ(max_shard_count, 1U), "max_shard_count");
 }
 
 TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {
