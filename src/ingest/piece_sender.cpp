@@ -163,6 +163,12 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       return;
     }
     RankedReplicas replicas = flow_control_.health.rank_replicas(piece.request.shard, ReplicaUse::kInsert);
+    // A give-up can remove a shard from the map during the delivery.
+    if (replicas.empty()) {
+      final_error_ = std::make_unique<Error>(
+          make_error(ErrorCode::kNotEnoughReplicas, "shard {} is no longer in the cluster map", piece.request.shard));
+      return;
+    }
     if (std::exchange(piece.may_return_to_writer, false) && is_last_node_responsive(piece))
       replicas = {piece.tried_nodes.back()};
     const auto* node = std::ranges::find_if(
@@ -204,7 +210,8 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
                             !error.is_outcome_unknown && flow_control_.health.is_this_node_late();
     piece.may_return_to_writer = piece.attempt_count == 1 && (was_silent || was_unread);
     piece.next_attempt_time = runtime_.get_time() + (piece.may_return_to_writer ? kSilenceGracePeriod : 0s);
-    const size_t round = piece.attempt_count / map.shards[piece.request.shard.value].replicas.size();
+    const size_t replica_count = get_placement(map, piece.request.shard).replicas.size();
+    const size_t round = replica_count == 0 ? 0 : piece.attempt_count / replica_count;
     if (round == 0) return;
     const Duration backoff = std::min(kMaxBackoff, kMinBackoff * static_cast<int64_t>(round * round));
     piece.next_attempt_time += (backoff + Duration(runtime_.draw_random() % backoff.count())) / 2;

@@ -647,6 +647,23 @@ TEST_F(Gateway, PushWithANestedServiceNeedsOnlyTheShardOfThatService) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(max_shard_count, 1U), "max_shard_count");
 }
 
+TEST_F(Gateway, RefusesAPieceWhoseShardHasLeftTheMap) {
+  failing_shard = ShardId(1);
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  inserts.spawn_task(gateway->insert_batch({.body = make_mixed_body(), .is_sender_waiting = true}));
+  runtime.run_for(5ms);
+  ASSERT_FALSE(attempts.empty());
+  ClusterMap map = *directory.get_map();
+  ++map.restore_count;
+  map.shards.pop_back();
+  directory.adopt_map(map);
+  ASSERT_EQ(directory.get_map()->shards.size(), 1U);
+  const auto result = runtime.run_task(inserts.wait_for_result());
+  ASSERT_FALSE(*result);
+  EXPECT_EQ(result->get_error().code, ErrorCode::kNotEnoughReplicas);
+  EXPECT_TRUE(result->get_error().is_outcome_unknown);
+}
+
 TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {
   scripts[0].delay = 1min;
   ASSERT_TRUE(insert_body("a"));
