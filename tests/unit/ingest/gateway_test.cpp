@@ -664,6 +664,29 @@ TEST_F(Gateway, RefusesAPieceWhoseShardHasLeftTheMap) {
   EXPECT_TRUE(result->get_error().is_outcome_unknown);
 }
 
+// After a routing change, a batch under a key first looks up its former pieces.
+class GatewayAfterRoutingChange : public Gateway {
+ protected:
+  GatewayAfterRoutingChange() {
+    change_map([](ClusterMap& map) { map.routing_changes.push_back({.shard_count = 2, .shards_per_group = 2}); });
+    // This writer has lost its link to the store.
+    scripts[0] = {.delay = 1min, .lookup_delay = 1500ms};
+  }
+};
+
+TEST_F(GatewayAfterRoutingChange, WaitsOnlyOnceForAWriterWhoseLookupTimesOut) {
+  scripts[0].lookup_error = Error{ErrorCode::kTimeout};
+  ASSERT_TRUE(insert_body(make_mixed_body(), "key"));
+  ASSERT_LT(latency, 3300ms);
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency, 2500ms), "latency");
+}
+
+TEST_F(GatewayAfterRoutingChange, WaitsOnlyOnceForAWriterWhoseLookupSucceedsLate) {
+  ASSERT_TRUE(insert_body(make_mixed_body(), "key"));
+  ASSERT_LT(latency, 3300ms);
+  EXPECT_KNOWN_BUG(EXPECT_LT(latency, 2500ms), "latency");
+}
+
 TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {
   scripts[0].delay = 1min;
   ASSERT_TRUE(insert_body("a"));
