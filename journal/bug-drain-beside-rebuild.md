@@ -39,7 +39,7 @@ or until it has been away for five minutes, even if inserts are refused meanwhil
 (`BrokenLinkToADrainingNodeDoesNotMoveTheLastCompleteReplica`). The same state changes as in the eighth fix. While a draining node is away for longer and has not been declared failed, each of the observer's rounds takes up to 4 s more.
 
 **Tenth fix.** The seventh also counted a failed local log. A tester (a model) restarted two nodes with read-only shard directories and drained one. The move started and could not finish, because a change of replicas needs two of the old logs, and the third node's death then stopped every query.
-A probe's reply now also names the shards whose log may be unwritable, and the seventh fix applies only while two logs are not among them. `ReplicaStatus` has no field for this, so `get_repair_health` takes any `problem` but a failed fetch for one; a wrong guess restores the wait of 30 minutes
+A probe's reply now also names the shards whose log is unwritable, and the seventh fix applies only while two logs are not among them.
 (`tests/cluster/test_unwritable_shard.py`, `UnwritableReplicaWaitsForItsPeerUnlessTwoLogsAreWritable`).
 
 **Open.** Such a move still starts if no peer lags, after the 30 minutes, or if the drained node is away, as before the seventh fix. It finishes once one of the two logs is writable. A rule for every move was not tried, because it could block the drain of full disks

@@ -40,7 +40,7 @@ struct MovePolicy {
   std::set<std::pair<NodeId, ShardId>> interrupted_replicas;
   // The replicas whose latest write failed. Their nodes' disks may work for other shards, and still receive replicas.
   std::set<std::pair<NodeId, ShardId>> unwritable_replicas;
-  // Those of unwritable_replicas whose local log may be the cause.
+  // Those of unwritable_replicas whose local log cannot be written.
   std::set<std::pair<NodeId, ShardId>> unwritable_logs;
 };
 

@@ -25,7 +25,7 @@ class SelfRepair {
     std::set<ShardId> lagging_shards;
     // See ReplicaStatus::disk_error.
     std::set<ShardId> unwritable_shards;
-    // Those of unwritable_shards whose local log may be the cause.
+    // Those of unwritable_shards whose local log cannot be written.
     std::set<ShardId> unwritable_log_shards;
   };
   using HealthReader = std::function<Task<LocalHealth>()>;

@@ -181,7 +181,8 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.has_pending_deletion = state.deletion_log.is_pending();
   status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);
   status.is_incomplete_for_space = core_.parts.is_incomplete_for_space();
-  status.disk_error = log.get_disk_problem().empty() ? fetcher_.get_recent_push_error() : ErrorCode::kDiskFailure;
+  status.is_log_unwritable = !log.get_disk_problem().empty();
+  status.disk_error = status.is_log_unwritable ? ErrorCode::kDiskFailure : fetcher_.get_recent_push_error();
   for (const auto& [block, missing] : core_.parts.get_missing_parts()) {
     status.pending_byte_count += fetcher_.get_remaining_byte_count(missing.part);
   }

@@ -66,6 +66,7 @@ struct ReplicaStatus {
   std::string branch_problem;
   // Its log may then be old without its knowledge.
   bool lacks_store_quorum = false;
+  bool is_log_unwritable = false;  // Implies disk_error.
 };
 
 inline bool is_disk_error(const Error& error) {

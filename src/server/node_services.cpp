@@ -138,11 +138,8 @@ Task<SelfRepair::LocalHealth> NodeServices::get_repair_health() {
   std::set<ShardId> unwritable_log_shards;
   for (const ReplicaStatus& replica : status.replicas) {
     if (replica.state == ReplicaState::kActive) active_shards.insert(replica.shard);
-    if (!replica.disk_error) continue;
-    unwritable_shards.insert(replica.shard);
-    // Replica::describe_problem names a failed fetch only if the local log is writable. Other problems can hide that.
-    if (!replica.problem.empty() && !replica.problem.starts_with("cannot obtain part"))
-      unwritable_log_shards.insert(replica.shard);
+    if (replica.disk_error) unwritable_shards.insert(replica.shard);
+    if (replica.is_log_unwritable) unwritable_log_shards.insert(replica.shard);
   }
   std::set<ShardId> lagging_shards = co_await find_lagging_shards(environment_.runtime, replicas_, status.replicas);
   // Without the store, a log may be old although the replica has all of its parts.
