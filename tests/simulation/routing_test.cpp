@@ -116,6 +116,48 @@ TEST_P(LostFirstAttempt, RetryStoresTheRowsThatAnEarlierRetryOmitted) {
 
 INSTANTIATE_TEST_SUITE_P(WithAnotherRoutingChange, LostFirstAttempt, testing::Bool());
 
+// The second attempt omits the rows of the first, and the third stores them again once they have expired. Only the
+// second's omission keys lead to that copy, and they expire before it.
+TEST_F(Routing, RetryAfterTheOmittingPieceHasExpiredDuplicatesNoLine) {
+  options.replica.retention = 60s;
+  start_with_two_shards();
+  const auto batch = client->make_batch(services);
+  // Node B holds both shards.
+  const auto read_all_pieces = [&] {
+    std::vector<PieceId> pieces = *read_pieces(kNodeB, ShardId(0));
+    std::ranges::copy(*read_pieces(kNodeB, ShardId(1)), std::back_inserter(pieces));
+    return pieces;
+  };
+  const auto wait_for_expiry = [&] {
+    const auto count_parts = [&] {
+      return get_status(kNodeB, ShardId(0)).target_part_count + get_status(kNodeB, ShardId(1)).target_part_count;
+    };
+    const uint64_t part_count = count_parts();
+    wait_until([&] { return count_parts() < part_count; }, options.replica.retention);
+  };
+  cluster->kill_node(kNodeC);
+  cluster->kill_node(kNodeD);
+  ASSERT_FALSE(insert_batch(kNodeA, batch));
+  heal_faults();
+  cluster->run_for(25s);
+  const size_t first_piece_count = read_all_pieces().size();
+  ASSERT_THAT(first_piece_count, testing::AllOf(testing::Gt(0), testing::Lt(batch.size())));
+  ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, /*shards_per_group=*/2)));
+  ASSERT_TRUE(insert_batch(kNodeA, batch));
+  wait_for_expiry();
+  ASSERT_EQ(read_all_pieces().size(), batch.size() - first_piece_count);
+  ASSERT_TRUE(insert_batch(kNodeA, batch));
+  ASSERT_EQ(read_all_pieces().size(), batch.size());
+  wait_for_expiry();
+  ASSERT_EQ(read_all_pieces().size(), first_piece_count);
+  // The PromiseChecker would report the duplicates too.
+  cluster->disable_checks();
+  ASSERT_TRUE(insert_batch(kNodeA, batch));
+  const std::vector<PieceId> stored_pieces = read_all_pieces();
+  ASSERT_EQ(std::set(stored_pieces.begin(), stored_pieces.end()).size(), batch.size());
+  EXPECT_KNOWN_BUG(EXPECT_EQ(stored_pieces.size(), batch.size()), "stored_pieces.size()");
+}
+
 TEST_F(Routing, FirstAttemptThatArrivesAfterTheRetryIsFencedAndRerouted) {
   start_with_two_shards();
   const auto batch = client->make_batch(services);
