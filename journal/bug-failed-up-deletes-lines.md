@@ -9,4 +9,7 @@
 
 **Failed attempt.** Locking `logs/` left that directory behind after a refused restore, which `test_backup.py` forbids.
 
+**Regressions.** Another tester (a model) showed that the second `up` waited without a timeout (`test_second_up_waits_only_for_its_timeout`). And a restored cluster was kept because its nodes had merged parts, so
+the `--base-port` that the error advised was refused. A first `up` now checks every port before it starts a process (`test_first_up_starts_no_process_if_a_port_is_in_use`).
+
 **Cost.** An empty `up.lock` stays in the directory. A second `up` waits for the first, so the tester's second script, which needs the opposite order, no longer gives a verdict.

@@ -26,6 +26,7 @@ namespace wintrail {
 namespace {
 
 constexpr const char* kHost = "127.0.0.1";
+constexpr const char* kUpLockFile = "/up.lock";
 constexpr uint32_t kDefaultNodeCount = 3;
 constexpr uint32_t kDefaultShardCount = 4;
 constexpr uint16_t kDefaultBasePort = 3100;
@@ -318,9 +319,9 @@ std::set<std::filesystem::path> list_part_files(const std::filesystem::path& dir
 
 // A failed `up` undoes its work, which must not be another one's. The lock of `directory` is for starts and stops, and
 // `config` may be created or removed meanwhile.
-FileDescriptor lock_cluster_up(const std::string& directory) {
+FileDescriptor lock_cluster_up(const std::string& directory, Duration timeout) {
   make_posix_file_system()->create_directories(directory);
-  return wait_for_file_lock(directory + "/up.lock");
+  return wait_for_file_lock(directory + kUpLockFile, timeout);
 }
 
 // Keeps the logs.
@@ -364,7 +365,7 @@ void run_in_foreground(EventLoop& loop, const std::string& directory) {
 
 void run_cluster_up(const LocalClusterOptions& options) {
   const std::string directory = resolve_directory(options.directory);
-  FileDescriptor up_lock = lock_cluster_up(directory);
+  FileDescriptor up_lock = lock_cluster_up(directory, options.timeout);
   FileDescriptor configuration_lock = lock_configuration(directory + "/config");
   const bool is_new = !ClusterConfiguration::is_present(directory + "/config");
   ClusterConfiguration configuration =
@@ -385,6 +386,10 @@ void run_cluster_up(const LocalClusterOptions& options) {
   bool may_hold_lines = !is_new;
   const auto restored_files = is_new ? list_part_files(directory, configuration) : std::set<std::filesystem::path>();
   try {
+    // Once a node runs, the cluster may have to stay, and its ports cannot change.
+    if (is_new) {
+      for (const std::string& name : configuration.list_process_names()) processes.wait_for_free_addresses(name);
+    }
     std::vector<std::string> started_names;
     start_and_wait(loop, configuration, processes, settings.coordinator_names, started_names);
     if (!settings.is_bootstrapped) bootstrap_cluster(loop, configuration);
@@ -421,9 +426,9 @@ void run_cluster_start(const std::string& directory, const std::vector<std::stri
 
 void run_cluster_stop(const std::string& directory, const std::vector<std::string>& names) {
   const std::string canonical_directory = resolve_directory(directory);
-  // A failed first `up` leaves only its logs, and nothing to stop.
+  // A failed first `up` leaves only its lock and logs, and nothing to stop.
   if (names.empty() && !ClusterConfiguration::is_present(canonical_directory + "/config") &&
-      std::filesystem::exists(canonical_directory + "/logs")) {
+      std::filesystem::exists(canonical_directory + kUpLockFile)) {
     return;
   }
   const ClusterConfiguration configuration = load_configuration(canonical_directory);

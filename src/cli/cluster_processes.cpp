@@ -82,15 +82,25 @@ bool is_being_killed(pid_t pid) {
          (pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
 
+FileDescriptor retry_lock(FileDescriptor (&lock_path)(const std::string&), const std::string& path, Duration timeout) {
+  FileDescriptor lock;
+  Status status = Ok{};
+  poll_until(timeout, [&] {
+    status = capture_failure([&] { lock = lock_path(path); });
+    return status || status.get_error().code != ErrorCode::kConflict;
+  });
+  status.throw_if_error();
+  return lock;
+}
+
 }  // namespace
 
 FileDescriptor wait_for_lock(const std::string& directory) {
-  FileDescriptor lock;
-  if (!poll_until(kLockTimeout,
-                  [&] { return static_cast<bool>(capture_failure([&] { lock = lock_directory(directory); })); })) {
-    lock = lock_directory(directory);
-  }
-  return lock;
+  return retry_lock(lock_directory, directory, kLockTimeout);
+}
+
+FileDescriptor wait_for_file_lock(const std::string& path, Duration timeout) {
+  return retry_lock(lock_file, path, timeout);
 }
 
 LocalProcesses::LocalProcesses(EventLoop& loop, std::string directory, const ClusterConfiguration& configuration)
@@ -176,10 +186,15 @@ void LocalProcesses::wait_for_free_address(const std::string& name, const std::s
   }
 }
 
-void LocalProcesses::start_process(const std::string& name) {
+void LocalProcesses::wait_for_free_addresses(const std::string& name) {
   const ProcessConfiguration process = configuration_.read_process(name);
   wait_for_free_address(name, process.listen_address);
   wait_for_free_address(name, process.peer_listen_address);
+}
+
+void LocalProcesses::start_process(const std::string& name) {
+  const ProcessConfiguration process = configuration_.read_process(name);
+  wait_for_free_addresses(name);
   const std::string data_directory = directory_ + "/" + name;
   if (std::filesystem::exists(data_directory)) wait_for_lock(data_directory);
   std::vector<std::string> arguments{std::filesystem::read_symlink("/proc/self/exe"),

@@ -19,6 +19,8 @@ namespace wintrail {
 
 // Serialises the commands that rewrite files in `directory`, which must exist.
 FileDescriptor wait_for_lock(const std::string& directory);
+// Creates the file if needed.
+FileDescriptor wait_for_file_lock(const std::string& path, Duration timeout);
 
 class LocalProcesses {
  public:
@@ -27,6 +29,8 @@ class LocalProcesses {
 
   bool is_running(const std::string& name) const;
   size_t count_running(const std::vector<std::string>& names) const;
+  // Throws kConflict if another program uses a port of `name`.
+  void wait_for_free_addresses(const std::string& name);
   // Starts those of `names` that are not running, and returns their names.
   std::vector<std::string> start_processes(const std::vector<std::string>& names);
   // Sends SIGTERM, then SIGKILL if need be, and returns when the process groups have ended.

@@ -364,21 +364,22 @@ class PosixFileSystem final : public FileSystem {
   Duration get_longest_read_time() const override { return ReadTimer::get_longest_time(); }
 };
 
+FileDescriptor lock_path(const std::string& path, int flags) {
+  FileDescriptor lock = open_path(path, flags);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno == EWOULDBLOCK) {
+    throw_failure(ErrorCode::kConflict, "{} {} is in use by another process",
+                  (flags & O_DIRECTORY) != 0 ? "directory" : "file", path);
+  }
+  throw_file_error("lock", path);
+}
+
 }  // namespace
 
 std::unique_ptr<FileSystem> make_posix_file_system() { return std::make_unique<PosixFileSystem>(); }
 
-FileDescriptor wait_for_file_lock(const std::string& path) {
-  FileDescriptor lock = open_path(path, O_RDONLY | O_CREAT);
-  if (TEMP_FAILURE_RETRY(flock(lock.get(), LOCK_EX)) != 0) throw_file_error("lock", path);
-  return lock;
-}
+FileDescriptor lock_directory(const std::string& directory) { return lock_path(directory, O_RDONLY | O_DIRECTORY); }
 
-FileDescriptor lock_directory(const std::string& directory) {
-  FileDescriptor lock = open_path(directory, O_RDONLY | O_DIRECTORY);
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno == EWOULDBLOCK) throw_failure(ErrorCode::kConflict, "directory {} is in use by another process", directory);
-  throw_file_error("lock", directory);
-}
+FileDescriptor lock_file(const std::string& path) { return lock_path(path, O_RDWR | O_CREAT); }
 
 }  // namespace wintrail

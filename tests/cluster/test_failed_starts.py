@@ -1,5 +1,6 @@
 """A start that fails because of its settings deletes nothing that it did not create."""
 
+import fcntl
 import os
 import shutil
 import socket
@@ -183,3 +184,25 @@ def test_failed_restore_keeps_the_cluster_of_a_concurrent_up(tmp_path):
             connection.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
             assert restore.wait(TIMEOUT_SECONDS) != 0 and second_up.wait(TIMEOUT_SECONDS) == 0
             assert (cluster.config_directory / "cluster.toml").exists()
+            cluster.run_command("insert", "--url", f"127.0.0.1:{BASE_PORT}", stdin=make_lines("kept", 1))
+            cluster.run_cluster_command("down")
+            with pytest.raises(ConnectionError):
+                send_request("GET", f"http://127.0.0.1:{BASE_PORT}", "/ready")
+    with cluster:
+        assert len(cluster.export_lines("kept")) == 1
+
+
+def test_second_up_waits_only_for_its_timeout(tmp_path):
+    with (tmp_path / "up.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        result = LocalCluster(tmp_path, BASE_PORT).run_cluster_command("up", "--timeout", "1s", check=False)
+    assert result.returncode != 0 and "up.lock is in use" in result.stderr
+
+
+def test_first_up_starts_no_process_if_a_port_is_in_use(tmp_path):
+    """A node of a restored cluster would merge parts, and `up` would then keep the cluster at these ports."""
+    with socket.create_server(("127.0.0.1", BASE_PORT + 2)):
+        result = LocalCluster(tmp_path, BASE_PORT).run_cluster_command("up", "--base-port", BASE_PORT, check=False)
+    assert "cannot start node-2" in result.stderr
+    assert not list(tmp_path.glob("*/*"))
+    LocalCluster(tmp_path, BASE_PORT).run_cluster_command("down")
