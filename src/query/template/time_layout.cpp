@@ -175,7 +175,9 @@ class LayoutParser {
       return;
     }
     const std::string_view start = text_;
-    const size_t letter_count = count_leading("ABCDEFGHIJKLMNOPQRSTUVWXYZ");
+    // A name has at most 5 letters. Without a bound, each element of a layout would scan the whole text.
+    const std::string_view prefix = text_.substr(0, 6);
+    const size_t letter_count = std::ranges::find_if_not(prefix, absl::ascii_isupper) - prefix.begin();
     const bool is_gmt = consume_text("GMT");
     if (text_.starts_with('+') || text_.starts_with('-')) {
       if (is_gmt && count_leading(kDigits, 1) == 0) {

@@ -235,6 +235,13 @@ TEST(StageLimitTest, NoFilterOfATailDiscardsALineAfterASkippedStage) {
   EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(HasSubstr("LimitExceededErr")));
 }
 
+TEST(StageLimitTest, ZoneNamesOfALayoutDoNotRescanTheText) {
+  const std::clock_t start_cpu_time = std::clock();
+  EXPECT_EQ(run_stages(R"(| line_format `{{toDate (repeat 12000 "MST") __line__}}`)", repeat_text("GMT", 1'000'000)),
+            "1 lines");
+  EXPECT_LT(std::clock() - start_cpu_time, 5 * CLOCKS_PER_SEC);
+}
+
 TEST(WorkGuardTest, ACancelledQueryStopsWithinALine) {
   QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
   const CancellationFlag is_cancelled = true;
