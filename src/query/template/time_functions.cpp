@@ -41,7 +41,8 @@ Value format_date(const Call& call) {
   const Value& value = call.arguments[1];
   const auto* time = std::get_if<TemplateTime>(&value);
   return format_time_layout(call.get_text(0),
-                            {time != nullptr ? time->time : absl::FromUnixSeconds(call.get_integer(1))});
+                            {time != nullptr ? time->time : absl::FromUnixSeconds(call.get_integer(1))},
+                            call.line.get_rules());
 }
 
 const TemplateTime& get_first_time(const Call& call) {
@@ -78,7 +79,9 @@ constexpr TemplateFunction kFunctions[] = {
     {"__timestamp__", 0, 0, get_line_time},
     {"now", 0, 0, [](const Call&) -> Value { return TemplateTime{absl::Now()}; }},
     {".Format", 2, 2,
-     [](const Call& call) -> Value { return format_time_layout(call.get_text(1), get_first_time(call)); }},
+     [](const Call& call) -> Value {
+       return format_time_layout(call.get_text(1), get_first_time(call), call.line.get_rules());
+     }},
     {"date", 2, 2, format_date},
     {"toDate", 2, 2, [](const Call& call) { return parse_date(call, call.get_text(1), absl::UTCTimeZone()); }},
     {"toDateInZone", 3, 3,

@@ -32,16 +32,24 @@ constexpr LayoutElement kElements[] = {
 
 constexpr std::string_view kFractionFormat = "%E9f";
 
+// Earlier releases read these as several elements.
+bool is_element_known(std::string_view layout, logql::RuleSet rules) {
+  return rules == logql::RuleSet::kCurrent || (layout != "__2" && !layout.ends_with("070000"));
+}
+
 // Removes the first element from `layout`. A literal character has no format.
-LayoutElement consume_element(std::string_view& layout) {
+LayoutElement consume_element(std::string_view& layout, logql::RuleSet rules = logql::RuleSet::kCurrent) {
   WorkGuard::count_work(std::size(kElements));
   LayoutElement element{layout.substr(0, 1)};
   if (layout.size() > 1 && (layout[0] == '.' || layout[0] == ',') && (layout[1] == '0' || layout[1] == '9')) {
     const size_t length = std::min(layout.find_first_not_of(layout[1], 1), layout.size());
     if (length == layout.size() || !absl::ascii_isdigit(layout[length]))
       element = {layout.substr(0, length), kFractionFormat};
-  } else if (const auto* known = std::ranges::find_if(
-                 kElements, [&](const LayoutElement& candidate) { return layout.starts_with(candidate.layout); });
+  } else if (const auto* known = std::ranges::find_if(kElements,
+                                                      [&](const LayoutElement& candidate) {
+                                                        return layout.starts_with(candidate.layout) &&
+                                                               is_element_known(candidate.layout, rules);
+                                                      });
              known != std::end(kElements)) {
     const bool is_in_word =
         (known->layout == "Jan" || known->layout == "Mon") && layout.size() > 3 && absl::ascii_islower(layout[3]);
@@ -296,9 +304,9 @@ class LayoutParser {
 
 }  // namespace
 
-std::string format_time_layout(std::string_view layout, const TemplateTime& time) {
+std::string format_time_layout(std::string_view layout, const TemplateTime& time, logql::RuleSet rules) {
   std::string text;
-  while (!layout.empty()) text.append(format_element(consume_element(layout), time));
+  while (!layout.empty()) text.append(format_element(consume_element(layout, rules), time));
   return text;
 }
 
@@ -311,7 +319,7 @@ std::optional<TemplateTime> parse_former_time_layout(std::string_view layout, co
   // The year is 0 unless the layout has one.
   std::string format = "%Y ";
   while (!layout.empty()) {
-    const LayoutElement element = consume_element(layout);
+    const LayoutElement element = consume_element(layout, logql::RuleSet::kFirstVersion2);
     // Seconds may have a fraction whether or not the layout shows one.
     if (element.format == kFractionFormat) continue;
     format.append(element.format == "%S" ? "%E*S" : element.format.empty() ? element.layout : element.format);
