@@ -41,6 +41,29 @@ std::string render_line(std::string_view stages, const TestRow& row, LineFormat 
   return text.empty() ? "discarded" : text;
 }
 
+TEST(LineRendererTest, RenamedFieldsHaveUniqueKeys) {
+  const std::pair<std::vector<TestField>, std::string> cases[] = {
+      {{{"service_name", "1"}, {"service.name", "2"}},
+       R"("service_name_extracted_extracted":"1","service_name_extracted":"2")"},
+      {{{"service_name", "1"}, {"service_name_extracted", "2"}},
+       R"("service_name_extracted_extracted":"1","service_name_extracted":"2")"},
+      {{{"service", "1"}, {"service_raw", "2"}}, R"("service_raw_raw":"1","service_raw":"2")"},
+      {{{"service", ""}, {"service\xffversion", "1"}}, R"("service_raw":{"version":"1"},"service_raw_raw":"")"},
+      {{{"message", ""}, {"message_raw\xffid", "1"}}, R"("message_raw":{"id":"1"},"message_raw_raw":"")"},
+      {{{"service\xffx", "1"}, {"service_raw", "2"}, {"service\xffy", "3"}},
+       R"("service_raw_raw":{"x":"1","y":"3"},"service_raw":"2")"},
+      {{{"service\xffname", "1"}, {"service\xffversion", "2"}}, R"("service_raw":{"name":"1","version":"2"})"},
+      {{{"service\xffversion", "1"}, {"service\xffname", ""}}, R"("service_raw":{"version":"1","name":""})"},
+      {{{"service", "1"}, {"service", "2"}, {"service", "3"}, {"service", "4"}},
+       R"("service_raw_1":"1","service_raw_raw_raw":"2","service_raw_raw":"3","service_raw":"4")"},
+  };
+  for (const auto& [fields, expected] : cases) {
+    TestRow row{0, "shop", "", "text", fields};
+    row.fields.insert(row.fields.begin(), {std::string(kStreamLabelPrefix) + "pod", "p"});
+    EXPECT_EQ(render_line("", row), R"("service":"shop","message":"text","pod":"p",)" + expected);
+  }
+}
+
 TEST(ParserTest, RefusalsNameTheCause) {
   const std::pair<std::string, std::string> cases[] = {
       {"", "bad_request: parse error at line 1, column 1"},
