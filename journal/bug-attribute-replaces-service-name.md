@@ -12,7 +12,7 @@ Storing the label instead would have left stored lines wrong. Decoding is unchan
 
 **Upgrade.** The rules of earlier releases are unchanged. So a deletion that such a release sent selects what it did before, and one whose lines differ between the releases gets 409 during an upgrade.
 
-**Cost.** A query that relied on the field must name `service_name_extracted`, also if the stream's service is `unknown_service`. Such a field still writes alias rows, which only the earlier rules need.
+**Cost.** A query that relied on the field must name `service_name_extracted`, except in the case of `bug-attribute-of-unknown-service-renamed.md`. That case and the earlier rules need the alias rows that such a field still writes.
 
 **Not changed.** A parsed label `service_name` still precedes the built-in one, as `docs/logql.md` says. Loki renames it.
 

@@ -295,3 +295,26 @@ def test_empty_attribute_with_a_built_in_name_is_returned(cluster):
     assert [empty.get(f"{name}_raw") for name in names] == ["", "", "", ""]
     assert (empty["message"], empty["service"]) == ("empty", "empty-attributes")
     assert (taken["level_raw"], taken["level_raw_raw"]) == ("text", "")
+
+
+def test_attribute_names_the_service_of_a_stream_without_one(cluster):
+    pod = {"k8s.pod.name": "unnamed-pod"}
+    export_records(cluster, pod | {"service_name": "unnamed-shop"}, {"attribute": {}})
+    export_records(cluster, pod, {"none": {}})
+    export_records(cluster, pod | {"service.name": "unnamed-api", "service_name": "unnamed-shop"}, {"own": {}})
+    selector = '{k8s_pod_name="unnamed-pod"}'
+    expected = {"unnamed-shop": "attribute", "unknown_service": "none", "unnamed-api": "own"}
+    for service, message in expected.items():
+        for query in (f'{{service_name="{service}", k8s_pod_name="unnamed-pod"}}',
+                      f'{selector} | decolorize | drop absent | service_name="{service}"'):
+            assert [line["message"] for line in get_json(cluster, "/api/v1/query", query=query)["lines"]] == [message]
+    query = f"sum by (service_name) (count_over_time({selector}[1h]))"
+    all_series = get_json(cluster, "/loki/api/v1/query", query=query)["data"]["result"]
+    counts = {series["metric"]["service_name"]: series["value"][1] for series in all_series}
+    assert counts == dict.fromkeys(expected, "1")
+    assert get_json(cluster, "/loki/api/v1/label/service_name/values", query=selector)["data"] == sorted(expected)
+    names = get_json(cluster, "/loki/api/v1/labels", query='{service_name="unnamed-shop"}')["data"]
+    assert "service_name" in names and "service_name_extracted" not in names
+    cluster.run_command("admin", "delete", '{service_name="unknown_service", k8s_pod_name="unnamed-pod"}', "--yes")
+    lines = get_json(cluster, "/api/v1/query", query=selector)["lines"]
+    assert sorted(line["message"] for line in lines) == ["attribute", "own"]

@@ -5,7 +5,7 @@
 //   3. A built-in label, if it is visible. It also replaces an empty value of 1 or 2.
 //
 // In the native dialect, `level` is always the row's normalised level, and no field replaces `service`. On a row with
-// stream labels, no field replaces `service_name`.
+// stream labels, no field replaces `service_name`, unless that is only the built-in kPlaceholderService.
 #pragma once
 
 #include <string>
@@ -55,7 +55,7 @@ inline bool has_raw_service_label(logql::Dialect dialect, logql::RuleSet rules) 
 }
 
 // True if `service_name` displaces fields on every row with stream labels, even where it is only built in. Loki adds it
-// to each stream.
+// to each stream. The exception is a row of kPlaceholderService, whose field may be the only name of its service.
 inline bool reserves_service_name(logql::RuleSet rules) { return rules == logql::RuleSet::kCurrent; }
 
 // Returns the label name of a stored field or stream label. The result refers to `path` or to `buffer`.

@@ -95,7 +95,8 @@ void LogLine::rename_conflicting_fields() {
     if (label.origin == Origin::kStream) stream_names.push_back(label.name);
   }
   if (stream_names.size() == labels_.size()) return;
-  if (reserves_service_name(rules_)) stream_names.push_back(kServiceAliasLabel);
+  if (reserves_service_name(rules_) && stored_service_ != kPlaceholderService)
+    stream_names.push_back(kServiceAliasLabel);
   std::ranges::sort(stream_names);
   const auto is_conflicting = [&](const Label& label) {
     return label.origin == Origin::kField && std::ranges::binary_search(stream_names, label.name);

@@ -36,7 +36,7 @@ struct LabelReference {
   NameCode name_code = compute_name_code(name);
   bool is_built_in_only = false;        // No field replaces a built-in label.
   bool ignores_other_services = false;  // A field that differs from the row's service is kRawServiceLabel.
-  bool ignores_stream_fields = false;   // A field of a row with stream labels gets kConflictSuffix.
+  bool ignores_stream_fields = false;   // A field of a row with stream labels and a service gets kConflictSuffix.
 };
 
 // A label filter, or an unwrap stage, which discards the rows without its label.

@@ -152,9 +152,14 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
       });
     }
     if (rank.parser == nullptr && label_.ignores_stream_fields && !is_stream_label(key.path)) {
+      const LabelColumn services = read_built_in_column(/*is_stream_role=*/false);
+      const uint32_t placeholder_code =
+          std::ranges::find(services.values, kPlaceholderService) - services.values.begin();
+      const EntryValues<bool> is_displaced = granule_.combine_entries(
+          services.codes, read_stream_presence(granule_),
+          [=](uint32_t code, bool has_stream_labels) { return has_stream_labels && code != placeholder_code; });
       column.codes = granule_.combine_entries(
-          column.codes, read_stream_presence(granule_),
-          [](uint32_t code, bool has_stream_labels) { return has_stream_labels ? kAbsentCode : code; });
+          column.codes, is_displaced, [](uint32_t code, bool displaces) { return displaces ? kAbsentCode : code; });
     }
     // A parsed label replaces a stream label that is only a placeholder.
     if (rank.has_stream_labels && ranks_.back().parser != nullptr) {
