@@ -127,7 +127,10 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
   }
   // Whether a node takes replicas depends on --set.
   configuration.apply_assignments(options.assignments);
-  if (restore) record_restore(configuration, *restore);
+  if (restore) {
+    check_local_data_directories(configuration, directory);
+    record_restore(configuration, *restore);
+  }
   std::move(remove_configuration).Cancel();
   return configuration;
 }

@@ -59,6 +59,18 @@ void check_same_restore(const ClusterConfiguration& configuration, const Restore
                 configuration.get_directory());
 }
 
+void check_local_data_directories(const ClusterConfiguration& configuration, const std::string& cluster_directory) {
+  for (const std::string& name : configuration.get_settings().node_names) {
+    const fs::path config_file = configuration.read_process(name).config_file;
+    const std::string data_path = parse_toml_file(config_file)["data_dir"].value_or("");
+    const fs::path expected_path = fs::path(cluster_directory) / name;
+    if (fs::relative(config_file.parent_path() / data_path, expected_path) != ".") {
+      throw_failure(ErrorCode::kBadRequest, "cannot restore into data_dir \"{}\": `cluster up` runs {} in {}",
+                    data_path, name, expected_path.string());
+    }
+  }
+}
+
 void restore_node(const std::string& config_file, const std::string& location, const TransferOptions& options) {
   const toml::table table = parse_toml_file(config_file);
   const fs::path directory = fs::absolute(config_file).parent_path();

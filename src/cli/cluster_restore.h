@@ -18,6 +18,8 @@ void record_restore(const ClusterConfiguration& configuration, RestoreSpecificat
 std::optional<RestoreSpecification> read_recorded_restore(const std::string& directory);
 // Fails unless `configuration` was created with `options`, so that a repeated command never passes for a restore.
 void check_same_restore(const ClusterConfiguration& configuration, const RestoreOptions& options);
+// Fails unless each node's `data_dir` is the directory in `cluster_directory` on which `cluster up` starts it.
+void check_local_data_directories(const ClusterConfiguration& configuration, const std::string& cluster_directory);
 
 // Seeds the data directory that `config_file` names. `location` replaces the recorded one unless it is empty.
 void restore_node(const std::string& config_file, const std::string& location = "",

@@ -287,6 +287,16 @@ def test_missing_or_damaged_file_is_named_and_the_next_backup_replaces_it(cluste
     cluster.run_command("admin", "verify-backup", location, "--backup", 1)
 
 
+def test_local_restore_refuses_a_data_dir_that_the_node_would_not_use(cluster, tmp_path):
+    location, directory = tmp_path / "backup", tmp_path / "restored"
+    back_up(cluster, location)
+    assert "data_dir" in fail_restore(cluster, directory, location, "--set", f"node-1.data_dir={tmp_path}/other")
+    assert not (tmp_path / "other").exists()
+    assignment = f"node-1.data_dir={directory}/node-1/"
+    with make_restored_cluster(cluster, directory, location, "--set", assignment) as restored:
+        assert export_lines(restored) == export_lines(cluster)
+
+
 def test_damaged_manifest_is_never_replaced_by_an_older_one(cluster, tmp_path):
     location = tmp_path / "backup"
     for _ in range(2):
