@@ -30,3 +30,14 @@ Markers only lower the count, so no backup is removed that was kept before. Earl
 
 A lasting marker for the collision's number was rejected: two schedules that always collide would never prune. The cost is one listing for each `--keep`, and three more requests after a collision.
 Tests: `PruningKeepsItsCountWhileTheSecondOfTwoCollidingRunsIsPaused` and the four after it.
+
+**A fourth bug, partly fixed: a paused run whose successor withdraws.** An independent tester (a model) of the backup tools overlapped four runs. Run 3 paused
+after writing its manifest, 5 named 4 as its predecessor, and 4 withdrew. Pruning skipped 4 and counted 3, which then withdrew too, because no manifest named it.
+Pruning now counts a manifest only if the next one that is present, unmarked and alone under its number names it or names none. That only lowers the count.
+It costs a second read of each kept manifest, and one extra backup for each gap in the chain, also one that an operator made by deleting a manifest.
+Test: `PruningDoesNotCountAPausedRunWhoseSuccessorHasWithdrawn`.
+
+**Still open.** If run 2 is paused at the same point as 3, it is counted and withdraws after 3. Counting nothing before a gap would cover that, but
+would keep up to twice as many backups, and was not built. Expected failure: `PruningDoesNotCountTwoPausedRunsWhoseSuccessorHasWithdrawn`.
+Two other open bugs of overlapping runs are [repeated-manifest-upload](bug-repeated-manifest-upload.md) and
+[killed-run-is-newest-backup](bug-killed-run-is-newest-backup.md).

@@ -313,12 +313,20 @@ PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& n
   // Only `newest` and the backups that it followed count as kept, since any other may yet be withdrawn.
   uint32_t first_kept_number = newest.entry.number;
   size_t count = 1;
+  // Empty after a collision, which markers cover, and in the manifests of earlier releases.
+  std::string expected_name = newest.manifest.previous_manifest;
   for (const BackupEntry& entry : std::views::reverse(newest.earlier_backups)) {
     if (count >= kept_count) break;
     first_kept_number = entry.number;
-    if (has_unique_number(newest.earlier_backups, entry) && std::ranges::count(marked_entries, entry) == 0) {
-      count += std::ranges::count(entries, entry);
+    if (!has_unique_number(newest.earlier_backups, entry) || std::ranges::count(marked_entries, entry) > 0 ||
+        std::ranges::count(entries, entry) == 0) {
+      continue;
     }
+    const std::optional<Manifest> manifest = repository.find_manifest(entry);
+    if (!manifest) continue;
+    // A paused run withdraws its manifest if the one that named it has been withdrawn.
+    if (expected_name.empty() || expected_name == entry.object_name) ++count;
+    expected_name = manifest->previous_manifest;
   }
   PrunePlan plan{.files = newest.known_files};
   for (const BackupEntry& entry : marked_entries) {

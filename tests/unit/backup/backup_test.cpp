@@ -13,6 +13,7 @@
 #include "common/encoding.h"
 #include "common/record.h"
 #include "shard_state/restore_plan.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -75,7 +76,7 @@ class BackupTest : public testing::Test {
       return std::string(
           kFileContents.substr(std::stoul(std::string(request.find_parameter("offset").value_or(""))), 4));
     }
-    const ShardFile file{PartId(7), kFileContents.size(), compute_checksum(kFileContents)};
+    const ShardFile file{file_id_, kFileContents.size(), compute_checksum(kFileContents)};
     return encode_value(BackupLease{1, {Epoch(3), state_.head.position, 10, encode_value(state_), {file}}});
   }
 
@@ -84,6 +85,14 @@ class BackupTest : public testing::Test {
     return create_backup(repository_, {.transfer = {.concurrency = 1, .retry_timeout = retry_timeout},
                                        .cluster_client = client,
                                        .connect_to_node = [&](const std::string&) { return NodeClient(client); }});
+  }
+
+  // Completes a backup whose predecessor is withdrawn after it was named, and prunes.
+  void prune_after_withdrawn_predecessor(size_t kept_count) {
+    const BackupEntry withdrawn = run_backup().entry;
+    const BackupResult newest = run_backup();
+    repository_.remove_object(withdrawn.object_name);
+    apply_pruning(repository_, plan_pruning(repository_, newest, kept_count));
   }
 
   std::string get_restore_error(std::optional<Duration> retention = std::nullopt) const {
@@ -95,6 +104,7 @@ class BackupTest : public testing::Test {
   std::string location_ = fmt::format("{}/backup-test-{}", testing::TempDir(), getpid());
   std::function<void()> on_next_manifest_;
   std::function<void()> on_next_read_;
+  PartId file_id_{7};
   BackupRepository repository_{std::make_unique<ObservedStore>(
       location_,
       [this](const std::string& name) {
@@ -349,6 +359,72 @@ TEST_F(BackupTest, PruningDoesNotCountAPausedRunWhoseSuccessorsCollideAndWithdra
   };
   EXPECT_THROW(run_backup(), Failure);
   EXPECT_EQ(repository_.list_backups().size(), 2);
+}
+
+TEST_F(BackupTest, PruningDoesNotCountAPausedRunWhoseSuccessorHasWithdrawn) {
+  run_backup();
+  run_backup();
+  on_next_manifest_ = [&] { prune_after_withdrawn_predecessor(2); };
+  EXPECT_THROW(run_backup(), Failure);
+  EXPECT_EQ(repository_.list_backups().size(), 2);
+}
+
+TEST_F(BackupTest, PruningCountsManifestsThatNameNoPredecessor) {
+  const BackupResult first = run_backup();
+  for (const uint32_t number : {2, 3, 4}) repository_.write_manifest(number, first.manifest);
+  apply_pruning(repository_, plan_pruning(repository_, run_backup(), 3));
+  EXPECT_EQ(repository_.list_backups().size(), 3);
+}
+
+TEST_F(BackupTest, PruningDoesNotCountTwoPausedRunsWhoseSuccessorHasWithdrawn) {
+  run_backup();
+  on_next_manifest_ = [&] {
+    on_next_manifest_ = [&] { prune_after_withdrawn_predecessor(2); };
+    std::ignore = capture_failure([&] { return run_backup(); });
+  };
+  std::ignore = capture_failure([&] { return run_backup(); });
+  const size_t backup_count = repository_.list_backups().size();
+  ASSERT_GE(backup_count, 1);
+  EXPECT_KNOWN_BUG(EXPECT_GE(backup_count, 2), "backup_count");
+}
+
+TEST_F(BackupTest, RepeatedUploadDoesNotKeepAManifestWhoseFilesAreBeingPruned) {
+  std::optional<BackupResult> second;
+  PrunePlan plan;
+  on_next_manifest_ = [&] {
+    const BackupEntry entry = repository_.find_backup(std::nullopt);
+    const Manifest manifest = repository_.read_manifest(entry);
+    file_id_ = PartId(8);
+    second = run_backup();
+    plan = plan_pruning(repository_, *second, 1);
+    apply_pruning(repository_, {.backups = plan.backups});
+    // The first run repeats its upload, whose response was lost.
+    repository_.write_manifest(entry.number, manifest);
+  };
+  const auto first = capture_failure([&] { return run_backup(); });
+  apply_pruning(repository_, {.files = plan.files});
+  ASSERT_TRUE(second);
+  EXPECT_EQ(repository_.find_backup(std::nullopt), second->entry);
+  EXPECT_NO_THROW(repository_.verify_contents(second->manifest, {}));
+  const bool is_refused_or_complete = !first || repository_.list_absent_files(first->manifest).empty();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_refused_or_complete), "is_refused_or_complete");
+}
+
+TEST_F(BackupTest, ManifestOfAKilledRunWithAHigherNumberDoesNotHideTheCompleteBackup) {
+  Manifest manifest = run_backup().manifest;
+  const BackupEntry left = repository_.write_manifest(2, manifest);
+  ++manifest.start_time_ns;
+  const BackupEntry right = repository_.write_manifest(2, manifest);
+  const BackupResult killed = run_backup();
+  // Both colliding runs withdraw, and the upload of `killed` arrives only after the next pruning.
+  for (const BackupEntry& entry : {left, right, killed.entry}) repository_.remove_object(entry.object_name);
+  file_id_ = PartId(8);
+  const BackupResult complete = run_backup();
+  apply_pruning(repository_, plan_pruning(repository_, complete, 1));
+  repository_.write_manifest(killed.entry.number, killed.manifest);
+  EXPECT_EQ(repository_.find_backup(complete.entry.number), complete.entry);
+  const BackupEntry default_entry = repository_.find_backup(std::nullopt);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(default_entry, complete.entry), "default_entry");
 }
 
 TEST_F(BackupTest, WinnerOfACollisionCountsAsKept) {
