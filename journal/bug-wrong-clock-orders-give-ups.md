@@ -25,7 +25,7 @@ On real processes, with the first give-up on a lone machine that was an hour fas
 It costs one more key in each read of the whole map. A returning node that reaches peers but not the store still spreads its map, until one of them polls.
 
 **Still open.** After a cold start of the store, the two cases again leave the same disks (`ReturningMachineAdoptsTheLaterMapAfterAColdStartOfTheStore`). The times also still order the logs, if the live replicas restart between the
-machine's return and `restore-log` (`DataLossUnderOnlyClock.RestoreKeepsTheLogOfTheLaterGiveUpAfterARestart`). The live map then meets the abandoned log, and the live blocks are handled as an abandoned branch. Both tests are expected to fail.
+machine's return and `restore-log` (`DataLossUnderOnlyClock.RestoreKeepsTheLogOfTheLaterGiveUpAfterARestart`). The live map then meets the abandoned log, and the live blocks are handled as an abandoned branch, [unless that log's routing contradicts the map](bug-map-meets-abandoned-routing.md). Both tests are expected to fail.
 
 **Test.** `GiveUpUnderFastClock`, which was expected to fail, `GiveUpUnderSlowClock` and `GiveUpBesideThirdClock`. Their operator now corrects the clock when the command asks for that.
 `ReturningMachineAdoptsTheLaterMap` was expected to fail in `DataLossUnderOnlyClock` and `GiveUpWithinClockTolerance`. `StoreThatReturnsToTheEarlierGiveUpDoesNotOutrankTheLaterMap` is the mirror case.

@@ -37,6 +37,19 @@ std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const 
   return changes;
 }
 
+// True if `map` gives a version up to the last fence another change, or lacks one that cannot be restored.
+bool contradicts_routing(const ClusterMap& map, const RoutingState& routing) {
+  size_t version = routing.get_fence_version().value;
+  if (version > map.routing_changes.size() && list_restorable_changes(map, routing).empty()) return true;
+  if (!routing.last_fence_change) return false;
+  std::vector<RoutingChange> changes = routing.earlier_changes;
+  changes.push_back(*routing.last_fence_change);
+  for (; version > 0 && !changes.empty(); --version, changes.pop_back()) {
+    if (version <= map.routing_changes.size() && changes.back() != map.routing_changes[version - 1]) return true;
+  }
+  return false;
+}
+
 uint64_t find_give_up_time(const ShardState& state) {
   return !state.epoch_starts.empty() && state.epoch_starts.back().is_give_up ? state.epoch_starts.back().unix_time_ms
                                                                              : 0;
@@ -72,7 +85,7 @@ class ShardRestore {
       co_return start_report;
     }
     if (!has_log()) (co_await check_seeded(store_, environment_.directory.get_map(), shard_)).throw_if_error();
-    const RestorePlan preview(reports_);
+    const RestorePlan preview = make_plan();
     const bool is_matching = co_await does_store_match();
     const std::optional<StoreHead> head = (*co_await store_.read_head_value()).head;
     const LogChain chain(reports_.at(preview.get_source()).checkpoint);
@@ -92,10 +105,10 @@ class ShardRestore {
 
     const Epoch epoch = std::max(get_highest_epoch(), head ? head->epoch : Epoch(0)) + 1;
     co_await collect_reports({shard_, epoch});
-    if (auto parts = RestorePlan(reports_).list_key_parts(); !parts.empty()) {
+    if (auto parts = make_plan().list_key_parts(); !parts.empty()) {
       co_await collect_reports({shard_, epoch, std::move(parts)});
     }
-    const RestorePlan plan(reports_);
+    const RestorePlan plan = make_plan();
     check_consent(plan);
     const HeadValue replaced = *co_await store_.read_head_value();
     if (reports_.at(plan.get_source()).checkpoint.epoch >= epoch || get_highest_epoch() > epoch ||
@@ -130,6 +143,40 @@ class ShardRestore {
  private:
   // If not, add-shards was interrupted, and the shard has never held a line.
   bool is_routed() const { return shard_.value < ShardRouter(*environment_.directory.get_map()).get_shard_count(); }
+
+  // True if the map is from a restore after the last fence of `report` and contradicts its routing, and another log
+  // agrees with the map and has an epoch that this one lacks.
+  bool is_abandoned_by_map(const LogReport& report) const {
+    const ClusterMap& map = *environment_.directory.get_map();
+    const ShardState& state = report.checkpoint.state;
+    if (state.routing.fence_restore_count >= map.restore_count || !contradicts_routing(map, state.routing))
+      return false;
+    const auto is_unknown = [&](const EpochStart& start) { return std::ranges::count(state.epoch_starts, start) == 0; };
+    return std::ranges::any_of(reports_ | std::views::values, [&](const LogReport& other) {
+      const ShardState& other_state = other.checkpoint.state;
+      return !other_state.epoch_starts.empty() && is_unknown(other_state.epoch_starts.back()) &&
+             !contradicts_routing(map, other_state.routing);
+    });
+  }
+
+  // Maps and logs are ranked apart, so after two give-ups the best log may be from the other history than the map, and
+  // no request could use it. It then counts as an empty one, and its holder recovers its blocks like any other branch.
+  RestorePlan make_plan() const {
+    RestorePlan plan(reports_);
+    const auto is_current_and_abandoned = [this](const LogReport& report) {
+      return !report.provenance.last_current_position && is_abandoned_by_map(report);
+    };
+    // Two current replicas prove that their log is the live one, whatever the map says.
+    if (!is_abandoned_by_map(reports_.at(plan.get_source())) ||
+        std::ranges::count_if(reports_ | std::views::values, is_current_and_abandoned) >= 2) {
+      return plan;
+    }
+    std::map<NodeId, LogReport> reports = reports_;
+    for (LogReport& report : reports | std::views::values) {
+      if (is_abandoned_by_map(report)) report.checkpoint = {};
+    }
+    return RestorePlan(std::move(reports));
+  }
 
   // Only their times order two give-ups of which neither saw the other's log, so no single clock may date one. Yields
   // what to add to this node's clock.
@@ -278,9 +325,8 @@ class ShardRestore {
         std::ranges::copy(list_logged_nodes(report.checkpoint.state), std::back_inserter(nodes));
       }
       // A fork of the map may not name the replicas that a node has retired for.
-      if (calls.empty() && has_log())
-        std::ranges::copy(list_missing_nodes(RestorePlan(reports_)), std::back_inserter(nodes));
-      if (calls.empty() && (has_unexplained_retirement() || (has_log() && may_give_up_move(RestorePlan(reports_))))) {
+      if (calls.empty() && has_log()) std::ranges::copy(list_missing_nodes(make_plan()), std::back_inserter(nodes));
+      if (calls.empty() && (has_unexplained_retirement() || (has_log() && may_give_up_move(make_plan())))) {
         std::ranges::copy(list_storage_nodes(), std::back_inserter(nodes));
       }
       for (const NodeId node : std::exchange(nodes, {})) {
@@ -290,7 +336,7 @@ class ShardRestore {
   }
 
   bool has_unexplained_retirement() const {
-    return has_log() ? RestorePlan(reports_).find_later_retirement().has_value()
+    return has_log() ? make_plan().find_later_retirement().has_value()
                      : std::ranges::any_of(reports_,
                                            [](const auto& pair) { return pair.second.retirement != EpochPosition(); });
   }

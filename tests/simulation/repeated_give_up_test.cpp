@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
+#include "replica/log_messages.h"
+#include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -26,6 +28,10 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     old_position = get_status(kNodeA).position;
     insert_pieces(kNodeA, 100);
     if (deletes_common_piece) delete_pieces(kNodeA, "", {PieceId(2)});
+    if (adds_abandoned_shard) {
+      ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, 1)));
+      cluster->run_for(3s);
+    }
     first_history_store = cluster->get_store().get_image();
     cluster->kill_node(kNodeA);
     cluster->replace_disk(kNodeB);
@@ -34,7 +40,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     cluster->start_node(kNodeC);
     cluster->set_wall_clock_offset(kNodeC, second_clock_offset);
     give_up_node(kNodeA);
-    insert_pieces(kNodeB, 10);
+    insert_pieces(kNodeB, second_piece_count);
   }
 
   void give_up_node(NodeId node) {
@@ -78,6 +84,8 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
   bool allows_data_loss = false;
   bool is_first_give_up_alone = false;
   bool deletes_common_piece = false;
+  bool adds_abandoned_shard = false;
+  size_t second_piece_count = 10;
   Position old_position;
   StoreImage first_history_store;
 };
@@ -207,6 +215,93 @@ class GiveUpUnderSlowClock : public RepeatedGiveUp {
 TEST_P(GiveUpUnderSlowClock, RestoreKeepsTheLogOfTheLaterGiveUp) { expect_second_history({kNodeB, kNodeC}); }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpUnderSlowClock, testing::Values(1));
+
+// The first history has a second shard, and the map of the second history is kept.
+class GiveUpOfAddedShard : public RepeatedGiveUp {
+ protected:
+  GiveUpOfAddedShard() {
+    options.max_shard_count = 3;
+    adds_abandoned_shard = true;
+  }
+
+  void restore_after_power_cut() {
+    cluster->start_node(kNodeA);
+    cluster->run_for(10s);
+    for (const NodeId node : cluster->get_nodes()) cluster->cut_power(node);
+    // The store keeps its keys, and starts another incarnation.
+    cluster->roll_back_store(cluster->get_store().get_image());
+    for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+    cluster->run_for(30s);
+  }
+
+  RoutingState read_routing(ShardId shard) {
+    const auto report = cluster->run_call(cluster->run_on_node<LogReport>(
+        kNodeB, [&](NodeProcess& process) { return call_node(*process.network, kNodeA, FenceLogRequest{shard}); }));
+    return (*report).checkpoint.state.routing;
+  }
+
+  void expect_routing_of_map() {
+    const ClusterMap map = cluster->get_newest_map();
+    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+      EXPECT_EQ(read_routing(shard).last_fence_change,
+                map.routing_changes.empty() ? std::nullopt : std::optional(map.routing_changes.back()));
+    }
+  }
+};
+
+class UnusedGiveUpOfAddedShard : public GiveUpOfAddedShard {
+ protected:
+  UnusedGiveUpOfAddedShard() { second_piece_count = 0; }
+};
+
+TEST_P(UnusedGiveUpOfAddedShard, RestoreKeepsTheLogThatMatchesTheMap) {
+  restore_after_power_cut();
+  expect_routing_of_map();
+  insert_pieces(kNodeB, 1);
+  EXPECT_THAT(*read_pieces(kNodeA), testing::ElementsAreArray(acknowledged_pieces[{}]));
+}
+
+TEST_P(UnusedGiveUpOfAddedShard, RestoreKeepsAUsableLogIfOnlyTheAbandonedOneRemains) {
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  for (const NodeId node : {kNodeB, kNodeC}) {
+    cluster->replace_disk(node);
+    cluster->start_node(node);
+  }
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true})));
+  cluster->run_for(30s);
+  const bool has_fence_in_map = read_routing({}).get_fence_version() <= cluster->get_newest_map().get_routing_version();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_fence_in_map), "has_fence_in_map");
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, UnusedGiveUpOfAddedShard, testing::Values(1, 2));
+
+class AddedShardUnderOnlyClock : public GiveUpOfAddedShard {
+ protected:
+  AddedShardUnderOnlyClock() {
+    first_clock_offset = 1h;
+    allows_data_loss = is_first_give_up_alone = true;
+  }
+};
+
+TEST_P(AddedShardUnderOnlyClock, RestoreKeepsTheLogThatMatchesTheMap) {
+  restore_after_power_cut();
+  expect_routing_of_map();
+  insert_pieces(kNodeB, 1);
+  EXPECT_THAT(*read_pieces(kNodeA), testing::ElementsAreArray(acknowledged_pieces[{}]));
+}
+
+TEST_P(AddedShardUnderOnlyClock, RestoreKeepsOneMeaningOfARoutingVersion) {
+  ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 3, 1)));
+  cluster->run_for(3s);
+  restore_after_power_cut();
+  expect_routing_of_map();
+}
+
+INSTANTIATE_TEST_SUITE_P(RestoreCount, AddedShardUnderOnlyClock, testing::Values(1, 2));
 
 using GiveUpBesideThirdClock = Scenario;
 
