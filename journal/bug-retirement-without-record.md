@@ -20,5 +20,12 @@ grow with nodes times shards, and miss a node that first runs this release after
 **Still open.** The saved map is the last record. It is gone if the node saves the fork under the earlier release, or stops between saving the fork and writing the log's header.
 Its disk then equals one that has lost only the shard's directory. `NodeRetiredByAnEarlierReleaseIsNoEmptyDiskAfterItHasSavedTheFork` is expected to fail.
 
+An independent tester (a model) of this fix showed two more cases on real processes. No fix was built for either.
+
+- If the successors have retired without a record too, their answers satisfy `restore-log`. With the last two replicas down it kept the old log without a flag, and queries returned 1 of 81 lines until those started.
+  Requiring every storage node after such an answer would close that, but lets any absent node block the restore. `RestoreWaitsIfTheSuccessorsOfAnUnrecordedRetirementHaveRetiredToo` is expected to fail.
+- The cost above is a regression, and applies with every node running: the former replica answers that it has retired, which voids the peers' evidence. Queries get 503 until the store returns, and status names no awaited node.
+  No line is lost. Accepting that answer would weaken the start rule for the first case. `DiskFromBeforeAMoveOntoItLetsAPeerRestartWithoutTheStore` is expected to fail.
+
 **Test.** `SupersededReplicas.NodeRetiredByAnEarlierReleaseIsNoEmptyDiskInAForkOfTheMap`, which was expected to fail, and `DiskFromBeforeAMoveOntoItStartsAfterAPowerCutWithoutTheFormerReplica`.
 On real processes the queries got 503, also after a restart of the node, and `restore-log` kept all 81 lines once the successors ran.

@@ -122,10 +122,14 @@ class SupersededReplicas : public Scenario {
   void fork_map_without_retirement_record() {
     replace_two_replicas();
     fork_map_on_machine_a();
-    std::vector<std::string> record_paths = cluster->get_disk(kNodeB).list_file_paths();
+    remove_retirement_record(kNodeB);
+  }
+
+  void remove_retirement_record(NodeId node) {
+    std::vector<std::string> record_paths = cluster->get_disk(node).list_file_paths();
     std::erase_if(record_paths, [](const std::string& path) { return path.find("/retired-") == std::string::npos; });
     ASSERT_EQ(record_paths.size(), 1);
-    cluster->get_disk(kNodeB).remove_path(record_paths[0]);
+    cluster->get_disk(node).remove_path(record_paths[0]);
   }
 
   DiskImage old_disk;
@@ -238,6 +242,50 @@ TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItStartsAfterAPowerCutWithoutT
   cluster->roll_back_store(cluster->get_store().get_image());
   for (const NodeId node : {kNodeA, kNodeB, kNodeD}) cluster->start_node(node);
   expect_convergence(kNodeC);
+}
+
+TEST_F(SupersededReplicas, RestoreWaitsIfTheSuccessorsOfAnUnrecordedRetirementHaveRetiredToo) {
+  options.node_count = 7;
+  replace_two_replicas();
+  cluster->kill_node(kNodeB);
+  move_replica(kNodeD, NodeId(5));
+  move_replica(kNodeE, NodeId(6));
+  wait_until([&] { return !cluster->get_replica_status(kNodeD) && !cluster->get_replica_status(kNodeE); });
+  cluster->run_for(2s);
+  // The checker would report the stale read as an ordinary failure.
+  cluster->disable_checks();
+  fork_map_on_machine_a();
+  for (int count = 0; count < 10; ++count) set_merges_paused(count % 2 == 0);
+  for (const NodeId node : {kNodeB, kNodeD, kNodeE}) {
+    remove_retirement_record(node);
+    cluster->start_node(node);
+  }
+  cluster->run_for(10s);
+  expect_old_replicas_to_wait();
+  (void)restore_logs();
+  cluster->run_for(10s);
+  const auto pieces = read_pieces(kNodeA);
+  const size_t omitted_count = pieces ? acknowledged_pieces[{}].size() - pieces->size() : 0;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(omitted_count, 0), "omitted_count");
+}
+
+TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItLetsAPeerRestartWithoutTheStore) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  old_disk = cluster->get_disk(kNodeD).take_image();
+  move_replica(kNodeC, kNodeD);
+  wait_until([&] { return !cluster->get_replica_status(kNodeC); });
+  cluster->get_store().set_quorum(false);
+  cluster->replace_disk(kNodeD, old_disk);
+  cluster->start_node(kNodeD);
+  cluster->run_for(5s);
+  restart_node(kNodeA);
+  cluster->run_for(15s);
+  const bool answers_query = static_cast<bool>(read_pieces(kNodeB));
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(answers_query), "answers_query");
+  heal_faults();
+  expect_convergence();
 }
 
 TEST_F(SupersededReplicas, RestoreFindsTheLogsThatAForkOfTheMapDoesNotPlace) {
