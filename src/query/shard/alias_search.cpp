@@ -69,6 +69,15 @@ CachedAliases read_alias_pairs(Slice& slice, const std::vector<std::string>& key
   return known;
 }
 
+// Returns a time after which no expired block was inserted.
+int64_t find_expired_insert_time(const Snapshot& snapshot, int64_t now_ns) {
+  if (!snapshot.parts.empty()) return std::min(now_ns, snapshot.parts.front().part.min_insert_time_ns);
+  const auto inserts = snapshot.expired_aliases.find(kInsertTimeSlot);
+  const bool is_recorded =
+      inserts != snapshot.expired_aliases.end() && inserts->second.next_block < snapshot.blocks.first;
+  return is_recorded ? std::min(now_ns, inserts->second.max_timestamp_ns) : now_ns;
+}
+
 // Returns a time after which no retry counted as a duplicate of expired alias rows. Those were inserted before
 // `insert_time_ns`, and expired before `next_block`.
 int64_t find_last_retry_time(const Snapshot& snapshot, BlockNumber next_block, int64_t insert_time_ns, int64_t now_ns) {
@@ -111,9 +120,7 @@ AliasedServices find_aliased_services(Slice& slice, std::span<const std::string>
 
 std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_ns) {
   if (snapshot.blocks.first <= BlockNumber(1)) return std::nullopt;
-  // Every expired block was inserted before this.
-  const int64_t insert_time_ns =
-      snapshot.parts.empty() ? now_ns : std::min(now_ns, snapshot.parts.front().part.min_insert_time_ns);
+  const int64_t insert_time_ns = find_expired_insert_time(snapshot, now_ns);
   const auto expired = snapshot.expired_aliases.find(kAnyAliasSlot);
   const int64_t arrival_time_ns =
       expired == snapshot.expired_aliases.end()

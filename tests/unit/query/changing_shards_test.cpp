@@ -87,6 +87,12 @@ class ChangingShardsTest : public testing::Test {
     ASSERT_TRUE(query_logs(scan));
   }
 
+  // As a checkpoint of an earlier release does.
+  void forget_expired_aliases() {
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+      cluster.get_node(index).snapshots[kAliasShard.value].expired_aliases.clear();
+  }
+
   void record_deletion() {
     for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
       Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
@@ -217,6 +223,31 @@ TEST_F(ChangingShardsTest, RecentRangeNeedsOneShardIfNoAliasRowHasExpired) {
   cluster.clock.run_for(10min);
   expire_first_part();
   scan.time_range.min_ns = cluster.clock.get_unix_time_ns() - Duration(5min).count();
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, RecentRangeNeedsOneShardIfAnEmptyShardHadNoAliasRows) {
+  insert_timed_part(1);
+  cluster.clock.run_for(10min);
+  expire_first_part();
+  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() - Duration(5min).count();
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+  move_alias();
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, RetriedLineIsFoundIfAnEmptyShardHasAnIncompleteRecord) {
+  scan.time_range.min_ns = insert_retried_line(50min, 1);
+  expire_first_part();
+  forget_expired_aliases();
+  for (int index = 0; index < 2; ++index) expire_first_part();
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  // The record is complete once a block from after its start has expired.
+  insert_timed_part(1);
+  cluster.clock.run_for(10min);
+  expire_first_part();
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  scan.time_range.min_ns += Duration(5min).count();
   EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
 }
 

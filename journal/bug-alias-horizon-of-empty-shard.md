@@ -1,0 +1,16 @@
+# An empty former shard made a selector need every shard
+
+**Found by** an independent tester (a model) of the [fix for former shards](bug-alias-horizon-of-former-shard.md), which had made it last longer than one query.
+
+**How it showed.** All parts of a service's former shard had expired, and a gateway restarted. Its last-hour queries for that service then got 503 while an unrelated shard was down.
+
+**Cause.** The alias horizon comes from the insert time of a shard's oldest part. A shard without parts reported the present time, and the gateway recorded that. A present shard without parts had the same effect.
+
+**Fix.** The shard's state keeps the latest insert time of its expired parts, under a second reserved key of `expired_aliases`. A shard without parts uses that time.
+An earlier release records nothing, and may have expired alias rows. So a record that began after block 1 counts only once a block from after its start has expired.
+
+**Cost.** One entry in the state, and no format change.
+
+**Not covered.** An empty shard whose record does not count yet, or [whose alias rows have expired](bug-alias-horizon-of-idle-shard.md), still reports the present time.
+
+**Tests.** `RecentRangeNeedsOneShardIfAnEmptyShardHadNoAliasRows` and `RetriedLineIsFoundIfAnEmptyShardHasAnIncompleteRecord` in `tests/unit/query/changing_shards_test.cpp`.
