@@ -22,6 +22,7 @@ constexpr size_t kMaxLocatedAliasCount = 2048;
 
 constexpr Duration kUnknownShardTimeout = 1s;
 constexpr Duration kRoutingTimeout = 3s;
+constexpr Duration kAliasProbeTimeout = 1s;
 
 using ShardResult = std::pair<ShardId, Result<ShardQueryReply>>;
 
@@ -228,6 +229,39 @@ void ScatterGather::follow_aliases(const ShardQueryReply& reply) {
   }
 }
 
+bool ScatterGather::may_lack_alias_rows(const ShardReplies& replies) const {
+  const auto has_horizon = [](const auto& reply) { return reply.second.alias_horizon_ns.has_value(); };
+  const auto has_skipped_horizon = [this](uint64_t service_hash) {
+    return std::ranges::any_of(locator_->list_shards(router_, service_hash, INT64_MIN, INT64_MIN),
+                               [this](ShardId shard) { return !selected_shards_.contains(shard); });
+  };
+  return service_hashes_ && (get_map_()->restore_time_ns || std::ranges::any_of(replies, has_horizon) ||
+                             std::ranges::any_of(*service_hashes_, has_skipped_horizon));
+}
+
+// A line's own shard has a copy of its alias row, which expires with the line. A failure is ignored, so that a tail
+// does not need every shard.
+Task<> ScatterGather::probe_unselected_shards() {
+  const TimePoint start_time = context_.runtime.get_time();
+  const Duration timeout = std::min<Duration>(kAliasProbeTimeout, (deadline_ - start_time) / 4);
+  ShardQueryRequest request = request_;
+  request.log_scan->limit = 0;
+  request.requirement = {.allows_stale = true};
+  request.rank = rank_;
+  request.timeout = timeout;
+  TaskGroup<ShardResult> calls(context_.runtime);
+  for (request.shard = ShardId(0); request.shard.value < router_.get_shard_count(); request.shard = request.shard + 1) {
+    if (selected_shards_.contains(request.shard)) continue;
+    calls.spawn_task(attach_shard(request.shard, client_.query_shard(request, options_, router_.get_shard_count(),
+                                                                     /*is_continuation=*/false, std::nullopt)));
+  }
+  while (!calls.empty()) {
+    const std::optional<ShardResult> result = co_await calls.wait_for_result(start_time + timeout);
+    if (!result) break;
+    if (const auto& [shard, reply] = *result; reply && !reply->aliased_services.empty()) select_shard(shard);
+  }
+}
+
 // No line is stored under a new routing before a shard that the service has left shows the fence.
 Task<Status> ScatterGather::follow_fence(RoutingVersion fence_version) {
   const Status status = co_await context_.wait_for_routing(
@@ -327,6 +361,11 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
       if (const Status status = co_await follow_fence(reply->fence_version); !status) co_return status.get_error();
     }
     replies.emplace_back(shard, std::move(*reply));
+  }
+  // A tail's first cursor must name each shard with an old match, or a new alias row makes it deliver that match.
+  if (is_tail_ && !request_.log_scan->is_forward && !has_probed_shards_ && may_lack_alias_rows(replies)) {
+    has_probed_shards_ = true;
+    co_await probe_unselected_shards();
   }
   std::ranges::sort(coverage_.missing_shards);
   co_return replies;

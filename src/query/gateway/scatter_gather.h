@@ -73,6 +73,10 @@ class ScatterGather {
   int64_t find_min_aliased_timestamp() const;
   // Selects the shards that can hold lines of the aliases in a shard's first `reply`.
   void follow_aliases(const ShardQueryReply& reply);
+  // Whether a shard of the selected services may have lacked an alias row. Takes the first `replies` of some.
+  bool may_lack_alias_rows(const ShardReplies& replies) const;
+  // Selects the other shards that report lines of the request's aliases in time.
+  Task<> probe_unselected_shards();
   // Selects the shards that `fence_version` adds.
   Task<Status> follow_fence(RoutingVersion fence_version);
   // The same for the routing of a map with `restore_count`.
@@ -94,6 +98,7 @@ class ScatterGather {
   std::optional<std::set<uint64_t>> service_hashes_;
   int64_t min_timestamp_ns_ = INT64_MIN;
   bool is_tail_ = false;
+  bool has_probed_shards_ = false;
   // Changes only for a fence, so that no shard joins a log query after its first page.
   ShardRouter router_;
   std::shared_ptr<ServiceLocator> locator_ = context_.locators.get_locator(*get_map_());

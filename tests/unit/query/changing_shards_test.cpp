@@ -4,6 +4,7 @@
 
 #include "part/key_window.h"
 #include "part/service_alias.h"
+#include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -93,6 +94,25 @@ class ChangingShardsTest : public testing::Test {
       cluster.get_node(index).snapshots[kAliasShard.value].expired_aliases.clear();
   }
 
+  // Leaves a line at timestamp 1000 whose alias row has expired.
+  void expire_alias_row() {
+    insert_aliased_line(1000);
+    expire_first_part();
+  }
+
+  TailResult start_tail() { return *cluster.run_query(cluster.get_gateway().tail_logs({.query = scan.query})); }
+
+  // Inserts an aliased line at timestamp 500, and returns the timestamps that the next poll delivers.
+  std::vector<int64_t> poll_after_insert(TailCursor cursor) {
+    insert_aliased_line(500);
+    const TailRequest tail{.query = scan.query, .cursor = std::move(cursor)};
+    const TailResult result = *cluster.run_query(cluster.get_gateway().tail_logs(tail));
+    std::vector<int64_t> timestamps;
+    timestamps.reserve(result.lines.size());
+    for (const ResultLine& line : result.lines) timestamps.push_back(line.key.timestamp_ns);
+    return timestamps;
+  }
+
   void record_deletion() {
     for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
       Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
@@ -171,7 +191,11 @@ TEST_F(ChangingShardsTest, LineIsFoundAfterItsAliasRowHasExpiredOnAFormerShard) 
   ASSERT_TRUE(query_logs(scan));
   scan.time_range.min_ns = tail.history_start_ns = cluster.clock.get_unix_time_ns() - Duration(1min).count();
   EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-  EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->cursor.shards.size(), 1);
+  // A tail's cursor must also name the shard with the old match.
+  const TailCursor cursor = cluster.run_query(cluster.get_gateway().tail_logs(tail))->cursor;
+  ASSERT_EQ(cursor.shards.size(), 2);
+  EXPECT_EQ(cursor.shards[0].shard, ShardId(1));
+  EXPECT_EQ(cursor.shards[1].shard, kStoredShard);
 }
 
 TEST_F(ChangingShardsTest, FutureLineIsFoundAfterItsAliasRowHasExpiredOnAFormerShard) {
@@ -249,6 +273,38 @@ TEST_F(ChangingShardsTest, RetriedLineIsFoundIfAnEmptyShardHasAnIncompleteRecord
   EXPECT_EQ(query_logs(scan)->lines.size(), 1);
   scan.time_range.min_ns += Duration(5min).count();
   EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, TailDoesNotReplayALineThatHasOutlivedItsAliasRow) {
+  // The gateway learns that the former shards of "stored" are empty.
+  ASSERT_TRUE(query_logs({.query = "{}", .limit = 1}));
+  expire_alias_row();
+  const TailCursor cursor = start_tail().cursor;
+  EXPECT_EQ(cursor.shards.size(), 2);
+  EXPECT_EQ(poll_after_insert(cursor), std::vector<int64_t>{500});
+}
+
+TEST_F(ChangingShardsTest, TailDoesNotReplayALineThatHasOutlivedItsAliasRowOnAFormerShard) {
+  expire_alias_row();
+  move_alias();
+  EXPECT_EQ(poll_after_insert(start_tail().cursor), std::vector<int64_t>{500});
+}
+
+TEST_F(ChangingShardsTest, TailDoesNotReplayALineWhoseShardWasUnavailableAtItsStart) {
+  expire_alias_row();
+  const auto set_path_suffix = [&](std::string_view old_suffix, std::string_view new_suffix) {
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+      TestNode& node = cluster.get_node(index);
+      const std::string path = node.snapshots[kStoredShard.value].parts.at(0).file->path;
+      node.file_system.rename_file(path + std::string(old_suffix), path + std::string(new_suffix));
+    }
+  };
+  set_path_suffix("", ".absent");
+  const TailCursor cursor = start_tail().cursor;
+  set_path_suffix(".absent", "");
+  const std::vector<int64_t> timestamps = poll_after_insert(cursor);
+  EXPECT_EQ(std::ranges::count(timestamps, 500), 1);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(timestamps.size(), 1), "timestamps.size()");
 }
 
 TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
