@@ -275,6 +275,24 @@ TEST_F(ChangingShardsTest, RetriedLineIsFoundIfAnEmptyShardHasAnIncompleteRecord
   EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
 }
 
+TEST_F(ChangingShardsTest, RangeAfterTheExpiryOfAliasRowsOnAnIdleShardNeedsOneShard) {
+  insert_retried_line(50min, 1);
+  expire_first_part();
+  cluster.clock.run_for(3h);
+  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() - Duration(1min).count();
+  const size_t shard_count = query_logs(scan)->coverage.positions.size();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(shard_count, 1), "shard_count");
+}
+
+TEST_F(ChangingShardsTest, RetriedLineIsFoundAfterADowngrade) {
+  scan.time_range.min_ns = insert_retried_line(50min, 1);
+  expire_first_part();
+  ASSERT_EQ(query_logs(scan)->lines.size(), 1);
+  forget_expired_aliases();
+  const size_t line_count = query_logs(scan)->lines.size();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(line_count, 1), "line_count");
+}
+
 TEST_F(ChangingShardsTest, TailDoesNotReplayALineThatHasOutlivedItsAliasRow) {
   // The gateway learns that the former shards of "stored" are empty.
   ASSERT_TRUE(query_logs({.query = "{}", .limit = 1}));
