@@ -124,6 +124,8 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
                                                                         std::optional<SnapshotState> first_state,
                                                                         std::vector<Error>& errors) {
   MachineHealth& health = context_.flow_control.health;
+  // The map of a later give-up may lack these replicas' nodes.
+  const std::shared_ptr<const ClusterMap> map = get_map_();
   const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery, is_urgent);
   std::deque<NodeId> untried(replicas.begin(), replicas.end());
   if (options.allowed_nodes) {
@@ -165,7 +167,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       }
       if (*attempt->result || is_final_error(attempt->result->get_error())) co_return std::move(attempt->result);
       const Error& error = attempt->result->get_error();
-      errors.push_back(make_error(error.code, "{}: {}", get_map_()->nodes[attempt->node.value].name, error.message));
+      errors.push_back(make_error(error.code, "{}: {}", map->nodes[attempt->node.value].name, error.message));
       ++context_.statistics.failover_count;
       if (error.code == ErrorCode::kReplicaLost || error.code == ErrorCode::kOverloaded) {
         health.record_refusal(request.shard, attempt->node, ReplicaUse::kQuery);
@@ -228,7 +230,10 @@ Task<> ShardClient::send_lease_end(NodeId node, uint64_t lease_id) {
 }
 
 Task<> ShardClient::wait_for_shard(ShardId shard, Position position, Duration timeout) {
-  const NodeId node = context_.flow_control.health.rank_replicas(shard, ReplicaUse::kQuery).front();
+  const RankedReplicas replicas = context_.flow_control.health.rank_replicas(shard, ReplicaUse::kQuery);
+  // A give-up can remove the shard after the tail's last scan. The next scan reports that.
+  if (replicas.empty()) co_return;
+  const NodeId node = replicas.front();
   // An error only ends the wait early; the scan that follows does the failover.
   (void)co_await call_node(context_.network, node, ShardTailRequest{shard, position, timeout},
                            {.timeout = timeout + 1s, .cancels_handler = true});

@@ -446,6 +446,40 @@ TEST_F(ChangingShardsTest, NoMomentOfADeletionFailsATailsHistory) {
   }
 }
 
+TEST_F(ChangingShardsTest, TailEndsWithAnErrorAfterItsShardHasLeftTheMap) {
+  TestNode& node = cluster.get_node(2);
+  const std::shared_ptr<const ClusterMap> full_map = node.map;
+  ClusterMap restored_map = *full_map;
+  restored_map.shards.resize(2);
+  restored_map.routing_changes.clear();
+  node.context.confirm_routing = [](Duration /*timeout*/) -> Task<Status> { co_return Ok{}; };
+  // These are in the first scan, in the sleep after it, and in the wait for new blocks.
+  for (const Duration delay : {Duration(50us), Duration(100ms), Duration(1s)}) {
+    node.map = full_map;
+    const TimePoint start_time = cluster.clock.get_time();
+    cluster.clock.schedule_timer(start_time + delay,
+                                 [&] { node.map = std::make_shared<const ClusterMap>(restored_map); });
+    const auto result =
+        cluster.run_query(cluster.get_gateway().tail_logs({.query = "{}", .cursor = TailCursor(), .wait = 10s}));
+    ASSERT_FALSE(result) << delay.count();
+    EXPECT_EQ(result.get_error().code, ErrorCode::kBadRequest) << result.get_error().message;
+    EXPECT_LT(cluster.clock.get_time(), start_time + 3s);
+  }
+}
+
+TEST_F(ChangingShardsTest, QueryFailsOverFromANodeThatHasLeftTheMap) {
+  insert_lines(1000);
+  TestNode& node = cluster.get_node(2);
+  const std::shared_ptr<const ClusterMap> restored_map = node.map;
+  ClusterMap map = *restored_map;
+  map.nodes.push_back({"node-3", "machine-3"});
+  map.shards[kAliasShard.value].replicas = {NodeId(3)};
+  node.map = std::make_shared<const ClusterMap>(std::move(map));
+  cluster.clock.schedule_timer(cluster.clock.get_time() + 50us, [&] { node.map = restored_map; });
+  EXPECT_EQ(query_logs(scan)->lines.size(), 100);
+  EXPECT_GT(cluster.get_gateway_statistics().failover_count, 0);
+}
+
 TEST_F(ChangingShardsTest, TailAnswerHasNoLinesFromBothSidesOfADeletion) {
   cluster.get_node(2).context.options.page_bytes = 4 << 20;
   cluster.insert_rows(std::vector<TestRow>(1500, {1000, "alias", "", "tied"}));
