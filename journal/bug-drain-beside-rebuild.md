@@ -45,6 +45,9 @@ A probe's reply now also names the shards whose log is unwritable, and the seven
 **Open.** Such a move still starts if no peer lags, after the 30 minutes, or if the drained node is away, as before the seventh fix. It finishes once one of the two logs is writable. A rule for every move was not tried, because it could block the drain of full disks
 (`MoveBesideCompletePeersWaitsForTwoWritableLogs` is expected to fail).
 
+**Open.** Such a move also starts at once if the two unwritable logs are on full disks, as a tester (a model) showed on real processes, with `1eb9553` too. The third node's death then stopped every query; no line was lost.
+`can_start_move` applies the tenth fix to `unwritable_replicas`, but not to `disk_problem_nodes`. No fix was tried (`MoveBesideTwoFullDisksWaitsForTwoWritableLogs` is expected to fail).
+
 **Open.** A source that the observer does not reach still moves beside one complete peer, as the sixth fix describes.
 
 **Open.** The witnesses confirm one instant, and only for a draining node. A tester (a model) broke the observer's link to the last complete replica for 345 s, and then drained its node during a stall of 10 s: it moved, and queries failed until a peer had caught up.

@@ -17,6 +17,10 @@ A tester (a model) showed that the first version's `url_raw` hid a sender's `url
 
 Renaming in queries would also cover stored lines. It was not built, because columns and indexes are found by the stored name.
 
+**Open.** A developer (a model) found that a native line can still have a key twice. On real processes, that happens if one of the resource and the record has a scalar and the other a map under one key:
+the line has `"a":"1","a":{"x":"1"}`, and JSON readers see only the last. The decoder compares whole paths, and the renderer keeps stored keys. Two equal scalars also repeat the key, which hides no value.
+No fix was tried (`LineRendererTest.ScalarAndObjectOfOneNameHaveUniqueKeys` is expected to fail).
+
 **Cost.** `ingest_decode` on lines with six attributes, three alternating runs on a loaded host: 360 to 430 ns a line before, and 414 to 456 after, for protobuf;
 374 to 403 and 447 to 458 for JSON. Stored lines do not change. Names that differ only in punctuation, such as `a.b` and `a_b`, still are one label, as in any event.
 

@@ -252,6 +252,21 @@ TEST(Placement, MoveBesideCompletePeersWaitsForTwoWritableLogs) {
   EXPECT_KNOWN_BUG(EXPECT_THAT(moves, testing::IsEmpty()), "moves");
 }
 
+TEST(Placement, MoveBesideTwoFullDisksWaitsForTwoWritableLogs) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ReplicaSet replicas = map.shards[0].replicas;
+  const std::pair source(replicas[0], ShardId(0));
+  const std::pair peer(replicas[1], ShardId(0));
+  drain_node(map, replicas[0]);
+  MovePolicy policy{.lagging_replicas = {peer}, .unwritable_replicas = {source, peer}};
+  policy.unwritable_nodes = policy.disk_problem_nodes = {replicas[0], replicas[1]};
+  policy.unwritable_logs = {peer};
+  EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
+  policy.unwritable_logs = {source, peer};
+  const auto moves = plan_moves(map, policy);
+  EXPECT_KNOWN_BUG(EXPECT_THAT(moves, testing::IsEmpty()), "moves");
+}
+
 TEST(Placement, RebalanceOutlastsAnAbsenceButNotTheFailureOfItsTarget) {
   ClusterMap map = make_placed_map(3, 3, 12);
   const NodeId new_node = add_node(map, make_node_record(3, 3));

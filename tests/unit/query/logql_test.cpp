@@ -8,6 +8,7 @@
 #include "query/pipeline/regex_analysis.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/shard/line_renderer.h"
+#include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -62,6 +63,16 @@ TEST(LineRendererTest, RenamedFieldsHaveUniqueKeys) {
     row.fields.insert(row.fields.begin(), {std::string(kStreamLabelPrefix) + "pod", "p"});
     EXPECT_EQ(render_line("", row), R"("service":"shop","message":"text","pod":"p",)" + expected);
   }
+}
+
+// An OTLP resource and its record give these fields if both have the attribute `host`.
+TEST(LineRendererTest, ScalarAndObjectOfOneNameHaveUniqueKeys) {
+  TestRow row{0, "shop", "", "text", {{"host", "1"}, {"host\xffname", "2"}}};
+  row.fields.insert(row.fields.begin(), {std::string(kStreamLabelPrefix) + "pod", "p"});
+  const std::string line = render_line("", row);
+  ASSERT_THAT(line, testing::AllOf(HasSubstr(R"(:"1")"), HasSubstr(R"({"name":"2"})")));
+  const bool has_duplicate_key = line.find(R"("host":)") != line.rfind(R"("host":)");
+  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_duplicate_key), "has_duplicate_key");
 }
 
 TEST(ParserTest, RefusalsNameTheCause) {
