@@ -42,6 +42,8 @@ class StoreLease {
 
   // The incarnation that the store last showed, which is no proof that it continues. Empty before the first read.
   std::optional<StoreIncarnation> get_incarnation() const;
+  // When get_incarnation last changed.
+  TimePoint get_incarnation_time() const { return incarnation_time_; }
   // Notified when get_incarnation changes.
   Signal& get_change_signal() { return changed_; }
   bool is_written_by_coordinator() const;

@@ -16,6 +16,8 @@ constexpr Duration kCallTimeout = 5s;
 constexpr Duration kChangeTimeout = 10s;
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
+// Covers the coordinators' first requests after a cold start, their retry, and this node's next poll.
+constexpr Duration kMinIncarnationAge = 4s;
 // Fewer than a shard's replicas.
 constexpr size_t kMaxOldNodeCount = 2;
 
@@ -65,6 +67,18 @@ Task<Status> check_shards_can_start(NodeEnvironment environment) {
       "after restore-log, a new shard needs an upgraded replica, but {} nodes run an earlier release and "
       "{} do not answer; upgrade them first",
       old_node_count, silent_node_count);
+}
+
+// Beside an absent replica, a new shard starts only in the incarnation in which it was created. After a cold start of
+// the store, each coordinator begins one.
+Task<> wait_for_stable_incarnation(NodeEnvironment environment) {
+  const auto is_responsive = [&](NodeId node) { return environment.network.is_responsive(node); };
+  if (std::ranges::all_of(list_present_nodes(*environment.directory.get_map()), is_responsive)) co_return;
+  const StoreLease& lease = environment.directory.get_store_lease();
+  const TimePoint deadline = environment.runtime.get_time() + kChangeTimeout;
+  while (environment.runtime.get_time() < std::min(deadline, lease.get_incarnation_time() + kMinIncarnationAge)) {
+    co_await sleep_for(environment.runtime, kRetryDelay);
+  }
 }
 
 Task<Status> create_shards(NodeEnvironment environment, uint32_t shard_count, StoreIncarnation incarnation,
@@ -153,6 +167,7 @@ Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::
   Status status = co_await directory.refresh_map();
   if (status) status = check_growth(*directory.get_map(), shard_count, shards_per_group.value_or(1));
   if (!status) co_return status;
+  if (shard_count > directory.get_map()->shards.size()) co_await wait_for_stable_incarnation(environment);
   // Shard 0 shows that the new shards have never held a line, which a rolled-back map cannot. A later rollback ends
   // this incarnation.
   const StoreIncarnation incarnation = directory.get_store_lease().get_incarnation().value_or(StoreIncarnation());

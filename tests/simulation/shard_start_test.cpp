@@ -107,6 +107,32 @@ TEST_F(ShardStart, ReplicaRestartsBesideADeadOneJustAfterAColdStart) {
   EXPECT_KNOWN_BUG(EXPECT_THAT(awaited_nodes, testing::IsEmpty()), "awaited_nodes");
 }
 
+Task<> start_late_coordinator(CheckedCluster& cluster, Duration delay) {
+  co_await sleep_for(cluster.get_clock(), delay);
+  StoreLease lease(cluster.get_clock(), cluster.get_store());
+  co_await lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/true);
+}
+
+TEST_F(ShardStart, ShardIsAddedBesideADeadNodeWhileCoordinatorsStillStart) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 1);
+  cluster->run_for(10s);
+  // After a cold start, each coordinator begins an incarnation. B starts the new shard only after the last has.
+  cluster->intercept_transactions([](NodeId node, const Transaction& transaction) {
+    const bool reads_evidence = !transaction.reads.empty() && transaction.reads[0].begin == "evidence/000001";
+    return TransactionDelays{.request = node == kNodeB && reads_evidence ? 700ms : 0ms};
+  });
+  TaskScope coordinators;
+  coordinators.spawn_task(start_late_coordinator(*cluster, 0s));
+  coordinators.spawn_task(start_late_coordinator(*cluster, 600ms));
+  cluster->run_for(100ms);
+  EXPECT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2)));
+  heal_faults();
+  expect_convergence();
+}
+
 TEST_F(ShardStart, StatusAdvisesARestoreIfNoLogIsLeft) {
   start_cluster();
   insert_pieces(kNodeA, 30);
