@@ -1,6 +1,7 @@
 # What became of the 121 bugs of `1eb9553`
 
 An independent reader (a model) compared each bug with its journal files and tests on `b2e6b8f`, without running them. It found 89 fixed, 30 partly fixed and 2 open, and these verdicts are model-labelled.
+Bug 109 has been fixed since, and the rows of 1, 9, 31, 32, 43, 62 and 121 have their developers' later results.
 "No fix possible" is the journal's argument. The numbers are those of the first list of bugs. Bugs that were found later have their own `bug-*.md`, and the [README](../README.md#known-issues) lists all that are open.
 [cost-of-fixes.md](cost-of-fixes.md) has the cost in speed, and the [changelog](../CHANGELOG.md) the changed behaviour.
 
@@ -8,24 +9,24 @@ An independent reader (a model) compared each bug with its journal files and tes
 
 | Bug | What remains | A fix for that |
 |---|---|---|
-| 1, [superseded-replica-set](bug-superseded-replica-set.md) | Replicas that retired under an earlier release can rule again. | Not tried |
+| 1, [retirement-without-record](bug-retirement-without-record.md) | Replicas that retired under an earlier release can rule again, in fewer cases. | Tried; narrowed |
 | 3, [late-deletion](bug-late-deletion.md) | A deletion without `scope` that a proxy holds back | No fix possible |
-| 9, [forked-cluster-map](bug-forked-cluster-map.md) | A wrong clock misorders give-ups. | No fix possible if one machine answered; otherwise not tried |
+| 9, [wrong-clock-orders-give-ups](bug-wrong-clock-orders-give-ups.md) | A wrong clock misorders give-ups after a cold start or a restart. | Tried; narrowed |
 | 12, [returning-branch-quarantined](bug-returning-branch-quarantined.md) | Some returning blocks are still quarantined. | Tried for moved services; the rest only argued |
 | 22, [shippers-drop-batches](bug-shippers-drop-batches.md) | pino-loki, `omelasticsearch` behind a proxy, winston-loki's backlog and a full rsyslog queue lose lines. | Tried, or no fix possible |
 | 25, [undetected-rollback](bug-undetected-rollback.md) | A fast restore of an external etcd, a process restored with its memory, and nodes of 0.1.0 | No fix possible |
 | 26, [manual-advises-empty-disk](bug-manual-advises-empty-disk.md) | The text is corrected, and has no test. | Done |
 | 28, [superseded-process](bug-superseded-process.md) | Two cut-off replicas that are both replaced answer stale. | Tried |
 | 29, [restore-reuses-positions](bug-restore-reuses-positions.md) | Shards that `1eb9553` added after a restore reuse positions. | No fix possible |
-| 31, [fence-without-routing-change](bug-fence-without-routing-change.md) | Some lost routing changes need `--allow-data-loss`. | Not tried |
-| 32, [equal-raft-terms](bug-equal-raft-terms.md) | An external etcd can diverge within one term. | Not tried |
+| 31, [fence-without-routing-change](bug-fence-without-routing-change.md) | Some lost routing changes need `--allow-data-loss`. | Only argued |
+| 32, [equal-raft-terms](bug-equal-raft-terms.md) | An external etcd can diverge within one term. | [Tried](bug-diverged-member-acknowledges.md) |
 | 37, [loki-tail-reconnection](bug-loki-tail-reconnection.md) | A reconnecting Loki tail misses or repeats lines. | No fix possible |
 | 40, [keyless-retries-at-paused-node](bug-keyless-retries-at-paused-node.md) | A keyless retry is stored twice after a crossing disconnect or a new token. | Tried |
 | 41, [shippers-drop-batches](bug-shippers-drop-batches.md) | Small keyless batches, `omelasticsearch` and winston-loki store lines twice. | No fix possible for the first; a key for each line was rejected for its cost |
-| 43, [retry-across-decoder-change](bug-retry-across-decoder-change.md) | Some retries across an upgrade are stored twice. | No fix possible at an old node; otherwise not tried |
+| 43, [retry-across-decoder-change](bug-retry-across-decoder-change.md) | Some retries across an upgrade are stored twice. | No fix possible at an old node; otherwise tried and narrowed |
 | 44, [mixed-release-answers](bug-mixed-release-answers.md) | Replicas of `1eb9553` keep their index misses during an upgrade. | Tried |
 | 46, [tied-samples](bug-tied-samples.md) | They also keep their order of ties. | Tried |
-| 62, [tenant-ignored-before-raise](bug-tenant-ignored-before-raise.md) | Nodes of 0.1.0 ignore the tenant header. | Not tried; it is the old binary's behaviour |
+| 62, [tenant-ignored-before-raise](bug-tenant-ignored-before-raise.md) | Nodes of 0.1.0 ignore the tenant header. | No fix possible: it is the old binary's behaviour |
 | 78, [batch-keys-in-one-reply](bug-batch-keys-in-one-reply.md) | The 16 s after a machine's loss are not traced. | Not tried |
 | 81, [collapse-when-short-of-cpu](bug-collapse-when-short-of-cpu.md) | Goodput still collapses on a host that is far too small. | Tried; not for `upgrade` |
 | 82, [query-flood-closes-inserts](bug-query-flood-closes-inserts.md) | A flood of queries closes connections and fails others' queries. | Tried for the first |
@@ -36,10 +37,9 @@ An independent reader (a model) compared each bug with its journal files and tes
 | 104, [slow-acknowledgements-under-overload](bug-slow-acknowledgements-under-overload.md) | All of it: a clone slows its source's queries. | Tried |
 | 105, [collapse-when-short-of-cpu](bug-collapse-when-short-of-cpu.md) | `new-agents` misses its limit by under 1% with one seed of five. | Not tried |
 | 108, [fast-clock-delays-expiry](bug-fast-clock-delays-expiry.md) | Downtime or an absent node extends the retention. | Tried |
-| 109, [backup-retries](bug-backup-retries.md) | A cut S3 response without a length is not retried. | Not tried |
 | 114, [deletion-refuses-cursor](bug-deletion-refuses-cursor.md) | Rare cursors are refused, and deleted lines return after two losses. | No fix possible for the second; otherwise not tried |
 | 120, [memory-grows-with-lines](bug-memory-grows-with-lines.md) | All of it: memory grows with each part. | Not tried |
-| 121, [manual-contradictions](bug-manual-contradictions.md) | A rollback can invalidate a tail's cursor, against Q3. | Not tried |
+| 121, [manual-contradictions](bug-manual-contradictions.md) | A rollback can invalidate a tail's cursor, against Q3. | Only argued |
 
 ## Fixed
 
@@ -123,6 +123,7 @@ An independent reader (a model) compared each bug with its journal files and tes
 - 103: [slow-link-times-out](bug-slow-link-times-out.md)
 - 106: [restart-cancels-rebalance](bug-restart-cancels-rebalance.md)
 - 107: [status-misses-outages](bug-status-misses-outages.md)
+- 109: [backup-retries](bug-backup-retries.md), [cut-s3-response](bug-cut-s3-response.md)
 - 110: [s3-dot-segment](bug-s3-dot-segment.md)
 - 111: [s3-upload-checksum](bug-s3-upload-checksum.md)
 - 112: [verify-backup-truncated](bug-verify-backup-truncated.md)
@@ -135,7 +136,12 @@ An independent reader (a model) compared each bug with its journal files and tes
 
 ## The search did not run dry
 
-The last search, of `273ea48` and of the fixes after it, gave 40 reproduced bugs from testers, of which 33 are fixed and 7 open. Twelve of the 40 came from those fixes, and one fix was undone. The only loss of acknowledged lines
-through an insert came from that undone fix. So more bugs are likely, most of all in replica moves, in the recovery of given-up machines, and in `--word` on malformed JSON.
+The search of `273ea48` and of the fixes after it gave 40 reproduced bugs from testers, of which 39 are fixed, some with narrower remainders. Twelve of the 40 came from those fixes, and one fix was undone. The only loss of acknowledged lines
+through an insert came from that undone fix.
+
+The last search, of `a2c8b60` and of the fixes after it, gave 54 more, of which 31 are fixed and 23 open. Eighteen came from those fixes, and six of these are open, because each old bug was worse.
+Three lost acknowledged data and are fixed: [a failed first `cluster up`](bug-failed-up-deletes-lines.md), [a cut S3 response under `--keep`](bug-cut-s3-response.md) and [a Loki push retried across the raise](bug-nested-service-loses-stream.md).
+
+So more bugs are likely, most of all in replica moves, in the recovery of given-up machines, in retries across upgrades, and in selectors of a `service_name` field.
 
 Three original cases give no verdict, because a fix changed their set-up: the two of rsyslog's `omelasticsearch`, and that of a superseded process. Tests of the project replace them.
