@@ -9,6 +9,8 @@
 **Fix.** The shard's state keeps the latest insert time of its expired parts, under a second reserved key of `expired_aliases`. A shard without parts uses that time.
 An earlier release records nothing, and may have expired alias rows. So a record that began after block 1 counts only once a block from after its start has expired.
 
+**Regression.** A further tester (a model) showed that one insert under a clock 40 days fast then kept a former shard in its selectors. The recorded time now counts only up to the present (`ShardAliasHorizon.IgnoresAnInsertTimeOfAFastClock`).
+
 **Cost.** One entry in the state, and no format change.
 
 **Not covered.** An empty shard whose record does not count yet, or [whose alias rows have expired](bug-alias-horizon-of-idle-shard.md), still reports the present time.

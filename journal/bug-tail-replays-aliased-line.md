@@ -11,7 +11,7 @@ The probe only adds shards before the first cursor exists, so it cannot make a t
 
 Naming every shard in the cursor would have made each poll need every shard. Skipping old blocks when a shard joins could skip new lines, because a merged part has no time for each block.
 
-**Cost.** Once data has expired, each start of a tail with a service selector sends one request without lines to every other shard. An unavailable shard delays the start by up to 1 s. Polls ask no shard without such lines.
+**Cost.** Once data has expired, each start of a tail with a service selector sends one request without lines to every other shard. An unavailable shard delays the start by up to 1 s, and that of `logcli`, which probes twice, by 2 s. Polls ask no shard without such lines.
 
 **Still open.** If the line's shard does not answer the probe, the old line is still delivered. Refusing the tail would make all tails need every shard.
 

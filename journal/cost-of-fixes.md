@@ -43,4 +43,13 @@ And of `cc4c345` with `0fddf32`. The servers' own CPU figure was not captured, s
 | Newest-N p99, ms | 31; 26; 22 | 29; 23; 21 |
 | Id lookup median, ms | 9.4; 7.7; 7.1 | 8.9; 7.4; 7.8 |
 
-**Not measured:** OTLP, several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bug-*.md` names its own cost.
+And of `a2c8b60` with `c4f3ae6`, whose ranges overlap in every row:
+
+| | `a2c8b60` | `c4f3ae6` |
+|---|---|---|
+| Lines per server CPU-second | 168,435; 198,808; 197,969 | 195,352; 201,873; 201,127 |
+| Acknowledgement p99, ms | 1,421; 1,029; 1,022 | 1,069; 1,027; 1,026 |
+| Newest-N p99, ms | 50; 27; 24 | 39; 28; 25 |
+| Id lookup median, ms | 10.3; 8.4; 7.6 | 10.8; 8.9; 10.3 |
+
+**Not measured:** the start of a tail, OTLP, several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bug-*.md` names its own cost.

@@ -4,6 +4,7 @@
 
 #include "part/key_window.h"
 #include "part/service_alias.h"
+#include "query/shard/alias_search.h"
 #include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
@@ -258,6 +259,14 @@ TEST_F(ChangingShardsTest, RecentRangeNeedsOneShardIfAnEmptyShardHadNoAliasRows)
   EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
   move_alias();
   EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+}
+
+TEST(ShardAliasHorizon, IgnoresAnInsertTimeOfAFastClock) {
+  constexpr int64_t kNowNs = Duration(1000h).count();
+  Snapshot snapshot;
+  snapshot.blocks = {BlockNumber(2), BlockNumber(1)};
+  snapshot.expired_aliases[kInsertTimeSlot] = {2 * kNowNs, BlockNumber(1)};
+  EXPECT_EQ(find_shard_alias_horizon(snapshot, kNowNs), kNowNs + kClockSkewAllowance.count());
 }
 
 TEST_F(ChangingShardsTest, RetriedLineIsFoundIfAnEmptyShardHasAnIncompleteRecord) {
