@@ -13,7 +13,10 @@ Two current replicas keep their log regardless. The holder then handles its bloc
 
 **Rejected.** Adding the shards that the kept fence needs would keep the abandoned log, put the live blocks in quarantine, and leave a version with two meanings. That was reasoned through, not built.
 
-**Cost.** If a second replica is empty too, `restore-log` needs `--allow-data-loss`.
+**Regression.** The next tester (a model) let a wrong clock make the abandoned map win. A plain `restore-log` then dropped the live log, and quarantined 8 of 24 acknowledged lines.
+The disks do not tell the two cases apart, so dropping the best log now always needs `--allow-data-loss`, and the refusal names both nodes. The tests require the refusal first.
+
+**Cost.** That consent. With it, the live lines are still quarantined in the tester's case.
 
 **Still open.** If no log of the map's history remains, `--allow-data-loss` keeps the abandoned one, and the cluster stops as before. `RestoreKeepsAUsableLogIfOnlyTheAbandonedOneRemains` is expected to fail.
 By reading, a live log that two current replicas hold also still contradicts an abandoned map that a wrong clock has let win.

@@ -139,8 +139,8 @@ Bug 109 has been fixed since, and the rows of 1, 9, 31, 32, 43, 62 and 121 have 
 The search of `273ea48` and of the fixes after it gave 40 reproduced bugs from testers, of which 39 are fixed, some with narrower remainders. Twelve of the 40 came from those fixes, and one fix was undone. The only loss of acknowledged lines
 through an insert came from that undone fix.
 
-The last search, of `a2c8b60` and of the fixes after it, gave 54 more, of which 31 are fixed and 23 open. Eighteen came from those fixes, and six of these are open, because each old bug was worse.
-Three lost acknowledged data and are fixed: [a failed first `cluster up`](bug-failed-up-deletes-lines.md), [a cut S3 response under `--keep`](bug-cut-s3-response.md) and [a Loki push retried across the raise](bug-nested-service-loses-stream.md).
+The last search, of `a2c8b60` and of the fixes after it, gave 56 more, of which 33 are fixed, some with narrower remainders, and 23 open. Twenty came from those fixes, and six of these are open, because each old bug was worse.
+One of the fixes briefly [quarantined live lines without consent](bug-map-meets-abandoned-routing.md). Three older bugs lost acknowledged data and are fixed: [a failed first `cluster up`](bug-failed-up-deletes-lines.md), [a cut S3 response under `--keep`](bug-cut-s3-response.md) and [a Loki push retried across the raise](bug-nested-service-loses-stream.md).
 
 So more bugs are likely, most of all in replica moves, in the recovery of given-up machines, in retries across upgrades, and in selectors of a `service_name` field.
 

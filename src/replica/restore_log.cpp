@@ -412,6 +412,14 @@ class ShardRestore {
       if (!reports_.contains(node) && !contains_node(nodes, node)) nodes.push_back(node);
     }
     check_missing_nodes(nodes);
+    // A wrong clock can make the map the abandoned one, and then make_plan drops the live log.
+    if (const NodeId best_node = RestorePlan(reports_).get_source(); best_node != plan.get_source()) {
+      const ClusterMap& map = *environment_.directory.get_map();
+      throw_failure(ErrorCode::kNotEnoughReplicas,
+                    "the cluster map and the log of {} are from different give-ups, and disagree on the routing; "
+                    "--allow-data-loss keeps the log of {}, and may quarantine the other's later lines",
+                    map.nodes.at(best_node.value).name, map.nodes.at(plan.get_source().value).name);
+    }
     if (const auto node = plan.find_later_retirement(); node && is_routed()) {
       throw_failure(ErrorCode::kNotEnoughReplicas,
                     "{} retired from shard {} after the end of every log that answered; start the nodes that took the "

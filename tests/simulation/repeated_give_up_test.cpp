@@ -232,7 +232,11 @@ class GiveUpOfAddedShard : public RepeatedGiveUp {
     cluster->roll_back_store(cluster->get_store().get_image());
     for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
     cluster->run_for(15s);
-    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+    // The disks could be the same if the map were the abandoned one, so only the operator may drop the best log.
+    const Status refusal = cluster->run_call(cluster->restore_logs(kNodeB));
+    ASSERT_FALSE(refusal);
+    EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("different give-ups"));
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.allows_data_loss = true})));
     cluster->run_for(30s);
   }
 
