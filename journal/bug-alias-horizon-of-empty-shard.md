@@ -9,7 +9,12 @@
 **Fix.** The shard's state keeps the latest insert time of its expired parts, under a second reserved key of `expired_aliases`. A shard without parts uses that time.
 An earlier release records nothing, and may have expired alias rows. So a record that began after block 1 counts only once a block from after its start has expired.
 
-**Regression.** A further tester (a model) showed that one insert under a clock 40 days fast then kept a former shard in its selectors. The recorded time now counts only up to the present (`ShardAliasHorizon.IgnoresAnInsertTimeOfAFastClock`).
+**Regression.** A further tester (a model) showed that one insert under a clock 40 days fast then kept a former shard in its selectors. It is still open (`ShardAliasHorizon.IgnoresAnInsertTimeOfAFastClock` is expected to fail).
+
+**Undone.** Counting the recorded time only up to the present fixed that. But the next tester (a model) let a replica answer while an hour slow. Gateways kept that low horizon, and missed a line until they restarted, which is worse than a 503.
+
+**Open, and older.** The same tester showed that a selector misses such a line while the answering replica's clock is slow, because `find_alias_horizon` is limited to the local time. Using the shard's agreed time bounds might fix
+both cases, and was not built. The last check of `CoversExpiredInsertsUnderASlowClock` is expected to fail.
 
 **Cost.** One entry in the state, and no format change.
 

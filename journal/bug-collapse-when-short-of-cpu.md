@@ -28,7 +28,7 @@ The peers were declared silent 2,800 times in that run. In later ones the genera
 The delay also applies to small bodies on a full link. That raised the load simulator's `new-agents` at full size from 0.92 to 1.07, and cut the ordinary clients' timeouts
 from 2,127 to about 670. CTest now runs it at that size. [One of five seeds](bug-lossy-link-delays-takeover.md#attempts) still misses 1.0, by under 1%, and
 `load_simulation_known_bug_new-agents-full-size` is expected to fail. It ran seed 4 until unrelated fixes changed the schedule, and that seed gave 1.09.
-Of the seeds 2 to 12, only 8 then missed, with 1.00 after rounding, and the others gave 1.01 to 1.12. The bug remains, so the test now runs seed 8.
+Of the seeds 1 to 12, only 8 then missed, with 1.00 after rounding, and the others gave 1.01 to 1.12. The bug remains, so the test now runs seed 8.
 
 ## Result
 

@@ -35,7 +35,7 @@ Bug 109 has been fixed since, and the rows of 1, 9, 31, 32, 43, 62 and 121 have 
 | 96, [bootstrap-with-node-down](bug-bootstrap-with-node-down.md) | With an external etcd, a late first start needs all three replicas. | Only argued |
 | 98, [routing-history-outgrows-store](bug-routing-history-outgrows-store.md) | The routing history is capped, not pruned. | Not tried |
 | 104, [slow-acknowledgements-under-overload](bug-slow-acknowledgements-under-overload.md) | All of it: a clone slows its source's queries. | Tried |
-| 105, [collapse-when-short-of-cpu](bug-collapse-when-short-of-cpu.md) | `new-agents` misses its limit by under 1% with one seed of five. | Not tried |
+| 105, [collapse-when-short-of-cpu](bug-collapse-when-short-of-cpu.md) | `new-agents` misses its limit by under 1% with one seed of twelve. | Not tried |
 | 108, [fast-clock-delays-expiry](bug-fast-clock-delays-expiry.md) | Downtime or an absent node extends the retention. | Tried |
 | 114, [deletion-refuses-cursor](bug-deletion-refuses-cursor.md) | Rare cursors are refused, and deleted lines return after two losses. | No fix possible for the second; otherwise not tried |
 | 120, [memory-grows-with-lines](bug-memory-grows-with-lines.md) | All of it: memory grows with each part. | Not tried |
@@ -139,7 +139,7 @@ Bug 109 has been fixed since, and the rows of 1, 9, 31, 32, 43, 62 and 121 have 
 The search of `273ea48` and of the fixes after it gave 40 reproduced bugs from testers, of which 39 are fixed, some with narrower remainders. Twelve of the 40 came from those fixes, and one fix was undone. The only loss of acknowledged lines
 through an insert came from that undone fix.
 
-The last search, of `a2c8b60` and of the fixes after it, gave 56 more, of which 33 are fixed, some with narrower remainders, and 23 open. Twenty came from those fixes, and six of these are open, because each old bug was worse.
+The last search, of `a2c8b60` and of the fixes after it, gave 58 more, of which 33 are fixed, some with narrower remainders, and 25 open. Twenty-one came from those fixes. One fix was undone, and seven regressions are open, because each old bug was worse.
 One of the fixes briefly [quarantined live lines without consent](bug-map-meets-abandoned-routing.md). Three older bugs lost acknowledged data and are fixed: [a failed first `cluster up`](bug-failed-up-deletes-lines.md), [a cut S3 response under `--keep`](bug-cut-s3-response.md) and [a Loki push retried across the raise](bug-nested-service-loses-stream.md).
 
 So more bugs are likely, most of all in replica moves, in the recovery of given-up machines, in retries across upgrades, and in selectors of a `service_name` field.

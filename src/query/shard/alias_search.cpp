@@ -132,10 +132,8 @@ std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_
 
 std::optional<int64_t> find_shard_alias_horizon(const Snapshot& snapshot, int64_t now_ns) {
   std::optional<int64_t> horizon_ns = std::max(snapshot.lost_alias_horizon_ns, find_alias_horizon(snapshot, now_ns));
-  for (const auto& [slot, expired] : snapshot.expired_aliases) {
-    // find_alias_horizon includes that time, and limits one from a fast clock.
-    if (slot != kInsertTimeSlot) horizon_ns = std::max(horizon_ns, std::optional(expired.max_timestamp_ns));
-  }
+  for (const auto& [slot, expired] : snapshot.expired_aliases)
+    horizon_ns = std::max(horizon_ns, std::optional(expired.max_timestamp_ns));
   return horizon_ns;
 }
 
