@@ -16,7 +16,7 @@ Two current replicas keep their log regardless. The holder then handles its bloc
 **Regression.** The next tester (a model) let a wrong clock make the abandoned map win. A plain `restore-log` then dropped the live log, and quarantined 8 of 24 acknowledged lines.
 The disks do not tell the two cases apart, so dropping the best log now always needs `--allow-data-loss`, and the refusal names both nodes. The tests require the refusal first.
 
-**Cost.** That consent. With it, the live lines are still quarantined in the tester's case.
+**Cost.** That consent. With it, the live lines are still quarantined in the tester's case. Another tester (a model) got the refusal after a single give-up too, beside two old disks; that has no test.
 
 **Still open.** If no log of the map's history remains, `--allow-data-loss` keeps the abandoned one, and the cluster stops as before. `RestoreKeepsAUsableLogIfOnlyTheAbandonedOneRemains` is expected to fail.
 By reading, a live log that two current replicas hold also still contradicts an abandoned map that a wrong clock has let win.

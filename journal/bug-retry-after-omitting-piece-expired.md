@@ -24,3 +24,5 @@ holds two copies within the deduplication window. It was left as strict, because
 omitting piece's keys in the shard's state would need the keys of every expiring part to be read, and that state [holds only 4,096](bug-retry-after-expired-deletion.md).
 
 **Test.** `Routing.RetryAfterTheOmittingPieceHasExpiredDuplicatesNoLine` in `tests/simulation/routing_test.cpp` is expected to fail: it finds 18 copies of 12 pieces.
+
+On `296567c`, seed 33128 passes and seed 90424 fails instead, with a retention of 16 s and a routed batch that is sent again after expiries. That fits this cause, but was not traced.

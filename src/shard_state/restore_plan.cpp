@@ -44,7 +44,16 @@ RoutingVersion find_fence_version(const LogChain& chain, Position position) {
   return fence == fences.rend() ? RoutingVersion() : fence->version;
 }
 
-// Considers the last StartEpoch of each log, if another entry follows it. Otherwise its epoch has acknowledged nothing.
+// Returns the last StartEpoch that an entry of its own epoch follows. Any later epoch has acknowledged nothing.
+const EpochStart* find_last_used_start(const ShardState& state) {
+  Position end_position = state.head.position;
+  for (const EpochStart& start : std::views::reverse(state.epoch_starts)) {
+    if (start.position < end_position) return &start;
+    end_position = std::min(end_position, start.last_valid_position);
+  }
+  return nullptr;
+}
+
 std::optional<EpochStart> find_latest_used_start(const std::map<NodeId, LogChain>& chains) {
   std::optional<EpochStart> latest;
   for (const auto& [node, chain] : chains) {
@@ -52,8 +61,8 @@ std::optional<EpochStart> find_latest_used_start(const std::map<NodeId, LogChain
     if (starts.empty()) continue;
     // An empty log and an earlier release record no time, so only the epochs can decide.
     if (starts.back().unix_time_ms == 0) return std::nullopt;
-    if (starts.back().position == chain.get_state().head.position) continue;
-    if (!latest || starts.back().unix_time_ms > latest->unix_time_ms) latest = starts.back();
+    const EpochStart* const start = find_last_used_start(chain.get_state());
+    if (start != nullptr && (!latest || start->unix_time_ms > latest->unix_time_ms)) latest = *start;
   }
   // Any other restore has seen every epoch.
   if (latest && !latest->is_give_up) latest.reset();

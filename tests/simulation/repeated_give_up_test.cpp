@@ -94,6 +94,20 @@ TEST_P(RepeatedGiveUp, PositionOfTheFirstHistoryIsRefused) {
   EXPECT_FALSE(read_pieces(kNodeB, {}, {.min_position = old_position}));
 }
 
+TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheLaterGiveUpAfterAnUnusedRestore) {
+  for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
+  const auto expected_pieces = read_pieces(kNodeB);
+  for (int count = 0; count < GetParam(); ++count) give_up_node(kNodeA);
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->kill_node(node);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  cluster->run_for(30s);
+  EXPECT_EQ(*read_pieces(kNodeC), *expected_pieces);
+}
+
 TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheRunningReplicas) { expect_second_history({}); }
 
 TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheLaterGiveUpAfterARestart) { expect_second_history({kNodeB, kNodeC}); }
