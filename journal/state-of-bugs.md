@@ -139,7 +139,7 @@ Bug 109 has been fixed since, and the rows of 1, 9, 31, 32, 43, 62 and 121 have 
 The search of `273ea48` and of the fixes after it gave 40 reproduced bugs from testers, of which 39 are fixed, some with narrower remainders. Twelve of the 40 came from those fixes, and one fix was undone. The only loss of acknowledged lines
 through an insert came from that undone fix.
 
-The last search, of `a2c8b60` and of the fixes after it, gave 61 more, of which 34 are fixed, some with narrower remainders, and 27 open. Twenty-three came from those fixes. One fix was undone, and nine regressions are open, because each old bug was worse.
+The last search, of `a2c8b60` and of the fixes after it, gave 62 more, of which 34 are fixed, some with narrower remainders, and 28 open. Twenty-three came from those fixes. One fix was undone, and nine regressions are open, because each old bug was worse.
 One of the fixes briefly [quarantined live lines without consent](bug-map-meets-abandoned-routing.md). Four older bugs lost or quarantined acknowledged data and are fixed: [a restore without a later insert](bug-unused-restore-hides-give-up.md), [a failed first `cluster up`](bug-failed-up-deletes-lines.md), [a cut S3 response under `--keep`](bug-cut-s3-response.md) and [a Loki push retried across the raise](bug-nested-service-loses-stream.md).
 
 So more bugs are likely, most of all in replica moves, in the recovery of given-up machines, in retries across upgrades, and in selectors of a `service_name` field.
