@@ -7,7 +7,7 @@
 #include "backup/object_store.h"
 #include "common/result.h"
 #include "disk/posix_file_system.h"
-#include "replica/part_file.h"
+#include "replica/parts/part_file.h"
 
 namespace wintrail {
 namespace {

@@ -17,7 +17,7 @@
 #include "disk/posix_file_system.h"
 #include "http/http_client.h"
 #include "net/socket.h"
-#include "replica/part_directory.h"
+#include "replica/parts/part_directory.h"
 #include "runtime/async.h"
 #include "server/responses.h"
 #include "server/status_fields.h"

@@ -6,7 +6,7 @@
 #include "part/service_alias.h"
 #include "part/service_key.h"
 #include "query/shard/line_renderer.h"
-#include "replica/block_quarantine.h"
+#include "recovery/block_quarantine.h"
 #include "server/access_control.h"
 
 namespace wintrail {

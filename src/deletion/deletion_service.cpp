@@ -9,7 +9,7 @@
 #include "deletion/filter_selector.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/pipeline/scan_query.h"
-#include "replica/routing_admin.h"
+#include "replica/routing/routing_admin.h"
 
 namespace wintrail {
 namespace {

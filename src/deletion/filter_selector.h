@@ -2,7 +2,7 @@
 #pragma once
 
 #include "deletion/messages.h"
-#include "replica/row_selector.h"
+#include "replica/removal/row_selector.h"
 
 namespace wintrail {
 

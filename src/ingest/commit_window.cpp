@@ -1,6 +1,6 @@
 #include "ingest/commit_window.h"
 
-#include "replica/insert_messages.h"
+#include "replica/insert/insert_messages.h"
 
 namespace wintrail {
 namespace {

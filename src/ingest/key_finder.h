@@ -9,7 +9,7 @@
 #include <map>
 
 #include "flow_control/node_environment.h"
-#include "replica/routing_messages.h"
+#include "replica/routing/routing_messages.h"
 
 namespace wintrail {
 

@@ -3,7 +3,7 @@
 #include "common/encoding.h"
 #include "part/row_batch_format.h"
 #include "part/service_alias.h"
-#include "replica/insert_messages.h"
+#include "replica/insert/insert_messages.h"
 
 namespace wintrail {
 

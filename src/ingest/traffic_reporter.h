@@ -5,7 +5,7 @@
 #include <span>
 
 #include "flow_control/node_environment.h"
-#include "replica/routing_messages.h"
+#include "replica/routing/routing_messages.h"
 
 namespace wintrail {
 

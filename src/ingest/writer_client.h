@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "flow_control/node_environment.h"
-#include "replica/insert_messages.h"
+#include "replica/insert/insert_messages.h"
 
 namespace wintrail {
 

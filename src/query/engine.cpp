@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "query/gateway/query_gateway.h"
-#include "replica/routing_admin.h"
+#include "replica/routing/routing_admin.h"
 
 namespace wintrail {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "query/logql/ast.h"
-#include "replica/snapshot.h"
+#include "replica/read/snapshot.h"
 #include "rpc/network.h"
 
 namespace wintrail {

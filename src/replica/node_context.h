@@ -5,10 +5,10 @@
 
 #include "common/fair_budget.h"
 #include "coordination/routing.h"
-#include "replica/block_quarantine.h"
-#include "replica/part_file.h"
+#include "recovery/block_quarantine.h"
+#include "replica/parts/part_file.h"
+#include "replica/parts/send_budget.h"
 #include "replica/replica_host.h"
-#include "replica/send_budget.h"
 
 namespace wintrail {
 

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "replica/part_fetcher.h"
+#include "replica/parts/part_fetcher.h"
 
 namespace wintrail {
 

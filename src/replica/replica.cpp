@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replica/disk_repair.h"
-#include "replica/retirement_record.h"
-#include "replica/row_masker.h"
+#include "replica/membership/retirement_record.h"
+#include "replica/parts/disk_repair.h"
+#include "replica/removal/row_masker.h"
 
 namespace wintrail {
 namespace {

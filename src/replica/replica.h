@@ -3,17 +3,17 @@
 
 #include <memory>
 
-#include "replica/branch_recovery.h"
-#include "replica/deletion_replay.h"
-#include "replica/deletion_verifier.h"
-#include "replica/inserter.h"
-#include "replica/lost_part_replacer.h"
-#include "replica/membership_changer.h"
-#include "replica/merger.h"
-#include "replica/part_sender.h"
-#include "replica/retention_enforcer.h"
-#include "replica/row_selector.h"
-#include "replica/snapshot_source.h"
+#include "recovery/branch_recovery.h"
+#include "recovery/deletion_replay.h"
+#include "recovery/lost_part_replacer.h"
+#include "replica/insert/inserter.h"
+#include "replica/membership/membership_changer.h"
+#include "replica/parts/merger.h"
+#include "replica/parts/part_sender.h"
+#include "replica/read/snapshot_source.h"
+#include "replica/removal/deletion_verifier.h"
+#include "replica/removal/retention_enforcer.h"
+#include "replica/removal/row_selector.h"
 
 namespace wintrail {
 

@@ -1,13 +1,13 @@
 #include "replica/replica_host.h"
 
 #include "coordination/placement.h"
-#include "replica/backup_source.h"
-#include "replica/insert_server.h"
-#include "replica/key_lookup_server.h"
-#include "replica/map_restore.h"
-#include "replica/part_scrubber.h"
-#include "replica/retirement_record.h"
-#include "replica/spread_controller.h"
+#include "recovery/map_restore.h"
+#include "replica/insert/insert_server.h"
+#include "replica/insert/key_lookup_server.h"
+#include "replica/membership/retirement_record.h"
+#include "replica/parts/part_scrubber.h"
+#include "replica/read/backup_source.h"
+#include "replica/routing/spread_controller.h"
 
 namespace wintrail {
 namespace {

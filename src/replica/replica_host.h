@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "flow_control/node_environment.h"
-#include "replica/insert_messages.h"
+#include "replica/insert/insert_messages.h"
 #include "replica/options.h"
+#include "replica/read/snapshot.h"
+#include "replica/removal/row_selector.h"
 #include "replica/replica_status.h"
-#include "replica/row_selector.h"
-#include "replica/snapshot.h"
 #include "shard_state/log_entry.h"
 
 namespace wintrail {

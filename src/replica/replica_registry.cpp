@@ -3,8 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include "replica/given_up_shard.h"
-#include "replica/retirement_record.h"
+#include "recovery/given_up_shard.h"
+#include "replica/membership/retirement_record.h"
 
 namespace wintrail {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "replica/mask_cache.h"
-#include "replica/part_verifier.h"
-#include "replica/start_verifier.h"
+#include "replica/log/start_verifier.h"
+#include "replica/parts/part_verifier.h"
+#include "replica/removal/mask_cache.h"
 
 namespace wintrail {
 

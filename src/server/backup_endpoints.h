@@ -2,7 +2,7 @@
 #pragma once
 
 #include "coordination/cluster_directory.h"
-#include "replica/backup_source.h"
+#include "replica/read/backup_source.h"
 #include "server/router.h"
 
 namespace wintrail {

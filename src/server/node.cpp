@@ -8,7 +8,7 @@
 #include "disk/posix_file_system.h"
 #include "disk/spare_descriptors.h"
 #include "http/http_client.h"
-#include "replica/block_quarantine.h"
+#include "recovery/block_quarantine.h"
 #include "server/allocator.h"
 #include "server/component_metrics.h"
 #include "server/identity_file.h"

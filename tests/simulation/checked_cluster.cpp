@@ -3,7 +3,7 @@
 #include <sstream>
 
 #include "common/checksum.h"
-#include "replica/log_messages.h"
+#include "replica/log/log_messages.h"
 
 namespace wintrail {
 namespace {

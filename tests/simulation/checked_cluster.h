@@ -2,7 +2,7 @@
 #pragma once
 
 #include "coordination/log_store.h"
-#include "replica/restore_log.h"
+#include "recovery/restore_log.h"
 #include "simulation/deletion_checker.h"
 #include "simulation/promise_checker.h"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replica/part_set.h"
+#include "replica/parts/part_set.h"
 #include "shard_state/deletion_fold.h"
 
 namespace wintrail {

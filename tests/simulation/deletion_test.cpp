@@ -3,7 +3,7 @@
 
 #include "common/record.h"
 #include "coordination/placement.h"
-#include "replica/local_log.h"
+#include "replica/log/local_log.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {

@@ -3,7 +3,7 @@
 #include <charconv>
 
 #include "common/checksum.h"
-#include "replica/local_log.h"
+#include "replica/log/local_log.h"
 
 namespace wintrail {
 namespace {

@@ -1,5 +1,5 @@
 // The store's heartbeat after the loss of its writers.
-#include "replica/log_messages.h"
+#include "replica/log/log_messages.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 

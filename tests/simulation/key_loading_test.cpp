@@ -1,5 +1,5 @@
 // A writer that lacks the parts of its deduplication window reads their batch keys from its peers.
-#include "replica/part_messages.h"
+#include "replica/parts/part_messages.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {

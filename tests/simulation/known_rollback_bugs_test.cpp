@@ -1,6 +1,6 @@
 // Rollbacks that no running process can notice, as the README's known issues describe.
 #include "common/encoding.h"
-#include "replica/log_messages.h"
+#include "replica/log/log_messages.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 

@@ -1,5 +1,5 @@
 // How a local log tells a torn append from damage.
-#include "replica/local_log.h"
+#include "replica/log/local_log.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "replica/snapshot.h"
+#include "replica/read/snapshot.h"
 #include "simulation/disk_inventory.h"
 #include "simulation/log_model.h"
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
-#include "replica/part_messages.h"
+#include "replica/parts/part_messages.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 

@@ -1,7 +1,7 @@
 #include "simulation/routed_client.h"
 
 #include "ingest/piece_splitter.h"
-#include "replica/routing_admin.h"
+#include "replica/routing/routing_admin.h"
 
 namespace wintrail {
 namespace {

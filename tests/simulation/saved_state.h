@@ -1,7 +1,7 @@
 // Rewrites a replica's log file, for tests that imitate the state of an earlier release.
 #pragma once
 
-#include "replica/local_log.h"
+#include "replica/log/local_log.h"
 #include "simulation/simulated_cluster.h"
 
 namespace wintrail {

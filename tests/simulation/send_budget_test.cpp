@@ -1,4 +1,4 @@
-#include "replica/send_budget.h"
+#include "replica/parts/send_budget.h"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
-#include "replica/log_messages.h"
+#include "replica/log/log_messages.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"

@@ -1,8 +1,8 @@
 // Full disks, vanished directories, and parts that no replica can read.
 #include <gmock/gmock.h>
 
-#include "replica/local_log.h"
-#include "replica/part_file.h"
+#include "replica/log/local_log.h"
+#include "replica/parts/part_file.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 

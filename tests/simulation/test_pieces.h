@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "replica/insert_messages.h"
+#include "replica/insert/insert_messages.h"
 #include "replica/replica_host.h"
 
 namespace wintrail {

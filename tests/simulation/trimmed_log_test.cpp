@@ -1,8 +1,8 @@
 // A replica returns after the kept history has trimmed every entry that the two logs share.
 #include <gmock/gmock.h>
 
-#include "replica/block_comparison.h"
-#include "replica/local_log.h"
+#include "recovery/block_comparison.h"
+#include "replica/log/local_log.h"
 #include "simulation/saved_state.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"

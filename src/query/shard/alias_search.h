@@ -9,7 +9,7 @@
 #include <span>
 #include <string>
 
-#include "replica/snapshot.h"
+#include "replica/read/snapshot.h"
 
 namespace wintrail {
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "replica/snapshot.h"
+#include "replica/read/snapshot.h"
 #include "runtime/async.h"
 
 namespace wintrail {

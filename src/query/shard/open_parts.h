@@ -10,7 +10,7 @@
 #include "disk/file_pool.h"
 #include "part/reader.h"
 #include "query/options.h"
-#include "replica/snapshot.h"
+#include "replica/read/snapshot.h"
 
 namespace wintrail {
 

@@ -38,7 +38,7 @@ struct QueryContext {
   std::function<Task<Status>(RoutingVersion, TimePoint)> wait_for_routing;
   // ClusterDirectory::wait_for_map.
   std::function<Task<Status>(std::function<bool(const ClusterMap&)>, TimePoint)> wait_for_map;
-  // See replica/routing_admin.h.
+  // See replica/routing/routing_admin.h.
   std::function<Task<Status>(Duration)> confirm_routing;
   LocatorCache locators;
 };

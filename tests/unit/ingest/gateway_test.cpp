@@ -3,8 +3,8 @@
 
 #include "busy_runtime.h"
 #include "decoding.h"
-#include "replica/insert_messages.h"
-#include "replica/routing_messages.h"
+#include "replica/insert/insert_messages.h"
+#include "replica/routing/routing_messages.h"
 #include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"

@@ -1,0 +1,89 @@
+// Recovers the blocks of a branch that restore-log did not keep, such as that of a replica that was given up and has
+// returned. They may have been acknowledged. The holder sends each block to a replica, which appends it unless the kept
+// history has some of its batch keys; the holder then quarantines it. A copy of a part that the log has given up as
+// lost counts as such a branch. Both sides are here.
+#pragma once
+
+#include "replica/insert/deduplicator.h"
+#include "replica/quorum.h"
+
+namespace wintrail {
+
+// The reply is true once the block's rows are stored on two replicas or quarantined by the receiver, and false if they
+// cannot be stored exactly once.
+struct AppendBlockRequest {
+  static constexpr MessageType kType = MessageType::kAppendBlock;
+  using Reply = bool;
+
+  ShardId shard;
+  // The sender's. In an earlier one the receiver may be on the same branch.
+  Epoch epoch;
+  BranchPoint branch_point;
+  // Empty if they have expired from the part.
+  std::vector<BatchKey> keys;
+  SharedBytes rows;
+  int64_t insert_time_ns = 0;
+  // The same key stands for fewer services under a later one.
+  RoutingVersion fence_version;
+  // Set by a removed node, whose quarantine no status would report. The receiver then quarantines the block itself.
+  std::optional<std::pair<BlockNumber, PartId>> quarantine_id;
+  // The epoch of the abandoned branch.
+  Epoch branch_epoch;
+  // See ShardLog::get_latest_retention. The receiver's map may not have it yet.
+  RetentionSetting retention;
+};
+
+class BranchRecovery {
+ public:
+  BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
+
+  Task<Result<bool>> serve_append(AppendBlockRequest request);
+
+ private:
+  // Where the kept history has the batch keys of a group of blocks, before the deduplication window too.
+  struct KeySearch {
+    std::set<BatchKey> keys;
+    // Of the log that was searched. Absent until a block needs the search.
+    std::optional<uint64_t> generation;
+    BlockRange range;
+    std::map<BatchKey, BlockNumber> blocks;
+  };
+
+  struct FileSize {
+    uint64_t byte_count = 0;
+    TimePoint change_time;
+  };
+
+  Task<> recover_parts();
+  bool is_abandoned(PartId id) const;
+  Task<> abandon_returned_files();
+  // True if the file has fewer than `final_byte_count` bytes, and may still be being copied.
+  Task<bool> may_be_growing(PartId id, uint64_t final_byte_count);
+  Task<Status> inspect_file(PartId id);
+  Task<Status> quarantine_file(std::shared_ptr<const PartFile> file, std::string name, int64_t insert_time_ns);
+  Task<Status> recover_part(AbandonedPart abandoned);
+  // Ends the recovery of a file that is damaged or gone. Yields any other error, and defers the part after a disk
+  // failure.
+  Task<Status> handle_read_error(VisiblePart held, Error error);
+  bool has_expired(int64_t insert_time_ns, RetentionSetting branch_retention) const;
+  void describe_block(AppendBlockRequest& request, BlockNumber block, const AbandonedPart& abandoned) const;
+  Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part, KeySearch& search);
+  Task<Result<RoutingVersion>> select_fence_version(SharedBytes rows, RoutingVersion block_version);
+  // These yield what the reply to an AppendBlockRequest does.
+  Task<Result<bool>> send_block(AppendBlockRequest request);
+  Task<Result<bool>> resend_block(AppendBlockRequest request, KeySearch& search);
+  Task<Status> quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part);
+  Task<Result<bool>> append_block(AppendBlockRequest request);
+  Task<Result<Proposal>> build_proposal(AppendBlockRequest request);
+  Task<Status> append_proposal(Proposal& proposal, TimePoint deadline);
+
+  ShardCore& core_;
+  Quorum& quorum_;
+  Deduplicator& deduplicator_;
+  // The generation and the first block of a search that would fail again.
+  std::pair<uint64_t, BlockNumber> failed_search_;
+  std::map<PartId, FileSize> file_sizes_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

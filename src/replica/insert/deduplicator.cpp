@@ -1,0 +1,332 @@
+#include "replica/insert/deduplicator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "shard_state/lost_parts.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kReadKeysTimeout = 3s;
+// About 1 MB, so that no reply stalls an event loop or a connection.
+constexpr uint64_t kPageKeyCount = 1 << 16;
+// Bounds the work of a search, which each group of a returning machine's blocks repeats.
+constexpr uint64_t kMaxSearchedKeyCount = 1 << 26;
+// A longer range is a whole window or a long catch-up. A shorter one must not queue behind the transfers of parts.
+constexpr uint64_t kMaxInteractiveBlockCount = 64;
+
+struct KeyRead {
+  VisiblePart part;
+  BlockRange blocks;
+};
+
+// Returns the number of keys that it appended.
+uint64_t append_part_keys(FileSystem& file_system, const KeyRead& read, const KeyWindow& window, uint64_t max_key_count,
+                          std::vector<BlockKeys>& blocks) {
+  const BlockNumber part_first = read.part.part.blocks.first;
+  const BlockNumber min_block = std::max({read.blocks.first, window.min_block, part_first});
+  const int64_t min_time_ns =
+      read.blocks.first < window.min_block ? window.min_insert_time_ns : std::numeric_limits<int64_t>::max();
+  const auto file = read.part.make_input(file_system);
+  const KeyReadLimits limits{std::max(read.blocks.first, part_first).value - part_first.value, max_key_count};
+  uint64_t key_count = 0;
+  for (BlockKeys& block : read_batch_keys(*file, min_block.value - part_first.value, min_time_ns, limits)) {
+    block.block_index += part_first.value;
+    if (block.block_index > read.blocks.last.value) break;
+    key_count += block.keys.size();
+    blocks.push_back(std::move(block));
+  }
+  return key_count;
+}
+
+}  // namespace
+
+bool Deduplicator::is_complete() const {
+  return index_ && index_->generation == core_.log.get_generation() &&
+         index_->last_block == core_.log.get_state().blocks.last;
+}
+
+Task<Status> Deduplicator::complete_index() {
+  if (is_complete()) co_return Ok{};
+  const auto lock = co_await loading_lock_.acquire_permit();
+  is_loading_ = true;
+  const absl::Cleanup end_loading = [this] { is_loading_ = false; };
+  while (!is_complete()) {
+    if (const Status status = co_await read_peer_clock(); !status) co_return status;
+    if (!index_ || index_->generation != core_.log.get_generation()) {
+      index_ = std::make_shared<Index>(core_.log.get_generation());
+    }
+    const auto index = index_;
+    const BlockRange range{index->last_block + 1, core_.log.get_state().blocks.last};
+    const KeyWindow window = get_window();
+    auto page = co_await collect_keys(list_window_ranges(range, window), window);
+    if (!page) co_return page.get_error();
+    // Compacting millions of keys would stall the event loop. Nothing else touches the index meanwhile.
+    (void)co_await run_work(core_.context.runtime, WorkClass::kSeal,
+                            [index, blocks = std::move(page->blocks)]() mutable {
+                              std::ranges::sort(blocks, {}, &BlockKeys::block_index);
+                              for (const BlockKeys& block : blocks) {
+                                index->keys.add_keys(BlockNumber(block.block_index), block.keys);
+                                index->insert_times.emplace_back(block.block_index, block.insert_time_ns);
+                              }
+                              index->keys.compact_tables();
+                            });
+    index->last_block = page->last_block.value_or(range.last);
+    if (index == index_) expire_keys();
+  }
+  co_return Ok{};
+}
+
+std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
+  const auto block = index_->keys.find_block(key);
+  // The rows of a dropped or lost block are gone, so a retry must store them again, unless some had been deleted.
+  const ShardState& state = core_.log.get_state();
+  if (block && *block >= state.blocks.first && find_lost_part(state, *block) == nullptr) return block;
+  const auto expired = state.expired_keys.find(key);
+  return expired == state.expired_keys.end() ? std::nullopt : std::optional(expired->second.block);
+}
+
+BlockNumber Deduplicator::get_first_known_block() const {
+  BlockNumber block = get_first_indexed_block();
+  for (const auto& [key, expired] : core_.log.get_state().expired_keys) block = std::min(block, expired.block);
+  return block;
+}
+
+KeyFilter Deduplicator::build_filter(size_t max_key_count) const {
+  KeyFilter filter = index_->keys.build_filter(max_key_count);
+  if (filter.bits.empty()) return filter;
+  for (const auto& [key, expired] : core_.log.get_state().expired_keys) filter.add_key(key);
+  return filter;
+}
+
+BlockNumber Deduplicator::get_first_indexed_block() const {
+  const auto& times = index_->insert_times;
+  return std::max(core_.log.get_state().blocks.first, times.empty() ? index_->last_block + 1 : times.front().first);
+}
+
+bool Deduplicator::covers_blocks_after(BlockNumber block) const {
+  // The replacement of a lost part has no key to index.
+  while (const LoggedPart* const lost = find_lost_part(core_.log.get_state(), block + 1)) block = lost->blocks.last;
+  return get_first_indexed_block() <= block + 1;
+}
+
+void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys) {
+  if (is_loading_ || !index_ || index_->generation != core_.log.get_generation() || index_->last_block + 1 != block) {
+    return;
+  }
+  index_->keys.add_keys(block, keys);
+  index_->keys.compact_tables();
+  // One fast clock can set `insert_time_ns`, and expire_keys stops at the first block that has not expired.
+  index_->insert_times.emplace_back(block, std::min(insert_time_ns, core_.log.get_time_bounds().max_time_ns));
+  index_->last_block = block;
+  expire_keys();
+}
+
+Task<Result<std::map<BatchKey, BlockNumber>>> Deduplicator::search_stored_keys(BlockRange range,
+                                                                               std::set<BatchKey> keys) {
+  const ShardState& state = core_.log.get_state();
+  const uint64_t generation = core_.log.get_generation();
+  std::map<BatchKey, BlockNumber> found_blocks;
+  for (uint64_t page_count = 0; !range.empty(); ++page_count) {
+    if (page_count * kPageKeyCount >= kMaxSearchedKeyCount)
+      co_return make_error(ErrorCode::kNotFound, "the blocks have over {} batch keys", kMaxSearchedKeyCount);
+    const auto page = co_await collect_keys(std::vector(1, range), {BlockNumber(0), INT64_MIN});
+    if (!page) co_return page.get_error();
+    if (generation != core_.log.get_generation()) co_return make_error(ErrorCode::kReplicaLost, "the log was replaced");
+    std::set<BlockNumber> read_blocks;
+    for (const BlockKeys& block_keys : page->blocks) {
+      const BlockNumber block(block_keys.block_index);
+      read_blocks.insert(block);
+      for (const BatchKey& key : block_keys.keys) {
+        if (keys.contains(key) && find_lost_part(state, block) == nullptr) found_blocks[key] = block;
+      }
+    }
+    for (; range.first <= page->last_block.value_or(range.last); range.first = range.first + 1) {
+      if (!read_blocks.contains(range.first) && find_lost_part(state, range.first) == nullptr)
+        co_return make_error(ErrorCode::kNotFound, "the batch keys of block {} have expired", range.first);
+    }
+  }
+  co_return found_blocks;
+}
+
+Task<Result<HeldKeys>> Deduplicator::read_recent_keys(BlockRange range, int64_t min_insert_time_ns) {
+  return collect_keys(std::vector(1, range), {range.last + 1, min_insert_time_ns});
+}
+
+Task<Result<HeldKeys>> Deduplicator::serve_keys(NodeId sender, ReadKeysRequest request) {
+  if (const Status status = co_await core_.follower.catch_up_with(sender, request.log); !status) {
+    co_return status.get_error();
+  }
+  co_return co_await read_held_keys(std::move(request));
+}
+
+// Neither the window nor a new part's time may rest on this machine's clock alone.
+Task<Status> Deduplicator::read_peer_clock() {
+  for (const NodeId peer : core_.log.list_peers()) {
+    if (!core_.log.knows_peer_clock()) (void)co_await core_.follower.sync_with_peer(peer);
+  }
+  if (core_.log.knows_peer_clock()) co_return Ok{};
+  co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} reaches no peer", core_.shard);
+}
+
+KeyWindow Deduplicator::get_window() const {
+  const ShardState& state = core_.log.get_state();
+  const ReplicaOptions& options = core_.context.options;
+  // Time counts from the newest part unless the clocks are earlier, so that neither an outage nor a jump ages keys out.
+  int64_t time_ns = core_.log.get_time_bounds().min_time_ns;
+  if (!state.parts.empty()) time_ns = std::min(time_ns, state.parts.back().max_insert_time_ns);
+  return {state.blocks.last + 1 - options.deduplication_blocks, time_ns - options.deduplication_time.count()};
+}
+
+std::vector<BlockRange> Deduplicator::list_window_ranges(BlockRange range, const KeyWindow& window) const {
+  std::vector<BlockRange> ranges;
+  for (const LoggedPart& part : find_target_parts(core_.log.get_state(), range)) {
+    if (part.blocks.last < window.min_block && part.max_insert_time_ns < window.min_insert_time_ns) continue;
+    if (ranges.empty() || ranges.back().last + 1 != part.blocks.first) {
+      ranges.push_back({std::max(range.first, part.blocks.first)});
+    }
+    ranges.back().last = std::min(range.last, part.blocks.last);
+  }
+  return ranges;
+}
+
+Task<Result<HeldKeys>> Deduplicator::read_held_keys(ReadKeysRequest request) {
+  std::vector<KeyRead> reads;
+  std::vector<BlockRange> gaps;
+  for (const BlockRange range : request.ranges) {
+    for (VisiblePart& part : core_.parts.find_cover(range)) reads.push_back({std::move(part), range});
+    std::ranges::copy(core_.parts.find_gaps(range), std::back_inserter(gaps));
+  }
+  const bool may_recover =
+      std::ranges::any_of(gaps, [this](BlockRange gap) { return core_.parts.may_recover_blocks(gap); });
+  if (reads.empty()) co_return HeldKeys{.missing_ranges = gaps, .may_recover = may_recover};
+  const auto current_part = std::make_shared<PartId>();
+  auto held = co_await run_work(core_.context.runtime, WorkClass::kSeal,
+                                [&file_system = core_.context.file_system, reads, window = request.window,
+                                 max_key_count = request.max_key_count, current_part] {
+                                  HeldKeys keys;
+                                  uint64_t key_count = 0;
+                                  for (const KeyRead& read : reads) {
+                                    *current_part = read.part.part.id;
+                                    key_count += append_part_keys(file_system, read, window, max_key_count - key_count,
+                                                                  keys.blocks);
+                                    if (key_count < max_key_count || keys.blocks.empty()) continue;
+                                    keys.last_block = BlockNumber(keys.blocks.back().block_index);
+                                    break;
+                                  }
+                                  return keys;
+                                });
+  if (!held) {
+    core_.verifier.report_suspect_part(*current_part);
+    co_return held;
+  }
+  held->may_recover = may_recover;
+  // A gap cannot contain the last block, which is held.
+  std::erase_if(gaps, [&](BlockRange gap) { return held->last_block && gap.first > *held->last_block; });
+  held->missing_ranges = std::move(gaps);
+  co_return held;
+}
+
+Task<Result<HeldKeys>> Deduplicator::collect_keys(std::vector<BlockRange> ranges, KeyWindow window) {
+  HeldKeys page;
+  std::optional<Error> error;
+  if (core_.context.directory.get_map()->version < core_.log.get_state().map_version) {
+    error = make_error(ErrorCode::kReplicaBehind, "this node's cluster map may not list every node that holds them");
+  }
+  ReplicaSet holders = core_.list_other_holders();
+  holders.insert(holders.begin(), core_.context.node);
+  // A part may move to a node that has answered, from one that loses it before it is asked. So each is asked twice.
+  for (size_t index = 0; index < 2 * holders.size() && !ranges.empty(); ++index) {
+    if (index == holders.size() && error) break;
+    const NodeId node = holders[index % holders.size()];
+    const ReadKeysRequest request{core_.shard, core_.log.make_request_exchange(node), ranges, window, kPageKeyCount};
+    const CallOptions options{.timeout = kReadKeysTimeout,
+                              .is_bulk = ranges.back().last >= ranges.front().first + kMaxInteractiveBlockCount,
+                              .cancels_handler = true};
+    auto held = co_await (node == core_.context.node ? read_held_keys(request)
+                                                     : call_node(core_.context.network, node, request, options));
+    if (!held) {
+      error = held.get_error();
+      continue;
+    }
+    std::ranges::move(held->blocks, std::back_inserter(page.blocks));
+    if (held->last_block) {
+      page.last_block = held->last_block;
+      std::erase_if(page.blocks, [&](const BlockKeys& block) { return block.block_index > page.last_block->value; });
+    }
+    ranges = std::move(held->missing_ranges);
+    if (held->may_recover) error = make_error(ErrorCode::kDiskFailure, "node {} cannot read its copy", node);
+  }
+  if (ranges.empty()) co_return page;
+  if (error) {
+    co_return make_error(ErrorCode::kNotEnoughReplicas, "cannot read the batch keys of blocks {} to {} of shard {}: {}",
+                         ranges.front().first, ranges.front().last, core_.shard, error->message);
+  }
+  for (const BlockRange range : ranges) {
+    auto blocks = co_await salvage_keys(range, window);
+    if (!blocks) co_return blocks.get_error();
+    std::ranges::move(*blocks, std::back_inserter(page.blocks));
+  }
+  co_return page;
+}
+
+Task<Result<std::vector<BlockKeys>>> Deduplicator::salvage_keys(BlockRange range, KeyWindow window) {
+  const auto targets = find_target_parts(core_.log.get_state(), range);
+  std::vector<BlockKeys> blocks;
+  for (const LoggedPart& part : std::vector(targets.begin(), targets.end())) {
+    const auto copies = core_.parts.list_quarantined_parts(part.blocks);
+    const auto copy = std::ranges::find(copies, part.id, [](const HeldPart& held) { return held.part.id; });
+    if (copy != copies.end()) {
+      // The keys have checksums of their own, which are salted for this part.
+      auto salvaged = co_await run_work(
+          core_.context.runtime, WorkClass::kSeal,
+          [&file_system = core_.context.file_system, read = KeyRead{{copy->part, copy->file}, range}, window] {
+            std::vector<BlockKeys> keys;
+            append_part_keys(file_system, read, window, std::numeric_limits<uint64_t>::max(), keys);
+            return keys;
+          });
+      if (salvaged) {
+        std::ranges::move(*salvaged, std::back_inserter(blocks));
+        continue;
+      }
+    }
+    // A copy may yet return, and any batch may be a retry of one in it. The window itself advances only with appends,
+    // so the clocks end the wait.
+    const Duration remaining_time = Duration(part.max_insert_time_ns - core_.log.get_time_bounds().min_time_ns) +
+                                    core_.context.options.deduplication_time;
+    if (remaining_time > 0s && !is_loss_accepted(core_.log.get_state(), part.blocks)) {
+      co_return make_error(ErrorCode::kNotEnoughReplicas,
+                           "no replica holds the batch keys of blocks {} to {} of shard {}, so it cannot recognise "
+                           "retries until a copy returns or {} s have passed",
+                           part.blocks.first, part.blocks.last, core_.shard,
+                           std::chrono::ceil<std::chrono::seconds>(remaining_time).count());
+    }
+    spdlog::error("shard {}: no replica holds blocks {} to {}", core_.shard, part.blocks.first, part.blocks.last);
+  }
+  co_return blocks;
+}
+
+void Deduplicator::expire_keys() {
+  const KeyWindow window = get_window();
+  auto& times = index_->insert_times;
+  while (times.size() > 1 && times.front().first < window.min_block &&
+         times.front().second < window.min_insert_time_ns) {
+    times.pop_front();
+  }
+  if (!times.empty()) index_->keys.expire_keys(times.front().first);
+  report_index_bytes(index_->keys.count_bytes());
+}
+
+void Deduplicator::reset_index() {
+  index_.reset();
+  report_index_bytes(0);
+}
+
+void Deduplicator::report_index_bytes(uint64_t byte_count) {
+  core_.context.statistics.key_index_bytes += byte_count - std::exchange(reported_bytes_, byte_count);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,73 @@
+// Knows the batch keys of a shard's deduplication window. The writer and its standby build the index, from the
+// keys inside the parts; they ask their peers for the keys of parts that they lack.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "replica/parts/part_messages.h"
+#include "replica/shard_core.h"
+#include "shard_state/key_index.h"
+
+namespace wintrail {
+
+class Deduplicator {
+ public:
+  explicit Deduplicator(ShardCore& core) : core_(core), loading_lock_(core.context.runtime, 1) {}
+  Deduplicator(const Deduplicator&) = delete;
+  Deduplicator& operator=(const Deduplicator&) = delete;
+  ~Deduplicator() { reset_index(); }
+
+  // True if the index covers the window up to the log's head.
+  bool is_complete() const;
+  // Loads the keys in pages. After a failure, the next call continues with the page that failed.
+  Task<Status> complete_index();
+  // For these, the index must be complete.
+  std::optional<BlockNumber> find_block(const BatchKey& key) const;
+  void prefetch_key(const BatchKey& key) const { index_->keys.prefetch_key(key); }
+  BlockNumber get_first_indexed_block() const;
+  // The first block that find_block may return.
+  BlockNumber get_first_known_block() const;
+  KeyFilter build_filter(size_t max_key_count) const;
+  bool covers_blocks_after(BlockNumber block) const;
+  // Avoids reading back the keys of a block that this replica has just appended.
+  void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
+  // Frees the index; the next complete_index builds it again.
+  void reset_index();
+
+  // Yields the last block in `range` of each of `keys`, from the parts instead of the index. Fails with kNotFound if a
+  // merge has dropped the keys of any block in `range`, or if there are too many.
+  Task<Result<std::map<BatchKey, BlockNumber>>> search_stored_keys(BlockRange range, std::set<BatchKey> keys);
+  // Yields the first page of the keys that `range` has had since `min_insert_time_ns`, from the parts.
+  Task<Result<HeldKeys>> read_recent_keys(BlockRange range, int64_t min_insert_time_ns);
+  Task<Result<HeldKeys>> serve_keys(NodeId sender, ReadKeysRequest request);
+
+ private:
+  struct Index {
+    uint64_t generation = 0;
+    BlockNumber last_block;
+    KeyIndex keys;
+    // The insert time of each indexed block, in block order.
+    std::deque<std::pair<BlockNumber, int64_t>> insert_times;
+  };
+
+  Task<Status> read_peer_clock();
+  KeyWindow get_window() const;
+  std::vector<BlockRange> list_window_ranges(BlockRange range, const KeyWindow& window) const;
+  Task<Result<HeldKeys>> read_held_keys(ReadKeysRequest request);
+  // Yields the first page of the keys of `ranges`.
+  Task<Result<HeldKeys>> collect_keys(std::vector<BlockRange> ranges, KeyWindow window);
+  // For blocks of which no replica has an intact copy.
+  Task<Result<std::vector<BlockKeys>>> salvage_keys(BlockRange range, KeyWindow window);
+  void expire_keys();
+  void report_index_bytes(uint64_t byte_count);
+
+  ShardCore& core_;
+  std::shared_ptr<Index> index_;
+  uint64_t reported_bytes_ = 0;
+  Semaphore loading_lock_;
+  bool is_loading_ = false;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,406 @@
+#include "replica/insert/inserter.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/step_times.h"
+
+namespace wintrail {
+namespace {
+
+// Rows that one shard may hold between arrival and acknowledgement. One service gets a third: two full seals.
+constexpr uint64_t kShardBudgetBytes = 6 * kFullBufferBytes;
+// After this long as neither writer nor standby, the key index is freed.
+constexpr Duration kIndexIdleTime = 5min;
+// A node's regular seals start together and end within about this long. See journal/etcd-cpu.md.
+constexpr Duration kRegularAppendDelay = 15ms;
+// A standby that has been loading keys for this long, as after a start, leaves new pieces to the current writer.
+constexpr Duration kMaxKeyLoadingDelay = 200ms;
+// A writer whose part must be built again yields if another has overtaken the commit this often. A slow writer can
+// overtake a fast one once, with the commit that it began earlier. See journal/standby-writer.md.
+constexpr int kYieldRoundCount = 2;
+constexpr Duration kSlowCommitTime = 500ms;
+// In pieces, for what they refer to outside the cache.
+constexpr size_t kPrefetchDistance = 8;
+
+}  // namespace
+
+Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, RoutingLog& routing_log)
+    : core_(core),
+      quorum_(quorum),
+      deduplicator_(deduplicator),
+      routing_log_(routing_log),
+      shard_budget_(kShardBudgetBytes),
+      seal_policy_(core.context.options.part_interval, core.context.options.insert_buffer_bytes),
+      seal_needed_(core.context.runtime) {
+  tasks_.spawn_task(seal_buffers());
+}
+
+Status Inserter::submit_pieces(const Arrival& arrival, Reservations reservations) {
+  NodeContext& context = core_.context;
+  const auto submission =
+      std::make_shared<Submission>(arrival.call, context.insert_buffer_freed, std::move(reservations));
+  Status status = check_acceptance();
+  if (!arrival.is_resent && follow_start_time_ && context.get_time() > *follow_start_time_ + kMaxKeyLoadingDelay) {
+    status =
+        make_error(ErrorCode::kReplicaStarting, "node {} is loading the keys of shard {}", context.node, core_.shard);
+  }
+  if (!status) {
+    context.statistics.refused_piece_count += arrival.piece_indexes.size();
+  } else if (!arrival.piece_indexes.empty()) {
+    buffer_pieces(arrival, submission);
+  }
+  return status;
+}
+
+Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertShardRequest request) {
+  NodeContext& context = core_.context;
+  std::vector<uint32_t> indexes(request.pieces.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  const auto call =
+      std::make_shared<InsertCall>(context.runtime, indexes.size(), request.timeout, context.options.part_interval);
+  const Status status = submit_pieces({call, request.pieces, indexes, request.is_resent, request.age});
+  if (!status) co_return status.get_error();
+  if (!co_await call->wait_until_complete()) co_return InsertCall::make_timeout_error();
+  std::vector<PieceOutcome> outcomes;
+  for (std::optional<PieceOutcome>& outcome : call->list_outcomes()) outcomes.push_back(std::move(*outcome));
+  co_return outcomes;
+}
+
+Task<Result<Inserter::Reservations>> Inserter::wait_for_buffer(uint64_t service_hash, uint64_t byte_count,
+                                                               TimePoint deadline) {
+  Reservations reservations;
+  if (co_await core_.context.insert_buffer_freed.wait_until(
+          deadline, [&] { return reserve_bytes(reservations, service_hash, byte_count); })) {
+    co_return reservations;
+  }
+  co_return make_buffer_error(byte_count);
+}
+
+// The second replica is the first one's standby. After a failover both others are, because either may be next.
+void Inserter::follow_writer(NodeId writer) {
+  if (core_.get_rank() > 1 && writer == core_.context.get_placement(core_.shard).replicas.front()) return;
+  has_keys_to_follow_ = true;
+  if (buffer_.empty()) seal_needed_.notify_all();
+}
+
+Error Inserter::make_buffer_error(uint64_t byte_count) const {
+  return make_error(ErrorCode::kOverloaded,
+                    "the insert buffer of shard {} has no room for {} more bytes of this service", core_.shard,
+                    byte_count);
+}
+
+bool Inserter::reserve_bytes(Reservations& reservations, uint64_t service_hash, uint64_t byte_count) {
+  auto node_reservation = core_.context.insert_budget.reserve_bytes(service_hash, byte_count);
+  auto shard_reservation = shard_budget_.reserve_bytes(service_hash, byte_count);
+  if (!node_reservation || !shard_reservation) return false;
+  reservations.push_back(std::move(node_reservation));
+  reservations.push_back(std::move(shard_reservation));
+  return true;
+}
+
+void Inserter::buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submission>& submission) {
+  NodeContext& context = core_.context;
+  InsertCall& call = *arrival.call;
+  if (buffer_.empty()) buffer_.reserve(sealed_piece_count_ + (sealed_piece_count_ / 8));
+  uint64_t total_bytes = 0;
+  for (const uint32_t index : arrival.piece_indexes) {
+    total_bytes += get_charged_bytes(arrival.pieces[index].batch.rows.size());
+  }
+  // The first piece is a fair sample of the services. Each piece is charged by itself only if that one is refused.
+  const uint64_t service_hash = arrival.pieces[arrival.piece_indexes.front()].service_hash;
+  const bool is_reserved =
+      !submission->reservations.empty() || reserve_bytes(submission->reservations, service_hash, total_bytes);
+  const TimePoint now = context.get_time();
+  const TimePoint regular_seal_time =
+      now +
+      SealSchedule(context.options.part_interval).get_seal_delay(context.runtime.get_unix_time_ns(), context.node);
+  for (const uint32_t index : arrival.piece_indexes) {
+    InsertPieceRequest& piece = arrival.pieces[index];
+    if (const Status fence = check_fence(piece.fence_version, piece.restore_count); !fence) {
+      call.set_failure(index, fence.get_error());
+      continue;
+    }
+    const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
+    if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
+      buffer_.push_back({std::move(piece.batch), submission, &call, call.get_deadline(), index, piece.fence_version,
+                         piece.restore_count});
+      seal_policy_.record_piece(
+          {now, regular_seal_time, byte_count, arrival.is_resent, piece.is_sender_waiting, arrival.age});
+      continue;
+    }
+    ++context.statistics.refused_piece_count;
+    call.set_failure(index, make_buffer_error(byte_count));
+  }
+  if (seal_policy_.get_seal_time(unmerged_part_count_, context.early_seals.has_token(now)) < wake_time_)
+    seal_needed_.notify_all();
+}
+
+Status Inserter::check_acceptance() const {
+  if (is_draining_) return make_error(ErrorCode::kShuttingDown, "node {} is shutting down", core_.context.node);
+  if (unmerged_part_count_ >= kRefusalPartCount && count_unmerged_parts() >= kRefusalPartCount) {
+    return make_error(ErrorCode::kOverloaded, "shard {} has {} unmerged parts", core_.shard, unmerged_part_count_);
+  }
+  return core_.check_proposal();
+}
+
+void Inserter::start_draining() {
+  is_draining_ = true;
+  seal_needed_.notify_all();
+}
+
+Task<> Inserter::wait_until_drained() {
+  while (shard_budget_.get_used_bytes() > 0) co_await sleep_for(core_.context.runtime, 10ms);
+}
+
+Task<> Inserter::seal_buffers() {
+  NodeContext& context = core_.context;
+  while (true) {
+    if (buffer_.empty()) co_await wait_for_first_piece();
+    const TimePoint now = context.get_time();
+    wake_time_ = seal_policy_.get_seal_time(unmerged_part_count_, context.early_seals.has_token(now));
+    if (wake_time_ > now && !is_draining_) {
+      co_await seal_needed_.wait_for_notification(wake_time_);
+      continue;
+    }
+    if (seal_policy_.get_seal_time(unmerged_part_count_, /*has_early_seal_token=*/false) > now) {
+      const ClusterMap& map = *context.directory.get_map();
+      context.early_seals.take_token(now, std::min(map.nodes.size(), map.shards.size()));
+    }
+    append_delay_ = seal_policy_.is_regular_seal_due(now) ? kRegularAppendDelay : 0s;
+    seal_policy_.record_seal(now);
+    co_await commit_buffer();
+    unmerged_part_count_ = count_unmerged_parts();
+  }
+}
+
+Task<> Inserter::wait_for_first_piece() {
+  wake_time_ = kNoDeadline;
+  while (buffer_.empty()) {
+    if (!co_await seal_needed_.wait_until(core_.context.get_time() + kIndexIdleTime,
+                                          [this] { return !buffer_.empty() || has_keys_to_follow_; })) {
+      deduplicator_.reset_index();
+      continue;
+    }
+    if (std::exchange(has_keys_to_follow_, false) && buffer_.empty()) follow_start_time_ = core_.context.get_time();
+    // A new writer loads the keys while its buffer fills. The commit reports a failure.
+    const TimePoint start_time = core_.context.get_time();
+    if (!deduplicator_.is_complete()) (void)co_await deduplicator_.complete_index();
+    report_slow_step("loading keys", start_time);
+    follow_start_time_.reset();
+  }
+}
+
+Task<> Inserter::commit_buffer() {
+  Pieces pieces = std::exchange(buffer_, {});
+  sealed_piece_count_ = pieces.size();
+  while (!pieces.empty()) {
+    const auto get_routing = [](const Piece& piece) { return std::pair(piece.fence_version, piece.restore_count); };
+    const auto routing = get_routing(*std::ranges::min_element(pieces, {}, get_routing));
+    Pieces later_pieces;
+    for (Piece& piece : pieces) {
+      if (get_routing(piece) != routing) later_pieces.push_back(std::exchange(piece, {}));
+    }
+    std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
+    co_await commit_pieces(std::exchange(pieces, std::move(later_pieces)), routing.first, routing.second);
+  }
+}
+
+Status Inserter::check_fence(RoutingVersion version, uint32_t restore_count) const {
+  if (restore_count < core_.log.get_state().routing.fence_restore_count) {
+    return make_error(ErrorCode::kConflict, "shard {} takes no pieces of a routing from before restore-log",
+                      core_.shard);
+  }
+  const RoutingVersion logged_version = core_.log.get_state().routing.get_fence_version();
+  if (version >= logged_version) return Ok{};
+  return make_error(ErrorCode::kConflict, "shard {} takes only pieces of routing version {} or later", core_.shard,
+                    logged_version);
+}
+
+Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count) {
+  NodeContext& context = core_.context;
+  const ShardLog& log = core_.log;
+  std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.deadline <= now; });
+  TimePoint deadline;
+  absl::flat_hash_set<BatchKey> keys(pieces.size());
+  for (Piece& piece : pieces) {
+    deadline = std::max(deadline, piece.deadline);
+    piece.is_repeated = !keys.insert(piece.batch.key).second;
+  }
+
+  std::optional<Proposal> proposal;
+  // The pieces are known not to repeat any block up to this one, in this generation of the log.
+  std::optional<std::pair<uint64_t, BlockNumber>> checked;
+  TimePoint build_start_time;
+  bool has_built = false;
+  int lost_round_count = 0;
+  has_lost_conflict_ = false;
+  StepTimes times(context.get_time());
+  const absl::Cleanup report_slow_commit = [&times, shard = core_.shard] {
+    if (times.get_total_time() >= kSlowCommitTime)
+      spdlog::info("shard {}: slow commit: {}", shard, times.format_steps());
+  };
+  Status status = Ok{};
+  while (status && !pieces.empty()) {
+    co_await core_.changed.wait_until(deadline, [&] { return log.get_state().previous_replicas.empty(); });
+    status = context.get_time() < deadline
+                 ? core_.check_proposal()
+                 : make_error(ErrorCode::kNotEnoughReplicas, "shard {} could not append in time", core_.shard);
+    if (status && !deduplicator_.is_complete()) {
+      status = co_await deduplicator_.complete_index();
+      times.record_step("loading keys", context.get_time());
+    }
+    if (status) status = check_fence(fence_version, restore_count);
+    if (!status) break;
+    if (log.get_state().routing.get_fence_version() < fence_version) {
+      status = co_await routing_log_.append_fence(fence_version, deadline);
+    } else if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
+      checked = head;
+      lost_round_count += has_built ? 1 : 0;
+      if (!remove_duplicates(pieces) || !proposal) continue;
+      core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
+      if (lost_round_count >= kYieldRoundCount && competitor_) co_return yield_pieces(std::move(pieces));
+    } else if (!proposal) {
+      has_built = true;
+      build_start_time = context.get_time();
+      auto built = co_await build_proposal(pieces);
+      times.record_step("building", context.get_time());
+      if (built) proposal = std::move(*built);
+      if (!built) status = built.get_error();
+    } else if (!quorum_.is_staged(*proposal)) {
+      status = co_await quorum_.stage_part(*proposal, deadline);
+      times.record_step("staging", context.get_time());
+      context.last_commit_time = context.get_time() - build_start_time;
+    } else {
+      const auto is_appended = co_await append_proposal(*proposal, pieces, checked->second);
+      times.record_step("appending", context.get_time());
+      if (!is_appended) status = is_appended.get_error();
+      if (!is_appended || !*is_appended) continue;
+      tasks_.spawn_task(confirm_pieces(std::move(pieces), proposal->part.blocks, false));
+      co_return;
+    }
+  }
+  if (status) co_return;
+  Error error = status.get_error();
+  // An append that lost a conflict can still commit, if a late copy of it meets a store that was rolled back.
+  error.is_outcome_unknown |= has_lost_conflict_;
+  if (proposal && !error.is_outcome_unknown) core_.parts.discard_unlogged_part(proposal->part.id);
+  fail_pieces(std::move(pieces), error);
+}
+
+bool Inserter::remove_duplicates(Pieces& pieces) {
+  std::map<BlockNumber, Pieces> duplicates_by_block;
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    if (index + kPrefetchDistance < pieces.size())
+      deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].batch.key);
+    if (const auto block = deduplicator_.find_block(pieces[index].batch.key)) {
+      pieces[index].has_omitted_rows = deduplicator_.find_block(make_omission_key(pieces[index].batch.key)) == block;
+      duplicates_by_block[*block].push_back(std::exchange(pieces[index], {}));
+    }
+  }
+  std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
+  // The first copy may never have been confirmed, so a duplicate is acknowledged under the same condition.
+  for (auto& [block, duplicates] : duplicates_by_block) {
+    tasks_.spawn_task(confirm_pieces(std::move(duplicates), {block, block}, true));
+  }
+  return !duplicates_by_block.empty();
+}
+
+Task<Result<Proposal>> Inserter::build_proposal(const Pieces& pieces) {
+  Runtime& runtime = core_.context.runtime;
+  std::vector<KeyedRows> batches;
+  batches.reserve(pieces.size());
+  for (const Piece& piece : pieces) {
+    if (!piece.is_repeated) batches.push_back(piece.batch);
+  }
+  auto built = co_await run_work(runtime, WorkClass::kSeal,
+                                 [batches = std::move(batches), time = core_.log.get_time_bounds(),
+                                  format_version = core_.context.directory.get_map()->format_version] {
+                                   return build_part(batches, time.max_time_ns, time.min_time_ns, format_version);
+                                 });
+  if (!built) co_return built.get_error();
+  co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
+}
+
+Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& pieces, BlockNumber checked_block) {
+  NodeContext& context = core_.context;
+  const auto lock = co_await core_.follower.lock_appends();
+  const ShardState& state = core_.log.get_state();
+  if (state.blocks.last != checked_block || !state.previous_replicas.empty() || !quorum_.is_staged(proposal) ||
+      state.routing.get_fence_version() != pieces.front().fence_version) {
+    co_return false;
+  }
+  LoggedPart& part = proposal.part;
+  part.blocks = {checked_block + 1, checked_block + 1};
+  // The later of two clocks, so that one slow clock cannot make new rows expire.
+  part.min_insert_time_ns = part.max_insert_time_ns = proposal.get_insert_time_ns(context.get_time());
+  const auto is_appended =
+      co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part}, append_delay_);
+  has_lost_conflict_ |= is_appended && !*is_appended;
+  if (is_appended && *is_appended) {
+    std::vector<BatchKey> keys;
+    keys.reserve(pieces.size());
+    for (const Piece& piece : pieces) {
+      keys.push_back(piece.batch.key);
+      if (!piece.is_repeated)
+        keys.insert(keys.end(), piece.batch.omission_keys.begin(), piece.batch.omission_keys.end());
+    }
+    deduplicator_.add_own_block(part.blocks.first, part.max_insert_time_ns, keys);
+    ++context.statistics.sealed_part_count;
+    context.statistics.inserted_row_count += part.summary.get_line_count();
+  }
+  co_return is_appended;
+}
+
+Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates) {
+  const Position position = core_.log.get_position();
+  const TimePoint start_time = core_.context.get_time();
+  const Status status =
+      co_await quorum_.confirm_blocks(blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
+  report_slow_step("confirming", start_time);
+  if (!status) {
+    // If the block is lost everywhere, a new index leaves its keys out after the retry period, and a retry is stored.
+    if (are_duplicates && !core_.parts.holds_blocks(blocks)) deduplicator_.reset_index();
+    fail_pieces(std::move(pieces), {status.get_error().code, status.get_error().message, true});
+    co_return;
+  }
+  for (const Piece& piece : pieces) __builtin_prefetch(piece.call);
+  for (const Piece& piece : pieces) {
+    piece.call->prefetch_piece(piece.outcome_index);
+    __builtin_prefetch(piece.submission.get());
+  }
+  for (const Piece& piece : pieces) {
+    const bool is_duplicate = are_duplicates || piece.is_repeated;
+    core_.context.statistics.duplicate_piece_count += is_duplicate ? 1 : 0;
+    piece.call->set_reply(piece.outcome_index, {position, is_duplicate, piece.has_omitted_rows});
+  }
+}
+
+void Inserter::fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer) {
+  if (!error.is_outcome_unknown) core_.context.statistics.refused_piece_count += pieces.size();
+  for (const Piece& piece : pieces) piece.call->set_failure(piece.outcome_index, error, writer);
+}
+
+void Inserter::yield_pieces(Pieces pieces) {
+  Error error = make_error(ErrorCode::kReplicaBehind, "node {} commits to shard {} faster", *competitor_, core_.shard);
+  spdlog::info("shard {}: yielding {} pieces to node {}", core_.shard, pieces.size() + buffer_.size(), *competitor_);
+  fail_pieces(std::exchange(buffer_, {}), error, competitor_);
+  seal_policy_.record_seal(core_.context.get_time());
+  error.is_outcome_unknown = has_lost_conflict_;
+  fail_pieces(std::move(pieces), error, competitor_);
+}
+
+void Inserter::report_slow_step(std::string_view step, TimePoint start_time) const {
+  const Duration time = core_.context.get_time() - start_time;
+  if (time >= kSlowCommitTime)
+    spdlog::info("shard {}: slow commit: {} {:.3f} s", core_.shard, step, convert_to_seconds(time));
+}
+
+size_t Inserter::count_unmerged_parts() const {
+  return std::ranges::count(core_.log.get_state().parts, 0U, &LoggedPart::level);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,489 @@
+#include "replica/log/shard_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "recovery/restore_log.h"
+#include "shard_state/deletion_fold.h"
+
+namespace wintrail {
+namespace {
+
+// A request only estimates the peer's position, so it carries few entries. A reply has the exact position.
+constexpr size_t kMaxRequestEntryCount = 8;
+constexpr size_t kMaxReplyEntryCount = 1024;
+constexpr uint64_t kMinKeptEntryCount = 8;
+constexpr Duration kSaveRetryDelay = 500ms;
+constexpr Duration kUnreadablePartTimeout = 1min;
+
+// A copy of the lost `blocks` counts as a branch that left the log just before them.
+BranchPoint make_loss_point(const ShardState& state, BlockRange blocks) {
+  const RoutingFences& fences = state.routing.fences;
+  return {blocks.first - 1, fences, find_block_version(fences, blocks.last), /*is_lower_bound=*/true};
+}
+
+std::optional<FormerPlacement> find_former_placement(NodeContext& context, ShardId shard) {
+  const auto& map = context.directory.get_loaded_map();
+  // A shard to which nothing is routed may have been added again, and then its former replicas hold no line.
+  if (!map || shard.value >= std::min<size_t>(map->shards.size(), context.get_router().get_shard_count()) ||
+      contains_node(map->shards[shard.value].replicas, context.node)) {
+    return std::nullopt;
+  }
+  return FormerPlacement{map->shards[shard.value].replicas, map->version};
+}
+
+}  // namespace
+
+ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& directory, Signal& changed)
+    : context_(context),
+      shard_(shard),
+      changed_(changed),
+      file_(std::make_shared<LocalLog>(context.file_system, directory,
+                                       make_genesis_point(context.directory.get_map()->cluster_id, shard),
+                                       context.prevent_downgrade)) {}
+
+Task<Status> ShardLog::open_log(LogObserver& observer, bool has_retirement_record) {
+  auto contents = co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->read_file(); });
+  if (!contents) co_return contents.get_error();
+  observer_ = &observer;
+  abandoned_parts_ = std::move(contents->header.abandoned_parts);
+  std::ranges::move(contents->header.unproven_parts, std::back_inserter(abandoned_parts_));
+  abandoned_deletions_ = std::move(contents->header.abandoned_deletions);
+  abandoned_retention_ = contents->header.abandoned_retention;
+  const Status replayed = capture_failure([&] {
+    chain_ = LogChain(contents->header.checkpoint);
+    observer.on_state_replaced(contents->header.superseded_parts);
+    for (std::string& bytes : contents->entries) apply_committed_entry(decode_entry(std::move(bytes)));
+  });
+  if (!replayed) co_return replayed;
+  fenced_epoch_ = contents->header.fenced_epoch;
+  if (get_epoch() != Epoch(0)) {
+    phase_ = contents->header.is_lost ? ReplicaPhase::kVerifyingCheckpoint : ReplicaPhase::kVerifyingLog;
+  }
+  for (const auto& [block, age] : contents->header.block_ages) block_times_[block] = context_.get_time() - age;
+  provenance_ = contents->header.provenance;
+  provenance_.is_incomplete |= contents->is_damaged || get_epoch() == Epoch(0);
+  former_placement_ = std::move(contents->header.former_placement);
+  if (get_epoch() == Epoch(0) && !former_placement_ && !has_retirement_record)
+    former_placement_ = find_former_placement(context_, shard_);
+  if (!provenance_.last_current_position) provenance_.last_current_position = get_position();
+  // The file may end in a torn record, or hold bytes that were never synced, so nothing is durable until a rewrite.
+  request_rewrite();
+  tasks_.spawn_task(save_changes());
+  co_return Ok{};
+}
+
+bool ShardLog::is_in_first_epoch() const {
+  return get_epoch().value == (context_.directory.get_map()->first_position.value / kPositionsPerEpoch) + 1;
+}
+
+bool ShardLog::is_empty() const {
+  return get_state().blocks.last == BlockNumber(0) && is_initial_log(chain_, *context_.directory.get_map());
+}
+
+Position ShardLog::get_unsaved_gc_position() const {
+  Position position;
+  if (!is_disk_full_ || !check_participation()) return position;
+  for (const auto& [node, progress] : peers_) position = std::max(position, progress.position);
+  return std::min(position, get_stored_position());
+}
+
+size_t ShardLog::count_durable_copies(const ReplicaSet& nodes, Position position) const {
+  return std::ranges::count_if(nodes, [&](NodeId node) {
+    if (node == context_.node) return is_current() && durable_position_ >= position;
+    const auto peer = peers_.find(node);
+    return peer != peers_.end() && peer->second.durable_position >= position;
+  });
+}
+
+Status ShardLog::check_participation() const {
+  if (!is_current()) {
+    return make_error(ErrorCode::kReplicaStarting, "node {} has not caught up with the log of shard {}", context_.node,
+                      shard_);
+  }
+  if (!is_member()) return make_error(ErrorCode::kNotReplica, "shard {} is not on node {}", shard_, context_.node);
+  if (is_fenced()) {
+    return make_error(ErrorCode::kLogDiverged, "shard {} awaits epoch {}; if restore-log has ended, run it again",
+                      shard_, fenced_epoch_);
+  }
+  return Ok{};
+}
+
+Status ShardLog::check_own_address(const LogExchange& reply) const {
+  if (!has_other_address(reply.addresses, *context_.directory.get_map(), {context_.node})) return Ok{};
+  return make_error(ErrorCode::kUnreachable, "a replica of shard {} has another address for node {} in its cluster map",
+                    shard_, context_.node);
+}
+
+ReplicaSet ShardLog::list_peers() const {
+  ReplicaSet peers = get_state().replicas;
+  std::erase(peers, context_.node);
+  return peers;
+}
+
+ReplicaSet ShardLog::list_predecessors() const {
+  if (!is_incomplete()) return {};
+  const ShardPlacement& placement = context_.get_placement(shard_);
+  ReplicaSet nodes = placement.incoming_replica == context_.node ? placement.retiring_replicas : ReplicaSet();
+  // A move onto this node that followed the former placement has logged a later map version.
+  if (former_placement_ && get_state().map_version <= former_placement_->map_version &&
+      (get_epoch() == Epoch(0) || contains_node(list_logged_nodes(get_state()), context_.node))) {
+    std::ranges::copy(former_placement_->replicas, std::back_inserter(nodes));
+  }
+  return nodes;
+}
+
+void ShardLog::mark_complete() {
+  provenance_.is_incomplete = false;
+  request_rewrite();
+}
+
+void ShardLog::mark_lost() {
+  if (is_current()) provenance_.last_current_position = get_position();
+  if (std::exchange(phase_, ReplicaPhase::kAwaitingCheckpoint) != ReplicaPhase::kAwaitingCheckpoint) request_rewrite();
+}
+
+void ShardLog::mark_current() {
+  phase_ = is_lost() ? ReplicaPhase::kRebuilding : ReplicaPhase::kActive;
+  provenance_ = {};
+  request_rewrite();
+}
+
+void ShardLog::finish_rebuild() {
+  phase_ = ReplicaPhase::kActive;
+  request_rewrite();
+}
+
+void ShardLog::record_stored_position(std::optional<StoreIncarnation> incarnation, Position position) {
+  if (!incarnation || incarnation != context_.directory.get_store_lease().get_incarnation()) return;
+  stored_position_ = std::max(get_stored_position(), position);
+  stored_incarnation_ = *incarnation;
+}
+
+Position ShardLog::get_stored_position() const {
+  return stored_incarnation_ == context_.directory.get_store_lease().get_incarnation() ? stored_position_ : Position(0);
+}
+
+void ShardLog::enter_epoch(Epoch epoch) {
+  chain_.set_epoch(epoch);
+  // A copy counts in the new epoch only once the file names that epoch.
+  durable_position_ = stored_position_ = Position(0);
+  peers_.clear();
+  request_rewrite();
+}
+
+void ShardLog::record_recovery(BlockNumber last_block) {
+  clear_deferral();
+  abandoned_parts_.front().next_block = last_block + 1;
+  if (last_block == abandoned_parts_.front().part.blocks.last) abandoned_parts_.pop_front();
+  request_rewrite();
+}
+
+void ShardLog::defer_recovery(const Error& error) {
+  if (!unreadable_part_problems_.contains(abandoned_parts_.front().part.id)) deferral_time_ = context_.get_time();
+  record_unreadable_part(abandoned_parts_.front().part, error);
+  std::ranges::rotate(abandoned_parts_, abandoned_parts_.begin() + 1);
+}
+
+bool ShardLog::has_readable_abandoned_part() const {
+  return std::ranges::any_of(abandoned_parts_, [this](const AbandonedPart& abandoned) {
+    return !unreadable_part_problems_.contains(abandoned.part.id);
+  });
+}
+
+void ShardLog::record_unreadable_part(const LoggedPart& part, const Error& error) {
+  const std::string problem = fmt::format(
+      "cannot read part {} of an abandoned branch, which may hold the only copy of acknowledged lines or deletions: {}",
+      format_part_name(part), error.message);
+  if (unreadable_part_problems_.insert_or_assign(part.id, problem).second)
+    spdlog::error("shard {}: {}", shard_, problem);
+}
+
+bool ShardLog::may_replay_deletions() const {
+  return abandoned_parts_.empty() ||
+         (!has_readable_abandoned_part() && context_.get_time() >= deferral_time_ + kUnreadablePartTimeout);
+}
+
+std::string ShardLog::describe_unreadable_part() const {
+  return unreadable_part_problems_.empty() ? "" : unreadable_part_problems_.begin()->second;
+}
+
+void ShardLog::advance_branch_point(BlockNumber last_block) {
+  for (AbandonedPart& abandoned : abandoned_parts_) {
+    if (abandoned.branch_end != abandoned_parts_.front().branch_end) break;
+    // The keys of a deferred part are searched from its own branch point.
+    if (abandoned.part.blocks.last < abandoned_parts_.front().part.blocks.first) continue;
+    abandoned.branch_point.last_block = std::max(abandoned.branch_point.last_block, last_block);
+  }
+}
+
+void ShardLog::abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count) {
+  abandoned_parts_.push_back({part, point, std::max(part.blocks.first, point.last_block + 1),
+                              deleted_row_count > part.get_deleted_row_count(),
+                              EpochPosition(get_epoch(), get_position())});
+  request_rewrite();
+}
+
+void ShardLog::abandon_held_parts() {
+  if (std::exchange(abandoned_generation_, generation_) == generation_) return;
+  for (const LoggedPart& copy : observer_->list_copies(get_state().blocks))
+    abandon_part(copy, {BlockNumber(0), get_state().routing.fences}, count_deleted_rows(get_state(), copy.blocks));
+}
+
+void ShardLog::abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost) {
+  abandon_part(copy, make_loss_point(get_state(), lost.blocks), lost.get_deleted_row_count());
+}
+
+void ShardLog::abandon_deletions(const ShardState& kept, BlockNumber last_common_block) {
+  for (AbandonedDeletions& earlier : abandoned_deletions_)
+    earlier.last_common_block = std::min(earlier.last_common_block, last_common_block);
+  AbandonedDeletions abandoned{.last_common_block = last_common_block};
+  for (const LoggedDeletion& own : get_state().deletion_log.deletions) {
+    const auto is_kept = [&](const LoggedDeletion& other) {
+      return other.request == own.request && other.is_confirmed;
+    };
+    if (own.row_count > 0 &&
+        (own.position > kept.head.position || find_invalidating_restore(kept, own.position) != nullptr) &&
+        std::ranges::none_of(kept.deletion_log.deletions, is_kept)) {
+      abandoned.requests.push_back(own.request);
+    }
+  }
+  if (abandoned.requests.empty()) return;
+  for (const VisiblePart& held : observer_->find_cover(get_state().blocks)) {
+    if (held.part.get_deleted_row_count() > 0) abandoned.parts.push_back(held.part);
+  }
+  for (const LoggedPart& lost : get_state().lost_parts) abandoned.lost_ranges.push_back(lost.blocks);
+  if (!abandoned.parts.empty()) abandoned_deletions_.push_back(std::move(abandoned));
+}
+
+void ShardLog::record_deletion_replay() {
+  unreadable_part_problems_.erase(abandoned_deletions_.front().parts.back().id);
+  abandoned_deletions_.front().parts.pop_back();
+  if (abandoned_deletions_.front().parts.empty()) abandoned_deletions_.pop_front();
+  request_rewrite();
+}
+
+void ShardLog::defer_deletion_replay(const Error& error) {
+  std::vector<LoggedPart>& parts = abandoned_deletions_.front().parts;
+  // If the whole disk fails, the recovery should run first once it works again.
+  deferral_time_ = context_.get_time();
+  record_unreadable_part(parts.back(), error);
+  std::ranges::rotate(parts, parts.end() - 1);
+  std::ranges::rotate(abandoned_deletions_, abandoned_deletions_.begin() + 1);
+}
+
+std::vector<LoggedPart> ShardLog::list_branch_parts() const {
+  std::vector<LoggedPart> parts;
+  std::ranges::transform(abandoned_parts_, std::back_inserter(parts), &AbandonedPart::part);
+  for (const AbandonedDeletions& abandoned : abandoned_deletions_)
+    std::ranges::copy(abandoned.parts, std::back_inserter(parts));
+  return parts;
+}
+
+void ShardLog::set_block_times(std::map<BlockNumber, TimePoint> times, bool needs_save) {
+  block_times_ = std::move(times);
+  if (needs_save) request_rewrite();
+}
+
+void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& point) {
+  if (point) {
+    for (const LoggedPart& copy : observer_->list_copies(get_state().blocks)) {
+      if (copy.blocks.last <= point->last_block ||
+          std::ranges::count(chain.get_state().parts, copy.id, &LoggedPart::id) > 0)
+        continue;
+      abandon_part(copy, *point, count_deleted_rows(get_state(), copy.blocks));
+    }
+  }
+  const BlockNumber last_common_block = point ? point->last_block : get_state().blocks.last;
+  for (const LoggedPart& lost : chain.get_state().lost_parts) {
+    const BlockRange blocks{lost.blocks.first, std::min(lost.blocks.last, last_common_block)};
+    if (std::ranges::count(get_state().lost_parts, lost.id, &LoggedPart::id) > 0) continue;
+    for (const LoggedPart& copy : observer_->list_copies(blocks)) {
+      abandon_part(copy, make_loss_point(get_state(), blocks),
+                   std::max(lost.get_deleted_row_count(), count_deleted_rows(get_state(), copy.blocks)));
+    }
+  }
+  abandon_deletions(chain.get_state(), last_common_block);
+  abandoned_retention_ = get_latest_retention();
+  chain_ = std::move(chain);
+  block_times_.clear();
+  ++generation_;
+  provenance_.last_current_position = Position(0);
+  quorum_durable_position_ = Position(0);
+  enter_epoch(chain_.get_epoch());
+  observer_->on_state_replaced({});
+}
+
+void ShardLog::fence_epoch(Epoch epoch) {
+  if (epoch <= fenced_epoch_) return;
+  fenced_epoch_ = epoch;
+  request_rewrite();
+}
+
+void ShardLog::clear_fence() {
+  fenced_epoch_ = get_epoch();
+  request_rewrite();
+}
+
+void ShardLog::apply_committed_entry(EncodedEntry entry) {
+  if (entry.entry.previous != get_state().head || is_fenced() || get_epoch() == Epoch(0)) return;
+  // Proposers validate, so an invalid entry comes from a newer release or from a damaged store.
+  if (const Status valid = validate_entry(get_state(), entry.entry); !valid) {
+    spdlog::error("shard {}: {}", shard_, valid.get_error().message);
+    return;
+  }
+  if (entry.entry.type == EntryType::kReplaceLostPart) {
+    const LoggedPart& lost = find_target_parts(get_state(), entry.entry.part.blocks).front();
+    for (const LoggedPart& copy : observer_->list_copies(lost.blocks)) abandon_lost_copy(copy, lost);
+    // Only a rewrite keeps an earlier release, which cannot apply this entry, from opening the file.
+    request_rewrite();
+  }
+  chain_.append_entry(std::move(entry), std::max(context_.options.log_retention_entries, kMinKeptEntryCount));
+  for (const NodeId node : get_state().previous_replicas) {
+    if (!contains_node(get_state().replicas, node)) peer_clocks_.forget_node(node);
+  }
+  ++revision_;
+  last_entry_time_ = context_.get_time();
+  observer_->on_entry_applied(chain_.get_recent_entries().back().entry);
+  changed_.notify_all();
+}
+
+LogExchange ShardLog::make_request_exchange(NodeId peer) const {
+  const auto progress = peers_.find(peer);
+  const Position peer_position = progress == peers_.end() ? Position(0) : progress->second.position;
+  // A replaced node's entries may name parts that a rollback has taken from every replica, and none fetches from it.
+  return make_exchange(std::max(peer_position, get_position() - kMaxRequestEntryCount),
+                       is_member() ? kMaxRequestEntryCount : 0);
+}
+
+LogExchange ShardLog::make_reply_exchange(const LogExchange& request) const {
+  LogExchange reply = make_exchange(request.head.position, request.epoch == get_epoch() ? kMaxReplyEntryCount : 0);
+  reply.addresses = compute_address_checksums(*context_.directory.get_map(), list_logged_nodes(get_state()));
+  return reply;
+}
+
+LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_count) const {
+  return {.epoch = get_epoch(),
+          .head = get_state().head,
+          .durable_position = is_current() ? durable_position_ : Position(0),
+          .quorum_durable_position = quorum_durable_position_,
+          .is_current = is_current(),
+          .entries = chain_.copy_entries_after(peer_position, max_entry_count),
+          .unix_time_ns = context_.runtime.get_unix_time_ns(),
+          .fenced_epoch = fenced_epoch_,
+          .is_incomplete = provenance_.is_incomplete,
+          .store_incarnation = context_.directory.get_store_lease().get_incarnation(),
+          .stored_position = get_stored_position(),
+          .predecessors = list_predecessors(),
+          .lacks_saved_log = !is_saved_complete_};
+}
+
+std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const LogExchange& exchange) {
+  if (contains_node(get_state().replicas, peer))
+    peer_clocks_.record_time(peer, exchange.unix_time_ns, context_.get_time());
+  if (exchange.epoch != get_epoch() || get_epoch() == Epoch(0)) return std::nullopt;
+  for (const std::string& bytes : exchange.entries) {
+    auto entry = capture_failure([&] { return decode_entry(bytes); });
+    if (!entry) break;
+    if (chain_.relate_point(entry->entry.previous) == ChainRelation::kForked ||
+        chain_.relate_point(entry->point) == ChainRelation::kForked) {
+      return ChainRelation::kForked;
+    }
+    apply_committed_entry(std::move(*entry));
+  }
+  const ChainRelation relation = chain_.relate_point(exchange.head);
+  if (relation == ChainRelation::kContained) {
+    peers_[peer] = {exchange.head.position, exchange.durable_position};
+    quorum_durable_position_ = std::max(quorum_durable_position_, exchange.quorum_durable_position);
+    record_stored_position(exchange.store_incarnation, exchange.stored_position);
+    update_quorum_durable_position();
+  }
+  return relation;
+}
+
+TimeBounds ShardLog::get_time_bounds() const {
+  return peer_clocks_.get_bounds(context_.runtime.get_unix_time_ns(), context_.get_time());
+}
+
+Task<bool> ShardLog::restore_missing_file() {
+  if (saved_revision_ == 0) co_return false;
+  const auto is_missing =
+      co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->prepare_missing_file(); });
+  if (!is_missing || !*is_missing) co_return false;
+  request_rewrite();
+  co_return true;
+}
+
+Task<bool> ShardLog::wait_for_save(TimePoint deadline) {
+  return changed_.wait_until(deadline, [this, revision = revision_] { return saved_revision_ >= revision; });
+}
+
+void ShardLog::request_rewrite() {
+  needs_rewrite_ = true;
+  ++revision_;
+  changed_.notify_all();
+}
+
+void ShardLog::update_quorum_durable_position() {
+  const auto consider = [this](Position position) {
+    if (position > quorum_durable_position_ && count_durable_copies(get_voters(get_state()), position) >= 2) {
+      quorum_durable_position_ = position;
+    }
+  };
+  consider(durable_position_);
+  for (const auto& [node, progress] : peers_) consider(progress.durable_position);
+}
+
+Task<> ShardLog::save_changes() {
+  while (true) {
+    co_await changed_.wait_until(kNoDeadline, [this] { return saved_revision_ < revision_; });
+    const uint64_t revision = revision_;
+    const Position position = get_position();
+    const bool is_complete = !is_incomplete();
+    const Status status = co_await write_changes();
+    is_disk_full_ = !status && status.get_error().code == ErrorCode::kDiskFull;
+    if (!status) {
+      if (disk_problem_.empty()) spdlog::error("shard {}: local log: {}", shard_, status.get_error().message);
+      disk_problem_ = status.get_error().message;
+      ++context_.statistics.disk_error_count;
+      // After a failed write or fsync the file's contents are undefined.
+      needs_rewrite_ = true;
+      co_await sleep_for(context_.runtime, kSaveRetryDelay);
+      continue;
+    }
+    disk_problem_.clear();
+    saved_revision_ = revision;
+    is_saved_complete_ = is_complete;
+    // A rewrite that was requested meanwhile may be for another chain.
+    if (!needs_rewrite_) durable_position_ = position;
+    update_quorum_durable_position();
+    changed_.notify_all();
+  }
+}
+
+Task<Status> ShardLog::write_changes() {
+  const uint64_t unsaved_count = get_position().value - durable_position_.value;
+  auto entries = chain_.copy_entries_after(durable_position_, needs_rewrite_ ? 0 : unsaved_count);
+  // A rewrite costs as much as the state is large, so it is done after at least that many entries.
+  const uint64_t max_appended_count = 2 * context_.options.log_retention_entries + get_state().parts.size();
+  if (!needs_rewrite_ && entries.size() == unsaved_count && get_position() <= header_position_ + max_appended_count) {
+    return run_work(context_.runtime, WorkClass::kDisk,
+                    [file = file_, entries = std::move(entries)] { file->append_entries(entries); });
+  }
+  needs_rewrite_ = false;
+  header_position_ = get_position();
+  LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost(), observer_->list_superseded_parts()};
+  header.provenance = provenance_;
+  header.abandoned_deletions = abandoned_deletions_;
+  header.abandoned_retention = abandoned_retention_;
+  if (is_incomplete()) header.former_placement = former_placement_;
+  for (const AbandonedPart& abandoned : abandoned_parts_) {
+    (is_probable_prefix(abandoned) ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);
+  }
+  for (const auto& [block, time] : block_times_) header.block_ages[block] = context_.get_time() - time;
+  return run_work(context_.runtime, WorkClass::kDisk,
+                  [file = file_, header = std::move(header)]() mutable { file->rewrite_file(std::move(header)); });
+}
+
+}  // namespace wintrail

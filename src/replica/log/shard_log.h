@@ -1,0 +1,217 @@
+// A replica's copy of its shard's log: what it knows, what it has fsynced, and what its peers have. Only committed
+// entries ever enter it. LogFollower feeds it from the peers and the store.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "replica/log/local_log.h"
+#include "replica/log/log_messages.h"
+#include "replica/node_context.h"
+#include "shard_state/peer_clocks.h"
+#include "shard_state/replica_phase.h"
+
+namespace wintrail {
+
+class LogObserver {
+ public:
+  virtual ~LogObserver() = default;
+  virtual void on_entry_applied(const LogEntry& entry) = 0;
+  // The state was replaced. Only the new target parts and `superseded_parts` count as logged.
+  virtual void on_state_replaced(const std::vector<LoggedPart>& superseded_parts) = 0;
+  virtual std::vector<LoggedPart> list_superseded_parts() const = 0;
+  // The outermost held logged parts that overlap `range`, in block order.
+  virtual std::vector<VisiblePart> find_cover(BlockRange range) const = 0;
+  // Those, and then the logged parts inside `range` whose files have failed a read.
+  virtual std::vector<LoggedPart> list_copies(BlockRange range) const = 0;
+};
+
+class ShardLog {
+ public:
+  // `changed` is notified after every change, here and in the replica's other components.
+  ShardLog(NodeContext& context, ShardId shard, const std::string& directory, Signal& changed);
+
+  // Replays the file and starts to save changes. See read_retirement for `has_retirement_record`.
+  Task<Status> open_log(LogObserver& observer, bool has_retirement_record);
+
+  // Expires once this object is gone and no write of its file is running.
+  std::weak_ptr<const void> get_usage() const { return file_; }
+  ShardId get_shard() const { return shard_; }
+  const LogChain& get_chain() const { return chain_; }
+  const ShardState& get_state() const { return chain_.get_state(); }
+  // True until restore-log rewrites the log, which is the only way to abandon an acknowledged block.
+  bool is_in_first_epoch() const;
+  // True while the log has had no entry but StartEpoch, and no block, so that it has confirmed nothing.
+  bool is_empty() const;
+  Position get_position() const { return get_state().head.position; }
+  Epoch get_epoch() const { return chain_.get_epoch(); }
+  Epoch get_fenced_epoch() const { return fenced_epoch_; }
+  // Changes whenever the chain is replaced rather than extended.
+  uint64_t get_generation() const { return generation_; }
+  Position get_durable_position() const { return durable_position_; }
+  // The highest position known to be in two current replicas' local logs. No restore-log can undo it.
+  Position get_quorum_durable_position() const { return quorum_durable_position_; }
+  // Only entries up to this position may cause the deletion of a file.
+  Position get_gc_position() const { return std::min(quorum_durable_position_, durable_position_); }
+  // While the local log cannot be written for lack of space: the highest position that the store has shown and a peer
+  // has applied. Otherwise 0. Only the deletion of expired parts can make that space.
+  Position get_unsaved_gc_position() const;
+  // The number of `nodes` that are known to be current and to have fsynced the log up to `position`.
+  size_t count_durable_copies(const ReplicaSet& nodes, Position position) const;
+  TimePoint get_last_entry_time() const { return last_entry_time_; }
+  // The wall-clock time, by this machine's clock and those in the peers' exchanges.
+  TimeBounds get_time_bounds() const;
+  bool knows_peer_clock() const { return peer_clocks_.has_reading(); }
+  // Why the local log cannot be written; empty if it can.
+  const std::string& get_disk_problem() const { return disk_problem_; }
+
+  bool is_fenced() const { return fenced_epoch_ > get_epoch(); }
+  bool is_member() const { return contains_node(get_state().replicas, context_.node); }
+  ReplicaPhase get_phase() const { return phase_; }
+  bool is_current() const { return wintrail::is_current(phase_); }
+  bool is_lost() const { return wintrail::is_lost(phase_); }
+  const LogProvenance& get_provenance() const { return provenance_; }
+  bool is_incomplete() const { return provenance_.is_incomplete; }
+  // True if the store has shown the log up to `position` since the start of the incarnation that this node last saw.
+  // Nothing else may be confirmed: a rollback may have taken it from a store that other replicas have since verified.
+  bool is_stored(Position position) const { return position <= get_stored_position(); }
+  // Fails unless the replica may take part in staging, appending and confirming.
+  Status check_participation() const;
+  // Fails if the sender of `reply` takes another process for this node, and so may form a quorum with that one.
+  Status check_own_address(const LogExchange& reply) const;
+  // The other nodes of the logged replica set.
+  ReplicaSet list_peers() const;
+  // The retiring nodes, while this log is incomplete and a move to this node is in progress. The node may have held the
+  // shard before and deleted its log, so their logs must answer for it. An earlier release deleted a log without a
+  // retirement record. So the replicas in the node's saved map must answer too, if that map did not place the shard
+  // here and is later than this log.
+  ReplicaSet list_predecessors() const;
+
+  // Ends is_incomplete without making the replica current.
+  void mark_complete();
+  // The transitions of ReplicaPhase.
+  void mark_lost();
+  void finish_checkpoint() { phase_ = ReplicaPhase::kVerifyingCheckpoint; }
+  void mark_current();
+  void finish_rebuild();
+
+  // A request that was sent after this node or a peer saw `incarnation` found the log up to `position` in the store.
+  void record_stored_position(std::optional<StoreIncarnation> incarnation, Position position);
+  // Makes `epoch` the epoch of the chain as it stands.
+  void enter_epoch(Epoch epoch);
+  // The held parts with blocks after `point`, or with blocks that `chain` has lost, become abandoned parts. The
+  // deletions that `chain` lacks become abandoned deletions.
+  void replace_chain(LogChain chain, const std::optional<BranchPoint>& point);
+  const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
+  // True if the part only awaits a comparison, in a log that can have no acknowledged fork.
+  bool is_probable_prefix(const AbandonedPart& abandoned) const {
+    return abandoned.branch_point.is_lower_bound && is_in_first_epoch();
+  }
+  // For a shard that no longer exists. Only the first call on a chain has an effect.
+  void abandon_held_parts();
+  // Makes `copy`, whose file has rows of the part `lost`, an abandoned part.
+  void abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost);
+  // The blocks of the first abandoned part have been handled up to `last_block`.
+  void record_recovery(BlockNumber last_block);
+  // Moves the first abandoned part, whose read has failed with `error`, behind the others. It may be the only copy, and
+  // the disk may recover.
+  void defer_recovery(const Error& error);
+  // The first abandoned part no longer waits for this disk.
+  void clear_deferral() { unreadable_part_problems_.erase(abandoned_parts_.front().part.id); }
+  // False if every abandoned part has been deferred.
+  bool has_readable_abandoned_part() const;
+  // The branch of the first abandoned part equals the kept history up to `last_block`.
+  void advance_branch_point(BlockNumber last_block);
+  const std::deque<AbandonedDeletions>& get_abandoned_deletions() const { return abandoned_deletions_; }
+  // The last part of the first abandoned deletions has been handled.
+  void record_deletion_replay();
+  // Like defer_recovery, for that part.
+  void defer_deletion_replay(const Error& error);
+  // False while an abandoned part awaits its recovery, unless every such part has been unreadable for a minute. A
+  // repeated deletion makes BranchRecovery quarantine the blocks that it may cover.
+  bool may_replay_deletions() const;
+  // Names a deferred part. Empty if there is none.
+  std::string describe_unreadable_part() const;
+  // The abandoned parts, and the parts of the abandoned deletions.
+  std::vector<LoggedPart> list_branch_parts() const;
+  // Of this chain and of those that it has replaced.
+  RetentionSetting get_latest_retention() const { return std::max(get_state().retention, abandoned_retention_); }
+  void fence_epoch(Epoch epoch);
+  // Only for a replica that has been replaced, and so confirms nothing.
+  void clear_fence();
+  // Applies `entry` if it directly follows the head and the log is not fenced.
+  void apply_committed_entry(EncodedEntry entry);
+
+  // The blocks up to each key existed at that time. The file keeps their ages, which omit the time between two runs.
+  const std::map<BlockNumber, TimePoint>& get_block_times() const { return block_times_; }
+  void set_block_times(std::map<BlockNumber, TimePoint> times, bool needs_save);
+
+  LogExchange make_request_exchange(NodeId peer) const;
+  LogExchange make_reply_exchange(const LogExchange& request) const;
+  // Applies the peer's entries, and returns where its head lies afterwards; std::nullopt if it is in another epoch.
+  std::optional<ChainRelation> apply_peer_log_state(NodeId peer, const LogExchange& exchange);
+
+  // Writes the file again if it is gone, with its directory. Yields true if it was.
+  Task<bool> restore_missing_file();
+  // Waits until every change made so far is fsynced.
+  Task<bool> wait_for_save(TimePoint deadline);
+
+ private:
+  struct PeerProgress {
+    Position position;
+    Position durable_position;
+  };
+
+  LogExchange make_exchange(Position peer_position, size_t max_entry_count) const;
+  Position get_stored_position() const;
+  // `deleted_row_count` is the most that the part's blocks may have lost to deletions.
+  void abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count);
+  void abandon_deletions(const ShardState& kept, BlockNumber last_common_block);
+  void request_rewrite();
+  void record_unreadable_part(const LoggedPart& part, const Error& error);
+  void update_quorum_durable_position();
+  Task<> save_changes();
+  Task<Status> write_changes();
+
+  NodeContext& context_;
+  ShardId shard_;
+  Signal& changed_;
+  LogObserver* observer_ = nullptr;
+  std::shared_ptr<LocalLog> file_;
+
+  LogChain chain_;
+  Epoch fenced_epoch_;
+  uint64_t generation_ = 0;
+  // Of the last call of abandon_held_parts.
+  std::optional<uint64_t> abandoned_generation_;
+  ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
+  LogProvenance provenance_;
+  std::optional<FormerPlacement> former_placement_;
+  std::deque<AbandonedPart> abandoned_parts_;
+  std::deque<AbandonedDeletions> abandoned_deletions_;
+  std::map<PartId, std::string> unreadable_part_problems_;
+  // Of the last abandoned part that was first deferred, or of the last deferred deletion.
+  TimePoint deferral_time_;
+  RetentionSetting abandoned_retention_;
+  std::map<BlockNumber, TimePoint> block_times_;
+  TimePoint last_entry_time_;
+  StoreIncarnation stored_incarnation_;
+  Position stored_position_;
+  // Only positions that were verified to lie on this chain.
+  std::map<NodeId, PeerProgress> peers_;
+  Position quorum_durable_position_;
+  PeerClocks peer_clocks_;
+
+  Position durable_position_;
+  // Counts changes that belong in the file.
+  uint64_t revision_ = 0;
+  uint64_t saved_revision_ = 0;
+  bool is_saved_complete_ = false;
+  bool needs_rewrite_ = true;
+  Position header_position_;
+  std::string disk_problem_;
+  bool is_disk_full_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

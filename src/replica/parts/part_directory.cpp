@@ -1,0 +1,146 @@
+#include "replica/parts/part_directory.h"
+
+#include <charconv>
+#include <optional>
+
+namespace wintrail {
+namespace {
+
+constexpr std::string_view kTemporaryExtension = ".tmp";
+
+struct FileName {
+  PartId id;
+  uint64_t sequence_number = 0;
+  std::string_view extension;
+};
+
+std::optional<FileName> parse_file_name(std::string_view text) {
+  FileName name;
+  const char* const end = text.end();
+  const auto id = std::from_chars(text.begin(), end, name.id.value, 16);
+  if (id.ec != std::errc() || id.ptr == end || *id.ptr != '-') return std::nullopt;
+  const auto number = std::from_chars(id.ptr + 1, end, name.sequence_number, 16);
+  name.extension = {number.ptr, end};
+  if (number.ec != std::errc() || (name.extension != kPartExtension && name.extension != kTemporaryExtension)) {
+    return std::nullopt;
+  }
+  return name;
+}
+
+}  // namespace
+
+std::string format_part_file_name(PartId id, uint64_t sequence_number, bool is_temporary) {
+  return fmt::format("{:016x}-{:012x}{}", id, sequence_number, is_temporary ? kTemporaryExtension : kPartExtension);
+}
+
+PartDirectory::PartDirectory(NodeContext& context, std::string path)
+    : context_(context),
+      path_(std::move(path)),
+      deletions_(context.deletions.get(), [queue = context.deletions](DeletionQueue*) {}) {}
+
+Task<Result<FoundFiles>> PartDirectory::scan_files() {
+  // The work item can outlive the replica. Holding `usage` keeps it from recreating the directory after its removal.
+  const auto entries = co_await run_work(context_.runtime, WorkClass::kDisk,
+                                         [&file_system = context_.file_system, path = path_, usage = deletions_] {
+                                           file_system.create_independent_directory(path);
+                                           // A process that was killed may have renamed a file without syncing the
+                                           // directory.
+                                           file_system.sync_directory(path);
+                                           return file_system.list_directory(path);
+                                         });
+  if (!entries) co_return entries.get_error();
+  FoundFiles found;
+  // Sequence numbers have a fixed width, so the listing gives each id's files from oldest to newest.
+  for (const DirectoryEntry& entry : *entries) {
+    const auto name = parse_file_name(entry.name);
+    if (!name) continue;
+    next_sequence_number_ = std::max(next_sequence_number_, name->sequence_number + 1);
+    FoundFile& slot = (name->extension == kPartExtension ? found.complete : found.partial)[name->id];
+    if (slot.file) slot.file->is_kept = false;
+    slot = {register_file(entry.name, /*is_kept=*/true), entry.byte_count};
+  }
+  // A deletion may still be queued for a name in an earlier directory at this path.
+  if (next_sequence_number_ == 0) next_sequence_number_ = context_.runtime.draw_random() >> 24;
+  co_return found;
+}
+
+Task<Result<DirectoryChanges>> PartDirectory::rescan_files() {
+  DirectoryChanges changes{.absent_paths = list_owned_paths()};
+  const uint64_t first_new_number = next_sequence_number_;
+  const auto entries = co_await run_work(
+      context_.runtime, WorkClass::kTransfer,
+      [&file_system = context_.file_system, path = path_] { return file_system.list_directory(path); });
+  if (!entries) co_return entries.get_error();
+  const std::set<std::string> earlier_names = std::exchange(unowned_names_, {});
+  for (const DirectoryEntry& entry : *entries) {
+    const std::string old_path = path_ + "/" + entry.name;
+    const auto name = parse_file_name(entry.name);
+    if (!name || changes.absent_paths.erase(old_path) > 0 ||
+        (first_new_number <= name->sequence_number && name->sequence_number < next_sequence_number_)) {
+      continue;
+    }
+    // Most such files are about to be deleted.
+    unowned_names_.insert(entry.name);
+    if (!earlier_names.contains(entry.name)) continue;
+    next_sequence_number_ = std::max(next_sequence_number_, name->sequence_number + 1);
+    const bool is_complete = name->extension == kPartExtension;
+    const auto file = make_file(name->id, !is_complete);
+    file->is_kept = is_complete;
+    const auto lock = co_await rename_lock_.acquire_permit();
+    const Status status = co_await run_work(context_.runtime, WorkClass::kTransfer,
+                                            [&file_system = context_.file_system, path = path_, old_path, file] {
+                                              file_system.rename_file(old_path, file->path);
+                                              file_system.sync_directory(path);
+                                            });
+    if (status && is_complete) changes.added_files.emplace_back(name->id, FoundFile{file, entry.byte_count});
+  }
+  co_return changes;
+}
+
+std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial, WriteMode mode) {
+  auto temporary_file = make_file(id, /*is_temporary=*/true);
+  auto writer = std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
+                                                 make_file(id, /*is_temporary=*/false), partial,
+                                                 context_.options.reserved_disk_bytes, mode);
+  std::erase_if(writers_, [](const auto& entry) { return entry.second.expired(); });
+  writers_.emplace_back(id, writer);
+  return writer;
+}
+
+Task<Result<std::set<PartId>>> PartDirectory::list_file_ids() {
+  const auto lock = co_await rename_lock_.acquire_permit();
+  std::set<PartId> ids;
+  for (const auto& [id, writer] : writers_) {
+    if (!writer.expired()) ids.insert(id);
+  }
+  co_return co_await run_work(context_.runtime, WorkClass::kTransfer,
+                              [&file_system = context_.file_system, path = path_, ids]() mutable {
+                                for (const DirectoryEntry& entry : file_system.list_directory(path)) {
+                                  if (const auto name = parse_file_name(entry.name)) ids.insert(name->id);
+                                }
+                                file_system.sync_directory(path);
+                                return ids;
+                              });
+}
+
+std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, bool is_temporary) {
+  return register_file(format_part_file_name(id, next_sequence_number_++, is_temporary), /*is_kept=*/false);
+}
+
+std::shared_ptr<OwnedFile> PartDirectory::register_file(const std::string& name, bool is_kept) {
+  auto file = std::make_shared<OwnedFile>(path_ + "/" + name, deletions_, is_kept);
+  files_.push_back(file);
+  return file;
+}
+
+std::set<std::string> PartDirectory::list_owned_paths() {
+  std::set<std::string> paths;
+  std::erase_if(files_, [&](const std::weak_ptr<OwnedFile>& reference) {
+    const auto file = reference.lock();
+    if (file) paths.insert(file->path);
+    return !file;
+  });
+  return paths;
+}
+
+}  // namespace wintrail

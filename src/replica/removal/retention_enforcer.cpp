@@ -1,0 +1,229 @@
+#include "replica/removal/retention_enforcer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/units.h"
+
+namespace wintrail {
+namespace {
+
+// A part that has been staged for this long, or for the retention, is taken to be abandoned.
+constexpr Duration kMaxStageTime = 10min;
+// The same while something waits for such a file to go: a deletion, or a fetch that needs its space.
+constexpr Duration kMaxAwaitedStageTime = 5s;
+constexpr Duration kConfirmationTimeout = 2s;
+constexpr Duration kKeyRetryDelay = 10s;
+// A restart takes at most this much from the age of a block.
+constexpr Duration kMaxAgeSaveInterval = 1min;
+
+}  // namespace
+
+RetentionEnforcer::RetentionEnforcer(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
+    : core_(core), quorum_(quorum), deduplicator_(deduplicator) {
+  tasks_.spawn_task(enforce_retention());
+}
+
+Task<> RetentionEnforcer::enforce_retention() {
+  while (true) {
+    co_await core_.context.tick.wait_for_notification(kNoDeadline);
+    observe_future_parts();
+    co_await restore_longer_setting();
+    if (!core_.check_proposal() ||
+        (!has_unrecorded_setting() && !has_abandoned_stage() && find_expired_parts().empty() &&
+         !has_only_outdated_keys(core_.context.runtime.get_unix_time_ns())))
+      continue;
+    co_await sleep_for(core_.context.runtime, core_.get_proposal_delay());
+    co_await record_setting();
+    co_await drop_expired_parts();
+    co_await drop_outdated_keys();
+    co_await expire_abandoned_stages();
+  }
+}
+
+bool RetentionEnforcer::has_unrecorded_setting() const {
+  const RetentionSetting setting = core_.get_retention();
+  return setting.version > 0 &&
+         (setting != confirmed_setting_ || setting != core_.context.directory.get_map()->get_retention_setting());
+}
+
+// Copies the setting to the log, or back to a map that has lost it.
+Task<> RetentionEnforcer::record_setting() {
+  if (!has_unrecorded_setting()) co_return;
+  const RetentionSetting setting = core_.get_retention();
+  if (setting > core_.log.get_state().retention) {
+    co_await quorum_.propose_entry(core_.log.get_state().head,
+                                   {.type = EntryType::kSetRetention, .retention = setting});
+  }
+  if (setting != core_.log.get_state().retention ||
+      !co_await quorum_.confirm_blocks({}, core_.context.get_time() + kConfirmationTimeout)) {
+    co_return;
+  }
+  confirmed_setting_ = setting;
+  if (setting <= core_.context.directory.get_map()->get_retention_setting()) co_return;
+  (void)co_await core_.context.directory.update_map([setting](ClusterMap& map) {
+    if (map.get_retention_setting() >= setting) return;
+    map.retention = setting.duration;
+    map.retention_version = setting.version;
+  });
+}
+
+// A given-up machine may hold the only record of a later setting. A shorter one stays lost, because it would delete
+// lines without consent.
+Task<> RetentionEnforcer::restore_longer_setting() {
+  ClusterDirectory& directory = core_.context.directory;
+  const RetentionSetting setting = core_.log.get_latest_retention();
+  const auto lacks_setting = [setting](const ClusterMap& map) {
+    return map.retention && setting.duration > *map.retention && setting > map.get_retention_setting();
+  };
+  if (!lacks_setting(*directory.get_map()) || !directory.has_quorum()) co_return;
+  (void)co_await directory.update_map([=](ClusterMap& map) {
+    if (!lacks_setting(map)) return;
+    map.retention = setting.duration;
+    map.retention_version = setting.version;
+  });
+}
+
+// Times the parts whose insert time is in the future. Once that time has passed, nothing else shows that it is wrong.
+void RetentionEnforcer::observe_future_parts() {
+  if (!core_.log.knows_peer_clock()) return;
+  const ShardState& state = core_.log.get_state();
+  if (observations_.log_generation != core_.log.get_generation()) observations_ = {core_.log.get_generation()};
+  auto times = core_.log.get_block_times();
+  times.erase(times.begin(), times.lower_bound(state.blocks.first));
+  const int64_t future_time_ns = core_.log.get_time_bounds().min_time_ns + kMaxClockDifference.count();
+  const BlockRange new_blocks{std::exchange(observations_.last_block, state.blocks.last) + 1, state.blocks.last};
+  const TimePoint now = core_.context.get_time();
+  // Bounds the number of observations while a clock stays wrong.
+  const Duration interval = core_.context.get_expected_retention() / kRetentionPrecision;
+  for (const LoggedPart& part : find_target_parts(state, new_blocks)) {
+    if (part.max_insert_time_ns <= future_time_ns || times.lower_bound(part.blocks.last) != times.end()) continue;
+    if (times.size() > 1 && now - std::next(times.rbegin())->second < interval) times.erase(std::prev(times.end()));
+    times.emplace(part.blocks.last, now);
+  }
+  const bool is_save_due = times.size() > core_.log.get_block_times().size() ||
+                           (!times.empty() && now - observations_.save_time >= std::min(interval, kMaxAgeSaveInterval));
+  if (is_save_due) observations_.save_time = now;
+  core_.log.set_block_times(std::move(times), is_save_due);
+}
+
+std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<int64_t> peer_time_ns) const {
+  const NodeContext& context = core_.context;
+  const Duration retention = core_.get_retention().duration;
+  if (retention == 0s) return {};
+  const int64_t own_time_ns = context.runtime.get_unix_time_ns();
+  ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
+  for (const auto& [last_block, time] : core_.log.get_block_times()) {
+    if (context.get_time() - time < retention) break;
+    evidence.last_aged_block = last_block;
+  }
+  return select_expired_parts(core_.log.get_state().parts, retention, evidence);
+}
+
+// A part whose keys cannot be read, or do not fit, stays until they have left the deduplication window.
+Task<size_t> RetentionEnforcer::save_batch_keys(std::vector<LoggedPart> parts, TimeBounds time,
+                                                ExpiredKeyChange& change) {
+  NodeContext& context = core_.context;
+  change.window_start_ns = time.min_time_ns - context.options.deduplication_time.count();
+  ExpiredKeys kept_keys = core_.log.get_state().expired_keys;
+  apply_key_change(kept_keys, change);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const LoggedPart& part = parts[index];
+    // A time in the future came from a wrong clock, and would never leave the window.
+    if (part.get_deleted_row_count() == 0 || part.max_insert_time_ns <= change.window_start_ns ||
+        part.max_insert_time_ns > time.max_time_ns ||
+        core_.get_retention().duration >= context.options.deduplication_time) {
+      continue;
+    }
+    if (context.get_time() < key_retry_time_) co_return index;
+    const auto page = co_await deduplicator_.read_recent_keys(part.blocks, change.window_start_ns);
+    size_t key_count = kept_keys.size() + change.added_keys.size();
+    if (page) {
+      for (const BlockKeys& block : page->blocks) key_count += block.keys.size();
+    }
+    if (!page || key_count > kMaxExpiredKeyCount) {
+      key_retry_time_ = context.get_time() + kKeyRetryDelay;
+      co_return index;
+    }
+    for (const BlockKeys& block : page->blocks) {
+      for (const BatchKey& key : block.keys)
+        change.added_keys[key] = {BlockNumber(block.block_index), part.max_insert_time_ns};
+    }
+  }
+  co_return parts.size();
+}
+
+// Deletion cannot be undone, so it takes the store's retention and two machines' clocks.
+Task<> RetentionEnforcer::drop_expired_parts() {
+  NodeContext& context = core_.context;
+  if (find_expired_parts().empty() || !co_await context.directory.refresh_map()) co_return;
+  for (const NodeId peer : core_.log.list_peers()) {
+    const auto status = co_await call_node(context.network, peer, ReplicaStatusRequest{core_.shard});
+    if (!status) continue;
+    const std::span<const LoggedPart> expired_parts = find_expired_parts(status->unix_time_ns);
+    if (expired_parts.empty()) continue;
+    std::vector parts(expired_parts.begin(), expired_parts.end());
+    const ChainPoint head = core_.log.get_state().head;
+    const RetentionSetting retention = core_.get_retention();
+    const auto [min_time_ns, max_time_ns] = std::minmax({context.runtime.get_unix_time_ns(), status->unix_time_ns});
+    ExpiredKeyChange key_change;
+    parts.resize(co_await save_batch_keys(parts, {min_time_ns, max_time_ns}, key_change));
+    if (parts.empty()) co_return;
+    const BlockRange blocks{parts.front().blocks.first, parts.back().blocks.last};
+    const PartTotals totals = sum_parts(parts);
+    LogEntry entry{
+        .type = EntryType::kDropRange, .part = {.blocks = blocks}, .retention = retention, .key_change = key_change};
+    if (retention == core_.get_retention() && co_await quorum_.propose_entry(head, std::move(entry))) {
+      context.statistics.expired += totals;
+      spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,
+                   totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,
+                   format_duration(retention.duration));
+    }
+    co_return;
+  }
+}
+
+bool RetentionEnforcer::has_only_outdated_keys(int64_t time_ns) const {
+  const ExpiredKeys& keys = core_.log.get_state().expired_keys;
+  const int64_t window_start_ns = time_ns - core_.context.options.deduplication_time.count();
+  return !keys.empty() &&
+         std::ranges::all_of(keys, [&](const auto& pair) { return pair.second.insert_time_ns <= window_start_ns; });
+}
+
+// For a shard in which no further part expires. It waits for the newest key, so that one entry suffices.
+Task<> RetentionEnforcer::drop_outdated_keys() {
+  NodeContext& context = core_.context;
+  if (!has_only_outdated_keys(context.runtime.get_unix_time_ns())) co_return;
+  for (const NodeId peer : core_.log.list_peers()) {
+    const auto status = co_await call_node(context.network, peer, ReplicaStatusRequest{core_.shard});
+    if (!status) continue;
+    const int64_t time_ns = std::min(context.runtime.get_unix_time_ns(), status->unix_time_ns);
+    if (!has_only_outdated_keys(time_ns)) continue;
+    const BlockNumber first_block = core_.log.get_state().blocks.first;
+    LogEntry entry{.type = EntryType::kDropRange,
+                   .part = {.blocks = {first_block, first_block - 1}},
+                   .key_change = ExpiredKeyChange{time_ns - context.options.deduplication_time.count()}};
+    co_await quorum_.propose_entry(core_.log.get_state().head, std::move(entry));
+    co_return;
+  }
+}
+
+bool RetentionEnforcer::has_abandoned_stage() const {
+  const NodeContext& context = core_.context;
+  const bool is_awaited = core_.log.get_state().deletion_log.is_pending() || core_.parts.lacks_space();
+  const Duration max_time = is_awaited ? kMaxAwaitedStageTime : kMaxStageTime;
+  return core_.parts.has_abandoned_stage(context.get_time() - std::min(context.get_expected_retention(), max_time));
+}
+
+// A timer must not delete a staged part, because its append may still be in flight. So an idle shard advances its log
+// with entries that drop nothing, until no append can commit the part.
+Task<> RetentionEnforcer::expire_abandoned_stages() {
+  while (core_.check_proposal() && has_abandoned_stage()) {
+    const ChainPoint head = core_.log.get_state().head;
+    const BlockNumber first_block = core_.log.get_state().blocks.first;
+    co_await quorum_.propose_entry(head,
+                                   {.type = EntryType::kDropRange, .part = {.blocks = {first_block, first_block - 1}}});
+    if (core_.log.get_state().head == head) co_return;
+  }
+}
+
+}  // namespace wintrail
