@@ -13,8 +13,9 @@
 
 namespace wintrail {
 
-// The newest ClusterMap::format_version that this binary reads.
-inline constexpr uint32_t kClusterFormatVersion = 2;
+// The newest ClusterMap::format_version that this binary reads. No cluster has version 3, which marks some data
+// directories of version 2.
+inline constexpr uint32_t kClusterFormatVersion = 4;
 
 inline constexpr uint32_t kMaxShardCount = 10'000;
 
@@ -85,6 +86,8 @@ struct ClusterMap {
   uint64_t bootstrap_id = 0;
 
   bool operator==(const ClusterMap&) const = default;
+  // False while a node of the previous release may be a member.
+  bool has_newest_format() const { return format_version >= kClusterFormatVersion; }
   uint32_t get_initial_shard_count() const {
     return initial_shard_count > 0 ? initial_shard_count : static_cast<uint32_t>(shards.size());
   }

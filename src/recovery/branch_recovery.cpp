@@ -464,9 +464,10 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
 
 Task<Result<Proposal>> BranchRecovery::build_proposal(AppendBlockRequest request) {
   Runtime& runtime = core_.context.runtime;
-  auto built = co_await run_work(runtime, WorkClass::kTransfer,
-                                 std::bind_front(build_block, std::move(request), core_.log.get_time_bounds(),
-                                                 core_.context.directory.get_map()->format_version));
+  auto built = co_await run_work(
+      runtime, WorkClass::kTransfer,
+      std::bind_front(build_block, std::move(request), core_.log.get_time_bounds(),
+                      std::min(core_.context.directory.get_map()->format_version, kPartFormatVersion)));
   if (!built) co_return built.get_error();
   co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
 }

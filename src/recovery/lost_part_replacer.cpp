@@ -77,7 +77,7 @@ Task<Status> LostPartReplacer::replace_part(LoggedPart lost) {
   const auto built = co_await run_work(
       context.runtime, WorkClass::kTransfer,
       std::bind_front(build_empty_part, lost.blocks.last.value + 1 - lost.blocks.first.value, lost.min_insert_time_ns,
-                      id.value, context.directory.get_map()->format_version));
+                      id.value, std::min(context.directory.get_map()->format_version, kPartFormatVersion)));
   if (!built) co_return built.get_error();
   Proposal proposal{describe_empty_replacement(lost, id, built->summary), built->bytes};
   if (const Status status = co_await quorum_.stage_part(proposal, context.get_time() + kStageTimeout); !status)

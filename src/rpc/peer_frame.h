@@ -9,8 +9,8 @@
 
 namespace wintrail {
 
-// The newest that this binary speaks. The frames of versions 1 and 2 are the same, but not all messages.
-inline constexpr uint32_t kPeerProtocolVersion = 2;
+// The newest that this binary speaks. All versions have the same frames, but not the same messages.
+inline constexpr uint32_t kPeerProtocolVersion = 4;
 inline constexpr size_t kFrameHeaderBytes = 32;
 // The payload limit before the handshake has succeeded, and of an encoded Error.
 inline constexpr size_t kMaxControlPayloadBytes = 8192;

@@ -21,9 +21,9 @@ void check_identity(const std::string& path, std::string_view text, const json::
     throw_failure(ErrorCode::kCorrupt, "{} is damaged; remove that file if the directory belongs to this node", path);
   }
   if (const int64_t version = actual->at("format_version").get_int64();
-      version < 1 || version > kRecoveryDirectoryFormat) {
+      version < 1 || version > kClusterFormatVersion) {
     throw_failure(ErrorCode::kUnsupported, "{} has format version {}, but this version of wintrail reads only 1 to {}",
-                  path, version, kRecoveryDirectoryFormat);
+                  path, version, kClusterFormatVersion);
   }
   for (const auto& member : expected) {
     const json::value& value = (*actual)[member.key()];
