@@ -57,6 +57,10 @@ std::string_view get_error_name(ErrorCode code) {
       return "shutting_down";
     case ErrorCode::kConflict:
       return "conflict";
+    case ErrorCode::kRetryTooOld:
+      return "retry_too_old";
+    case ErrorCode::kRetryIncomplete:
+      return "retry_incomplete";
   }
   return "internal";
 }

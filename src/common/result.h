@@ -42,6 +42,8 @@ enum class ErrorCode : uint8_t {
   kCancelled,
   kShuttingDown,
   kConflict,
+  kRetryTooOld,      // A shard has forgotten the batch keys of the time of a retry's first attempt.
+  kRetryIncomplete,  // An earlier attempt stored a part of the batch, and the other rows are gone.
 };
 
 // Returns the name that HTTP clients see, such as "no_quorum".

@@ -44,6 +44,9 @@ struct DecodeParameters {
   std::string default_index;
 };
 
+// The whole seconds since the start of the first attempt that may have stored lines. See docs/ingest.md.
+inline constexpr std::string_view kRetryAgeHeader = "Wintrail-Retry-Age";
+
 struct InsertRequest {
   BodyFormat format = BodyFormat::kLines;
   Compression compression = Compression::kNone;

@@ -55,6 +55,8 @@ int get_http_status(ErrorCode code) {
     case ErrorCode::kNotReplica:
       return 404;
     case ErrorCode::kConflict:
+    case ErrorCode::kRetryTooOld:
+    case ErrorCode::kRetryIncomplete:
       return 409;
     case ErrorCode::kTooLarge:
       return 413;
@@ -73,9 +75,9 @@ HttpResponse make_insert_error_response(const Error& error) {
   const std::string_view outcome = error.is_outcome_unknown ? "unknown" : "refused";
   json::object details = convert_error_to_json(error);
   details["outcome"] = outcome;
-  // Only a fault of the request itself is permanent for an insert.
-  const int status = get_http_status(error.code);
-  const bool is_transient = status == 409 || status == 500 || error.code == ErrorCode::kNotReplica;
+  // Only an error that every retry would get is permanent for an insert.
+  const bool is_transient =
+      error.code == ErrorCode::kConflict || error.code == ErrorCode::kInternal || error.code == ErrorCode::kNotReplica;
   return make_error_response(is_transient ? ErrorCode::kOverloaded : error.code,
                              {{"error", std::move(details)}, {"outcome", outcome}});
 }
@@ -83,7 +85,7 @@ HttpResponse make_insert_error_response(const Error& error) {
 Error parse_error_response(const HttpResponse& response) {
   json::error_code parse_error;
   const json::value body = json::parse(response.body, parse_error);
-  for (uint8_t value = 0; value <= static_cast<uint8_t>(ErrorCode::kConflict); ++value) {
+  for (uint8_t value = 0; value <= static_cast<uint8_t>(ErrorCode::kRetryIncomplete); ++value) {
     const auto code = static_cast<ErrorCode>(value);
     if (get_error_name(code) != find_string(body, "/error/code")) continue;
     return {code, std::string(find_string(body, "/error/message")), find_string(body, "/outcome") == "unknown"};
