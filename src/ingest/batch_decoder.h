@@ -14,13 +14,10 @@ struct DecodedBatch {
   DecodeReport report;
   uint64_t body_bytes = 0;                       // After decompression.
   std::vector<uint64_t> sampled_service_hashes;  // See kTrafficSampleBytes.
-  // The request as earlier releases decode it, where that gives other rows and so has another hash. Only if it
-  // identifies a retry.
-  std::vector<DecodedBatch> former_decodings;
 };
 
 // Throws Failure(kBadRequest), or Failure(kTooLarge) if the decompressed body exceeds `max_body_bytes` or the rows
-// exceed three times that. Changes the capacity of request.body, and at format version 1 an index with a slash.
+// exceed three times that. Changes the capacity of request.body.
 DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int64_t arrival_time_ns,
                           uint64_t max_body_bytes);
 

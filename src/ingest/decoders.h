@@ -17,13 +17,12 @@ struct DecodeContext {
   // What several rows have in common: a Loki stream's labels, an OTLP resource, or a bulk action.
   FieldList shared_fields;
   CanonicalLineEncoder::Buffers canonical_buffers;
-  // A repair reads events from an array or an indented object that earlier releases store as text. Without
-  // repairs, a batch also has the key that those releases give it.
-  bool may_repair = true;
+  // The next three are part of the batch key.
+  // Events were read from an array or an object that has an irregular layout or invalid UTF-8.
   bool has_repaired = false;
   // The body is BodyFormat::kText, and may give other rows as kLines.
   bool has_json_as_text = false;
-  // A Loki stream's service is a member of a label that is an object. Format version 1 selects another service.
+  // A Loki stream's service is a member of a label that is an object.
   bool has_nested_service = false;
 };
 

@@ -217,15 +217,14 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
   std::erase_if(event.fields, [](const Field& field) { return field.path.data() == nullptr; });
   event.rename_reserved_fields();
   // Queries take the fields for the line of a row that has no message, so an empty message is marked.
-  if (row.message.empty() && candidates_[kMessageRole].field != nullptr && !sink_.writes_version_1())
-    event.add_field("message", "");
+  if (row.message.empty() && candidates_[kMessageRole].field != nullptr) event.add_field("message", "");
   row.fields = event.fields;
   sink_.add_row(row, timestamp_ns);
 }
 
 void EventMapper::add_text(std::string_view text, std::span<const Field> fields, std::string_view fallback_service) {
   Row row{.service = default_service_.empty() ? fallback_service : default_service_, .message = text, .fields = fields};
-  if (!fields.empty() || sink_.writes_version_1()) return sink_.add_row(row, std::nullopt);
+  if (!fields.empty()) return sink_.add_row(row, std::nullopt);
   if (!are_texts_equal(text_label_.value, row.service)) {
     // On a row with a stream label, the detected level does not hide a `level` that a query parses from the text. A
     // service that the sender did not name must not hide a parsed `service` either.

@@ -149,13 +149,6 @@ std::string_view FieldList::convert_level(Field& field, bool& is_consumed) {
   return level;
 }
 
-std::string_view FieldList::take_level(size_t index) {
-  bool is_consumed = false;
-  const std::string_view level = convert_level(fields[index], is_consumed);
-  if (is_consumed) take_field(index);
-  return level;
-}
-
 void FieldList::rename_reserved_fields() {
   const auto is_reserved = [](const Field& field) { return has_core_first_key(field.path); };
   if (std::ranges::any_of(fields, is_reserved)) rename_fields(*this);

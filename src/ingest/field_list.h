@@ -60,9 +60,6 @@ struct FieldList {
     field.value = value;
     field.type = type;
   }
-  void prepend_fields(const FieldList& other) {
-    fields.insert(fields.begin(), other.fields.begin(), other.fields.end());
-  }
 
   // Reads an object and adds a field for each of its leaves.
   void read_object(JsonCursor& cursor);
@@ -83,8 +80,6 @@ struct FieldList {
   // Returns the row's level, given the field that holds it. Renames the field to `level`, and returns in `is_consumed`
   // whether the level says all that the field did. If not, rename_reserved_fields turns it into level_raw.
   static std::string_view convert_level(Field& field, bool& is_consumed);
-  // The same for fields[index], which is removed if it is consumed.
-  std::string_view take_level(size_t index);
 
   // Queries return timestamp, service, level and message beside the fields, so a field with one of these names gets
   // the suffix _raw, as often as it takes to make the name unique. Members of a `service` object, as in the Elastic

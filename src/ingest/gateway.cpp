@@ -7,7 +7,6 @@
 #include "ingest/batch_router.h"
 #include "ingest/client_credits.h"
 #include "ingest/decompressor.h"
-#include "ingest/former_decoding.h"
 #include "ingest/traffic_reporter.h"
 
 namespace wintrail {
@@ -26,8 +25,6 @@ constexpr Duration kMaxRefusalDelay = 3500ms;
 // A refusal renews the keys of bodies with its checksum. The size of a larger body stands for its checksum, because it
 // may be refused unread. A false match keeps a key longer, and an equal event then has the first one's arrival time.
 constexpr size_t kMaxChecksumBytes = 4 << 10;
-// How long a retry is promised to be stored once.
-constexpr Duration kRetryWindow = 1h;
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
   const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
@@ -84,20 +81,12 @@ Error make_credit_error() {
   return {ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
 }
 
-uint64_t measure_decodings(const DecodedBatch& batch) {
-  uint64_t byte_count = 0;
-  for (const DecodedPiece& piece : batch.pieces) byte_count += get_charged_bytes(piece.rows.size());
-  for (const DecodedBatch& former : batch.former_decodings) byte_count += measure_decodings(former);
-  return byte_count;
-}
-
 }  // namespace
 
 class IngestGateway::Pipeline {
  public:
   Pipeline(NodeEnvironment environment, const IngestOptions& options, const GatewayHealth& health)
-      : environment_(environment),
-        runtime_(environment.runtime),
+      : runtime_(environment.runtime),
         directory_(environment.directory),
         link_(environment.flow_control.link),
         health_(health),
@@ -203,9 +192,6 @@ class IngestGateway::Pipeline {
     FairBudget::Reservation body_reservation =
         body_budget_.reserve_bytes(flow.get_hash(), request.body.size() + kRequestOverheadBytes);
     if (!body_reservation) co_return make_overload_error("request bodies");
-    // An earlier attempt may have reached a node that has seen the raise, and version 1 does not know its key.
-    if (const Result<uint32_t> version = co_await directory_.confirm_format_version(); !version)
-      co_return version.get_error();
     ClientCredits::Credit credit;
     if (has_piece_buffer(request, byte_count)) credit = credits_.try_acquire_credit(flow, byte_count);
     if (!credit) credit = co_await wait_for_credit(request, flow, byte_count);
@@ -213,8 +199,6 @@ class IngestGateway::Pipeline {
     is_admitted = true;
 
     request.format_version = directory_.get_map()->format_version;
-    if (request.format_version > 1 && !version_1_end_time_) version_1_end_time_ = runtime_.get_time();
-    request.may_repeat_version_1 = version_1_end_time_ && runtime_.get_time() < *version_1_end_time_ + kRetryWindow;
     const BodyFormat format = request.format;
     const bool is_sender_waiting = request.is_sender_waiting;
     const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
@@ -225,13 +209,6 @@ class IngestGateway::Pipeline {
     const auto redeem_credit = [&](Duration transit_time) {
       if (credit) commit = credits_.redeem_credit(std::move(credit), transit_time);
     };
-    if (batch && !batch->former_decodings.empty()) {
-      // Without the credit, only this bounds the decodings that wait for their lookups.
-      const FairBudget::Reservation decodings = piece_budget_.reserve_bytes(flow.get_hash(), measure_decodings(*batch));
-      if (!decodings) co_return make_overload_error("decoded lines");
-      const auto timer = start_slow_lookup_timer(runtime_, [&] { redeem_credit(0s); });
-      batch = co_await select_decoding(environment_, router, std::move(*batch));
-    }
     if (!batch) co_return batch.get_error();
 
     std::shared_ptr<ReportReservation> report_reservation;
@@ -330,7 +307,6 @@ class IngestGateway::Pipeline {
     return result;
   }
 
-  NodeEnvironment environment_;
   Runtime& runtime_;
   ClusterDirectory& directory_;
   LinkWindow& link_;
@@ -347,8 +323,6 @@ class IngestGateway::Pipeline {
   BatchRouter batch_router_;
   TrafficReporter traffic_;
   IngestStatistics statistics_;
-  // The first insert at a later format version. A process cannot tell how long before its start the version rose.
-  std::optional<TimePoint> version_1_end_time_;
 };
 
 IngestGateway::IngestGateway(NodeEnvironment environment, IngestOptions options)

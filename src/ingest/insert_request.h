@@ -59,10 +59,8 @@ struct InsertRequest {
   bool follows_text = false;
   std::optional<std::string> idempotency_key;
   std::string tenant;  // Empty for the default tenant.
-  // The gateway sets it to ClusterMap::format_version. At 1, rows have no stream labels and no field with a core name.
+  // The gateway sets it to ClusterMap::format_version. The key and the routing of lines must not depend on it.
   uint32_t format_version = 2;
-  // An earlier attempt may have been stored at format version 1.
-  bool may_repeat_version_1 = false;
   // With kElasticsearchBulk: the body is one document with this id, which may be empty, and has no action line.
   std::optional<std::string> document_id;
   // That document's action is `create`, not `index`.

@@ -69,22 +69,22 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
     context.has_json_as_text = true;
   }
   // Only a number that becomes a field may change the key.
-  if (!expects_json) context.cursor.reset_non_finite_numbers(/*are_accepted=*/!context.sink.writes_version_1());
+  if (!expects_json) context.cursor.reset_non_finite_numbers(/*are_accepted=*/true);
   // An array with an irregular element is read as NDJSON, so that the other elements are not affected.
   const std::optional<std::string> array_lines =
-      expects_json && request.may_be_array && context.may_repair ? split_array(body) : std::nullopt;
+      expects_json && request.may_be_array ? split_array(body) : std::nullopt;
   if (array_lines) body = *array_lines;
   context.has_repaired = array_lines.has_value();
   FieldList& event = context.row_fields;
   LineReader reader(body, context.cursor, context.sink);
   if (request.follows_text) reader.mark_text_line();
   // The elements of an array are on one line each.
-  const bool reads_irregular_objects = expects_json && context.may_repair && !array_lines;
+  const bool reads_irregular_objects = expects_json && !array_lines;
   CanonicalLineEncoder encoder(reader, context.sink, context.canonical_buffers);
   for (;;) {
     if (!mapper.has_custom_names()) encoder.encode_lines();
     if (!reader.advance_line()) break;
-    if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event, context.may_repair)) ||
+    if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event)) ||
         (reads_irregular_objects && reader.read_irregular_object(event))) {
       mapper.add_event(event, reader.get_line_number());
       continue;

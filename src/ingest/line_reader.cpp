@@ -116,8 +116,8 @@ std::string_view LineReader::peek_multiline_object(FieldList& event, bool may_re
   return text;
 }
 
-bool LineReader::read_multiline_object(FieldList& event, bool may_repair) {
-  const std::string_view text = peek_multiline_object(event, may_repair);
+bool LineReader::read_multiline_object(FieldList& event) {
+  const std::string_view text = peek_multiline_object(event, /*may_repair=*/true);
   if (text.empty()) return false;
   next_line_number_ += std::ranges::count(text, '\n');
   next_ = text.end() == end_ ? end_ : text.end() + 1;

@@ -35,7 +35,7 @@ class LineReader {
   // Replaces `event` with the current line. Returns false, with `event` in any state, if it is not one JSON object.
   bool read_object(FieldList& event);
   // The same for an indented object whose braces are on lines of their own. On success it is the current line.
-  bool read_multiline_object(FieldList& event, bool may_repair);
+  bool read_multiline_object(FieldList& event);
   // The same without moving. Returns the text of the object, which is empty if there is none.
   std::string_view peek_multiline_object(FieldList& event, bool may_repair);
   // Like read_multiline_object, for every other layout of scan_multiline_object. An indented opening brace after a line
@@ -43,7 +43,7 @@ class LineReader {
   bool read_irregular_object(FieldList& event);
   // Call this if the current line is text, or before the first line if text precedes the body.
   void mark_text_line() { text_end_ = next_; }
-  // True once an object has been read that earlier releases store as text.
+  // True once an object has been read that has an irregular layout or invalid UTF-8.
   bool has_repaired_object() const { return has_repaired_object_; }
   // Reports why the last read_object failed.
   void warn_about_text_line() const;

@@ -28,7 +28,6 @@ class StreamWriter {
   // Call this once the labels are in shared_fields.
   void start_stream() {
     service_ = select_service();
-    if (sink_.writes_version_1()) return start_version_1_stream();
     level_ = detect_label_level(labels_.fields);
     convert_to_stream_labels();
     sink_.start_stream(service_, labels_.fields);
@@ -36,7 +35,6 @@ class StreamWriter {
 
   // Call this once the entry's metadata is in row_fields.
   void add_entry(std::optional<int64_t> timestamp_ns, std::string_view line) {
-    if (sink_.writes_version_1()) return add_version_1_entry(timestamp_ns, line);
     Row row{.level = detect_entry_level(line), .message = line, .fields = entry_.fields};
     sink_.add_stream_row(row, timestamp_ns);
   }
@@ -92,34 +90,6 @@ class StreamWriter {
     if (!level_.empty()) return level_;
     const std::string_view level = detect_label_level(entry_.fields);
     return level.empty() ? detect_line_level(line) : level;
-  }
-
-  // Labels are ordinary fields, except for those that give the service and the level.
-  void start_version_1_stream() {
-    std::erase_if(labels_.fields, [this](const Field& label) {
-      return label.value == service_ && std::ranges::count(kServiceLabels, label.path) > 0;
-    });
-    level_ = take_version_1_level(labels_);
-    labels_.rename_reserved_fields();
-  }
-
-  void add_version_1_entry(std::optional<int64_t> timestamp_ns, std::string_view line) {
-    Row row{.service = service_, .message = line, .fields = labels_.fields};
-    row.level = level_.empty() ? take_version_1_level(entry_) : level_;
-    if (!entry_.fields.empty()) {
-      entry_.prepend_fields(labels_);
-      entry_.rename_reserved_fields();
-      row.fields = entry_.fields;
-    }
-    sink_.add_row(row, timestamp_ns);
-  }
-
-  static std::string_view take_version_1_level(FieldList& list) {
-    if (const size_t index = list.find_field("level"); index < list.fields.size()) return list.take_level(index);
-    for (const Field& field : list.fields) {
-      if (field.path == "detected_level" || field.path == "severity") return normalize_level(field.value);
-    }
-    return {};
   }
 
   std::string_view default_service_;
@@ -260,15 +230,15 @@ void read_json_labels(const StreamWriter& writer, DecodeContext& context) {
       labels.arena, [&](std::string_view name, std::string_view value) { labels.add_field(name, value); },
       [&](std::string_view name, std::string_view text) { labels.add_field(name, text, FieldType::kJson); },
       read_other_value);
-  if (nested_indexes.empty() || context.sink.writes_version_1()) return;
-  const std::string_view version_1_service = writer.select_service();
+  if (nested_indexes.empty()) return;
+  const std::string_view flat_service = writer.select_service();
   // A stream label has no nesting, so {"a":{"b":1}} gives a_b.
   for (const size_t index : nested_indexes) {
     std::string path(labels.fields[index].path);
     std::ranges::replace(path, kPathSeparator, '_');
     labels.fields[index].path = labels.arena.store_text(path);
   }
-  context.has_nested_service |= writer.select_service() != version_1_service;
+  context.has_nested_service |= writer.select_service() != flat_service;
 }
 
 void read_json_stream(StreamWriter& writer, DecodeContext& context) {

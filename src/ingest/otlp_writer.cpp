@@ -89,7 +89,7 @@ void OtlpWriter::start_resource() {
   } else {
     service_ = default_service_.empty() ? kUnknownService : default_service_;
   }
-  if (!context_.sink.writes_version_1()) mark_stream_labels();
+  mark_stream_labels();
   resource_field_count_ = resource.fields.size();
   has_stream_ = false;
 }
@@ -128,13 +128,6 @@ void OtlpWriter::add_record(const OtlpRecord& record) {
   Row row{.service = service_, .level = convert_severity(record), .message = has_body ? record.body.text : ""};
   const std::optional<int64_t> timestamp_ns = convert_times(record);
   RowSink& sink = context_.sink;
-  if (sink.writes_version_1()) {
-    list.prepend_fields(context_.shared_fields);
-    list.rename_reserved_fields();
-    rename_hidden_fields(list.fields, list.arena);
-    row.fields = list.fields;
-    return sink.add_row(row, timestamp_ns);
-  }
   if (!std::exchange(has_stream_, true)) {
     sink.start_stream(service_, context_.shared_fields.fields);
     shared_paths_ = {};

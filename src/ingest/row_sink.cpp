@@ -25,7 +25,6 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
   std::ranges::copy(tenant_prefix, service_key_.begin());
   alias_keys_.clear();
   last_alias_service_.clear();
-  writes_version_1_ = request.format_version == 1;
   arrival_time_ns_ = next_assigned_time_ns_ = max_own_timestamp_ns_ = arrival_time_ns;
   max_encoded_bytes_ = max_encoded_bytes;
   encoded_bytes_ = path_bytes_ = 0;
@@ -95,7 +94,7 @@ std::string_view RowSink::write_service_key(std::string_view service) {
 }
 
 void RowSink::add_alias_rows(std::string_view label_value, std::string_view service) {
-  if (writes_version_1_ || !is_valid_service(label_value)) return;
+  if (!is_valid_service(label_value)) return;
   if (service == last_alias_service_ && label_value == last_alias_label_value_) return;
   last_alias_label_value_ = label_value;
   last_alias_service_ = service;

@@ -42,8 +42,6 @@ class RowSink {
  public:
   void start_batch(const ShardRouter& router, const InsertRequest& request, int64_t arrival_time_ns,
                    uint64_t max_encoded_bytes);
-  // See InsertRequest::format_version.
-  bool writes_version_1() const { return writes_version_1_; }
   int64_t get_arrival_time_ns() const { return arrival_time_ns_; }
 
   // Sets row.timestamp_ns to `own_timestamp_ns`, or else to the arrival time plus a nanosecond for each earlier row
@@ -117,7 +115,6 @@ class RowSink {
   std::string last_alias_service_;
   Stream stream_;
   SharedFields stream_fields_;
-  bool writes_version_1_ = false;
   int64_t arrival_time_ns_ = 0;
   int64_t next_assigned_time_ns_ = 0;
   // Without the rows of add_encoded_row, which have no alias.

@@ -143,45 +143,6 @@ def test_bulk_request_to_an_index_with_a_slash_is_no_retry_of_its_prefix(cluster
     assert list_values(cluster, "regional") == list_values(cluster, "regional/eu") == ["event"]
 
 
-def test_retry_completes_the_attempt_of_an_earlier_release(cluster):
-    body = b'[{"service":"repaired","msg":"a"},{"service":"repaired","msg":"\xe9"}]'
-    # As text, the body has the row and the key that an earlier release gives it.
-    for content_type, deduplicated_count in (("text/plain", 0), ("application/json", 1)):
-        response = cluster.send_request("POST", "/api/v1/insert", body,
-                                        {"Content-Type": content_type, "Idempotency-Key": "1"}, service="former")
-        assert response.parse_json()["deduplicated"] == deduplicated_count
-    assert (len(cluster.export_lines("former")), cluster.export_lines("repaired")) == (1, [])
-
-
-def test_retry_as_text_completes_an_array_with_one_piece(cluster):
-    # As JSON, the body has the key that an earlier release gives its text.
-    for content_type, deduplicated_count in (("application/json", 0), ("text/plain", 1)):
-        response = cluster.send_request("POST", "/api/v1/insert", b'[{"msg":"a"},{"msg":"b"}]',
-                                        {"Content-Type": content_type, "Idempotency-Key": "1"}, service="retyped")
-        assert response.parse_json()["deduplicated"] == deduplicated_count
-    assert list_values(cluster, "retyped") == ["a", "b"]
-
-
-@known_bug("a node of 1eb9553 does not know the key under which a newer one has stored an irregular array")
-def test_retry_at_an_earlier_release_stores_an_irregular_array_once(cluster):
-    body = b'[{"msg":"a"},{"msg":"\xe9"}]'
-    for content_type in ("application/json", "text/plain"):  # As text, it is decoded as that release does.
-        headers = {"Content-Type": content_type, "Idempotency-Key": "1"}
-        assert cluster.send_request("POST", "/api/v1/insert", body, headers, service="downgraded").status == 200
-    with expect_known_bug():
-        assert list_values(cluster, "downgraded") == ["a", "\ufffd"]
-
-
-@known_bug("an attempt that 1eb9553 has stored for an index with a slash equals a request to the index's prefix")
-def test_retry_after_an_upgrade_stores_a_bulk_request_to_an_index_with_a_slash_once(cluster):
-    for index in ("crossing", "crossing%2Feu"):  # That release ends the index at the slash.
-        response = cluster.send_request("POST", f"/{index}/_bulk", '{"index":{}}\n{"message":"event"}\n',
-                                        {"Idempotency-Key": "1"})
-        assert response.status == 200
-    with expect_known_bug():
-        assert list_values(cluster, "crossing") + list_values(cluster, "crossing/eu") == ["event"]
-
-
 @pytest.mark.parametrize(("service", "body"), [("array", b'[{"msg":"a"},{"msg":"\xe9"}]'),
                                                ("indented", b'{\n "msg":"a"\n}\n{\n "msg":"\xe9"\n}\n')])
 def test_invalid_utf8_changes_only_its_own_byte(cluster, service, body):

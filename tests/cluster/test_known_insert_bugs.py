@@ -8,7 +8,6 @@ from local_cluster import LocalCluster, wait_until
 BASE_PORT = 16240
 
 
-@known_bug("an irregular array under a key needs the shard in which an earlier release would have stored it as text")
 def test_irregular_array_needs_only_the_shards_of_its_events(tmp_path):
     def find_shard(service):
         response = cluster.send_request("POST", "/api/v1/insert", "probe", service=service)
@@ -28,8 +27,7 @@ def test_irregular_array_needs_only_the_shards_of_its_events(tmp_path):
                             if len(event_nodes - set(pair)) >= 2)
         cluster.kill_processes(*killed_nodes)
         wait_until(lambda: insert_array(b"regular") == 200, "the shard of the events takes inserts")
-        with expect_known_bug():
-            assert insert_array(b"\xe9") == 200
+        assert insert_array(b"\xe9") == 200
 
 
 @known_bug("insert cuts batches by bytes alone, so the rows of very short text lines exceed the limit of one request")

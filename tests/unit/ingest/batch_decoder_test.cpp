@@ -133,44 +133,6 @@ TEST(BatchKey, ComesFromTheBodyIfEveryDocumentHasAnId) {
                                 BodyFormat::kElasticsearchBulk));
 }
 
-TEST(BatchKey, OfTheDefaultTenantIsThatOfFormatVersion1) {
-  const BatchKey expected_key{0x847e2422, 0xb10d8456, 0xda5763bb};
-  for (const uint32_t format_version : {1, 2}) {
-    EXPECT_EQ(decode_request({.body = "a", .idempotency_key = "1", .format_version = format_version}).content_hash,
-              expected_key);
-  }
-}
-
-TEST(BatchKey, DiffersBetweenFormatVersionsThatRouteALineDifferently) {
-  const std::string body = R"({"service":"a","loss":NaN})";
-  const DecodedBatch old_batch = decode_request({.body = body, .format_version = 1});
-  EXPECT_THAT(format_rows(old_batch), ElementsAre("arrival|unknown_service||" + body));
-  EXPECT_NE(old_batch.content_hash, decode_request({.body = body}).content_hash);
-}
-
-TEST(BatchKey, DiffersFromThatOfEachFormerDecoding) {
-  for (const InsertRequest& request : std::vector<InsertRequest>{
-           {.body = "[{\"service\":\"a\"},{\"service\":\"b\",\"msg\":\"\xe9\"}]", .idempotency_key = "1"},
-           {.body = "{\n \"service\":\"a\",\"msg\":\"\xe9\"\n}\n", .idempotency_key = "1"},
-           {.body = "{\n \"cut\":\n{\n \"service\":\"a\"\n}\n", .idempotency_key = "1"},
-           {.body = "{\n \"service\":\"a\"\n}{\n \"service\":\"b\"\n},\n", .idempotency_key = "1"},
-           {.body = R"({"service":"a","loss":NaN})", .idempotency_key = "1", .may_repeat_version_1 = true}}) {
-    const DecodedBatch batch = decode_request(request);
-    const DecodedBatch old_batch = decode_request({.body = request.body, .idempotency_key = "1", .format_version = 1});
-    EXPECT_NE(batch.content_hash, old_batch.content_hash) << request.body;
-    ASSERT_EQ(batch.former_decodings.size(), 1U) << request.body;
-    EXPECT_EQ(batch.former_decodings[0].content_hash, old_batch.content_hash);
-    EXPECT_EQ(batch.former_decodings[0].report.line_count, old_batch.report.line_count);
-    EXPECT_THAT(format_rows(batch.former_decodings[0]), testing::Each(testing::StartsWith("arrival|unknown_service|")));
-  }
-}
-
-TEST(BatchKey, IsThatOfEarlierReleasesForATextBlockWithInvalidUtf8) {
-  const std::string body = "{\n  name: 'caf\xe9'\n}\n";
-  EXPECT_EQ(decode_request({.body = body}).content_hash,
-            decode_request({.body = body, .format_version = 1}).content_hash);
-}
-
 TEST(BatchKey, ComesFromEveryPromisedKindOfEvidence) {
   for (const char* line_format : {R"({{"timestamp":"1970-01-01T00:00:{}.5Z"}})", "I0108 02:37:{}.123 started",
                                   R"({{"trace_id":"00000000000000{}"}})", "{{\"timestamp\":1799375856.{}}}\nundated"}) {
@@ -179,92 +141,6 @@ TEST(BatchKey, ComesFromEveryPromisedKindOfEvidence) {
   const char* const indexed_document = "{{\"index\":{{\"_id\":\"{}\"}}}}\n{{}}";
   EXPECT_KNOWN_BUG(EXPECT_TRUE(identifies_retry(indexed_document, 20, BodyFormat::kElasticsearchBulk)),
                    "identifies_retry");
-}
-
-// Two groups of shards.
-constexpr size_t kTwoGroupShardCount = 4;
-
-// Returns a service whose group is, or is not, that of lines without a service.
-std::string find_service(bool is_in_default_group) {
-  const auto find_group = [](const std::string& service) {
-    const InsertRequest request{.body = "line", .parameters = {.default_service = service}};
-    return decode_request(request, kTwoGroupShardCount).pieces.at(0).group;
-  };
-  for (int index = 0;; ++index) {
-    std::string service = fmt::format("service-{}", index);
-    if ((find_group(service) == find_group("")) == is_in_default_group) return service;
-  }
-}
-
-// Whether `retry` looks up the key of `attempt`, and then divides its rows into the same pieces.
-bool completes_attempt(const DecodedBatch& retry, const DecodedBatch& attempt) {
-  const auto describe_piece = [](const DecodedPiece& piece) {
-    return std::tuple(piece.group, piece.service_hash, piece.row_count);
-  };
-  return std::ranges::any_of(retry.former_decodings, [&](const DecodedBatch& former) {
-    return former.content_hash == attempt.content_hash &&
-           std::ranges::equal(former.pieces, attempt.pieces, {}, describe_piece, describe_piece);
-  });
-}
-
-// Returns a keyed push with one line for each of the JSON values of the label "app".
-InsertRequest make_loki_push(const std::vector<std::string>& values, uint32_t format_version) {
-  std::vector<std::string> streams;
-  streams.reserve(values.size());
-  for (const std::string& value : values)
-    streams.push_back(fmt::format(R"({{"stream":{{"app":{}}},"values":[["1","a"]]}})", value));
-  return {.format = BodyFormat::kLokiJson,
-          .body = fmt::format(R"({{"streams":[{}]}})", fmt::join(streams, ",")),
-          .idempotency_key = "1",
-          .format_version = format_version,
-          .may_repeat_version_1 = true};
-}
-
-TEST(BatchKey, CoversTheServiceOfALokiLabelThatIsAnObject) {
-  for (const bool is_in_default_group : {false, true}) {
-    const std::string value = fmt::format(R"({{"name":"{}"}})", find_service(is_in_default_group));
-    const DecodedBatch attempt = decode_request(make_loki_push({value}, 1), kTwoGroupShardCount);
-    const DecodedBatch retry = decode_request(make_loki_push({value}, 2), kTwoGroupShardCount);
-    EXPECT_TRUE(completes_attempt(retry, attempt));
-    // 1eb9553 stores the rows of `retry` under the key of `attempt`.
-    EXPECT_TRUE(completes_attempt(retry, {.content_hash = attempt.content_hash, .pieces = retry.pieces}));
-  }
-}
-
-TEST(BatchKey, IsThatOfEarlierReleasesIfALabelThatIsAnObjectSelectsNoService) {
-  const DecodedBatch retry = decode_request(make_loki_push({R"({"version":"1"})"}, 2));
-  EXPECT_EQ(retry.content_hash, decode_request(make_loki_push({R"({"version":"1"})"}, 1)).content_hash);
-  EXPECT_TRUE(retry.former_decodings.empty());
-}
-
-// The piece of the first stream may be stored without the second stream, which version 2 adds to it.
-TEST(BatchKey, OfAPushIsNewIfANestedServiceJoinsAnotherPiece) {
-  const std::string service = find_service(/*is_in_default_group=*/false);
-  const std::vector<std::string> values = {fmt::format(R"("{}")", service), fmt::format(R"({{"name":"{}"}})", service)};
-  const DecodedBatch attempt = decode_request(make_loki_push(values, 1), kTwoGroupShardCount);
-  for (const bool may_repeat_version_1 : {false, true}) {
-    InsertRequest request = make_loki_push(values, 2);
-    request.may_repeat_version_1 = may_repeat_version_1;
-    const DecodedBatch retry = decode_request(request, kTwoGroupShardCount);
-    EXPECT_NE(retry.content_hash, attempt.content_hash);
-    // 1eb9553 stores the rows of `retry` under the key of `attempt`.
-    const DecodedBatch version_2_attempt{.content_hash = attempt.content_hash, .pieces = retry.pieces};
-    EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_attempt(retry, version_2_attempt)), "version_2_attempt");
-  }
-  const DecodedBatch retry = decode_request(make_loki_push(values, 2), kTwoGroupShardCount);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_attempt(retry, attempt)), "completes_attempt");
-}
-
-// A shard that has the piece of version 1 takes the larger piece of 1eb9553 for its duplicate.
-TEST(BatchKey, OfAPushAtAnEarlierReleaseIsNewIfANestedServiceJoinsAnotherPiece) {
-  const std::string service = find_service(/*is_in_default_group=*/false);
-  const std::vector<std::string> values = {fmt::format(R"("{}")", service), fmt::format(R"({{"name":"{}"}})", service)};
-  const DecodedBatch attempt = decode_request(make_loki_push(values, 1), kTwoGroupShardCount);
-  ASSERT_EQ(attempt.pieces.size(), 2U);
-  ASSERT_EQ(decode_request(make_loki_push(values, 2), kTwoGroupShardCount).pieces.size(), 1U);
-  // With one group, the first former decoding is that of 1eb9553. Its key does not depend on the routing.
-  const auto earlier_release_hash = decode_request(make_loki_push(values, 2), 1).former_decodings.at(0).content_hash;
-  EXPECT_KNOWN_BUG(EXPECT_NE(earlier_release_hash, attempt.content_hash), "earlier_release_hash");
 }
 
 TEST(BatchKey, DoesNotComeFromTimestampsThatAreDurations) {
@@ -282,55 +158,6 @@ TEST(BatchKey, DependsOnTheContentTypeOnlyIfTheRowsDo) {
   EXPECT_FALSE(has_one_key("text\n{\r\n \"service\":\"a\"\r\n}\r\n"));
   EXPECT_TRUE(has_one_key("text\n{\n  name: 1\n}\n"));
   EXPECT_TRUE(has_one_key("[main] text\n{\"service\":\"a\"}"));
-}
-
-bool completes_text_of_version_1(const std::string& body) {
-  InsertRequest request{.format = BodyFormat::kText, .body = body, .idempotency_key = "1"};
-  const DecodedBatch retry = decode_request(request, kTwoGroupShardCount);
-  request.format_version = 1;
-  return completes_attempt(retry, decode_request(request, kTwoGroupShardCount));
-}
-
-TEST(BatchKey, OfJsonSentAsTextIsRecognizedAfterAnUpgrade) {
-  for (const bool is_in_default_group : {false, true}) {
-    const std::string service = find_service(is_in_default_group);
-    EXPECT_TRUE(completes_text_of_version_1(fmt::format(R"([{{"service":"{}"}}])", service)));
-    EXPECT_TRUE(completes_text_of_version_1(fmt::format("{{\n \"service\":\"{}\"\n}}\n", service)));
-  }
-}
-
-// A piece in the text's group may be all of the text, or one of the two events of an attempt as JSON.
-TEST(BatchKey, OfJsonSentAsTextIsRecognizedIfItsEventsSpanGroups) {
-  const std::string body = fmt::format(R"([{{}},{{"service":"{}"}}])", find_service(/*is_in_default_group=*/false));
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_text_of_version_1(body)), "completes_text_of_version_1");
-}
-
-TEST(BatchKey, OfTextWithNanIsRecognizedIfItHasAnIndentedObjectAndSpansGroups) {
-  const auto completes_version_1 = [](std::string_view suffix) {
-    const std::string service = find_service(/*is_in_default_group=*/false);
-    InsertRequest request{.format = BodyFormat::kText,
-                          .body = fmt::format("{{\"service\":\"{}\"}}\n{{\"loss\":NaN}}\n{}", service, suffix),
-                          .idempotency_key = "1",
-                          .may_repeat_version_1 = true};
-    const DecodedBatch retry = decode_request(request, kTwoGroupShardCount);
-    request.format_version = 1;
-    return completes_attempt(retry, decode_request(request, kTwoGroupShardCount));
-  };
-  ASSERT_TRUE(completes_version_1(""));
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(completes_version_1("{\n \"a\": 1\n}\n")), "completes_version_1");
-}
-
-TEST(BatchKey, OfAnIndexWithASlashIsThatOfItsPrefixOnlyAtVersion1) {
-  const auto decode_bulk = [](const std::string& index, uint32_t format_version) {
-    return decode_request({.format = BodyFormat::kElasticsearchBulk,
-                           .body = "{\"index\":{}}\n{}",
-                           .parameters = {.default_index = index},
-                           .idempotency_key = "1",
-                           .format_version = format_version});
-  };
-  EXPECT_EQ(decode_bulk("a/b", 1).content_hash, decode_bulk("a", 1).content_hash);
-  EXPECT_NE(decode_bulk("a/b", 2).content_hash, decode_bulk("a", 2).content_hash);
-  EXPECT_TRUE(decode_bulk("a/b", 2).former_decodings.empty());
 }
 
 TEST(BatchKey, CoversTheHeaderTheParametersAndTheBody) {

@@ -528,18 +528,6 @@ TEST_F(Gateway, RetriesHaveABudget) {
 class Version1Gateway : public Gateway {
  protected:
   Version1Gateway() : Gateway(1) {}
-
-  Task<Result<std::vector<PieceOutcome>>> write_shard_pieces(InsertShardRequest request) {
-    co_await sleep_for(runtime, transit_time);
-    std::vector<PieceOutcome> outcomes;
-    outcomes.reserve(request.pieces.size());
-    for (const InsertPieceRequest& piece : request.pieces) {
-      outcomes.push_back({.reply = {Position(1), !stored_keys.emplace(piece.shard, piece.batch.key).second}});
-    }
-    co_return outcomes;
-  }
-
-  Duration transit_time{};
 };
 
 TEST_F(Version1Gateway, SendsOneShardPerMessageAndNoOffer) {
@@ -568,70 +556,6 @@ TEST_F(Version1Gateway, ResendsAfterAConflictInsteadOfWaitingForANewRouting) {
   EXPECT_LT(latency, 1s);
 }
 
-// Node 2 raises the format version, which the fixture's gateway learns with its next poll.
-class GatewayBehindTheRaise : public Version1Gateway {
- protected:
-  GatewayBehindTheRaise() {
-    for (const auto& writer : writers) {
-      serve_requests<InsertShardRequest>(
-          *writer, [this](NodeId, InsertShardRequest request) { return write_shard_pieces(std::move(request)); });
-    }
-  }
-
-  void raise_format_version() {
-    disk.create_directories("/other");
-    runtime.run_task(other_directory.update_map([](ClusterMap& map) { map.format_version = 2; })).throw_if_error();
-    other_gateway.emplace(
-        NodeEnvironment{NodeId(2), runtime, disk, *writers[2], store, other_directory, other_flow_control},
-        IngestOptions{});
-  }
-
-  uint64_t count_deduplicated_lines(const std::string& body) {
-    runtime.run_task(other_gateway->insert_batch({.body = body, .idempotency_key = "key", .is_sender_waiting = true}))
-        .throw_if_error();
-    EXPECT_EQ(directory.get_map()->format_version, 1U);
-    const Result<InsertResult> retry = insert_body(body, "key");
-    retry.throw_if_error();
-    return retry->deduplicated_line_count;
-  }
-
-  ClusterDirectory other_directory{runtime, disk, store, ClusterId(1), "/other"};
-  FlowControl other_flow_control{NodeId(2), runtime, *writers[2], [this] { return other_directory.get_map(); }};
-  std::optional<IngestGateway> other_gateway;
-};
-
-// Version 1 decodes a line with NaN as text, under another batch key.
-TEST_F(GatewayBehindTheRaise, DeduplicatesTheRetryOfAnAttemptAtVersion2) {
-  raise_format_version();
-  directory.expect_format_raise();
-  EXPECT_EQ(count_deduplicated_lines(R"({"service":"s","loss":NaN})"), 1U);
-}
-
-// Like a node of 1eb9553, a gateway that does not expect the raise relies on its last poll.
-TEST_F(GatewayBehindTheRaise, OfAnEarlierReleaseDeduplicatesTheRetryOfAnAttemptAtVersion2) {
-  raise_format_version();
-  ASSERT_EQ(count_deduplicated_lines(R"({"service":"s","loss":1})"), 1U);
-  const uint64_t deduplicated_line_count = count_deduplicated_lines(R"({"service":"s","loss":NaN})");
-  ASSERT_EQ(directory.get_map()->format_version, 1U);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(deduplicated_line_count, 1U), "deduplicated_line_count");
-}
-
-TEST_F(GatewayBehindTheRaise, StoresABatchOnceIfItsAttemptAtVersion1ArrivesAfterTheRetry) {
-  const InsertRequest request{.body = R"({"loss":NaN})", .idempotency_key = "key", .is_sender_waiting = true};
-  directory.expect_format_raise();
-  transit_time = 700ms;
-  TaskGroup<Result<InsertResult>> inserts(runtime);
-  inserts.spawn_task(gateway->insert_batch(request));
-  runtime.run_for(200ms);
-  transit_time = 0s;
-  raise_format_version();
-  ASSERT_TRUE(runtime.run_task(other_gateway->insert_batch(request)));
-  ASSERT_EQ(stored_keys.size(), 1U);
-  ASSERT_EQ(finish_inserts(inserts), 1);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(stored_keys.size(), 1U), "stored_keys");
-}
-
-// The cluster has never had format version 1, at which the stream belongs to unknown_service.
 TEST_F(Gateway, PushWithANestedServiceNeedsOnlyTheShardOfThatService) {
   size_t max_shard_count = 0;
   for (int index = 0; index < 8; ++index) {
@@ -644,7 +568,7 @@ TEST_F(Gateway, PushWithANestedServiceNeedsOnlyTheShardOfThatService) {
     for (const auto& [shard, position] : result->positions) lookup_shards.insert(shard);
     max_shard_count = std::max(max_shard_count, lookup_shards.size());
   }
-  EXPECT_KNOWN_BUG(EXPECT_EQ(max_shard_count, 1U), "max_shard_count");
+  EXPECT_EQ(max_shard_count, 1U);
 }
 
 TEST_F(Gateway, RefusesAPieceWhoseShardHasLeftTheMap) {
@@ -709,8 +633,6 @@ TEST_F(Gateway, KeyLookupAtAShardThatIsDownHoldsNoCredit) {
     EXPECT_GT(gateway->get_statistics().buffered_bytes, 0);
     EXPECT_EQ(finish_inserts(inserts), 0);
   };
-  // An earlier release decoded this array as text.
-  check_credit("[{\"service\":\"s\",\"message\":\"\xe9\"}]");
   change_map([](ClusterMap& map) {
     map.routing_changes.push_back(
         {.shard_count = 2, .shards_per_group = 1, .spreads = {{compute_checksum("s"), ShardId(0), 2}}});

@@ -129,8 +129,6 @@ TEST(OtlpDecoder, MakesStreamLabelsOfSomeResourceAttributes) {
     "scopeLogs":[{"logRecords":[{"attributes":[{"key":"level","value":{"stringValue":"WARN"}}]}]}]}]})";
   EXPECT_THAT(decode_rows(body, BodyFormat::kOtlpJson),
               ElementsAre("arrival|unknown_service|warn||#cloud.region='r'|#k8s.pod.name='p'|os='o'|level='WARN'"));
-  EXPECT_THAT(format_rows(decode_request({.format = BodyFormat::kOtlpJson, .body = body, .format_version = 1})),
-              ElementsAre("arrival|unknown_service|warn||os='o'|k8s.pod.name='p'|cloud.region='r'|level_raw='WARN'"));
 }
 
 TEST(OtlpDecoder, RenamesValuesThatALaterOneWouldHide) {
@@ -151,8 +149,6 @@ TEST(OtlpDecoder, RenamesValuesThatALaterOneWouldHide) {
                           prefix + "a='1'|a_raw='taken'|message='1'|trace_id_raw='own'|trace_id='ab'",
                           prefix + "a='1'|a_raw='taken'|message='1'|a='1'", prefix + "a='1'|a_raw='taken'|message='1'",
                           prefix + "a_raw_2='1'|a_raw='taken'|message='1'|a='2'"));
-  const DecodedBatch former = decode_request({.format = BodyFormat::kOtlpProtobuf, .body = body, .format_version = 1});
-  EXPECT_THAT(format_rows(former).at(0), HasSubstr("|a_raw_2='1'|"));
 }
 
 TEST(OtlpDecoder, RenamedValueHidesNoOtherLabel) {
@@ -222,10 +218,6 @@ TEST(LokiDecoder, ReadsJson) {
                            R"("]]},
     {"values":[["1799375856000000000","c",{"level":"error"}]],"stream":{"app":"web"}}]})";
   EXPECT_EQ(decode_rows(body, BodyFormat::kLokiJson), kLokiRows);
-  EXPECT_THAT(format_rows(decode_request({.format = BodyFormat::kLokiJson, .body = body, .format_version = 1})),
-              ElementsAre("1799375856000000001|shop|warn|a|job='\"j\"'|level_raw='WARN'|trace_id='t'",
-                          "1799375856000000000|shop|warn|b�|job='\"j\"'|level_raw='WARN'",
-                          "1799375856000000000|web|error|c|app='web'"));
 }
 
 std::string decode_loki_entry(std::string_view labels, std::string_view line, std::string_view metadata = "{}") {
