@@ -17,7 +17,6 @@ namespace {
 // A scan may read a whole replica. Heartbeats detect a dead node, and a client that leaves cancels the calls.
 constexpr CallOptions kDeleteOptions{.timeout = 24h, .cancels_handler = true};
 constexpr CallOptions kListOptions{.timeout = 5s};
-constexpr CallOptions kReleaseProbeOptions{.timeout = 1s};
 // A second round outlasts an election or a failover.
 constexpr int kRoundCount = 2;
 constexpr Duration kRoundDelay = 1s;
@@ -48,9 +47,7 @@ Task<std::pair<ShardId, Result<typename Request::Reply>>> call_shard(NodeEnviron
     for (const NodeId node : ReplicaSet(get_placement(*environment.directory.get_map(), request.shard).replicas)) {
       auto reply = co_await call_node(environment.network, node, request, options);
       if (reply || is_final_error(reply.get_error())) co_return {request.shard, std::move(reply)};
-      const bool is_outdated = reply.get_error().code == ErrorCode::kUnsupported;
-      errors +=
-          fmt::format("; node {}: {}", node, is_outdated ? "it must be upgraded first" : reply.get_error().message);
+      errors += fmt::format("; node {}: {}", node, reply.get_error().message);
     }
   }
   co_return {request.shard, make_error(ErrorCode::kNotEnoughReplicas, "shard {} failed{}", request.shard, errors)};
@@ -73,26 +70,10 @@ Task<Result<std::vector<Reply>>> call_all_shards(NodeEnvironment environment, st
   co_return replies;
 }
 
-// True if a node answers that it does not know ReadDeletionBoundRequest. Queries in which it takes part follow its
-// rules.
-Task<bool> find_outdated_node(NodeEnvironment environment) {
-  // No node holds this shard, so an upgraded one answers at once.
-  const ReadDeletionBoundRequest request{ShardId(UINT32_MAX)};
-  TaskGroup<Result<DeletionBound>> calls(environment.runtime);
-  for (const NodeId node : list_present_nodes(*environment.directory.get_map()))
-    calls.spawn_task(call_node(environment.network, node, request, kReleaseProbeOptions));
-  while (const auto reply = co_await calls.wait_for_result()) {
-    if (!*reply && reply->get_error().code == ErrorCode::kUnsupported) co_return true;
-  }
-  co_return false;
-}
-
 }  // namespace
 
 DeletionService::DeletionService(NodeEnvironment environment, ReplicaHost& replicas, DiskCheck find_disk_problem)
     : environment_(environment), replicas_(replicas), find_disk_problem_(std::move(find_disk_problem)) {
-  serve_requests<DeleteLinesRequest>(environment.network,
-                                     [this](NodeId, auto request) { return serve_deletion(std::move(request)); });
   serve_requests<DeleteBoundedLinesRequest>(
       environment.network, [this](NodeId, auto bounded) { return serve_deletion(std::move(bounded.request)); });
   serve_requests<ReadDeletionBoundRequest>(environment.network,
@@ -117,10 +98,6 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
   if (status) status = co_await environment_.directory.refresh_map();
   if (!status) co_return status.get_error();
   const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
-  if (map->format_version < 2) {
-    co_return make_error(ErrorCode::kConflict,
-                         "lines can be deleted once every node is upgraded; see `wintrail status`");
-  }
   DeletionRequest& deletion = request.deletion;
   const bool has_given_scope = scope.has_value();
   if (!scope) {
@@ -148,12 +125,6 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
   for (auto& [shard, shard_request] : requests) {
     shard_request.shard = shard;
     shard_request.bound = scope->bounds[shard.value];
-  }
-  if (co_await find_outdated_node(environment_)) {
-    auto comparisons = requests;
-    for (auto& [shard, comparison] : comparisons) comparison.is_dry_run = comparison.compares_rules = true;
-    const auto agreed_counts = co_await call_all_shards(environment_, std::move(comparisons), kDeleteOptions);
-    if (!agreed_counts) co_return agreed_counts.get_error();
   }
   const auto counts = co_await call_all_shards(environment_, std::move(requests), kDeleteOptions);
   if (!counts && request.is_dry_run) co_return counts.get_error();
@@ -191,7 +162,6 @@ Task<Result<DeletionScope>> DeletionService::read_scope(std::shared_ptr<const Cl
 
 Task<Result<std::vector<DeletionReport>>> DeletionService::list_deletions(std::string tenant) {
   const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
-  if (map->format_version < 2) co_return std::vector<DeletionReport>();
   auto replies = co_await call_all_shards(environment_, make_shard_requests(ListDeletionsRequest{}, map->shards.size()),
                                           kListOptions);
   if (!replies) co_return replies.get_error();
@@ -246,14 +216,11 @@ Task<Result<uint64_t>> DeletionService::serve_deletion(DeleteLinesRequest reques
 }
 
 Task<Result<uint64_t>> DeletionService::run_deletion(DeleteLinesRequest request) {
-  if (request.bound) {
-    if (const Status status = co_await check_bound(request.shard, *request.bound); !status)
-      co_return status.get_error();
-  }
+  if (!request.bound) co_return make_error(ErrorCode::kBadRequest, "the deletion request has no bound");
+  if (const Status status = co_await check_bound(request.shard, *request.bound); !status) co_return status.get_error();
   const RowSelector select_rows = make_filter_selector(environment_.runtime, environment_.file_system, request);
   if (!request.is_dry_run) {
-    co_return co_await replicas_.mask_rows(request.shard, request.deletion, select_rows,
-                                           request.bound ? std::optional(request.bound->last_block) : std::nullopt);
+    co_return co_await replicas_.mask_rows(request.shard, request.deletion, select_rows, request.bound->last_block);
   }
   const auto snapshot = co_await replicas_.acquire_snapshot(request.shard, {.is_probe = true});
   if (!snapshot) co_return snapshot.get_error();

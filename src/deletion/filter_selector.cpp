@@ -27,13 +27,12 @@ struct PartScan {
 
 class FilterScan {
  public:
-  FilterScan(Runtime& runtime, FileSystem& file_system, const DeleteLinesRequest& request, logql::RuleSet rules)
+  FilterScan(Runtime& runtime, FileSystem& file_system, const DeleteLinesRequest& request)
       : runtime_(runtime),
         last_block_(request.bound ? request.bound->last_block : BlockNumber(UINT64_MAX)),
         scan_{.query = request.filter,
               .time_range = {request.deletion.min_time_ns, request.deletion.max_time_ns},
-              .dialect = request.dialect,
-              .rules = rules},
+              .dialect = request.dialect},
         context_{nullptr, std::make_shared<ScanCaches>(kScanOptions, file_system), 0,
                  QueryMemory(kScanOptions, std::make_shared<std::atomic<uint64_t>>(0)), request.deletion.tenant} {}
 
@@ -107,29 +106,10 @@ Task<Result<RowMask>> select_rows(std::shared_ptr<FilterScan> filter, std::share
   co_return std::move(scan->mask);
 }
 
-Task<Result<RowMask>> select_agreed_rows(RowSelector select_current, RowSelector select_earlier,
-                                         std::shared_ptr<const Snapshot> snapshot, VisiblePart visible,
-                                         BlockRange blocks) {
-  const Result<RowMask> current = co_await select_current(snapshot, visible, blocks);
-  if (!current) co_return current;
-  const Result<RowMask> earlier = co_await select_earlier(snapshot, visible, blocks);
-  if (!earlier || earlier->run_bounds == current->run_bounds) co_return earlier;
-  co_return make_error(ErrorCode::kConflict,
-                       "a node of an earlier release selects other lines with this filter, so nothing was deleted; "
-                       "repeat the deletion once every node is upgraded");
-}
-
 }  // namespace
 
 RowSelector make_filter_selector(Runtime& runtime, FileSystem& file_system, const DeleteLinesRequest& request) {
-  const auto make_selector = [&](logql::RuleSet rules) -> RowSelector {
-    return std::bind_front(select_rows, std::make_shared<FilterScan>(runtime, file_system, request, rules));
-  };
-  // The sender's queries follow the rules of its release.
-  if (!request.bound) return make_selector(logql::RuleSet::kFirstVersion2);
-  if (!request.compares_rules) return make_selector(logql::RuleSet::kCurrent);
-  return std::bind_front(select_agreed_rows, make_selector(logql::RuleSet::kCurrent),
-                         make_selector(logql::RuleSet::kFirstVersion2));
+  return std::bind_front(select_rows, std::make_shared<FilterScan>(runtime, file_system, request));
 }
 
 }  // namespace wintrail

@@ -23,23 +23,20 @@ struct DeletionScope {
   std::vector<DeletionBound> bounds;  // Indexed by ShardId.
 };
 
-// The reply is the number of lines. The filter may name a secret, so it is neither stored nor logged.
+// The filter may name a secret, so it is neither stored nor logged.
 struct DeleteLinesRequest {
-  static constexpr MessageType kType = MessageType::kDeleteLines;
-  using Reply = uint64_t;
   ShardId shard;
   DeletionRequest deletion;
   std::string filter;
   logql::Dialect dialect = logql::Dialect::kNative;
   // Only counts the lines.
   bool is_dry_run = false;
-  // Absent only in a request from an earlier release.
+  // Set by DeletionService::delete_lines.
   std::optional<DeletionBound> bound;
-  // Fails with kConflict unless logql::RuleSet::kFirstVersion2 selects the same lines.
-  bool compares_rules = false;
+  bool reserved_compares_rules = false;
 };
 
-// Earlier releases ignore DeleteLinesRequest::bound, but refuse this type.
+// The reply is the number of lines.
 struct DeleteBoundedLinesRequest {
   static constexpr MessageType kType = MessageType::kDeleteBoundedLines;
   using Reply = uint64_t;

@@ -7,22 +7,14 @@
 
 namespace wintrail {
 
-SharedBytes encode_count_result(const CountScan& scan, SharedBytes counts, bool is_truncated) {
-  CountScanResult result{.is_truncated = is_truncated};
-  if (scan.accepts_bucket_logs || scan.accumulation != Accumulation::kCount) {
-    result.counts = std::move(counts);
-  } else {
-    result.version_1_counts = SharedBytes(convert_counts_to_version_1(counts.get_view()));
-  }
-  return SharedBytes(encode_value(result));
+SharedBytes encode_count_result(SharedBytes counts, bool is_truncated) {
+  return SharedBytes(encode_value(CountScanResult{.is_truncated = is_truncated, .counts = std::move(counts)}));
 }
 
 void CountMerger::add_result(const SharedBytes& encoded_result) {
   const auto result = decode_value<CountScanResult>(encoded_result);
   is_truncated_ |= result.is_truncated;
-  const std::string_view old_counts = result.version_1_counts.get_view();
-  encodings_.push_back(old_counts.empty() ? result.counts
-                                          : SharedBytes(convert_counts_from_version_1(old_counts, is_cancelled_)));
+  encodings_.push_back(result.counts);
   charge_.add_bytes(encodings_.back().size());
   // The sum and its sources exist together, and evaluation needs memory too.
   if (charge_.get_byte_count() > std::max(memory_.get_max_bytes() / 3, merged_byte_count_ + (merged_byte_count_ / 2)))
@@ -47,7 +39,7 @@ void CountMerger::merge_results() {
 
 SharedBytes CountMerger::encode_result() {
   merge_results();
-  return encode_count_result(scan_, encodings_[0], is_truncated_);
+  return encode_count_result(encodings_[0], is_truncated_);
 }
 
 void CountMerger::remove_empty_labels() {

@@ -7,7 +7,7 @@ namespace wintrail {
 
 // Returns the encoded CountScanResult for `counts`, which come from SeriesTable::encode_counts, in a form that the
 // sender of `scan` can read.
-SharedBytes encode_count_result(const CountScan& scan, SharedBytes counts, bool is_truncated);
+SharedBytes encode_count_result(SharedBytes counts, bool is_truncated);
 
 // Sums the results of one CountScan, of any shards and in any order. It keeps them encoded, and sums them as they are
 // read. Large results are summed early, so that its memory follows the number of series and not that of the shards. For

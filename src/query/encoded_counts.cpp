@@ -159,33 +159,4 @@ std::string renumber_buckets(std::string_view counts, Accumulation accumulation,
   return merge_series(std::array{counts, added_counts}, accumulation, bucket_map, is_cancelled);
 }
 
-std::string convert_counts_to_version_1(std::string_view counts) {
-  std::string output;
-  std::vector<BucketEntry> entries;
-  visit_encoded_series(counts, [&](std::string_view key, std::string_view log) {
-    entries.clear();
-    read_log_entries(log, Accumulation::kCount, entries);
-    encoding::append_varint(output, key.size());
-    encoding::append_varint(output.append(key), entries.size());
-    for (const BucketEntry& entry : entries) {
-      encoding::append_varint(output, entry.bucket);
-      encoding::append_varint(output, entry.count);
-    }
-  });
-  return output;
-}
-
-std::string convert_counts_from_version_1(std::string_view counts, const CancellationFlag& is_cancelled) {
-  std::string output;
-  BucketLog log;
-  for (columnar::ByteReader input(counts); !input.empty(); log.clear()) {
-    const std::string_view key = input.read_text();
-    for (auto bucket_count = input.read_varint(); bucket_count > 0; --bucket_count) {
-      log.append_entry({input.read_varint(), input.read_varint()});
-    }
-    append_encoded_series(output, key, log.get_bytes());
-  }
-  return sort_encoded_series(std::move(output), is_cancelled);
-}
-
 }  // namespace wintrail

@@ -44,9 +44,4 @@ std::string merge_encodings(std::span<const std::string_view> encodings, Accumul
 std::string renumber_buckets(std::string_view counts, Accumulation accumulation, std::span<const uint64_t> bucket_map,
                              std::string_view added_counts, const CancellationFlag& is_cancelled);
 
-// Nodes of format version 1 know only kCount. They encode a series as its key, the number of its buckets, and each
-// bucket with its count, in any order of series.
-std::string convert_counts_to_version_1(std::string_view counts);
-std::string convert_counts_from_version_1(std::string_view counts, const CancellationFlag& is_cancelled);
-
 }  // namespace wintrail

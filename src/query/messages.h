@@ -1,6 +1,7 @@
 // What a gateway asks of a shard's replica. A replica parses the query text itself, so no syntax tree is encoded.
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <map>
 #include <optional>
@@ -42,7 +43,7 @@ struct LineKey {
   // Set unless the line is known to be the last of those: the position of its snapshot's latest mask. A later deletion
   // among them would change what the two numbers mean.
   std::optional<Position> mask_position;
-  // Set with mask_position, except by older releases: a hash of the stored row.
+  // Set with mask_position: a hash of the stored row.
   uint64_t row_hash = 0;
   // Like row_number, but also counts the rows that deletions have removed, so it never changes. Unless the part lacks
   // that record, it is set wherever a TieHistory may be incomplete, and is otherwise 0.
@@ -91,14 +92,14 @@ struct LogScan {
   logql::Dialect dialect = logql::Dialect::kNative;
   // `after` is from an earlier round of this request, not from the client's cursor.
   bool is_continuation = false;
-  logql::RuleSet rules = logql::RuleSet::kCurrent;
-  TieHistory tie_history;  // Of `after`.
+  uint8_t reserved_rules = 0;  // See ShardQueryRequest::needs_older_rules.
+  TieHistory tie_history;      // Of `after`.
   // A line that exceeds a limit gets __error__ instead of failing the scan, because a tail could never pass it.
   bool keeps_oversized_lines = false;
   // The limit and the keys count every row of the selected services, and one that the query discards is returned
   // without a text. So the limit bounds the work.
   bool returns_discarded_rows = false;
-  // Unless it is 0, a line whose text would exceed this is returned without a text. Earlier releases return it whole.
+  // Unless it is 0, a line whose text would exceed this is returned without a text.
   uint64_t max_text_bytes = 0;
 };
 
@@ -158,11 +159,10 @@ struct CountScan {
   Accumulation accumulation = Accumulation::kCount;
   // A line with __error__ gets an error key (see series_key.h), which fails the query if a window holds it.
   bool fails_on_error = false;
-  // The sender reads CountScanResult::counts. A node of format version 1 neither sets nor reads this.
-  bool accepts_bucket_logs = false;
+  bool reserved_accepts_bucket_logs = true;  // Release 0.3.0 requires it.
   // Exempts the errors of parsers from fails_on_error.
   bool counts_parser_errors = false;
-  logql::RuleSet rules = logql::RuleSet::kCurrent;
+  uint8_t reserved_rules = 0;  // See ShardQueryRequest::needs_older_rules.
 };
 
 struct BucketCount {
@@ -170,11 +170,10 @@ struct BucketCount {
   uint64_t count = 0;
 };
 
-// See encoded_counts.h. At most one of the two encodings is not empty.
 struct CountScanResult {
-  SharedBytes version_1_counts;
+  SharedBytes reserved_counts;
   bool is_truncated = false;
-  SharedBytes counts;
+  SharedBytes counts;  // See encoded_counts.h.
 };
 
 // Of the requesting tenant's rows only.
@@ -216,8 +215,7 @@ struct ShardQueryReply {
   BlockNumber first_block;
   std::vector<TimestampBound> timestamp_bounds;  // Ascending.
   Position tenant_mask_position;
-  // The replica has read the `rules` of the scans. Earlier releases apply their own.
-  bool has_requested_rules = false;
+  bool reserved_has_requested_rules = true;          // Release 0.3.0 requires it.
   std::optional<WriterSession> unconfirmed_session;  // See Snapshot.
   uint32_t fence_restore_count = 0;                  // See Snapshot.
   // As alias_horizon_ns, but for every alias, because fence_horizons apply to the queries of all services.
@@ -239,10 +237,15 @@ struct ShardQueryRequest {
   uint64_t rank = 0;
   // No scan sees a row of another tenant.
   std::string tenant;
-  // The sender has set the `rules` of the scans. Earlier releases expect their own.
-  bool has_rules = false;
+  bool reserved_has_rules = true;  // Release 0.3.0 requires it.
   // Unless it is 0, the replica keeps its snapshot, and uses it for later requests with this id.
   uint64_t lease_id = 0;
+
+  // A gateway of release 0.3.0 asks for the results of an older release while its map has format version 1.
+  bool needs_older_rules() const {
+    return (log_scan && log_scan->reserved_rules != 0) ||
+           std::ranges::any_of(count_scans, [](const CountScan& scan) { return scan.reserved_rules != 0; });
+  }
 };
 
 // What determines the lines that a tenant sees in a shard's blocks up to a position.
@@ -272,9 +275,8 @@ struct RequestProgress {
 };
 
 struct ShardProgressReply {
-  // Of request_id. A node of format version 1 reports nothing else.
-  bool is_scanning = false;
-  uint64_t finished_slice_count = 0;
+  bool reserved_is_scanning = false;
+  uint64_t reserved_finished_slice_count = 0;
   // Of request_id, and then of other_request_ids.
   std::vector<RequestProgress> requests;
 };

@@ -25,7 +25,6 @@ std::optional<SnapshotState> RemovedLines::find_first_state(ShardId shard) const
 }
 
 void RemovedLines::add_reply(ShardId shard, int64_t min_unread_ns, const ShardQueryReply& reply) {
-  if (reply.first_block == BlockNumber(0)) return;  // From an older release.
   const SnapshotState state{reply.position, reply.first_block, reply.tenant_mask_position};
   const Shard& known = shards_.try_emplace(shard, state, reply.timestamp_bounds).first->second;
   has_deletion_ |= reply.tenant_mask_position > known.state.tenant_mask_position;

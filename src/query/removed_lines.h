@@ -20,7 +20,7 @@ class RemovedLines {
   // The latest timestamp of a line that may have expired before it was read.
   std::optional<int64_t> find_expired_timestamp() const { return expired_timestamp_ns_; }
   bool has_deletion() const { return has_deletion_; }
-  // Of the first reply of `shard`, unless that has none or runs an older release.
+  // Of the first reply of `shard`, unless that has none.
   std::optional<SnapshotState> find_first_state(ShardId shard) const;
 
  private:

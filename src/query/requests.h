@@ -25,10 +25,6 @@ struct ReadOptions {
   bool allows_partial = false;
   std::string tenant;  // Empty for the default tenant.
   uint64_t client_host_hash = 0;
-  // If set, only these nodes' replicas are asked.
-  std::optional<std::set<NodeId>> allowed_nodes;
-  // A reply without has_requested_rules counts as an error of its replica.
-  bool needs_requested_rules = false;
   // What earlier queries of the same request have used of the time limit.
   Duration elapsed_time{};
   // The caller aggregates the series, so only memory limits their number.

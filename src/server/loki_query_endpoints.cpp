@@ -115,7 +115,7 @@ Task<HttpResponse> serve_log_query(QueryGateway& gateway, const QueryParameters&
 Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest request, ReadOptions options,
                                       bool is_instant) {
   request.uses_service_alias = true;
-  request.dialect = gateway.get_loki_dialect();
+  request.dialect = logql::Dialect::kLoki;
   MetricResult result = *co_await gateway.query_metric(request, std::move(options));
   co_return co_await make_loki_metric_response(std::move(result), request, is_instant);
 }

@@ -26,7 +26,7 @@ class QueryParameters {
   QueryParameters(const HttpRequest& request, QueryGateway& gateway)
       : request_(request),
         now_ns_(gateway.get_runtime().get_unix_time_ns()),
-        dialect_(request.path.starts_with("/loki/") ? gateway.get_loki_dialect() : logql::Dialect::kNative) {}
+        dialect_(request.path.starts_with("/loki/") ? logql::Dialect::kLoki : logql::Dialect::kNative) {}
 
   std::optional<std::string_view> find_text(std::string_view name) const;
   std::optional<int64_t> find_time_ns(std::string_view name) const;

@@ -70,8 +70,8 @@ void run_metric_query(std::string_view query, std::string_view reply, logql::Dia
     }
     CountMerger& merger = results.emplace_back(scan, memory, kNeverCancelled);
     const SharedBytes counts(resolve_tied_samples(table.encode_counts(), scan.accumulation, memory, kNeverCancelled));
-    merger.add_result(encode_count_result(scan, counts, /*is_truncated=*/false));
-    merger.add_result(encode_count_result(scan, SharedBytes(std::string(reply)), /*is_truncated=*/false));
+    merger.add_result(encode_count_result(counts, /*is_truncated=*/false));
+    merger.add_result(encode_count_result(SharedBytes(std::string(reply)), /*is_truncated=*/false));
     merger.add_result(merger.encode_result());
   }
   evaluate_metric(plan, results, 1000, memory, kNeverCancelled);

@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
                  AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, GatewayHealthRequest,
                  ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest,
-                 NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest,
+                 NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest,
                  ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest, ChangeRoutingRequest,
                  ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));

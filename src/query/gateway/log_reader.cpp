@@ -27,17 +27,12 @@ Task<Result<std::vector<ResultLine>>> LogReader::read_page() {
     if (requests.empty()) {
       std::vector<ResultLine> page = merger_->take_page();
       extend_tie_history(tie_history_, page);
-      shards_.freeze_rules();
       remaining_restart_count_ = 0;
       co_return page;
     }
 
     Result<ShardReplies> replies = co_await shards_.gather_replies(std::move(requests));
     if (!replies) co_return replies.get_error();
-    if (shards_.restart_with_older_rules()) {
-      merger_ = make_merger();
-      continue;
-    }
     // Such replies may lack lines of the reported positions, and number tied lines differently than earlier ones.
     if (shards_.get_removed_lines().has_deletion()) {
       if (remaining_restart_count_-- == 0) {

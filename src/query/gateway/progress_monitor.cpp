@@ -89,11 +89,7 @@ Task<> ProgressMonitor::probe_node(NodeId node, NodeState& state) {
     reply = co_await probe.wait_for_result(runtime.get_time() + kLateProbePollInterval);
   }
   std::vector<RequestProgress> progress(request_ids.size());
-  if (*reply) {
-    progress = std::move((*reply)->requests);
-    if (progress.empty()) progress.push_back({(*reply)->is_scanning, (*reply)->finished_slice_count});
-  }
-  // A node of format version 1 reports only the first request. The others stay due.
+  if (*reply) progress = std::move((*reply)->requests);
   for (size_t index = 0; index < std::min(progress.size(), request_ids.size()); ++index) {
     const auto entry = state.watches.find(request_ids[index]);
     if (entry == state.watches.end()) continue;

@@ -68,19 +68,19 @@ Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request,
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel_evaluation = [is_cancelled] { *is_cancelled = true; };
   TaskGroup<Result<std::vector<Series>>> evaluation(context_.runtime);
-  evaluation.spawn_task(run_sized_work(
-      context_.runtime, work_bytes,
-      [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(), max_count, is_cancelled,
-       &runtime = context_.runtime, deadline, timeout = context_.options.timeout, rules = shards.get_rules()] {
-        const MatchDeadline match_deadline(deadline - runtime.get_time(), timeout);
-        memory->release_bytes(count_result_bytes(replies));  // The mergers count them.
-        std::deque<CountMerger> results;
-        for (size_t index = 0; index < plan->scans.size(); ++index) {
-          results.emplace_back(plan->scans[index], *memory, *is_cancelled);
-          for (const auto& [shard, reply] : replies) results.back().add_result(reply.results.at(index));
-        }
-        return evaluate_metric(*plan, results, max_count, *memory, *is_cancelled, rules);
-      }));
+  evaluation.spawn_task(
+      run_sized_work(context_.runtime, work_bytes,
+                     [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(), max_count,
+                      is_cancelled, &runtime = context_.runtime, deadline, timeout = context_.options.timeout] {
+                       const MatchDeadline match_deadline(deadline - runtime.get_time(), timeout);
+                       memory->release_bytes(count_result_bytes(replies));  // The mergers count them.
+                       std::deque<CountMerger> results;
+                       for (size_t index = 0; index < plan->scans.size(); ++index) {
+                         results.emplace_back(plan->scans[index], *memory, *is_cancelled);
+                         for (const auto& [shard, reply] : replies) results.back().add_result(reply.results.at(index));
+                       }
+                       return evaluate_metric(*plan, results, max_count, *memory, *is_cancelled);
+                     }));
   std::optional<Result<std::vector<Series>>> outcome = co_await evaluation.wait_for_result(deadline);
   if (!outcome || (!*outcome && outcome->get_error().code == ErrorCode::kTimeout))
     co_return make_time_limit_error(context_.options);
@@ -101,8 +101,7 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
                  .range = Duration::max(),
                  .labels = std::move(request.labels),
                  .sufficient_series_count = request.sufficient_series_count,
-                 .dialect = request.dialect,
-                 .accepts_bucket_logs = true};
+                 .dialect = request.dialect};
   const uint64_t max_count = options.is_intermediate ? UINT64_MAX : context_.options.max_series_count;
   ScatterGather shards(context_, client_, get_map_, std::move(options));
   Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = {scan}});

@@ -17,10 +17,6 @@ class QueryGateway {
   QueryGateway(QueryContext& context, ClusterMapSource get_map);
 
   Runtime& get_runtime() const { return context_.runtime; }
-  // The dialect of the Loki API. A node of format version 1 has only the native one, and all shards must use the same.
-  logql::Dialect get_loki_dialect() const {
-    return get_map_()->format_version >= 2 ? logql::Dialect::kLoki : logql::Dialect::kNative;
-  }
 
   // scan.limit is at most kMaxLineLimit. See LogQuery for `interval`. The result must not outlive the gateway.
   std::unique_ptr<LogQuery> start_log_query(LogScan scan, ReadOptions options, Duration interval = {});

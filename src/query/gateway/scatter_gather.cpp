@@ -3,13 +3,9 @@
 #include <numeric>
 
 #include "part/service_key.h"
-#include "query/gateway/release_selection.h"
 #include "query/gateway/sized_work.h"
-#include "query/logql/literals.h"
 #include "query/logql/parser.h"
-#include "query/pipeline/rule_sets.h"
 #include "query/pipeline/scan_plan.h"
-#include "query/pipeline/version_1_rules.h"
 
 namespace wintrail {
 namespace {
@@ -30,23 +26,16 @@ Task<ShardResult> attach_shard(ShardId shard, Task<Result<ShardQueryReply>> call
   co_return ShardResult(shard, co_await call);
 }
 
-struct RequestAnalysis {
-  // std::nullopt if any service can match.
-  std::optional<std::vector<std::string>> services{std::in_place};
-  bool supports_version_1 = true;
-};
-
-RequestAnalysis analyze_queries(const std::vector<std::string>& queries) {
-  RequestAnalysis analysis;
-  auto& services = analysis.services;
+// Returns std::nullopt if any service can match.
+std::optional<std::vector<std::string>> list_query_services(const std::vector<std::string>& queries) {
+  std::optional<std::vector<std::string>> services(std::in_place);
   for (const std::string& text : queries) {
     const logql::LogQuery query = logql::parse_log_query(text);
     const ScanPlan plan = make_scan_plan(query);
     if (!plan.services) services.reset();
     if (services) services->insert(services->end(), plan.services->begin(), plan.services->end());
-    analysis.supports_version_1 &= supports_version_1_rules(query);
   }
-  return analysis;
+  return services;
 }
 
 int64_t find_min_timestamp(const ShardQueryRequest& request) {
@@ -97,7 +86,6 @@ Task<bool> ScatterGather::keep_snapshots() {
 Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tail) {
   request_ = std::move(request);
   request_.tenant = options_.tenant;
-  set_rules(logql::RuleSet::kCurrent);
   is_tail_ = is_tail;
   // A tail would later read a shard that its cursor does not name from the first block.
   min_timestamp_ns_ = is_tail ? INT64_MIN : find_min_timestamp(request_);
@@ -106,12 +94,10 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
   for (const CountScan& scan : request_.count_scans) queries.push_back(scan.query);
   size_t work_bytes = 0;
   for (const std::string& query : queries) work_bytes = std::max(work_bytes, estimate_planning_bytes(query));
-  const auto analysis =
-      co_await run_sized_work(context_.runtime, work_bytes, [queries] { return analyze_queries(queries); });
-  if (!analysis) co_return analysis.get_error();
-  if (const Status status = co_await select_first_shards(analysis->services); !status) co_return status;
-  if (get_map_()->format_version < 2) co_await select_release(analysis->supports_version_1);
-  co_return Ok{};
+  const auto services =
+      co_await run_sized_work(context_.runtime, work_bytes, [queries] { return list_query_services(queries); });
+  if (!services) co_return services.get_error();
+  co_return co_await select_first_shards(*services);
 }
 
 Task<Status> ScatterGather::select_first_shards(const std::optional<std::vector<std::string>>& services) {
@@ -128,38 +114,9 @@ Task<Status> ScatterGather::select_first_shards(const std::optional<std::vector<
   co_return Ok{};
 }
 
-Task<> ScatterGather::select_release(bool supports_version_1) {
-  // A replica of version 1 finds a label only by its folded name, which this gateway would not recognise.
-  for (const CountScan& scan : request_.count_scans) {
-    for (const std::string& name : scan.labels.names) supports_version_1 &= logql::fold_label_name(name) == name;
-  }
-  if (!supports_version_1) {
-    if (options_.is_local) co_return;
-    options_.allowed_nodes = co_await select_upgraded_nodes(context_, get_map_(), selected_shards_);
-  }
-  if (!options_.allowed_nodes) set_rules(logql::RuleSet::kVersion1);
-}
-
-void ScatterGather::set_rules(logql::RuleSet rules) {
-  rules_ = rules;
-  request_rules(request_, rules);
-}
-
-bool ScatterGather::restart_with_older_rules() {
-  if (!std::exchange(needs_restart_, false)) return false;
-  set_rules(logql::RuleSet::kFirstVersion2);
-  forget_replies();
-  restart_time_limit();
-  return true;
-}
-
 void ScatterGather::restart_with_lease() {
-  forget_replies();
   lease_.reset();
   start_lease();
-}
-
-void ScatterGather::forget_replies() {
   new_shards_.assign(selected_shards_.begin(), selected_shards_.end());
   memory_ = std::make_shared<QueryMemory>(context_.options, context_.memory_total);
   coverage_ = {};
@@ -339,14 +296,11 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
       select_all_shards();
       continue;
     }
-    needs_restart_ |= !reply->has_requested_rules && needs_upgraded_replicas();
     const Status charge = capture_failure([&] { memory_->add_bytes(count_reply_bytes(*reply)); });
     if (!charge) co_return charge.get_error();
     const bool is_first_reply = coverage_.positions.emplace(shard, reply->position).second;
     coverage_.statistics += reply->statistics;
-    // An earlier release reports no alias horizon, and a recorded horizon never rises.
-    if (reply->has_requested_rules)
-      locator_->record_horizons(shard, reply->fence_horizons, reply->shard_alias_horizon_ns);
+    locator_->record_horizons(shard, reply->fence_horizons, reply->shard_alias_horizon_ns);
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
                                reply->unconfirmed_hash, reply->unconfirmed_session);
     if (request_.log_scan) removed_lines_.add_reply(shard, min_unread_times[shard], *reply);
@@ -378,7 +332,6 @@ Task<Result<ShardReplies>> ScatterGather::scatter_request(ShardQueryRequest requ
     Result<ShardReplies> round = co_await gather_replies(take_first_requests());
     if (!round) co_return round;
     std::ranges::move(*round, std::back_inserter(replies));
-    if (restart_with_older_rules()) replies.clear();
   }
   // Samples with equal timestamps are merged in the order of the replies.
   std::ranges::sort(replies, {}, &ShardReplies::value_type::first);

@@ -32,12 +32,6 @@ class ScatterGather {
   // Routes `request`, and sends it once to each shard.
   Task<Result<ShardReplies>> scatter_request(ShardQueryRequest request);
 
-  // If a replica of an earlier release has answered by its own rules, forgets all replies, lets take_first_requests ask
-  // for those rules, and returns true.
-  bool restart_with_older_rules();
-  // From now on, only a replica that applies the present rules may answer.
-  void freeze_rules() { options_.needs_requested_rules |= needs_upgraded_replicas(); }
-
   // From now on, a replica that answers a request keeps its snapshot for the later ones.
   void start_lease();
   bool has_lease() const { return lease_ != nullptr; }
@@ -49,7 +43,6 @@ class ScatterGather {
   // The time limit does not count the time that a client takes to read a page.
   void restart_time_limit();
 
-  logql::RuleSet get_rules() const { return rules_; }
   Runtime& get_runtime() const { return context_.runtime; }
   const std::shared_ptr<QueryMemory>& get_memory() const { return memory_; }
   // Of each shard's first reply, except for the statistics.
@@ -60,11 +53,6 @@ class ScatterGather {
 
  private:
   Task<Status> select_first_shards(const std::optional<std::vector<std::string>>& services);
-  // Makes every shard answer by the rules of one release.
-  Task<> select_release(bool supports_version_1);
-  void forget_replies();
-  void set_rules(logql::RuleSet rules);
-  bool needs_upgraded_replicas() const { return rules_ == logql::RuleSet::kCurrent; }
   void select_shard(ShardId shard);
   void add_services(const std::vector<std::string>& services);
   void select_service_shards();
@@ -92,8 +80,6 @@ class ScatterGather {
   uint64_t rank_ = 0;
   std::shared_ptr<QueryMemory> memory_;
   ShardQueryRequest request_;
-  logql::RuleSet rules_ = logql::RuleSet::kCurrent;
-  bool needs_restart_ = false;
   // std::nullopt stands for all services.
   std::optional<std::set<uint64_t>> service_hashes_;
   int64_t min_timestamp_ns_ = INT64_MIN;

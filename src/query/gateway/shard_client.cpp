@@ -97,8 +97,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   while (true) {
     std::vector<Error> errors;
     request.timeout = deadline - context_.runtime.get_time();
-    if (auto result = co_await race_replicas(request, options, is_urgent, first_state, errors))
-      co_return std::move(*result);
+    if (auto result = co_await race_replicas(request, is_urgent, first_state, errors)) co_return std::move(*result);
     if (request.requirement.purpose == ReadPurpose::kTail && !errors.empty() &&
         std::ranges::count(errors, kUnknownPointCode, &Error::code) == std::ssize(errors)) {
       co_return make_error(ErrorCode::kBadRequest,
@@ -119,8 +118,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   }
 }
 
-Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request,
-                                                                        const ReadOptions& options, bool is_urgent,
+Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request, bool is_urgent,
                                                                         std::optional<SnapshotState> first_state,
                                                                         std::vector<Error>& errors) {
   MachineHealth& health = context_.flow_control.health;
@@ -128,14 +126,6 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
   const std::shared_ptr<const ClusterMap> map = get_map_();
   const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery, is_urgent);
   std::deque<NodeId> untried(replicas.begin(), replicas.end());
-  if (options.allowed_nodes) {
-    std::erase_if(untried, [&](NodeId node) { return !options.allowed_nodes->contains(node); });
-    if (untried.size() < replicas.size()) {
-      errors.push_back(make_error(ErrorCode::kDataUnavailable,
-                                  "this query needs replicas of one release, and {} are unreachable or not upgraded",
-                                  replicas.size() - untried.size()));
-    }
-  }
   Signal changed(context_.runtime);
   std::list<Attempt> attempts;
   std::optional<Result<ShardQueryReply>> unleased_reply;
@@ -156,9 +146,6 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       if (!attempt->result) {
         ++attempt;
         continue;
-      }
-      if (*attempt->result && options.needs_requested_rules && !(*attempt->result)->has_requested_rules) {
-        attempt->result = make_error(ErrorCode::kDataUnavailable, "the query needs an upgraded replica");
       }
       if (*attempt->result && request.lease_id != 0 && first_state &&
           has_removed_lines(**attempt->result, *first_state)) {

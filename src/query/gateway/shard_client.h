@@ -44,8 +44,8 @@ class ShardClient {
   // Returns false if the request must wait for its earlier attempts.
   bool take_hedge_credit(TimePoint request_time);
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
-  Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, const ReadOptions& options,
-                                                             bool is_urgent, std::optional<SnapshotState> first_state,
+  Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, bool is_urgent,
+                                                             std::optional<SnapshotState> first_state,
                                                              std::vector<Error>& errors);
   Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
   Task<> send_lease_end(NodeId node, uint64_t lease_id);

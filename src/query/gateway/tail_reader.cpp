@@ -190,8 +190,7 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
                .tie_history = backlog != nullptr ? backlog->tie_history : cursor.tie_history,
                .keeps_oversized_lines = true};
   if (cursor.max_row_count > 0) limit_rows(cursor, scan);
-  ScatterGather shards(context_, client_, get_map_,
-                       {.tenant = request.tenant, .needs_requested_rules = scan.returns_discarded_rows});
+  ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true);
   for (const TailCursor::Shard& shard : cursor.shards) {
     if (status) status = co_await shards.add_shard(shard.shard);

@@ -14,14 +14,6 @@ namespace wintrail::logql {
 // The API that a query came through. See docs/logql.md for the differences. The values are part of the wire format.
 enum class Dialect : uint8_t { kNative, kLoki };
 
-// The release whose results a replica reproduces, so that an answer follows one set of rules during an upgrade. The
-// values are part of the wire format.
-enum class RuleSet : uint8_t {
-  kCurrent,
-  kVersion1,       // Release 0.1.0. See pipeline/version_1_rules.h.
-  kFirstVersion2,  // 1eb9553, the first release with format version 2.
-};
-
 enum class Comparison : uint8_t {
   kEqual,
   kNotEqual,
@@ -46,7 +38,6 @@ struct LabelFilter {
   Dialect dialect = Dialect::kNative;
   bool is_in_selector = false;
   bool dot_matches_newline = true;
-  RuleSet rules = RuleSet::kCurrent;
 };
 
 // Matches a line that matches any of `alternatives` or `address_ranges`, or none of them if negated.
@@ -127,7 +118,6 @@ struct LogQuery {
   Dialect dialect = Dialect::kNative;
   // If set, nothing reads another label after the last stage, so parsers skip those that no stage reads either.
   std::optional<std::vector<std::string>> output_labels;
-  RuleSet rules = RuleSet::kCurrent;
   // A stage that exceeds a limit on a line sets __error__ instead of failing the query.
   bool keeps_oversized_lines = false;
   // The labels that the enclosing metric query names with non-ASCII characters, which parsers must then not fold.

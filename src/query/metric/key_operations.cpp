@@ -42,11 +42,7 @@ std::string_view find_label_value(std::string_view key, std::string_view name, b
 }  // namespace
 
 std::string_view get_key_label(std::string_view key, std::string_view name, const EvaluationContext& context) {
-  const bool has_aliases = context.dialect == logql::Dialect::kNative;
-  const std::string_view value = find_label_value(key, name, has_aliases);
-  if (!value.empty() || context.rules != logql::RuleSet::kVersion1) return value;
-  // The shards have folded the names of their labels.
-  return find_label_value(key, logql::fold_label_name(name), has_aliases);
+  return find_label_value(key, name, /*has_aliases=*/context.dialect == logql::Dialect::kNative);
 }
 
 std::string set_key_label(std::string_view key, std::string_view name, std::string_view value) {
@@ -65,8 +61,6 @@ void project_key(std::string_view key, const logql::Grouping& grouping, const Ev
   output.clear();
   const bool has_aliases = context.dialect == logql::Dialect::kNative;
   const auto is_named = [&](std::string_view name, std::string_view listed) {
-    if (context.rules == logql::RuleSet::kVersion1) return name == logql::fold_label_name(listed);
-    if (context.rules != logql::RuleSet::kCurrent) return name == listed;
     return is_label_named(name, listed) || (has_aliases && is_extracted_name(name, listed));
   };
   if (!grouping.is_without) {

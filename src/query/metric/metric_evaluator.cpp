@@ -147,8 +147,8 @@ class Evaluator {
 }  // namespace
 
 std::vector<Series> evaluate_metric(const MetricPlan& plan, std::deque<CountMerger>& results, uint64_t max_series_count,
-                                    QueryMemory& memory, const CancellationFlag& is_cancelled, logql::RuleSet rules) {
-  const EvaluationContext context{plan.point_count, plan.dialect, memory, is_cancelled, rules};
+                                    QueryMemory& memory, const CancellationFlag& is_cancelled) {
+  const EvaluationContext context{plan.point_count, plan.dialect, memory, is_cancelled};
   return Evaluator(plan, results, context).evaluate_plan(max_series_count);
 }
 

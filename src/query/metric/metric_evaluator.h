@@ -12,8 +12,7 @@ namespace wintrail {
 // are sorted by their labels, or by value for one point of topk, bottomk, sort or sort_desc. Throws Failure, which is
 // kLimitExceeded for more than `max_series_count` series, and kCancelled soon after `is_cancelled` is set.
 std::vector<Series> evaluate_metric(const MetricPlan& plan, std::deque<CountMerger>& results, uint64_t max_series_count,
-                                    QueryMemory& memory, const CancellationFlag& is_cancelled,
-                                    logql::RuleSet rules = logql::RuleSet::kCurrent);
+                                    QueryMemory& memory, const CancellationFlag& is_cancelled);
 
 // Throws Failure(kLimitExceeded) if an answer has more than `max_series_count` series.
 void check_series_limit(uint64_t series_count, uint64_t max_series_count);

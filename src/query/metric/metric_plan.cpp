@@ -5,7 +5,6 @@
 #include "query/logql/literals.h"
 #include "query/logql/parser.h"
 #include "query/pipeline/label_names.h"
-#include "query/pipeline/rule_sets.h"
 #include "query/pipeline/stages.h"
 
 namespace wintrail {
@@ -37,6 +36,20 @@ bool is_pushed_down(const MetricExpression& expression) {
 
 bool is_vector_aggregation(const MetricExpression& expression) {
   return expression.operation >= Operation::kSum && expression.operation <= Operation::kCount;
+}
+
+bool is_text_filter(const logql::LabelFilter& filter) {
+  if (!filter.operands.empty()) return std::ranges::all_of(filter.operands, is_text_filter);
+  return filter.kind == logql::LabelFilter::Kind::kText && logql::fold_label_name(filter.name) == filter.name;
+}
+
+// True if `query` only compares labels with ASCII names to texts, and searches the line for texts.
+bool has_only_text_filters(const logql::LogQuery& query) {
+  return std::ranges::all_of(query.stages, [](const logql::Stage& stage) {
+    if (const auto* filter = std::get_if<logql::LabelFilter>(&stage)) return is_text_filter(*filter);
+    const auto* filter = std::get_if<logql::LineFilter>(&stage);
+    return filter != nullptr && !filter->searches_fields && filter->address_ranges.empty();
+  });
 }
 
 // True if the names of an enclosing `by` reach the shards, and these return each under its own spelling.
@@ -172,7 +185,6 @@ CountScan make_count_scan(const MetricExpression& aggregation, LabelSelection la
           .accumulation = accumulation,
           .fails_on_error =
               !counts_errors && (request.dialect == logql::Dialect::kLoki || accumulation != Accumulation::kCount),
-          .accepts_bucket_logs = true,
           .counts_parser_errors = names_errors};
 }
 

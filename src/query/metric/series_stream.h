@@ -23,7 +23,6 @@ struct EvaluationContext {
   logql::Dialect dialect = logql::Dialect::kNative;
   QueryMemory& memory;
   const CancellationFlag& is_cancelled;
-  logql::RuleSet rules = logql::RuleSet::kCurrent;  // Those that the shards have applied.
 
   void check_cancellation() const { wintrail::check_cancellation(is_cancelled); }
 };

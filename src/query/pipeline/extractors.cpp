@@ -24,8 +24,7 @@ bool may_yield_name(std::string_view key, std::string_view name, bool is_prefix)
 }  // namespace
 
 std::string_view clean_parsed_value(LogLine& line, std::string_view value) {
-  if (line.get_dialect() == logql::Dialect::kNative || line.get_rules() != logql::RuleSet::kCurrent ||
-      value.find(kReplacementText) == std::string_view::npos)
+  if (line.get_dialect() == logql::Dialect::kNative || value.find(kReplacementText) == std::string_view::npos)
     return value;
   return line.store_text(absl::StrReplaceAll({value.data(), value.size()}, {{kReplacementText.data(), " "}}));
 }

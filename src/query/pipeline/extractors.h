@@ -31,7 +31,6 @@ struct ParserHints {
   bool is_complete = false;
   // A template calls `now`.
   bool reads_clock = false;
-  logql::RuleSet rules = logql::RuleSet::kCurrent;
   // Further labels that keep their spelling, although no stage reads them.
   std::set<std::string, std::less<>> unfolded_names;
 

@@ -201,7 +201,7 @@ LineStage make_json_stage(const logql::JsonStage& stage, const ParserHints& hint
     line.begin_parsing();
     if (!expressions.empty()) {
       JsonPathFinder(line, expressions).add_labels();
-    } else if (!line.is_message_derived() || line.get_rules() == logql::RuleSet::kCurrent) {
+    } else {
       JsonFlattener(line, hints).add_members(line.get_message(), 0);
     }
     return true;

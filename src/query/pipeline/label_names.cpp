@@ -34,14 +34,6 @@ std::string_view get_field_label_name(std::string_view path, std::string& buffer
   return buffer = logql::sanitize_label_name(path);
 }
 
-std::string_view get_field_label_name(std::string_view path, std::string& buffer, logql::RuleSet rules) {
-  std::string_view name = get_field_label_name(path, buffer);
-  if (rules != logql::RuleSet::kVersion1) return name;
-  if (!std::ranges::all_of(name, absl::ascii_isascii)) name = buffer = logql::fold_label_name(name);
-  if (get_label_source(name) != LabelSource::kField) name = buffer = std::string(name).append(kConflictSuffix);
-  return name;
-}
-
 bool is_label_named(std::string_view label_name, std::string_view queried_name) {
   if (label_name.size() <= queried_name.size()) return label_name == queried_name;
   // Neither routing nor the index knows that a field's name folds to that of a built-in label.

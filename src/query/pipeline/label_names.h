@@ -50,18 +50,10 @@ inline bool is_built_in_visible(std::string_view name, bool has_stream_labels, l
 }
 
 // True if a field `service` that differs from its row's service is kRawServiceLabel, as a native line shows it.
-inline bool has_raw_service_label(logql::Dialect dialect, logql::RuleSet rules) {
-  return dialect == logql::Dialect::kNative && rules == logql::RuleSet::kCurrent;
-}
-
-// True if `service_name` displaces fields on every row with stream labels, even where it is only built in. Loki adds it
-// to each stream. The exception is a row of kPlaceholderService, whose field may be the only name of its service.
-inline bool reserves_service_name(logql::RuleSet rules) { return rules == logql::RuleSet::kCurrent; }
+inline bool has_raw_service_label(logql::Dialect dialect) { return dialect == logql::Dialect::kNative; }
 
 // Returns the label name of a stored field or stream label. The result refers to `path` or to `buffer`.
 std::string_view get_field_label_name(std::string_view path, std::string& buffer);
-// The same under `rules`. In version 1, it is folded, and is never that of a built-in label.
-std::string_view get_field_label_name(std::string_view path, std::string& buffer, logql::RuleSet rules);
 
 // True if a query that names `queried_name` reads the label `label_name`: the same name, or its folded spelling.
 bool is_label_named(std::string_view label_name, std::string_view queried_name);

@@ -19,7 +19,6 @@ namespace wintrail {
 namespace {
 
 using logql::Dialect;
-using logql::RuleSet;
 using Origin = Label::Origin;
 
 // Stages may add this much text to a line, plus a multiple of its message.
@@ -44,8 +43,7 @@ bool has_derived_text(const Row& row) {
          });
 }
 
-void LogLine::load_row(const Row& row, Dialect dialect, RuleSet rules) {
-  rules_ = rules;
+void LogLine::load_row(const Row& row, Dialect dialect) {
   dialect_ = dialect;
   timestamp_ns_ = row.timestamp_ns;
   service_ = stored_service_ = get_key_service(row.service);
@@ -54,8 +52,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, RuleSet rules) {
   fields_ = row.fields;
   sample_label_ = {};
   has_stream_labels_ = has_non_ascii_names_ = has_error_ = is_level_removed_ = are_line_labels_hidden_ = false;
-  is_message_derived_ = rules != RuleSet::kVersion1 && has_derived_text(row);
-  keeps_empty_service_ = keeps_empty_level_ = false;
+  is_message_derived_ = has_derived_text(row);
   derived_text_.clear();
   labels_.clear();
   empty_built_in_fields_.clear();
@@ -63,7 +60,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, RuleSet rules) {
   text_bytes_ = row.message.size();
   for (const Field& field : row.fields) load_label(field);
   if (has_stream_labels_) rename_conflicting_fields();
-  if (has_raw_service_label(dialect, rules)) {
+  if (has_raw_service_label(dialect)) {
     for (Label& label : labels_) {
       if (label.origin == Origin::kField && label.name == kServiceLabel && label.value != service_)
         label.name = kRawServiceLabel;
@@ -74,7 +71,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, RuleSet rules) {
 }
 
 void LogLine::load_label(const Field& field) {
-  Label label{get_field_label_name(field.path, name_buffer_, rules_), field.value,
+  Label label{get_field_label_name(field.path, name_buffer_), field.value,
               is_stream_label(field.path) ? Origin::kStream : Origin::kField, &field};
   if (label.name.data() == name_buffer_.data()) {
     label.name = copy_text(label.name);
@@ -95,8 +92,9 @@ void LogLine::rename_conflicting_fields() {
     if (label.origin == Origin::kStream) stream_names.push_back(label.name);
   }
   if (stream_names.size() == labels_.size()) return;
-  if (reserves_service_name(rules_) && stored_service_ != kPlaceholderService)
-    stream_names.push_back(kServiceAliasLabel);
+  // Loki adds service_name to each stream, so it displaces a field even where it is only built in. On a row of
+  // kPlaceholderService, that field may be the only name of the service.
+  if (stored_service_ != kPlaceholderService) stream_names.push_back(kServiceAliasLabel);
   std::ranges::sort(stream_names);
   const auto is_conflicting = [&](const Label& label) {
     return label.origin == Origin::kField && std::ranges::binary_search(stream_names, label.name);
@@ -137,7 +135,7 @@ Label* LogLine::find_label(std::string_view name) {
 }
 
 const Label* LogLine::find_label_beside_object(std::string_view name) {
-  if (dialect_ != Dialect::kNative || rules_ != RuleSet::kCurrent) return nullptr;
+  if (dialect_ != Dialect::kNative) return nullptr;
   const Label* const label = find_label(name);
   if (label == nullptr || label->origin != Origin::kStage) return nullptr;
   const auto is_member = [&](const Label& other) {
@@ -148,7 +146,7 @@ const Label* LogLine::find_label_beside_object(std::string_view name) {
 }
 
 bool LogLine::is_shown_as(std::string_view label_name, std::string_view queried_name) const {
-  return dialect_ == Dialect::kNative && rules_ == RuleSet::kCurrent && is_extracted_name(label_name, queried_name);
+  return dialect_ == Dialect::kNative && is_extracted_name(label_name, queried_name);
 }
 
 std::optional<std::string_view> LogLine::find_label_value(std::string_view name) {
@@ -166,7 +164,7 @@ std::optional<std::string_view> LogLine::find_label_value(std::string_view name)
   if (source == LabelSource::kService) {
     value = service_;
   } else if (source == LabelSource::kLevel) {
-    if (!is_level_removed_ && !(keeps_empty_level_ && level_.empty())) value = get_level_label_value(name, level_);
+    if (!is_level_removed_) value = get_level_label_value(name, level_);
   } else if (!are_line_labels_hidden_) {
     value = source == LabelSource::kMessage ? message_ : store_text(format_rfc3339(timestamp_ns_));
   }
@@ -175,7 +173,7 @@ std::optional<std::string_view> LogLine::find_label_value(std::string_view name)
 
 std::optional<std::string_view> LogLine::find_quantity_text(std::string_view name) {
   const std::optional<std::string_view> value = find_label_value(name);
-  const Label* label = value == "null" && rules_ == RuleSet::kCurrent ? find_label(name) : nullptr;
+  const Label* label = value == "null" ? find_label(name) : nullptr;
   const bool is_null =
       label != nullptr && (label->field != nullptr ? label->field->type == FieldType::kJson : label->is_renamed_null);
   return is_null ? std::nullopt : value;
@@ -193,15 +191,11 @@ std::string_view* LogLine::find_implicit_stream_label(std::string_view name) {
   return source == LabelSource::kService ? &service_ : source == LabelSource::kLevel ? &level_ : nullptr;
 }
 
-void LogLine::remove_service() {
-  service_ = {};
-  keeps_empty_service_ = false;
-}
+void LogLine::remove_service() { service_ = {}; }
 
 void LogLine::remove_level() {
-  keeps_empty_level_ = false;
   level_ = {};
-  is_level_removed_ = rules_ != RuleSet::kVersion1;
+  is_level_removed_ = true;
 }
 
 void LogLine::set_message(std::string_view message) {
@@ -216,7 +210,6 @@ void LogLine::set_label(std::string_view name, std::string_view value, bool is_r
   if (std::string_view* implicit_label = find_implicit_stream_label(name)) {
     *implicit_label = value;
     is_level_removed_ &= implicit_label != &level_;
-    (implicit_label == &level_ ? keeps_empty_level_ : keeps_empty_service_) = rules_ == RuleSet::kVersion1;
     return;
   }
   has_non_ascii_names_ |= !is_ascii(name);
@@ -226,10 +219,6 @@ void LogLine::set_label(std::string_view name, std::string_view value, bool is_r
 bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label) {
   if (labels_.size() >= kMaxParsedLabelCount) {
     if (!has_error_) set_error("TooManyLabels", "");
-    return false;
-  }
-  if (rules_ == RuleSet::kVersion1) {
-    add_version_1_label(name, value);
     return false;
   }
   Label* existing = find_label(name);
@@ -257,18 +246,8 @@ bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bo
   return !is_renamed;
 }
 
-// The last value of a name counts, and a built-in label also takes the name of its alias.
-void LogLine::add_version_1_label(std::string_view name, std::string_view value) {
-  if (!is_ascii(name)) name = store_text(logql::fold_label_name(name));
-  const std::string_view* const built_in = find_implicit_stream_label(name);
-  const Label* const existing = find_label(name);
-  const bool is_taken = built_in != nullptr ? (built_in == &level_ ? has_level() : has_service())
-                                            : existing != nullptr && existing->origin != Origin::kStage;
-  set_label(is_taken ? store_text(name_buffer_.assign(name).append(kConflictSuffix)) : name, value);
-}
-
 bool LogLine::mark_parsed_field(std::string_view name, LabelIndexes& indexes) {
-  if (!is_message_derived_ || rules_ != RuleSet::kCurrent) return false;
+  if (!is_message_derived_) return false;
   if (indexes.empty() && labels_.size() >= kMinIndexedLabelCount) {
     for (size_t index = 0; index < labels_.size(); ++index) indexes[labels_[index].name] = index;
   }

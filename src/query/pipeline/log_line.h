@@ -40,11 +40,9 @@ using LabelIndexes = std::unordered_map<std::string_view, size_t>;
 class LogLine {
  public:
   // The line refers to the text and fields of `row`. Its service may be a service key.
-  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative,
-                logql::RuleSet rules = logql::RuleSet::kCurrent);
+  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative);
 
   logql::Dialect get_dialect() const { return dialect_; }
-  logql::RuleSet get_rules() const { return rules_; }
   int64_t get_timestamp_ns() const { return timestamp_ns_; }
   // Returns the line's text, which is derived from the fields if is_message_derived().
   std::string_view get_message() const { return is_message_derived_ ? get_derived_text() : message_; }
@@ -62,9 +60,8 @@ class LogLine {
   // The built-in service_name and detected_level (without "unknown"). Empty if a stage has removed them.
   std::string_view get_service() const { return service_; }
   std::string_view get_level() const { return level_; }
-  // Only in RuleSet::kVersion1 can a line have one of them with an empty value.
-  bool has_service() const { return !service_.empty() || keeps_empty_service_; }
-  bool has_level() const { return !level_.empty() || keeps_empty_level_; }
+  bool has_service() const { return !service_.empty(); }
+  bool has_level() const { return !level_.empty(); }
   // No stage changes these two.
   std::string_view get_stored_service() const { return stored_service_; }
   std::string_view get_stored_level() const { return stored_level_; }
@@ -128,7 +125,7 @@ class LogLine {
   std::optional<std::string_view> store_unescaped_text(std::string_view content);
   // Throws as store_text would for a text of `byte_count` bytes.
   void check_growth(size_t byte_count) const;
-  // is_extracted_name, under this line's dialect and rules.
+  // is_extracted_name, under this line's dialect.
   bool is_shown_as(std::string_view label_name, std::string_view queried_name) const;
 
  private:
@@ -143,7 +140,6 @@ class LogLine {
   std::string_view accept_value(std::string_view value);
   void load_label(const Field& field);
   void rename_conflicting_fields();
-  void add_version_1_label(std::string_view name, std::string_view value);
   Label* find_label(std::string_view name);
   // Returns a stage's label `name` if a native line shows it with kConflictSuffix, because an object has that key.
   const Label* find_label_beside_object(std::string_view name);
@@ -159,7 +155,6 @@ class LogLine {
   std::string_view replace_invalid_utf8(std::string_view text);
 
   logql::Dialect dialect_ = logql::Dialect::kNative;
-  logql::RuleSet rules_ = logql::RuleSet::kCurrent;
   int64_t timestamp_ns_ = 0;
   std::string_view service_;
   std::string_view level_;
@@ -177,8 +172,6 @@ class LogLine {
   bool has_error_ = false;  // A stage has set __error__, but a later one may have removed it.
   bool is_message_derived_ = false;
   bool is_level_removed_ = false;
-  bool keeps_empty_service_ = false;
-  bool keeps_empty_level_ = false;
   bool are_line_labels_hidden_ = false;  // The built-in `message` and `timestamp`.
 
   mutable std::string derived_text_;  // Empty until it is first read.

@@ -12,7 +12,6 @@
 #include "query/logql/literals.h"
 #include "query/pipeline/embedded_escapes.h"
 #include "query/pipeline/regex_limits.h"
-#include "query/pipeline/version_1_rules.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
@@ -188,8 +187,7 @@ LabelPredicate::LabelPredicate(const logql::LabelFilter& filter, RegexCompiler& 
       name_(filter.name),
       comparison_(filter.comparison),
       number_(filter.number),
-      name_dialect_(filter.dialect),
-      parse_value_(filter.rules == logql::RuleSet::kVersion1 ? parse_version_1_value : logql::parse_label_value) {
+      name_dialect_(filter.dialect) {
   for (const logql::LabelFilter& operand : filter.operands) operands_.emplace_back(operand, compiler);
   if (kind_ == FilterKind::kText) compile_text_match(filter, compiler);
   if (kind_ == FilterKind::kAddress) address_range_.emplace(filter.text);
@@ -231,7 +229,7 @@ bool LabelPredicate::matches_value(std::string_view value) const {
   }
   if (value.empty()) return false;
   if (address_range_) return address_range_->occurs_in(value) != is_negated();
-  const std::optional<double> number = parse_value_(kind_, value);
+  const std::optional<double> number = logql::parse_label_value(kind_, value);
   return number ? matches_number(*number) : passes_invalid_values_;
 }
 
@@ -250,7 +248,7 @@ bool LabelPredicate::reads_error() const {
 
 bool LabelPredicate::matches_quantity(LogLine& line, std::string_view value) const {
   WorkGuard::count_work(value.size());
-  if (const std::optional<double> number = parse_value_(kind_, value)) return matches_number(*number);
+  if (const std::optional<double> number = logql::parse_label_value(kind_, value)) return matches_number(*number);
   if (!passes_invalid_values_ || name_ == kErrorLabel || name_ == kErrorDetailsLabel) return false;
   if (line.get_error().empty()) line.set_conversion_error("LabelFilterErr", kind_, value);
   return true;
@@ -385,8 +383,7 @@ bool MessagePredicate::matches_line(const LogLine& line) const {
   };
   const auto matches_value = [&](std::string_view text, bool is_array) {
     // A substring search is decided on the stored text by the column scan, so it must not differ here.
-    if (is_substring_search_ || line.get_rules() != logql::RuleSet::kCurrent ||
-        text.find('\\') == std::string_view::npos) {
+    if (is_substring_search_ || text.find('\\') == std::string_view::npos) {
       return is_found_in(text);
     }
     return matches_decoded(text, is_array, EscapeScope::kCertain) ||

@@ -91,7 +91,6 @@ class LabelPredicate {
   logql::Comparison comparison_;
   double number_;
   logql::Dialect name_dialect_;
-  std::optional<double> (*parse_value_)(logql::LabelFilter::Kind, std::string_view);
   bool passes_invalid_values_ = false;
   std::optional<AddressRange> address_range_;
   // A text matches if it matches regex_, or without one if it is in values_, or without those if it is long enough.

@@ -35,7 +35,6 @@ class PlanBuilder {
   ScanPlan build_plan(const logql::LogQuery& query) {
     plan_.dialect = query.dialect;
     plan_.keeps_oversized_lines = query.keeps_oversized_lines;
-    plan_.rules = query.rules;
     hints_ = make_parser_hints(query);
     plan_.reads_clock = hints_.reads_clock;
     for (const logql::Stage& source : query.stages) {
@@ -122,11 +121,9 @@ class PlanBuilder {
     static const re2::LazyRE2 kPlainPath = {R"([\w@/-]+(\.[\w@/-]+)*)"};
     if (hints_.needs_no_label()) return {.role = Role::kReplaced};
     // An extraction replaces the labels of other parsers, and hides them if it finds nothing.
-    bool has_columns = !has_options && plan_.rules != logql::RuleSet::kVersion1 && !is_message_changed_ &&
+    bool has_columns = !has_options && !is_message_changed_ &&
                        (plan_.parsers.empty() || (extractions.empty() && plan_.parsers[0]->paths.empty()));
-    ColumnParser parser{
-        .source = source,
-        .cleans_values = plan_.dialect == logql::Dialect::kLoki && plan_.rules == logql::RuleSet::kCurrent};
+    ColumnParser parser{.source = source, .cleans_values = plan_.dialect == logql::Dialect::kLoki};
     for (auto [name, path] : extractions) {
       has_columns &= RE2::FullMatch(path, *kPlainPath) && RE2::FullMatch(name, *kPlainPath) && name != kErrorLabel;
       if (source == ColumnSource::kJsonMessage) std::ranges::replace(path, '.', kPathSeparator);
@@ -230,15 +227,15 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   const auto changes_label = [&](const PlannedStage& stage) {
     return stage.role == Role::kLinesOnly && stage.may_change_label(name);
   };
-  const bool has_raw_service = has_raw_service_label(dialect, rules);
+  const bool has_raw_service = has_raw_service_label(dialect);
   if (get_label_source(name) > LabelSource::kField || (has_raw_service && name == kRawServiceLabel) ||
       name.ends_with(kConflictSuffix) || (name == kErrorDetailsLabel && !parsers.empty()) ||
       std::ranges::any_of(stages, changes_label)) {
     return std::nullopt;
   }
-  LabelReference label{.name = name, .dialect = name_dialect, .is_built_in_only = rules == logql::RuleSet::kVersion1};
+  LabelReference label{.name = name, .dialect = name_dialect};
   label.ignores_other_services = has_raw_service && name == kServiceLabel;
-  label.ignores_stream_fields = reserves_service_name(rules) && name == kServiceAliasLabel;
+  label.ignores_stream_fields = name == kServiceAliasLabel;
   std::ranges::copy_if(parsers, std::back_inserter(label.parsers), [&](const auto& parser) {
     return parser->paths.empty() || parser->paths.contains(name) || name == kErrorLabel;
   });

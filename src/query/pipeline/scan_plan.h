@@ -34,7 +34,6 @@ struct LabelReference {
   ColumnParsers parsers;  // Those before that point that may set the label, in order.
   LabelSource source = get_label_source(name);
   NameCode name_code = compute_name_code(name);
-  bool is_built_in_only = false;        // No field replaces a built-in label.
   bool ignores_other_services = false;  // A field that differs from the row's service is kRawServiceLabel.
   bool ignores_stream_fields = false;   // A field of a row with stream labels and a service gets kConflictSuffix.
 };
@@ -83,7 +82,6 @@ struct ScanPlan {
   bool reads_clock = false;
   bool keeps_oversized_lines = false;  // See LogQuery.
   uint64_t regex_bytes = 0;            // RegexCompiler::get_charged_bytes.
-  logql::RuleSet rules = logql::RuleSet::kCurrent;
 
   // In order of cost. The index of a part usually decides the first two.
   std::vector<ColumnFilter> service_filters;

@@ -3,7 +3,6 @@
 
 #include "query/logql/parser.h"
 #include "query/messages.h"
-#include "query/pipeline/rule_sets.h"
 
 namespace wintrail {
 
@@ -12,7 +11,6 @@ inline logql::LogQuery parse_scan_query(const LogScan& scan) {
   if (query.find_unwrap_stage() != nullptr) {
     throw_failure(ErrorCode::kBadRequest, "unwrap needs a range aggregation such as sum_over_time(... [5m])");
   }
-  apply_rules(query, scan.rules);
   query.keeps_oversized_lines = scan.keeps_oversized_lines;
   return query;
 }
@@ -25,7 +23,6 @@ inline logql::LogQuery parse_scan_query(const CountScan& scan) {
   }
   if (scan.labels.mode == LabelSelection::Mode::kNamed) query.output_labels = scan.labels.names;
   query.non_ascii_names = scan.labels.non_ascii_names;
-  apply_rules(query, scan.rules);
   return query;
 }
 

@@ -45,8 +45,7 @@ void SeriesKeyBuilder::collect_labels(LogLine& line) {
   };
   add_named_label(selection.uses_service_alias ? kServiceAliasLabel : kServiceLabel);
   // Where `level` is not built in, the loop has taken it if it belongs to the key.
-  if (line.get_rules() != logql::RuleSet::kCurrent ||
-      is_built_in_visible(kLevelLabel, line.has_stream_labels(), line.get_dialect())) {
+  if (is_built_in_visible(kLevelLabel, line.has_stream_labels(), line.get_dialect())) {
     add_named_label(kLevelLabel);
   }
   if (selection.mode == Mode::kStream) std::ranges::for_each(selection.names, add_named_label);

@@ -9,21 +9,15 @@
 #include "query/logql/literals.h"
 #include "query/pipeline/capture_matcher.h"
 #include "query/pipeline/regex_limits.h"
-#include "query/pipeline/version_1_rules.h"
 #include "query/template/line_template.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
 
-const RE2& get_control_sequence_regex(logql::RuleSet rules) {
-  static const re2::LazyRE2 kVersion1 = {R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~])"};
-  static const RE2 kFirstVersion2(kVersion1->pattern() + R"(|\x1b\][^\x07]*\x07|\x1b[()][0-9A-Z])");
-  // An operating system command, such as a hyperlink, ends with BEL or with ESC and a backslash.
-  static const RE2 kCurrent(kVersion1->pattern() + R"(|\x1b\][^\x07\x1b]*(?:\x07|\x1b\\)|\x1b[()][0-9A-Z])");
-  if (rules == logql::RuleSet::kCurrent) return kCurrent;
-  return rules == logql::RuleSet::kVersion1 ? *kVersion1 : kFirstVersion2;
-}
+// An operating system command, such as a hyperlink, ends with BEL or with ESC and a backslash.
+const re2::LazyRE2 kControlSequence = {
+    R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07\x1b]*(?:\x07|\x1b\\)|\x1b[()][0-9A-Z])"};
 
 constexpr std::string_view kTemplateError = "TemplateFormatErr";
 
@@ -42,14 +36,13 @@ void check_capture_names(const std::vector<std::string>& names, std::string_view
 std::optional<std::string_view> expand_template(const LineTemplate& line_template, LogLine& line) {
   const Result<std::string> text = line_template.expand_line(line);
   if (text) return line.store_text(*text);
-  if (line.get_rules() == logql::RuleSet::kVersion1) throw Failure(text.get_error());
   line.set_error(kTemplateError, text.get_error().message);
   return std::nullopt;
 }
 
 void rename_label(LogLine& line, std::string_view source, std::string_view name) {
   const std::optional<std::string_view> value = line.find_label_value(source);
-  if (!value || (value->empty() && line.get_rules() == logql::RuleSet::kVersion1)) return;
+  if (!value) return;
   const bool is_null = !line.find_quantity_text(source);
   line.remove_labels([&](std::string_view label_name, std::string_view) { return is_label_named(label_name, source); });
   line.set_label(name, *value, is_null);
@@ -58,7 +51,6 @@ void rename_label(LogLine& line, std::string_view source, std::string_view name)
 struct StageCompiler {
   RegexCompiler& compiler;
   const ParserHints& hints;
-  bool is_version_1 = hints.rules == logql::RuleSet::kVersion1;
 
   LineStage operator()(const logql::LabelFilter& filter) const {
     return [predicate = LabelPredicate(filter, compiler)](LogLine& line) { return predicate.matches_line(line); };
@@ -68,12 +60,8 @@ struct StageCompiler {
     return [predicate = MessagePredicate(filter, compiler)](LogLine& line) { return predicate.matches_line(line); };
   }
 
-  LineStage operator()(const logql::JsonStage& stage) const {
-    return is_version_1 ? make_version_1_json_stage(stage) : make_json_stage(stage, hints);
-  }
-  LineStage operator()(const logql::LogfmtStage& stage) const {
-    return is_version_1 ? make_version_1_logfmt_stage(stage) : make_logfmt_stage(stage, hints);
-  }
+  LineStage operator()(const logql::JsonStage& stage) const { return make_json_stage(stage, hints); }
+  LineStage operator()(const logql::LogfmtStage& stage) const { return make_logfmt_stage(stage, hints); }
   LineStage operator()(const logql::UnpackStage&) const { return make_unpack_stage(hints); }
 
   LineStage operator()(const logql::RegexpStage& stage) const {
@@ -112,7 +100,7 @@ struct StageCompiler {
     pattern.keep_captures(is_needed.size());
     return [pattern = std::move(pattern), is_needed = std::move(is_needed)](LogLine& line) {
       line.begin_parsing();
-      if (line.get_message().empty() && line.get_rules() != logql::RuleSet::kVersion1) return true;
+      if (line.get_message().empty()) return true;
       pattern.match_text(line.get_message(), [&](const LinePattern::Capture& capture, std::string_view value) {
         if (is_needed[&capture - pattern.get_captures().data()] != 0) line.add_parsed_label(capture.name, value);
       });
@@ -139,7 +127,7 @@ struct StageCompiler {
   }
 
   LineStage operator()(const logql::LineFormatStage& stage) const {
-    return [line_template = LineTemplate(stage.template_text, hints.rules)](LogLine& line) {
+    return [line_template = LineTemplate(stage.template_text)](LogLine& line) {
       if (const std::optional<std::string_view> text = expand_template(line_template, line)) line.set_message(*text);
       return true;
     };
@@ -148,7 +136,7 @@ struct StageCompiler {
   LineStage operator()(const logql::LabelFormatStage& stage) const {
     std::vector<LineTemplate> templates;
     for (const auto& assignment : stage.assignments) {
-      if (assignment.is_template) templates.emplace_back(assignment.source, hints.rules);
+      if (assignment.is_template) templates.emplace_back(assignment.source);
     }
     return [assignments = stage.assignments, templates = std::move(templates)](LogLine& line) {
       absl::InlinedVector<std::optional<std::string_view>, 4> values;
@@ -159,8 +147,7 @@ struct StageCompiler {
           continue;
         }
         // As in Loki, all the templates of a stage see the labels that its first template sees.
-        const size_t end_index = line.get_rules() == logql::RuleSet::kVersion1 ? template_index + 1 : templates.size();
-        while (values.size() < end_index) values.push_back(expand_template(templates[values.size()], line));
+        while (values.size() < templates.size()) values.push_back(expand_template(templates[values.size()], line));
         if (const auto value = values[template_index++]) line.set_label(assignment.name, *value);
       }
       return true;
@@ -174,9 +161,8 @@ struct StageCompiler {
       WorkGuard::reserve_bytes(2 * text.size());
       std::string message;
       message.reserve(text.size());
-      const RE2& sequence = get_control_sequence_regex(line.get_rules());
       size_t offset = 0;
-      for (re2::StringPiece match; match_regex(sequence, text, RE2::UNANCHORED, {&match, 1}, offset);
+      for (re2::StringPiece match; match_regex(*kControlSequence, text, RE2::UNANCHORED, {&match, 1}, offset);
            offset = match.end() - text.data()) {
         message.append(text.data() + offset, match.begin());
       }
@@ -228,11 +214,9 @@ struct HintCollector {
 
 ParserHints make_parser_hints(const logql::LogQuery& query) {
   ParserHints hints{query.output_labels.value_or(std::vector<std::string>()), query.output_labels.has_value()};
-  hints.rules = query.rules;
   for (const logql::Stage& stage : query.stages) std::visit(HintCollector{hints}, stage);
   std::ranges::sort(hints.names);
   hints.names.erase(std::ranges::unique(hints.names).begin(), hints.names.end());
-  if (query.rules != logql::RuleSet::kCurrent) return hints;
   const auto keep_spelling = [&](std::string_view name) {
     hints.unfolded_names.emplace(name);
     if (name.ends_with(kConflictSuffix))

@@ -114,7 +114,7 @@ class CountJob : public ScanJob {
 
   SharedBytes encode_result(std::string counts) const {
     counts = resolve_tied_samples(std::move(counts), scan_.accumulation, context_.memory, context_.is_cancelled);
-    return encode_count_result(scan_, SharedBytes(std::move(counts)), is_truncated_);
+    return encode_count_result(SharedBytes(std::move(counts)), is_truncated_);
   }
 
   void start_from_cache() {

@@ -441,7 +441,7 @@ void GranuleScanner::apply_text_filter(const MessagePredicate& predicate) {
 
 LogLine& GranuleScanner::load_line(uint32_t row) {
   const Row stored = granule_.read_row(row);
-  line_.load_row(stored, plan_.dialect, plan_.rules);
+  line_.load_row(stored, plan_.dialect);
   if (!line_.has_stream_labels()) {
     line_.displace_alias_fields([&](std::string_view value) {
       const BlockNumber first_block = granule_.find_first_alias_block(stored.service, value);

@@ -17,8 +17,7 @@ void LabelLister::add_name(std::string_view name) {
 }
 
 bool LabelLister::is_listed(std::string_view built_in_name, bool has_stream_labels) const {
-  const ScanPlan& plan = scanner_.get_plan();
-  return plan.rules != logql::RuleSet::kCurrent || is_built_in_visible(built_in_name, has_stream_labels, plan.dialect);
+  return is_built_in_visible(built_in_name, has_stream_labels, scanner_.get_plan().dialect);
 }
 
 void LabelLister::add_service_name(bool has_stream_labels) {
@@ -37,13 +36,12 @@ void LabelLister::add_row_names(const RowList& rows) {
   OpenGranule& granule = scanner_.get_granule();
   GranuleReader& reader = granule.get_reader();
   const std::span<const FieldKey> keys = reader.read_field_keys();
-  const logql::RuleSet rules = scanner_.get_plan().rules;
   std::string buffer;
   absl::flat_hash_set<NameCode> stream_names;
   for (const FieldKey& key : keys) {
     if (is_stream_label(key.path)) stream_names.insert(compute_name_code(key.path));
   }
-  if (!stream_names.empty() && reserves_service_name(rules)) stream_names.insert(compute_name_code(kServiceAliasLabel));
+  if (!stream_names.empty()) stream_names.insert(compute_name_code(kServiceAliasLabel));
   enum class KeyState : uint8_t { kNew, kListed, kDependsOnRecord };
   std::vector<KeyState> key_states(keys.size());
   // For each record that has been listed: whether it has a stream label.
@@ -57,14 +55,13 @@ void LabelLister::add_row_names(const RowList& rows) {
     for (const uint32_t key : reader.read_record_keys(records[row])) {
       const std::string_view path = keys[key].path;
       if (key_states[key] == KeyState::kNew) {
-        const std::string_view name = get_field_label_name(path, buffer, rules);
+        const std::string_view name = get_field_label_name(path, buffer);
         // A field is renamed on the rows that have a stream label of its name, and with a built-in name it is a label
         // only if it is not empty. The name of `service` depends on its value.
         const bool depends_on_record =
-            !is_stream_label(path) &&
-            ((rules == logql::RuleSet::kCurrent && get_label_source(name) != LabelSource::kField &&
-              (name == kServiceLabel || !table_.contains_series(name))) ||
-             (!stream_names.empty() && stream_names.contains(compute_name_code(path))));
+            !is_stream_label(path) && ((get_label_source(name) != LabelSource::kField &&
+                                        (name == kServiceLabel || !table_.contains_series(name))) ||
+                                       (!stream_names.empty() && stream_names.contains(compute_name_code(path))));
         key_states[key] = depends_on_record ? KeyState::kDependsOnRecord : KeyState::kListed;
         if (!depends_on_record) add_name(name);
       }

@@ -122,12 +122,10 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   absl::InlinedVector<Field, 32> fields;
   absl::InlinedVector<DerivedKey, 32> derived_keys;
   std::forward_list<std::string> texts;
-  const bool returns_alias_fields = line.get_rules() != logql::RuleSet::kFirstVersion2;
-  const bool has_unique_keys = line.get_rules() == logql::RuleSet::kCurrent;
   std::optional<bool> stores_service_name;
   // The built-in service_name displaces the member `name` of an object `service`, but does not split that object.
   const auto stays_in_object = [&](const Field& field) {
-    if (!reserves_service_name(line.get_rules()) || get_first_key(field.path) != kServiceLabel ||
+    if (get_first_key(field.path) != kServiceLabel ||
         field.path.substr(kServiceLabel.size()) != std::string{kPathSeparator} + "name")
       return false;
     if (!stores_service_name) {
@@ -154,8 +152,8 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     auto* const built_in =
         std::ranges::find(built_ins, field.path == kDetectedLevelLabel ? "" : resolve_label_alias(label.name),
                           [](const auto& member) { return member.first; });
-    const bool is_alias_field = label.origin == Origin::kField && built_in != built_ins.end() &&
-                                built_in->first != field.path && returns_alias_fields;
+    const bool is_alias_field =
+        label.origin == Origin::kField && built_in != built_ins.end() && built_in->first != field.path;
     if (is_stored && !is_alias_field && built_in != built_ins.end() && built_in->second == field.value) continue;
     if (!is_stored && (label.name == kServiceLabel || label.name == kLevelLabel)) {
       built_in->second = label.value;
@@ -181,13 +179,13 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   size_t listed_count = 0;
   // An empty field under a built-in name or its alias is no label.
   for (const Label& label : line.get_empty_built_in_fields()) {
-    if (!returns_alias_fields || label.origin == Origin::kStream) continue;
+    if (label.origin == Origin::kStream) continue;
     const Field& field = *label.field;
     const std::string_view name = get_first_key(field.path);
     const bool is_alias = resolve_label_alias(label.name) != label.name;
     // On a row without stream labels, it only marks an event whose message is empty.
-    if (!is_alias && !(line.has_stream_labels() && has_unique_keys)) continue;
-    if (!is_alias || (name == kServiceLabel && has_unique_keys)) {
+    if (!is_alias && !line.has_stream_labels()) continue;
+    if (!is_alias || name == kServiceLabel) {
       derived_keys.push_back({fields.size(), kRawSuffix});
       fields.push_back({texts.emplace_front(field.path).insert(name.size(), kRawSuffix)});
       continue;
@@ -198,14 +196,12 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     fields.push_back(is_displaced ? Field{texts.emplace_front(std::string(field.path).append(kConflictSuffix))}
                                   : field);
   }
-  if (has_unique_keys) rename_duplicate_keys(fields, {derived_keys.data(), derived_keys.size()}, texts);
+  rename_duplicate_keys(fields, {derived_keys.data(), derived_keys.size()}, texts);
   output.append(R"({"timestamp":")");
   append_rfc3339(output, line.get_timestamp_ns());
   output.push_back('"');
   for (const auto& [name, value] : built_ins) {
-    const bool keeps_empty_value =
-        line.get_rules() == logql::RuleSet::kVersion1 && (name == kLevelLabel ? line.has_level() : line.has_service());
-    if (!value.empty() || name == kMessageLabel || keeps_empty_value) append_member(output, name, value);
+    if (!value.empty() || name == kMessageLabel) append_member(output, name, value);
   }
   append_field_members(output, fields, [this](std::string& json, std::string_view text) { append_string(json, text); });
   if (format_ == LineFormat::kNativeWithProvenance) {

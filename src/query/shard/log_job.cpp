@@ -105,7 +105,6 @@ class LogJob : public ScanJob {
                             .format = scan_.format,
                             .max_bytes = scan_.max_bytes > 0 ? 1U : 0U,
                             .dialect = scan_.dialect,
-                            .rules = scan_.rules,
                             .keeps_oversized_lines = scan_.keeps_oversized_lines,
                             .max_text_bytes = scan_.max_text_bytes};
     return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())),

@@ -2,7 +2,6 @@
 
 #include "common/units.h"
 #include "query/pipeline/regex_limits.h"
-#include "query/pipeline/rule_sets.h"
 #include "query/removed_lines.h"
 #include "query/shard/repetition_key.h"
 
@@ -125,7 +124,10 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     if (is_first_copy) running_requests_.erase(id);
   };
   ++context_.statistics.shard_query_count;
-  if (!request.has_rules) request_rules(request, infer_sender_rules(request));
+  if (request.needs_older_rules()) {
+    co_return make_error(ErrorCode::kDataUnavailable,
+                         "this replica does not apply the query rules of releases before 0.3.0");
+  }
 
   for (bool may_restart = true;; may_restart = false) {
     // The freshness check takes a round trip, and nearly always confirms the present snapshot. So its scan starts now.
@@ -178,7 +180,6 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                         .unconfirmed_hash = snapshot->unconfirmed_hash,
                         .fence_version = snapshot->fence_version,
                         .fence_horizons = snapshot->fence_horizons,
-                        .has_requested_rules = true,
                         .unconfirmed_session = snapshot->unconfirmed_session};
   const int64_t now_ns = context_.runtime.get_unix_time_ns();
   reply.alias_horizon_ns = std::max(execution->context.alias_horizon_ns, find_alias_horizon(*snapshot, now_ns));
@@ -282,8 +283,7 @@ Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressReques
     return RequestProgress{running.is_scanning, running.finished_slice_count,
                            running.is_scanning && age >= kMinStarvationTime && cpu_time * kStarvationRatio < age};
   };
-  const RequestProgress first = find_progress(request.request_id);
-  ShardProgressReply reply{first.is_scanning, first.finished_slice_count, {first}};
+  ShardProgressReply reply{.requests = {find_progress(request.request_id)}};
   std::ranges::transform(request.other_request_ids, std::back_inserter(reply.requests), find_progress);
   co_return reply;
 }

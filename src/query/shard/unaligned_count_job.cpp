@@ -60,8 +60,7 @@ class UnalignedCountJob : public ScanJob {
  private:
   CountScan make_inner_scan(TimeRange time_range, Duration step, Duration range) const {
     CountScan scan = scan_;
-    std::tie(scan.time_range, scan.step, scan.range, scan.accepts_bucket_logs) =
-        std::tuple(time_range, step, range, true);
+    std::tie(scan.time_range, scan.step, scan.range) = std::tuple(time_range, step, range);
     return scan;
   }
 
@@ -146,7 +145,7 @@ class UnalignedCountJob : public ScanJob {
     const int64_t min_ns = row_times_ ? times_[0].min_ns : window_.min_ns;
     context_.caches->windows.insert_value(
         key_, {.origin = ResultOrigin(*context_.snapshot, min_ns), .history = history_, .row_times = row_times_});
-    return encode_count_result(scan_, std::move(counts), /*is_truncated=*/false);
+    return encode_count_result(std::move(counts), /*is_truncated=*/false);
   }
 
   ScanContext& context_;

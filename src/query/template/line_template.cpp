@@ -203,8 +203,8 @@ class TemplateInterpreter {
 
 }  // namespace
 
-LineTemplate::LineTemplate(std::string_view source, logql::RuleSet rules) {
-  Result<TemplateSyntax> syntax = capture_failure([&] { return parse_template(source, rules); });
+LineTemplate::LineTemplate(std::string_view source) {
+  Result<TemplateSyntax> syntax = capture_failure([&] { return parse_template(source); });
   if (!syntax) throw_failure(syntax.get_error().code, "in the template `{}`: {}", source, syntax.get_error().message);
   syntax_ = std::make_shared<const TemplateSyntax>(*std::move(syntax));
 }

@@ -16,7 +16,7 @@ struct TemplateSyntax;
 class LineTemplate {
  public:
   // Throws Failure with kBadRequest, kUnsupported or kLimitExceeded.
-  explicit LineTemplate(std::string_view source, logql::RuleSet rules = logql::RuleSet::kCurrent);
+  explicit LineTemplate(std::string_view source);
 
   // Yields kBadRequest if the template does not apply to this line, as when it divides by zero. Throws Failure past a
   // limit.

@@ -158,8 +158,7 @@ Value parse_json(const Call& call) {
     return error != simdjson::SUCCESS ? error : parser.parse(text).get(root);
   };
   simdjson::error_code error = parse_text(call.get_text(0));
-  if (call.line.get_rules() == logql::RuleSet::kCurrent &&
-      (error == simdjson::NUMBER_ERROR || error == simdjson::STRING_ERROR || error == simdjson::UTF8_ERROR))
+  if (error == simdjson::NUMBER_ERROR || error == simdjson::STRING_ERROR || error == simdjson::UTF8_ERROR)
     error = parse_text(respell_json(repair_utf8(call.get_text(0))));
   if (error == simdjson::DEPTH_ERROR)
     throw_failure(ErrorCode::kBadRequest, "the argument of fromJson nests deeper than {} levels", kMaxJsonDepth);

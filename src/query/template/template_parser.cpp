@@ -7,7 +7,6 @@
 #include "query/logql/parser.h"
 #include "query/template/template_lexer.h"
 #include "query/template/template_syntax.h"
-#include "query/template/version_1_functions.h"
 
 namespace wintrail {
 namespace {
@@ -27,8 +26,7 @@ TemplateValue parse_number_literal(const std::string& text) {
 
 class TemplateParser {
  public:
-  TemplateParser(std::string_view source, logql::RuleSet rules)
-      : tokens_(split_template(source)), is_version_1_(rules == logql::RuleSet::kVersion1) {}
+  explicit TemplateParser(std::string_view source) : tokens_(split_template(source)) {}
 
   TemplateSyntax parse_whole_template() {
     syntax_.statements = parse_statements();
@@ -169,8 +167,7 @@ class TemplateParser {
 
   Expression parse_call(bool takes_arguments, std::optional<Expression> piped_value) {
     if (!is_next(TokenKind::kIdentifier)) throw_unexpected("a function");
-    const TemplateFunction& function =
-        (is_version_1_ ? get_version_1_function : get_template_function)(tokens_[index_++].text);
+    const TemplateFunction& function = get_template_function(tokens_[index_++].text);
     syntax_.reads_clock |= function.name == "now";
     Expression call{.kind = Expression::Kind::kCall, .function = &function};
     while (takes_arguments && is_argument_next()) call.operands.push_back(parse_operand());
@@ -184,8 +181,7 @@ class TemplateParser {
   }
 
   Expression parse_operand() {
-    if (is_next(TokenKind::kString) || (is_version_1_ && is_next(TokenKind::kNumber)))
-      return {.value = tokens_[index_++].text};
+    if (is_next(TokenKind::kString)) return {.value = tokens_[index_++].text};
     if (is_next(TokenKind::kNumber)) return {.value = parse_number_literal(tokens_[index_++].text)};
     if (is_next("true") || is_next("false")) return {.value = tokens_[index_++].text == "true"};
     if (accept_token("nil")) return {};
@@ -206,8 +202,7 @@ class TemplateParser {
     if (names.empty()) return {.kind = Expression::Kind::kAllLabels};
     // Like any label name, .http.status is another spelling of .http_status.
     const std::string name = logql::sanitize_label_name(fmt::to_string(fmt::join(names, "_")));
-    return {.kind = Expression::Kind::kLabel,
-            .value = syntax_.label_names.emplace_back(is_version_1_ ? logql::fold_label_name(name) : name)};
+    return {.kind = Expression::Kind::kLabel, .value = syntax_.label_names.emplace_back(name)};
   }
 
   std::vector<std::string> parse_member_names() {
@@ -229,7 +224,6 @@ class TemplateParser {
   }
 
   std::vector<TemplateToken> tokens_;
-  bool is_version_1_;
   size_t index_ = 0;
   int depth_ = 0;
   int loop_depth_ = 0;
@@ -239,8 +233,6 @@ class TemplateParser {
 
 }  // namespace
 
-TemplateSyntax parse_template(std::string_view source, logql::RuleSet rules) {
-  return TemplateParser(source, rules).parse_whole_template();
-}
+TemplateSyntax parse_template(std::string_view source) { return TemplateParser(source).parse_whole_template(); }
 
 }  // namespace wintrail

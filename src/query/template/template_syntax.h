@@ -40,6 +40,6 @@ struct TemplateSyntax {
 };
 
 // Throws Failure with kBadRequest, kUnsupported or kLimitExceeded.
-TemplateSyntax parse_template(std::string_view source, logql::RuleSet rules);
+TemplateSyntax parse_template(std::string_view source);
 
 }  // namespace wintrail

@@ -32,17 +32,14 @@ absl::TimeZone load_zone(const std::string& name) {
 
 // Text that does not parse gives Go's zero time.
 Value parse_date(const Call& call, const std::string& text, absl::TimeZone zone) {
-  const auto parse_time =
-      call.line.get_rules() == logql::RuleSet::kCurrent ? parse_time_layout : parse_former_time_layout;
-  return parse_time(call.get_text(0), text, zone).value_or(TemplateTime{absl::UniversalEpoch()});
+  return parse_time_layout(call.get_text(0), text, zone).value_or(TemplateTime{absl::UniversalEpoch()});
 }
 
 Value format_date(const Call& call) {
   const Value& value = call.arguments[1];
   const auto* time = std::get_if<TemplateTime>(&value);
   return format_time_layout(call.get_text(0),
-                            {time != nullptr ? time->time : absl::FromUnixSeconds(call.get_integer(1))},
-                            call.line.get_rules());
+                            {time != nullptr ? time->time : absl::FromUnixSeconds(call.get_integer(1))});
 }
 
 const TemplateTime& get_first_time(const Call& call) {
@@ -79,9 +76,7 @@ constexpr TemplateFunction kFunctions[] = {
     {"__timestamp__", 0, 0, get_line_time},
     {"now", 0, 0, [](const Call&) -> Value { return TemplateTime{absl::Now()}; }},
     {".Format", 2, 2,
-     [](const Call& call) -> Value {
-       return format_time_layout(call.get_text(1), get_first_time(call), call.line.get_rules());
-     }},
+     [](const Call& call) -> Value { return format_time_layout(call.get_text(1), get_first_time(call)); }},
     {"date", 2, 2, format_date},
     {"toDate", 2, 2, [](const Call& call) { return parse_date(call, call.get_text(1), absl::UTCTimeZone()); }},
     {"toDateInZone", 3, 3,

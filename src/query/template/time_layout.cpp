@@ -5,7 +5,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
-#include <re2/re2.h>
 
 #include <algorithm>
 #include <span>
@@ -32,24 +31,16 @@ constexpr LayoutElement kElements[] = {
 
 constexpr std::string_view kFractionFormat = "%E9f";
 
-// Earlier releases read these as several elements.
-bool is_element_known(std::string_view layout, logql::RuleSet rules) {
-  return rules == logql::RuleSet::kCurrent || (layout != "__2" && !layout.ends_with("070000"));
-}
-
 // Removes the first element from `layout`. A literal character has no format.
-LayoutElement consume_element(std::string_view& layout, logql::RuleSet rules = logql::RuleSet::kCurrent) {
+LayoutElement consume_element(std::string_view& layout) {
   WorkGuard::count_work(std::size(kElements));
   LayoutElement element{layout.substr(0, 1)};
   if (layout.size() > 1 && (layout[0] == '.' || layout[0] == ',') && (layout[1] == '0' || layout[1] == '9')) {
     const size_t length = std::min(layout.find_first_not_of(layout[1], 1), layout.size());
     if (length == layout.size() || !absl::ascii_isdigit(layout[length]))
       element = {layout.substr(0, length), kFractionFormat};
-  } else if (const auto* known = std::ranges::find_if(kElements,
-                                                      [&](const LayoutElement& candidate) {
-                                                        return layout.starts_with(candidate.layout) &&
-                                                               is_element_known(candidate.layout, rules);
-                                                      });
+  } else if (const auto* known = std::ranges::find_if(
+                 kElements, [&](const LayoutElement& candidate) { return layout.starts_with(candidate.layout); });
              known != std::end(kElements)) {
     const bool is_in_word =
         (known->layout == "Jan" || known->layout == "Mon") && layout.size() > 3 && absl::ascii_islower(layout[3]);
@@ -304,39 +295,14 @@ class LayoutParser {
 
 }  // namespace
 
-std::string format_time_layout(std::string_view layout, const TemplateTime& time, logql::RuleSet rules) {
+std::string format_time_layout(std::string_view layout, const TemplateTime& time) {
   std::string text;
-  while (!layout.empty()) text.append(format_element(consume_element(layout, rules), time));
+  while (!layout.empty()) text.append(format_element(consume_element(layout), time));
   return text;
 }
 
 std::optional<TemplateTime> parse_time_layout(std::string_view layout, const std::string& text, absl::TimeZone zone) {
   return LayoutParser(text).parse_time(layout, zone);
-}
-
-std::optional<TemplateTime> parse_former_time_layout(std::string_view layout, const std::string& text,
-                                                     absl::TimeZone zone) {
-  // The year is 0 unless the layout has one.
-  std::string format = "%Y ";
-  while (!layout.empty()) {
-    const LayoutElement element = consume_element(layout, logql::RuleSet::kFirstVersion2);
-    // Seconds may have a fraction whether or not the layout shows one.
-    if (element.format == kFractionFormat) continue;
-    format.append(element.format == "%S" ? "%E*S" : element.format.empty() ? element.layout : element.format);
-  }
-  static const re2::LazyRE2 kDecimalComma = {R"((:\d\d),(\d))"};
-  static const re2::LazyRE2 kOffsetFormat = {R"(%(E\*?)?z)"};
-  std::string normalized_text = "0 " + text;
-  RE2::Replace(&normalized_text, *kDecimalComma, R"(\1.\2)");
-  TemplateTime result{.zone = zone};
-  if (!absl::ParseTime(format, normalized_text, zone, &result.time, nullptr)) return std::nullopt;
-  // A time keeps the offset that it was written with, which is the difference from a parse that ignores the offset.
-  if (absl::Time local_time;
-      RE2::Replace(&format, *kOffsetFormat, "%Z") && absl::ParseTime(format, normalized_text, &local_time, nullptr)) {
-    const auto offset = static_cast<int>(absl::ToInt64Seconds(local_time - result.time));
-    if (offset != zone.At(result.time).offset) result.zone = absl::FixedTimeZone(offset);
-  }
-  return result;
 }
 
 }  // namespace wintrail

@@ -5,18 +5,13 @@
 #include <string>
 #include <string_view>
 
-#include "query/logql/ast.h"
 #include "query/template/template_value.h"
 
 namespace wintrail {
 
-std::string format_time_layout(std::string_view layout, const TemplateTime& time,
-                               logql::RuleSet rules = logql::RuleSet::kCurrent);
+std::string format_time_layout(std::string_view layout, const TemplateTime& time);
 
 // `zone` applies if `text` has no offset.
 std::optional<TemplateTime> parse_time_layout(std::string_view layout, const std::string& text, absl::TimeZone zone);
-// The same under the rules of earlier releases, which misread or ignore several elements.
-std::optional<TemplateTime> parse_former_time_layout(std::string_view layout, const std::string& text,
-                                                     absl::TimeZone zone);
 
 }  // namespace wintrail

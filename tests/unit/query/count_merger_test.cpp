@@ -38,7 +38,7 @@ class CountMergerTest : public testing::Test {
 
 TEST_F(CountMergerTest, AnyTreeOfMergesGivesTheSum) {
   std::mt19937_64 random(1);
-  const std::array scans = {CountScan{.accepts_bucket_logs = false}, CountScan{.accepts_bucket_logs = true}};
+  const CountScan scan;
   for (int round = 0; round < 200; ++round) {
     Counts expected;
     std::vector<SharedBytes> results;
@@ -54,16 +54,15 @@ TEST_F(CountMergerTest, AnyTreeOfMergesGivesTheSum) {
         expected[{key, bucket}] += count;
         if (remaining == 1 || random() % 100 == 0) table.add_table(slice_table);
       }
-      results.push_back(
-          encode_count_result(scans[random() % 2], SharedBytes(table.encode_counts()), /*is_truncated=*/shard == 3));
+      results.push_back(encode_count_result(SharedBytes(table.encode_counts()), /*is_truncated=*/shard == 3));
     }
     while (results.size() > 1) {
       std::ranges::shuffle(results, random);
-      CountMerger merger(scans[random() % 2], memory_, kNeverCancelled);
+      CountMerger merger(scan, memory_, kNeverCancelled);
       for (int index = 0; index < 3 && !results.empty(); ++index, results.pop_back()) merger.add_result(results.back());
       results.push_back(merger.encode_result());
     }
-    CountMerger total(scans[1], memory_, kNeverCancelled);
+    CountMerger total(scan, memory_, kNeverCancelled);
     total.add_result(results[0]);
     ASSERT_EQ(read_counts(total), expected) << round;
     ASSERT_TRUE(total.is_truncated());
@@ -73,7 +72,7 @@ TEST_F(CountMergerTest, AnyTreeOfMergesGivesTheSum) {
 
 // Several pairs of this many keys have equal 32-bit hashes.
 TEST_F(CountMergerTest, KeysWithEqualHashesStayApart) {
-  const CountScan scan{.accepts_bucket_logs = true};
+  const CountScan scan;
   CountMerger merger(scan, memory_, kNeverCancelled);
   constexpr uint64_t kKeyCount = 300'000;
   for (const bool is_reversed : {false, true}) {
@@ -82,24 +81,11 @@ TEST_F(CountMergerTest, KeysWithEqualHashesStayApart) {
       const uint64_t number = is_reversed ? kKeyCount - 1 - index : index;
       table.add_count(std::to_string(number), {0, number});
     }
-    merger.add_result(encode_count_result(scan, SharedBytes(table.encode_counts()), /*is_truncated=*/false));
+    merger.add_result(encode_count_result(SharedBytes(table.encode_counts()), /*is_truncated=*/false));
   }
   const Counts counts = read_counts(merger);
   ASSERT_EQ(counts.size(), kKeyCount);
   for (const auto& [cell, count] : counts) ASSERT_EQ(count, 2 * std::stoull(cell.first));
-}
-
-TEST_F(CountMergerTest, ReadsAndWritesTheResultsOfFormatVersion1) {
-  struct Version1Result {
-    std::string counts;
-    bool is_truncated = false;
-  };
-  const std::string counts = "\x04k=v\xff\x02\x03\x07\x04\xac\x02";
-  const CountScan scan;
-  CountMerger merger(scan, memory_, kNeverCancelled);
-  merger.add_result(SharedBytes(encode_value(Version1Result{counts})));
-  EXPECT_EQ(read_counts(merger), (Counts{{{"k=v\xff", 3}, 7}, {{"k=v\xff", 4}, 300}}));
-  EXPECT_EQ(decode_value<Version1Result>(merger.encode_result()).counts, counts);
 }
 
 TEST_F(CountMergerTest, MergingAndEvaluationStopOnceCancelled) {
@@ -109,8 +95,7 @@ TEST_F(CountMergerTest, MergingAndEvaluationStopOnceCancelled) {
   CountMerger& merger = results.emplace_back(plan.scans[0], memory_, is_cancelled);
   SeriesTable table(memory_, is_cancelled);
   table.add_count("k=v\xff", {0, 1});
-  const SharedBytes result =
-      encode_count_result(plan.scans[0], SharedBytes(table.encode_counts()), /*is_truncated=*/false);
+  const SharedBytes result = encode_count_result(SharedBytes(table.encode_counts()), /*is_truncated=*/false);
   merger.add_result(result);
   merger.add_result(result);
   is_cancelled = true;
@@ -137,8 +122,7 @@ TEST_F(CountMergerTest, TopRatesOf30000ServicesOverAnHourFitTheMemoryLimit) {
     for (uint64_t bucket = 0; bucket < bucket_count; ++bucket)
       table.add_count(series, {bucket, get_count(service, bucket)});
   }
-  const SharedBytes result =
-      encode_count_result(plan.scans[0], SharedBytes(table.encode_counts()), /*is_truncated=*/false);
+  const SharedBytes result = encode_count_result(SharedBytes(table.encode_counts()), /*is_truncated=*/false);
   EXPECT_LT(result.size(), 1.05 * kServiceCount * bucket_count);
   table.clear();
 

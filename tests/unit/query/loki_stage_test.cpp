@@ -248,23 +248,6 @@ TEST(TemplateTest, ToDateReadsEveryLayoutElement) {
   EXPECT_EQ(expand_template(R"({{toDate "2006-01-02" "2027-02-09" | date "__2 -070000 Z070000"}})"), " 40 +000000 Z");
 }
 
-TEST(TemplateTest, EarlierRulesKeepTheirLayoutElements) {
-  const std::pair<std::string, std::string> cases[] = {
-      {R"({{toDate "2006 __2" "2027  40" | unixEpoch}})", "-62135596800"},
-      {R"({{toDate "2006 Z070000" "2027 +010203" | unixEpoch}})", "-62135596800"},
-      {R"({{__timestamp__ | date "__2 -070000 Z070000"}})", "_14 +000000 Z00"},
-      {R"({{__timestamp__.Format "__2"}})", "_14"},
-  };
-  for (const auto& [text, expected] : cases) {
-    const logql::LogQuery query = logql::parse_log_query(fmt::format("{{}} | line_format `{}`", text));
-    RegexCompiler compiler;
-    LogLine line;
-    line.load_row({kTimestampNs, "shop", "", "text"}, Dialect::kNative, logql::RuleSet::kFirstVersion2);
-    compile_stage(query.stages[0], compiler, make_parser_hints(query))(line);
-    EXPECT_EQ(line.get_message(), expected) << text;
-  }
-}
-
 TEST(TemplateTest, FromJsonAcceptsAllValidJson) {
   const std::string stages = "| line_format `{{fromJson __line__}}`";
   check_stages({
