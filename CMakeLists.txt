@@ -31,12 +31,11 @@ wintrail_add_module(coordination wintrail_shard_state wintrail_http wintrail_rpc
 wintrail_add_module(flow_control wintrail_coordination)
 wintrail_add_module(replica wintrail_flow_control)
 wintrail_add_module(recovery wintrail_replica)
-target_link_libraries(wintrail_replica PUBLIC wintrail_recovery)
 wintrail_add_module(ingest wintrail_flow_control deflate z snappy)
 wintrail_add_module(query wintrail_replica hwy_contrib)
 wintrail_add_module(deletion wintrail_query)
 wintrail_add_module(backup wintrail_replica curl)
-wintrail_add_module(server wintrail_ingest wintrail_deletion prometheus-cpp-core)
+wintrail_add_module(server wintrail_recovery wintrail_ingest wintrail_deletion prometheus-cpp-core)
 wintrail_add_module(cli wintrail_backup wintrail_server)
 
 wintrail_add_optional_subdirectories(src/main ui tools/bench tools/microbench tools/scale packaging)

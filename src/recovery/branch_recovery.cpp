@@ -146,8 +146,9 @@ std::optional<LoggedPart> find_possible_merge_result(FileSystem& file_system, co
 
 }  // namespace
 
-BranchRecovery::BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
-    : core_(core), quorum_(quorum), deduplicator_(deduplicator) {
+BranchRecovery::BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, BlockComparison& comparison,
+                               BlockQuarantine& quarantine)
+    : core_(core), quorum_(quorum), deduplicator_(deduplicator), comparison_(comparison), quarantine_(quarantine) {
   tasks_.spawn_task(recover_parts());
 }
 
@@ -222,8 +223,7 @@ Task<Status> BranchRecovery::quarantine_file(std::shared_ptr<const PartFile> fil
         return SharedBytes(read_whole_file(file_system, file->path));
       });
   if (!bytes) co_return bytes.get_error();
-  co_return co_await core_.context.quarantine.add_block(fmt::format("{}-{}", core_.shard, name), insert_time_ns,
-                                                        *bytes);
+  co_return co_await quarantine_.add_block(fmt::format("{}-{}", core_.shard, name), insert_time_ns, *bytes);
 }
 
 Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
@@ -247,7 +247,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
 
   BlockRange blocks{abandoned.next_block, part.blocks.last};
   Result<BlockMatches> matches = BlockMatches{};
-  if (point.is_lower_bound) matches = co_await core_.block_comparison.compare_blocks(held, blocks);
+  if (point.is_lower_bound) matches = co_await comparison_.compare_blocks(held, blocks);
   if (!matches) co_return co_await handle_read_error(held, matches.get_error());
   core_.log.advance_branch_point(matches->last_shared_block);
   point = core_.log.get_abandoned_parts().front().branch_point;
@@ -406,8 +406,8 @@ Task<Result<bool>> BranchRecovery::resend_block(AppendBlockRequest request, KeyS
 Task<Status> BranchRecovery::quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part) {
   const auto proposal = co_await build_proposal(request);
   if (!proposal) co_return proposal.get_error();
-  co_return co_await core_.context.quarantine.add_block(fmt::format("{}-{}-{:016x}", core_.shard, block, part),
-                                                        request.insert_time_ns, proposal->bytes);
+  co_return co_await quarantine_.add_block(fmt::format("{}-{}-{:016x}", core_.shard, block, part),
+                                           request.insert_time_ns, proposal->bytes);
 }
 
 Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {

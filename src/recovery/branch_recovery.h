@@ -4,6 +4,8 @@
 // lost counts as such a branch. Both sides are here.
 #pragma once
 
+#include "recovery/block_comparison.h"
+#include "recovery/block_quarantine.h"
 #include "replica/insert/deduplicator.h"
 #include "replica/quorum.h"
 
@@ -35,7 +37,8 @@ struct AppendBlockRequest {
 
 class BranchRecovery {
  public:
-  BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
+  BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, BlockComparison& comparison,
+                 BlockQuarantine& quarantine);
 
   Task<Result<bool>> serve_append(AppendBlockRequest request);
 
@@ -80,6 +83,8 @@ class BranchRecovery {
   ShardCore& core_;
   Quorum& quorum_;
   Deduplicator& deduplicator_;
+  BlockComparison& comparison_;
+  BlockQuarantine& quarantine_;
   // The generation and the first block of a search that would fail again.
   std::pair<uint64_t, BlockNumber> failed_search_;
   std::map<PartId, FileSize> file_sizes_;

@@ -73,8 +73,8 @@ RowMask select_deleted_rows(FileSystem& file_system, const std::shared_ptr<const
 
 }  // namespace
 
-DeletionReplay::DeletionReplay(ShardCore& core, Quorum& quorum, SnapshotSource& snapshots)
-    : core_(core), quorum_(quorum), snapshots_(snapshots) {
+DeletionReplay::DeletionReplay(ShardCore& core, Quorum& quorum, SnapshotSource& snapshots, BlockComparison& comparison)
+    : core_(core), quorum_(quorum), snapshots_(snapshots), comparison_(comparison) {
   tasks_.spawn_task(replay_deletions());
 }
 
@@ -131,7 +131,7 @@ Task<Status> DeletionReplay::replay_part(AbandonedDeletions abandoned) {
     co_return make_error(ErrorCode::kNotFound, "its file or its mask file is missing");
   if (const Status status = core_.masks.attach_masks({&held, 1}); !status)
     co_return co_await core_.masks.explain_missing_mask(held.part, status.get_error());
-  auto blocks = co_await core_.block_comparison.list_shared_blocks(held, abandoned.last_common_block);
+  auto blocks = co_await comparison_.list_shared_blocks(held, abandoned.last_common_block);
   if (!blocks) co_return blocks.get_error();
   for (const BlockRange lost : abandoned.lost_ranges)
     std::erase_if(*blocks, [&](BlockNumber block) { return lost.contains({block, block}); });

@@ -3,6 +3,7 @@
 // the other rows of those blocks. Both sides are here.
 #pragma once
 
+#include "recovery/block_comparison.h"
 #include "replica/quorum.h"
 #include "replica/read/snapshot_source.h"
 
@@ -26,7 +27,7 @@ struct ReplayDeletionRequest {
 
 class DeletionReplay {
  public:
-  DeletionReplay(ShardCore& core, Quorum& quorum, SnapshotSource& snapshots);
+  DeletionReplay(ShardCore& core, Quorum& quorum, SnapshotSource& snapshots, BlockComparison& comparison);
 
   Task<Status> serve_replay(NodeId sender, ReplayDeletionRequest request);
 
@@ -40,6 +41,7 @@ class DeletionReplay {
   ShardCore& core_;
   Quorum& quorum_;
   SnapshotSource& snapshots_;
+  BlockComparison& comparison_;
   TaskScope tasks_;
 };
 

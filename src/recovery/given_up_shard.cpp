@@ -1,5 +1,6 @@
 #include "recovery/given_up_shard.h"
 
+#include "replica/log/give_up.h"
 #include "replica/routing/routing_admin.h"
 
 namespace wintrail {

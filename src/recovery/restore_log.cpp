@@ -9,6 +9,8 @@
 #include "coordination/placement.h"
 #include "coordination/routing.h"
 #include "recovery/map_restore.h"
+#include "replica/log/give_up.h"
+#include "replica/log/initial_log.h"
 #include "replica/log/log_messages.h"
 
 namespace wintrail {
@@ -20,8 +22,6 @@ constexpr Duration kAbsenceTime = 2s;
 constexpr Duration kFirstLogTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
-// Keeps a wrong clock from overflowing ClusterMap::restore_count.
-constexpr uint64_t kMaxTimedRestoreCount = 4'000'000'000;
 // Less than the time between two give-ups, each of which follows the loss of a machine.
 constexpr Duration kMaxClockDifference = 1min;
 
@@ -48,16 +48,6 @@ bool contradicts_routing(const ClusterMap& map, const RoutingState& routing) {
     if (version <= map.routing_changes.size() && changes.back() != map.routing_changes[version - 1]) return true;
   }
   return false;
-}
-
-uint64_t find_give_up_time(const ShardState& state) {
-  return !state.epoch_starts.empty() && state.epoch_starts.back().is_give_up ? state.epoch_starts.back().unix_time_ms
-                                                                             : 0;
-}
-
-// The given-up machine may have counted any number of restores, so the count rises to the time in seconds.
-uint32_t convert_to_restore_count(uint64_t give_up_time_ms) {
-  return static_cast<uint32_t>(std::min(give_up_time_ms / 1000, kMaxTimedRestoreCount));
 }
 
 // Restores one shard. Its coroutines throw Failure.
@@ -488,47 +478,6 @@ Task<std::vector<ShardRestoreReport>> restore_shards(NodeEnvironment environment
 bool has_error(const ShardRestoreReport& report) { return !report.error.empty(); }
 
 }  // namespace
-
-Status check_give_up_recorded(const ShardState& state, const ClusterMap& map) {
-  if (map.restore_count >= convert_to_restore_count(find_give_up_time(state))) return Ok{};
-  return make_error(ErrorCode::kLogDiverged,
-                    "the routing cannot change after an incomplete give-up; repeat wintrail admin restore-log");
-}
-
-bool is_initial_log(const LogChain& chain, const ClusterMap& map) {
-  for (const EncodedEntry& encoded : chain.get_recent_entries() | std::views::reverse) {
-    if (!encoded.entry.epoch_start) return false;
-    if (encoded.entry.id == map.cluster_id.value || encoded.entry.previous.position == Position(0)) return true;
-  }
-  return chain.get_state().head.position == Position(0);
-}
-
-Task<Status> check_seeded(const LogStore& store, std::shared_ptr<const ClusterMap> map, ShardId shard) {
-  if (map->first_position == Position(0)) co_return Ok{};
-  const auto head = co_await store.read_head(0s);
-  if (!head || !*head || (*head)->point.position != map->first_position) co_return Ok{};
-  co_return make_error(
-      ErrorCode::kNotEnoughReplicas,
-      "no replica of shard {} holds the backup that the cluster was restored from; stop each node, run "
-      "wintrail cluster restore-node for it, and start it again",
-      shard);
-}
-
-std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes) {
-  std::vector<std::string> names;
-  std::set<std::string> options;
-  for (const NodeId node : nodes) {
-    // A rolled-back map may not know the node.
-    const NodeRecord* const record = node.value < map.nodes.size() ? &map.nodes[node.value] : nullptr;
-    names.push_back(record != nullptr ? fmt::format("{} on machine {}", record->name, record->machine)
-                                      : fmt::format("node {}", node));
-    options.insert(record != nullptr ? "--give-up " + record->machine : "--allow-data-loss");
-  }
-  return fmt::format(
-      "no answer from {}, which may hold the only copy of acknowledged lines; start it, or if it is "
-      "permanently lost, run: wintrail admin restore-log {}",
-      fmt::join(names, " and "), fmt::join(options, " "));
-}
 
 Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, RestoreConsent consent) {
   const auto previous_epoch = co_await restore_cluster_map(environment, consent);

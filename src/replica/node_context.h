@@ -5,7 +5,6 @@
 
 #include "common/fair_budget.h"
 #include "coordination/routing.h"
-#include "recovery/block_quarantine.h"
 #include "replica/parts/part_file.h"
 #include "replica/parts/send_budget.h"
 #include "replica/replica_host.h"
@@ -19,13 +18,13 @@ struct NodeContext : NodeEnvironment {
   static constexpr uint64_t kMinChunksPerSecond = 32;
 
   NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string data_path,
-              std::function<void()> downgrade_guard)
+              RecoveryFactory create_recovery, std::function<void()> downgrade_guard)
       : NodeEnvironment(environment),
         options(replica_options),
         data_directory(std::move(data_path)),
         shards_directory(data_directory + "/shards"),
         prevent_downgrade(std::move(downgrade_guard)),
-        quarantine(environment, data_directory, statistics.quarantined_block_count),
+        recovery(create_recovery(*this)),
         send_budget(runtime, options.send_bytes_per_second),
         insert_budget(options.insert_buffer_bytes),
         insert_buffer_freed(runtime),
@@ -54,7 +53,8 @@ struct NodeContext : NodeEnvironment {
   // See LocalLog.
   std::function<void()> prevent_downgrade;
   ReplicaStatistics statistics;
-  BlockQuarantine quarantine;
+  // Its constructor may use only the members above.
+  std::unique_ptr<NodeRecovery> recovery;
   RouterCache routers;
   SendBudget send_budget;
   FairBudget insert_budget;

@@ -26,11 +26,9 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       merger_(core_, quorum_),
       membership_(core_, quorum_),
       retention_(core_, quorum_, deduplicator_),
-      recovery_(core_, quorum_, deduplicator_),
-      lost_part_replacer_(core_, quorum_),
       snapshots_(core_),
       deletion_verifier_(core_, quorum_, merger_),
-      deletion_replay_(core_, quorum_, snapshots_),
+      recovery_(context_->recovery->create_shard_recovery(core_, quorum_, deduplicator_, snapshots_)),
       open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {
   tasks_.spawn_task(run_replica());
 }
@@ -100,18 +98,6 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
   co_return report;
 }
 
-Task<Result<bool>> Replica::serve_request(NodeId /*sender*/, AppendBlockRequest request) {
-  return recovery_.serve_append(std::move(request));
-}
-
-Task<Result<bool>> Replica::serve_request(NodeId sender, CheckLostPartRequest request) {
-  return lost_part_replacer_.serve_check(sender, std::move(request));
-}
-
-Task<Result<BlockDigests>> Replica::serve_request(NodeId /*sender*/, CompareBlockRequest request) {
-  return core_.block_comparison.serve_comparison(std::move(request));
-}
-
 Task<Result<RoutingVersion>> Replica::serve_request(NodeId /*sender*/, ChangeRoutingRequest request) {
   return routing_log_.serve_change(std::move(request));
 }
@@ -136,10 +122,6 @@ Task<Result<SharedBytes>> Replica::serve_request(NodeId /*sender*/, ReadMaskFile
 
 Task<Status> Replica::serve_request(NodeId sender, VerifyDeletionRequest request) {
   return deletion_verifier_.serve_verify(sender, std::move(request));
-}
-
-Task<Status> Replica::serve_request(NodeId sender, ReplayDeletionRequest request) {
-  return deletion_replay_.serve_replay(sender, std::move(request));
 }
 
 Task<Result<uint64_t>> Replica::mask_rows(DeletionRequest request, RowSelector select_rows,
@@ -212,7 +194,7 @@ Task<> Replica::run_replica() {
   }
   open_status_ = Ok{};
   core_.follower.start_following();
-  core_.start_verifier.start_verifying(*retirement);
+  core_.start_verifier.start_verifying(*retirement, *recovery_);
   tasks_.spawn_task(finish_rebuilds());
   tasks_.spawn_task(repair_disk(core_));
   while (true) {

@@ -3,9 +3,6 @@
 
 #include <memory>
 
-#include "recovery/branch_recovery.h"
-#include "recovery/deletion_replay.h"
-#include "recovery/lost_part_replacer.h"
 #include "replica/insert/inserter.h"
 #include "replica/membership/membership_changer.h"
 #include "replica/parts/merger.h"
@@ -30,16 +27,12 @@ class Replica {
   Task<Result<HeldKeys>> serve_request(NodeId sender, ReadKeysRequest request);
   Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
   Task<Result<LogReport>> serve_request(NodeId sender, FenceLogRequest request);
-  Task<Result<bool>> serve_request(NodeId sender, AppendBlockRequest request);
-  Task<Result<bool>> serve_request(NodeId sender, CheckLostPartRequest request);
-  Task<Result<BlockDigests>> serve_request(NodeId sender, CompareBlockRequest request);
   Task<Result<RoutingVersion>> serve_request(NodeId sender, ChangeRoutingRequest request);
   Task<Result<KeyFilter>> serve_request(NodeId sender, ReadKeyFilterRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
   Task<Result<SharedBytes>> serve_request(NodeId sender, ReadMaskFileRequest request);
   Task<Status> serve_request(NodeId sender, VerifyDeletionRequest request);
-  Task<Status> serve_request(NodeId sender, ReplayDeletionRequest request);
 
   Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows,
                                    std::optional<BlockNumber> last_selected_block);
@@ -50,6 +43,7 @@ class Replica {
   Inserter& get_inserter() { return inserter_; }
   RoutingLog& get_routing_log() { return routing_log_; }
   SnapshotSource& get_snapshots() { return snapshots_; }
+  ShardRecovery& get_recovery() { return *recovery_; }
 
  private:
   Task<> run_replica();
@@ -69,11 +63,9 @@ class Replica {
   Merger merger_;
   MembershipChanger membership_;
   RetentionEnforcer retention_;
-  BranchRecovery recovery_;
-  LostPartReplacer lost_part_replacer_;
   SnapshotSource snapshots_;
   DeletionVerifier deletion_verifier_;
-  DeletionReplay deletion_replay_;
+  std::unique_ptr<ShardRecovery> recovery_;
   Status open_status_;
   // The nodes that were refused a checkpoint, so that each is reported once.
   std::set<NodeId> outdated_nodes_;

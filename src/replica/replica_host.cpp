@@ -1,9 +1,9 @@
 #include "replica/replica_host.h"
 
 #include "coordination/placement.h"
-#include "recovery/map_restore.h"
 #include "replica/insert/insert_server.h"
 #include "replica/insert/key_lookup_server.h"
+#include "replica/map_exchange.h"
 #include "replica/membership/retirement_record.h"
 #include "replica/parts/part_scrubber.h"
 #include "replica/read/backup_source.h"
@@ -41,14 +41,15 @@ Task<> maintain_heartbeat(NodeContext& context) {
 }  // namespace
 
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory,
-                         std::function<void()> prevent_downgrade)
-    : context_(std::make_shared<NodeContext>(environment, options, data_directory, std::move(prevent_downgrade))),
+                         RecoveryFactory create_recovery, std::function<void()> prevent_downgrade)
+    : context_(std::make_shared<NodeContext>(environment, options, data_directory, create_recovery,
+                                             std::move(prevent_downgrade))),
       registry_(std::make_unique<ReplicaRegistry>(context_)),
       spread_controller_(std::make_unique<SpreadController>(*context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                       ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, CompareBlockRequest,
-                       ChangeRoutingRequest, ReadKeyFilterRequest, ReplicaStatusRequest, InsertShardRequest,
-                       ReadMaskFileRequest, CheckLostPartRequest, ReplayDeletionRequest>();
+                       ReadCheckpointRequest, FenceLogRequest, ChangeRoutingRequest, ReadKeyFilterRequest,
+                       ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest>();
+  context_->recovery->start_serving(*registry_);
   serve_requests<VerifyDeletionRequest>(context_->network, std::bind_front(&ReplicaHost::serve_verify_deletion, this));
   insert_server_ =
       std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {
@@ -133,20 +134,15 @@ Task<> ReplicaHost::drain_inserts() {
 
 template <class Request>
 Task<Result<typename Request::Reply>> ReplicaHost::serve_shard_request(NodeId sender, Request request) {
-  const auto replica = registry_->find_replica(request.shard);
-  // restore-log takes kNotReplica as proof that this disk holds no entry.
-  if (!replica && !registry_->has_listed_directories()) {
-    co_return make_error(ErrorCode::kReplicaStarting, "node {} has not listed its shards yet", context_->node);
-  }
+  const auto replica = registry_->find_open_replica(request.shard);
   if constexpr (std::is_same_v<Request, FenceLogRequest>) {
-    if (!replica) {
+    if (!replica && replica.get_error().code == ErrorCode::kNotReplica) {
       const auto retirement = co_await read_retirement(*context_, request.shard);
       if (!retirement) co_return retirement.get_error();
       if (*retirement != EpochPosition()) co_return LogReport{.retirement = *retirement};
     }
   }
   if (!replica) co_return replica.get_error();
-  if (const Status status = (*replica)->check_open(); !status) co_return status.get_error();
   co_return co_await (*replica)->serve_request(sender, std::move(request));
 }
 

@@ -12,6 +12,7 @@
 #include "replica/insert/insert_messages.h"
 #include "replica/options.h"
 #include "replica/read/snapshot.h"
+#include "replica/recovery_interface.h"
 #include "replica/removal/row_selector.h"
 #include "replica/replica_status.h"
 #include "shard_state/log_entry.h"
@@ -37,7 +38,7 @@ class ReplicaHost {
   // environment.directory must have a map. Replicas live in `data_directory`/shards/<shard>. For
   // `prevent_downgrade`, see LocalLog.
   ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory,
-              std::function<void()> prevent_downgrade = {});
+              RecoveryFactory create_recovery, std::function<void()> prevent_downgrade = {});
   ~ReplicaHost();
 
   // The same as sending `request` to this node, without encoding it.

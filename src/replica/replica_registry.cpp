@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include "recovery/given_up_shard.h"
+#include "replica/log/give_up.h"
 #include "replica/membership/retirement_record.h"
 
 namespace wintrail {
@@ -37,6 +37,16 @@ Result<std::shared_ptr<Replica>> ReplicaRegistry::find_replica(ShardId shard) co
   const auto replica = replicas_.find(shard);
   if (replica != replicas_.end()) return replica->second;
   return make_error(ErrorCode::kNotReplica, "node {} holds no replica of shard {}", context_->node, shard);
+}
+
+Result<std::shared_ptr<Replica>> ReplicaRegistry::find_open_replica(ShardId shard) const {
+  auto replica = find_replica(shard);
+  // restore-log takes kNotReplica as proof that this disk holds no entry.
+  if (!replica && !has_listed_directories_)
+    return make_error(ErrorCode::kReplicaStarting, "node {} has not listed its shards yet", context_->node);
+  if (!replica) return replica;
+  if (const Status status = (*replica)->check_open(); !status) return status.get_error();
+  return replica;
 }
 
 std::vector<ShardId> ReplicaRegistry::list_shards() const {
@@ -164,7 +174,7 @@ Task<> ReplicaRegistry::remove_retired_replicas() {
     for (const ShardId shard : list_shards()) {
       if (context_->is_placed_here(shard)) continue;
       bool is_obsolete =
-          replicas_.at(shard)->check_open() && co_await quarantine_given_up_shard(replicas_.at(shard)->get_core());
+          replicas_.at(shard)->check_open() && co_await replicas_.at(shard)->get_recovery().quarantine_given_up_shard();
       if (const std::optional<EpochPosition> replacement = co_await find_replacement(shard))
         is_obsolete = static_cast<bool>(co_await prepare_removal(shard, *replacement));
       if (!is_obsolete || !is_replaceable(shard)) {

@@ -15,9 +15,9 @@ class ReplicaRegistry {
 
   // Fails with kNotReplica. The pointer keeps the replica alive if it is removed meanwhile.
   Result<std::shared_ptr<Replica>> find_replica(ShardId shard) const;
+  // For a peer's request. Fails with kReplicaStarting until the replica, if the disk has one, is open.
+  Result<std::shared_ptr<Replica>> find_open_replica(ShardId shard) const;
   std::vector<ShardId> list_shards() const;
-  // Until this holds, the disk may have a replica that find_replica does not know.
-  bool has_listed_directories() const { return has_listed_directories_; }
   bool may_hold_replicas() const { return !has_listed_directories_ || !replicas_.empty() || removed_shard_; }
 
  private:
@@ -36,6 +36,7 @@ class ReplicaRegistry {
   std::map<ShardId, std::shared_ptr<Replica>> replicas_;
   // The shard whose directory is being deleted. It is not opened again until that has ended.
   std::optional<ShardId> removed_shard_;
+  // Until this holds, the disk may have a replica that find_replica does not know.
   bool has_listed_directories_ = false;
   TaskScope tasks_;
 };

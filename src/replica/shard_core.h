@@ -20,8 +20,7 @@ struct ShardCore {
         parts(context, log, changed),
         verifier(context, parts),
         follower(context, log),
-        block_comparison(*this),
-        start_verifier(context, log, follower, block_comparison),
+        start_verifier(context, log, follower),
         masks(*this) {}
 
   // The position of this node in the order of preference; the replica count if the map does not list it.
@@ -68,7 +67,6 @@ struct ShardCore {
   PartSet parts;
   PartVerifier verifier;
   LogFollower follower;
-  BlockComparison block_comparison;
   StartVerifier start_verifier;
   MaskCache masks;
   // A push from a sender before this position is refused: it may be a late copy of lines that have been deleted since.

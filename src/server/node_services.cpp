@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "recovery/node_recovery.h"
 #include "server/admin_endpoints.h"
 #include "server/backup_endpoints.h"
 #include "server/component_metrics.h"
@@ -55,7 +56,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       network_(make_network(options, node, loop, directory, [this] { return list_expected_peers(); })),
       flow_control_(node, loop, *network_, [&directory] { return directory.get_map(); }),
       environment_{node, loop, file_system, *network_, store, directory, flow_control_},
-      replicas_(environment_, options.replica, options.data_directory,
+      replicas_(environment_, options.replica, options.data_directory, create_node_recovery,
                 [&file_system, path = options.data_directory] {
                   raise_directory_format(file_system, path, kRecoveryDirectoryFormat);
                 }),

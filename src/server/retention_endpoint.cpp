@@ -1,7 +1,7 @@
 #include "server/retention_endpoint.h"
 
 #include "common/units.h"
-#include "recovery/map_restore.h"
+#include "replica/map_exchange.h"
 #include "server/admin_precondition.h"
 #include "server/parameters.h"
 #include "server/responses.h"

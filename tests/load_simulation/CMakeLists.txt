@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(wintrail-load-simulator ${sources})
-target_link_libraries(wintrail-load-simulator wintrail_ingest wintrail_query wintrail_test_support ${WINTRAIL_ALLOCATOR})
+target_link_libraries(wintrail-load-simulator wintrail_ingest wintrail_query wintrail_recovery wintrail_test_support ${WINTRAIL_ALLOCATOR})
 
 foreach(scenario steady burst new-agents storm slow-store slow-network bad-machines)
   add_test(NAME load_simulation_${scenario} COMMAND wintrail-load-simulator ${scenario} --shrink 3)

@@ -2,6 +2,7 @@
 
 #include "coordination/placement.h"
 #include "ingest/batch_decoder.h"
+#include "recovery/node_recovery.h"
 
 namespace wintrail {
 namespace {
@@ -66,7 +67,7 @@ void ModeledCluster::start_services(NodeId id, ModeledNode& node) {
   node.replicas.emplace(
       environment,
       ReplicaOptions{.scrub_bytes_per_second = 0, .spread_bytes_per_second = options_.spread_bytes_per_second},
-      kDataDirectory);
+      kDataDirectory, create_node_recovery);
   const auto decode = [this, &node](InsertRequest& request, const auto&... arguments) {
     DecodedBatch batch = decode_batch(request, arguments...);
     node.runtime.charge_cpu_time(CostModel::get_byte_cost(options_.costs.decode_ns_per_byte, batch.body_bytes));

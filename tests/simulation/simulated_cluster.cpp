@@ -1,5 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
+#include "recovery/node_recovery.h"
+
 namespace wintrail {
 namespace {
 
@@ -96,7 +98,8 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   process.network = network_.attach_node(process.node, process.runtime);
   process.flow_control = std::make_unique<FlowControl>(process.node, process.runtime, *process.network,
                                                        [&directory] { return directory.get_map(); });
-  process.host = std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory);
+  process.host =
+      std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory, create_node_recovery);
   process.sender = std::make_unique<PieceSender>(process.get_environment(), options_.replica.part_interval);
   process.batch_router = std::make_unique<BatchRouter>(process.get_environment(), *process.sender);
 }

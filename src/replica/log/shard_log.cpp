@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "recovery/restore_log.h"
+#include "replica/log/initial_log.h"
 #include "shard_state/deletion_fold.h"
 
 namespace wintrail {

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "recovery/restore_log.h"
+#include "replica/log/give_up.h"
+#include "replica/log/initial_log.h"
 
 namespace wintrail {
 namespace {
@@ -32,16 +33,15 @@ bool has_later_give_up(const ShardState& kept, const ShardState& own) {
 
 }  // namespace
 
-StartVerifier::StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower,
-                             BlockComparison& block_comparison)
+StartVerifier::StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower)
     : context_(context),
       log_(log),
       follower_(follower),
-      block_comparison_(block_comparison),
       store_(context.store, log.get_shard()),
       run_id_(context.runtime.draw_random() | 1) {}
 
-void StartVerifier::start_verifying(EpochPosition retirement) {
+void StartVerifier::start_verifying(EpochPosition retirement, ShardRecovery& recovery) {
+  recovery_ = &recovery;
   retirement_ = retirement;
   tasks_.spawn_task(run_verification());
   tasks_.spawn_task(maintain_store_evidence());
@@ -293,7 +293,7 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
   if (!chain) co_return chain.get_error();
   const ChainPoint head = checkpoint.state.head;
   const ChainPoint own_head = log_.get_state().head;
-  const auto branch_point = co_await block_comparison_.locate_branch(*chain);
+  const auto branch_point = co_await recovery_->locate_branch(*chain);
   const auto slice = co_await store_.read_entries_after(head.position);
   if (!slice) co_return slice.get_error();
   const bool is_earlier_epoch = checkpoint.epoch < std::max(log_.get_epoch(), log_.get_fenced_epoch());

@@ -4,17 +4,16 @@
 
 #include <string>
 
-#include "recovery/block_comparison.h"
 #include "replica/log/log_follower.h"
 
 namespace wintrail {
 
 class StartVerifier {
  public:
-  StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower, BlockComparison& block_comparison);
+  StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower);
 
   // The log must be open. `retirement` is this node's; see read_retirement.
-  void start_verifying(EpochPosition retirement);
+  void start_verifying(EpochPosition retirement, ShardRecovery& recovery);
   EpochPosition get_retirement() const { return retirement_; }
 
   // Random for each start. restore-log records it in the store, as evidence for this run of the replica alone.
@@ -62,7 +61,7 @@ class StartVerifier {
   NodeContext& context_;
   ShardLog& log_;
   LogFollower& follower_;
-  BlockComparison& block_comparison_;
+  ShardRecovery* recovery_ = nullptr;
   LogStore store_;
   EpochPosition retirement_;
   uint64_t run_id_;

@@ -4,7 +4,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "recovery/given_up_shard.h"
+#include "replica/log/give_up.h"
 #include "shard_state/deletion_fold.h"
 
 namespace wintrail {
@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kVerifyTimeout = 10s;
 
-// A name that is absent from the result stays absent after a power cut.
+}  // namespace
+
 std::vector<DirectoryEntry> list_durable_entries(FileSystem& file_system, const std::string& path) {
   auto entries = capture_failure([&] { return file_system.list_directory(path); });
   if (!entries && entries.get_error().code == ErrorCode::kNotFound) return {};
@@ -20,25 +21,19 @@ std::vector<DirectoryEntry> list_durable_entries(FileSystem& file_system, const 
   return *std::move(entries);
 }
 
-}  // namespace
-
 Task<Status> verify_node_files(NodeContext& context, ShardId shard, bool has_replica) {
-  return run_work(
-      context.runtime, WorkClass::kTransfer,
-      [&file_system = context.file_system, shards_path = context.shards_directory,
-       quarantine_path = context.quarantine.get_path(), map = context.directory.get_map(), shard, has_replica] {
-        for (const DirectoryEntry& entry : list_durable_entries(file_system, shards_path)) {
-          if (ShardId other; absl::SimpleAtoi(entry.name, &other.value) &&
-                             (other == shard ? !has_replica : may_be_given_up(*map, other)))
-            throw_failure(ErrorCode::kConflict, "it still has the directory of a former replica");
-        }
-        // Without the filter, nobody can tell whether such a block holds a deleted line.
-        for (const DirectoryEntry& entry : list_durable_entries(file_system, quarantine_path)) {
-          if (const auto other = parse_quarantined_shard(entry.name);
-              other && (*other == shard || may_be_given_up(*map, *other)))
-            throw_failure(ErrorCode::kConflict, "export and remove {}/{}", quarantine_path, entry.name);
-        }
-      });
+  const Status status =
+      co_await run_work(context.runtime, WorkClass::kTransfer,
+                        [&file_system = context.file_system, shards_path = context.shards_directory,
+                         map = context.directory.get_map(), shard, has_replica] {
+                          for (const DirectoryEntry& entry : list_durable_entries(file_system, shards_path)) {
+                            if (ShardId other; absl::SimpleAtoi(entry.name, &other.value) &&
+                                               (other == shard ? !has_replica : may_be_given_up(*map, other)))
+                              throw_failure(ErrorCode::kConflict, "it still has the directory of a former replica");
+                          }
+                        });
+  if (!status) co_return status;
+  co_return co_await context.recovery->verify_quarantine(shard);
 }
 
 void DeletionVerifier::start_if_due() {

@@ -19,7 +19,11 @@ struct VerifyDeletionRequest {
   Position position;
 };
 
-// The part of that check that lies outside a replica. It follows the replica's, whose files may move to the quarantine.
+// A name that is absent from the result stays absent after a power cut. It blocks, and throws Failure.
+std::vector<DirectoryEntry> list_durable_entries(FileSystem& file_system, const std::string& path);
+
+// The part of VerifyDeletionRequest that lies outside a replica. It follows the replica's, whose files may move to the
+// quarantine.
 Task<Status> verify_node_files(NodeContext& context, ShardId shard, bool has_replica);
 
 class DeletionVerifier {

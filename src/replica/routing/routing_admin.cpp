@@ -5,7 +5,7 @@
 #include "coordination/placement.h"
 #include "coordination/routing.h"
 #include "coordination/settings_negotiator.h"
-#include "recovery/map_restore.h"
+#include "replica/map_exchange.h"
 #include "replica/replica_status.h"
 #include "replica/routing/routing_messages.h"
 

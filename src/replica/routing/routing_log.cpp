@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "recovery/restore_log.h"
+#include "replica/log/give_up.h"
 
 namespace wintrail {
 namespace {

@@ -1,0 +1,18 @@
+// Exchanges the cluster map between nodes, without the coordination store.
+#pragma once
+
+#include <vector>
+
+#include "flow_control/node_environment.h"
+
+namespace wintrail {
+
+// Offers this node's cluster map to every reachable node, and adopts the newest one that any of them holds. Yields the
+// maps that differed. With `sends_only_routing_update`, it only tells the others of the last routing change.
+Task<std::vector<ClusterMap>> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update = false);
+
+// While the store cannot distribute this node's map, exchanges it with one peer a second. A node with an old disk knows
+// neither that its map is old nor the nodes that it could ask. Never returns.
+Task<> gossip_cluster_map(NodeEnvironment environment);
+
+}  // namespace wintrail
