@@ -110,7 +110,9 @@ struct ReplicaStatistics {
   uint64_t scrubbed_byte_count = 0;
   uint64_t disk_error_count = 0;
   uint64_t masked_row_count = 0;  // By the entries that this node appended.
-  PartTotals expired;             // By the entries that this node appended.
+  // See BlockQuarantine::report_incomplete_deletion.
+  std::vector<std::string> incomplete_deletions;
+  PartTotals expired;  // By the entries that this node appended.
 };
 
 }  // namespace wintrail

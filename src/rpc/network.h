@@ -61,6 +61,9 @@ enum class MessageType : uint8_t {
   // server/
   kNodeStatus = 64,
   kListContacts = 65,
+  // recovery/
+  kReducePart = 75,
+  kSearchRows = 76,
 };
 
 inline constexpr Duration kMaxReplyDelay = 1s;

@@ -22,6 +22,10 @@ struct DeletionRequest {
   uint32_t shard_count = 0;
 
   bool operator==(const DeletionRequest&) const = default;
+  // Its filter is not stored, so this is all that the log can tell about a line.
+  bool may_cover(std::string_view line_tenant, int64_t timestamp_ns) const {
+    return tenant == line_tenant && timestamp_ns >= min_time_ns && timestamp_ns <= max_time_ns;
+  }
 };
 
 // Replaces the mask of a target part by a superset of it.
