@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(wintrail VERSION 0.1.0 LANGUAGES CXX)
+project(wintrail VERSION 0.4.0 LANGUAGES CXX)
 
 set(WINTRAIL_SANITIZERS "" CACHE STRING "Value of -fsanitize; empty for none")
 option(WINTRAIL_FUZZ "Build the libFuzzer targets instead of the other tests" OFF)

@@ -296,16 +296,6 @@ Task<> ClusterDirectory::poll_for_routing() {
   }
 }
 
-Task<Result<uint32_t>> ClusterDirectory::confirm_format_version() {
-  // A raise needs the consent of this process, or of an earlier one on this node.
-  if (map_->format_version < kClusterFormatVersion && (is_format_raise_expected_ || !has_read_store_)) {
-    if (const Status status = co_await refresh_map(); !status && map_->format_version < kClusterFormatVersion) {
-      co_return status.get_error();
-    }
-  }
-  co_return map_->format_version;
-}
-
 void ClusterDirectory::load_map() {
   auto map = capture_failure([this] {
     const std::string contents = read_whole_file(file_system_, data_directory_ + "/" + kMapFileName);

@@ -83,11 +83,6 @@ class ClusterDirectory {
   // The shard count of the map on this node's disk. get_change_signal is notified when it grows.
   size_t get_saved_shard_count() const { return saved_shard_count_; }
 
-  // Nodes learn of a raise at different times. This yields a format version that no node had exceeded at the call, for
-  // requests whose meaning depends on it. It reads the store only just after a start, and while a raise is imminent.
-  Task<Result<uint32_t>> confirm_format_version();
-  void expect_format_raise() { is_format_raise_expected_ = true; }
-
   // The polls keep it up to date.
   StoreLease& get_store_lease() { return lease_; }
 
@@ -152,7 +147,6 @@ class ClusterDirectory {
   bool is_store_foreign_ = false;
   bool has_read_store_ = false;
   bool has_map_read_error_ = false;
-  bool is_format_raise_expected_ = false;
   size_t saved_shard_count_ = 0;
   size_t routing_waiter_count_ = 0;
   Signal changed_;

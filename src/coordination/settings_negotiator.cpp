@@ -12,6 +12,13 @@ constexpr Duration kRoundInterval = 200ms;
 
 }  // namespace
 
+Status check_format_version(const ClusterMap& map) {
+  if (map.format_version > 1) return Ok{};
+  return make_error(ErrorCode::kDataUnavailable,
+                    "the cluster has format version 1, and serves requests once every node runs this release; "
+                    "`wintrail status` names the nodes to upgrade or remove");
+}
+
 SettingsNegotiator::SettingsNegotiator(NodeId local_node, Runtime& runtime, Network& network,
                                        ClusterDirectory& directory, Duration configured_retention,
                                        std::function<void()> mark_data_directory)
@@ -28,21 +35,18 @@ SettingsNegotiator::SettingsNegotiator(NodeId local_node, Runtime& runtime, Netw
 
 Task<Result<NodeSettings>> SettingsNegotiator::answer_request(NodeSettingsRequest request) {
   if (request.map) directory_.adopt_map(std::move(*request.map));
-  if (request.prepares_raise) {
-    directory_.expect_format_raise();
-    co_await mark_data_directory();
-  }
-  co_return NodeSettings{kClusterFormatVersion, configured_retention_, /*starts_shards_after_restore=*/true};
+  if (request.prepares_raise && request.format_version == kClusterFormatVersion) co_await mark_data_directory();
+  co_return NodeSettings{kClusterFormatVersion, configured_retention_};
 }
 
-// A full disk must not hold the raise back, since nothing expires before it. Peers refuse an old binary in any case.
+// A full disk must not hold the raise back. Peers refuse an old binary in any case.
 Task<> SettingsNegotiator::mark_data_directory() {
   const Status status = co_await run_work(runtime_, WorkClass::kDisk, mark_data_directory_);
   if (!status) spdlog::warn("cannot record format version {}: {}", kClusterFormatVersion, status.get_error().message);
 }
 
 bool SettingsNegotiator::are_settings_final() const {
-  return directory_.get_map()->format_version >= kClusterFormatVersion && directory_.get_map()->retention;
+  return directory_.get_map()->has_newest_format() && directory_.get_map()->retention;
 }
 
 Task<> SettingsNegotiator::run_rounds() {
@@ -69,8 +73,8 @@ Task<Status> SettingsNegotiator::negotiate_settings() {
     if (const auto reply = co_await request_settings(*last_failed_node_, {}); !reply) co_return reply.get_error();
   }
   Result<NodeSettings> settings = co_await request_all_settings(nodes, {});
-  if (settings && directory_.get_map()->format_version < kClusterFormatVersion) {
-    settings = co_await request_all_settings(nodes, {.prepares_raise = true});
+  if (settings && !directory_.get_map()->has_newest_format()) {
+    settings = co_await request_all_settings(nodes, {.prepares_raise = true, .format_version = kClusterFormatVersion});
   }
   if (!settings) co_return settings.get_error();
   const Status status = co_await directory_.update_map([&](ClusterMap& map) {

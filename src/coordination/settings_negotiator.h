@@ -15,20 +15,23 @@ namespace wintrail {
 struct NodeSettings {
   uint32_t max_format_version = 1;
   Duration retention{};
-  // 1eb9553 does not send it, and cannot start a shard that is added after a restore without an upgraded replica.
-  bool starts_shards_after_restore = false;
+  bool is_supported_release = true;  // See ReleaseProbeReply.
 };
 
-// A node that reads only format version 1 answers kUnsupported.
 struct NodeSettingsRequest {
   static constexpr MessageType kType = MessageType::kNodeSettings;
   using Reply = NodeSettings;
 
-  // Every node reads kClusterFormatVersion, so the map may be raised to it once all have answered this request.
+  // Every node reads `format_version`, so the map may be raised to it once all have answered this request.
   bool prepares_raise = false;
   // The map after the change, so that nodes need not wait for their next poll.
   std::optional<ClusterMap> map;
+  // Release 0.3.0 does not send it.
+  uint32_t format_version = 2;
 };
+
+// Fails for a map of release 0.1.0, in which no lines are inserted, read or deleted until the raise.
+Status check_format_version(const ClusterMap& map);
 
 class SettingsNegotiator {
  public:

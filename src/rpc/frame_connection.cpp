@@ -135,9 +135,12 @@ Task<> FrameConnection::run_ticks() {
   }
 }
 
-void FrameConnection::complete_handshake(PeerWelcome welcome) {
+void FrameConnection::set_checksum_mode(const PeerWelcome& welcome) {
   omits_checksums_ = welcome.omits_checksums;
   if (omits_checksums_) parser_.ignore_payload_checksums();
+}
+
+void FrameConnection::complete_handshake() {
   is_established_ = true;
   parser_.set_max_payload_bytes(std::max(context_.options.max_message_bytes, kMaxControlPayloadBytes));
   if (!queue_.empty()) schedule_flush();

@@ -56,8 +56,10 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   virtual bool is_busy() const = 0;
 
   void notify_busy() { became_busy_.notify_all(); }
+  // Applies to the frames after `welcome`.
+  void set_checksum_mode(const PeerWelcome& welcome);
   // Enables output, and lifts the payload limit.
-  void complete_handshake(PeerWelcome welcome);
+  void complete_handshake();
   // Only before the handshake has completed, when nothing has been written.
   void drop_queued_frames();
   bool has_partial_input() const { return parser_.has_partial_frame(); }
@@ -74,7 +76,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
     return std::ranges::any_of(calls, [now](const auto& entry) { return entry.second.due_time <= now; });
   }
 
-  // Writes the first frame of a connection, ahead of the queue. Throws Failure.
+  // Writes a frame of the handshake, ahead of the queue. Throws Failure.
   static void write_handshake_frame(Stream& stream, const Frame& frame);
   Stream& get_stream() const { return *stream_; }
 

@@ -11,6 +11,11 @@ namespace wintrail {
 
 // The newest that this binary speaks. All versions have the same frames, but not the same messages.
 inline constexpr uint32_t kPeerProtocolVersion = 4;
+// That of release 0.3.0. Release 0.2.0 announces it too, so a peer of this version must answer a ReleaseProbe.
+inline constexpr uint32_t kOldestPeerProtocolVersion = 2;
+inline constexpr std::string_view kUpgradeInstruction =
+    "release 0.4.0 runs only beside 0.3.0, in a cluster of format version 2; upgrade every node to 0.3.0 first, or "
+    "stop all nodes and start them on 0.4.0";
 inline constexpr size_t kFrameHeaderBytes = 32;
 // The payload limit before the handshake has succeeded, and of an encoded Error.
 inline constexpr size_t kMaxControlPayloadBytes = 8192;
@@ -33,16 +38,30 @@ struct PeerHello {
   ClusterId cluster;
   NodeId sender;
   NodeId target;
-  // Ignored. Release 0.1.0 sets it for a connection whose calls tolerate a delay.
-  bool is_batched = false;
+  bool reserved_is_batched = false;
   uint32_t max_version = 1;  // The newest that the caller speaks.
   // Proposes that the frames after kWelcome have no payload checksum, because TLS protects them.
   bool omits_checksums = false;
 };
 
-// The payload of kWelcome, unless that is empty.
+// The payload of kWelcome.
 struct PeerWelcome {
   bool omits_checksums = false;
+  uint32_t max_version = kOldestPeerProtocolVersion;  // The newest that the callee speaks.
+};
+
+struct ReleaseProbeReply {
+  uint32_t max_format_version = 0;
+  Duration retention{};
+  bool is_supported_release = false;  // Release 0.2.0 does not send it.
+};
+
+// A NodeSettingsRequest that changes nothing.
+struct ReleaseProbe {
+  static constexpr MessageType kType = MessageType::kNodeSettings;
+  using Reply = ReleaseProbeReply;
+
+  bool prepares_raise = false;
 };
 
 struct Frame {

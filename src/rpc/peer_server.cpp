@@ -12,8 +12,9 @@ constexpr Duration kMinEvictionAge = 500ms;
 std::optional<Error> check_format_version(uint32_t max_version, const TcpNetworkOptions& options) {
   const uint32_t required_version = options.get_required_version();
   if (max_version >= required_version) return std::nullopt;
-  return make_error(ErrorCode::kUnsupported, "the cluster uses format version {}; upgrade the calling node",
-                    required_version);
+  return make_error(ErrorCode::kUnsupported,
+                    "the calling node speaks peer protocol version {}, but the cluster needs {}; {}", max_version,
+                    required_version, kUpgradeInstruction);
 }
 
 std::optional<Error> check_hello(const PeerHello& hello, const TcpNetworkOptions& options) {
@@ -111,14 +112,27 @@ class PeerServer::Connection final : public FrameConnection {
       write_handshake_frame(get_stream(), make_error_frame(0, *refusal));
       throw Failure(*refusal);
     }
-    const PeerWelcome welcome{.omits_checksums = hello.omits_checksums && server_.tls_ != nullptr};
-    write_handshake_frame(get_stream(),
-                          {FrameKind::kWelcome, 0, SharedBytes(hello.version > 1 ? encode_value(welcome) : "")});
-    complete_handshake(welcome);
+    const PeerWelcome welcome{.omits_checksums = hello.omits_checksums && server_.tls_ != nullptr,
+                              .max_version = kPeerProtocolVersion};
+    write_handshake_frame(get_stream(), {FrameKind::kWelcome, 0, SharedBytes(encode_value(welcome))});
+    set_checksum_mode(welcome);
+    complete_handshake();
     end_handshake();
     sender_ = hello.sender;
     sender_max_version_ = hello.max_version;
     server_.on_frame_(hello.sender, FrameKind::kHello);
+    if (hello.max_version == kOldestPeerProtocolVersion) {
+      held_calls_.emplace();
+      verification_.spawn_task(verify_sender());
+    }
+  }
+
+  // The welcome does not wait for this, because the caller would take the delay for a failure.
+  Task<> verify_sender() {
+    const Status status = co_await server_.verify_release_(*sender_);
+    if (!status) co_return close_connection(status.get_error().message);
+    std::vector<Task<>> calls = *std::exchange(held_calls_, std::nullopt);
+    for (Task<>& call : calls) server_.handler_scope_.spawn_task(std::move(call));
   }
 
   void start_call(Frame frame) {
@@ -129,7 +143,9 @@ class PeerServer::Connection final : public FrameConnection {
     }
     Task<> call =
         server_.serve_remote_call(std::static_pointer_cast<Connection>(shared_from_this()), *sender_, std::move(frame));
-    server_.handler_scope_.spawn_task(cancelled ? run_until_cancelled(std::move(call), *cancelled) : std::move(call));
+    if (cancelled) call = run_until_cancelled(std::move(call), *cancelled);
+    if (held_calls_) return held_calls_->push_back(std::move(call));
+    server_.handler_scope_.spawn_task(std::move(call));
   }
 
   void send_frame(Frame frame) {
@@ -168,12 +184,17 @@ class PeerServer::Connection final : public FrameConnection {
   // When the client began to wait for a byte.
   TimePoint silence_start_;
   absl::flat_hash_map<uint64_t, Call> running_calls_;
+  // Set while the release of the sender is unknown.
+  std::optional<std::vector<Task<>>> held_calls_;
+  TaskScope verification_;
 };
 
-PeerServer::PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> tls, FrameObserver on_frame)
+PeerServer::PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> tls, FrameObserver on_frame,
+                       ReleaseVerifier verify_release)
     : context_(context),
       tls_(std::move(tls)),
       on_frame_(std::move(on_frame)),
+      verify_release_(std::move(verify_release)),
       listener_(std::in_place, context.loop, context.options.listen_address),
       port_(listener_->get_port()) {
   connection_scope_.spawn_task(listener_->accept_connections([this](Socket socket) {

@@ -9,6 +9,7 @@
 
 #include "net/tls.h"
 #include "rpc/network.h"
+#include "rpc/peer_frame.h"
 #include "runtime/event_loop.h"
 
 namespace wintrail {
@@ -24,7 +25,7 @@ struct TcpNetworkOptions {
   // If set, the network keeps a connection to each of these nodes, so that a failover waits for no TLS handshake.
   std::function<std::vector<NodeId>()> list_expected_peers;
   // No connection is established, in either direction, with a node that does not speak this protocol version.
-  std::function<uint32_t()> get_required_version = [] { return 1; };
+  std::function<uint32_t()> get_required_version = [] { return kOldestPeerProtocolVersion; };
 
   // A peer with unanswered calls is unresponsive after 1 to 1.25 times this long without a received byte.
   Duration unresponsive_timeout = 500ms;

@@ -146,8 +146,7 @@ Status AccessControl::authorize_request(const HttpRequest& request, Right right)
   return Ok{};
 }
 
-Result<std::string> AccessControl::resolve_tenant(const HttpRequest& request, const Route& route,
-                                                  bool supports_tenants) const {
+Result<std::string> AccessControl::resolve_tenant(const HttpRequest& request, const Route& route) const {
   if (route.right == Right::kNone) return std::string();
   const Token* token = has_bound_token_
                            ? find_token(parse_authorization(request.find_header("authorization").value_or("")).secret)
@@ -177,11 +176,7 @@ Result<std::string> AccessControl::resolve_tenant(const HttpRequest& request, co
   if (is_bound && std::ranges::count(token->tenants, name) == 0) {
     return make_error(ErrorCode::kForbidden, "token \"{}\" is not bound to tenant \"{}\"", token->name, name);
   }
-  if (name == kDefaultTenantName) return std::string();
-  if (!supports_tenants) {
-    return make_error(ErrorCode::kDataUnavailable, "tenant \"{}\" is available once every node is upgraded", name);
-  }
-  return std::string(name);
+  return std::string(name == kDefaultTenantName ? "" : name);
 }
 
 Status AccessControl::check_local_request(const HttpRequest& request) const {

@@ -35,8 +35,7 @@ class AccessControl {
   // Yields kUnauthorized or kForbidden.
   Status authorize_request(const HttpRequest& request, Right right) const;
   // For an authorized request, yields the tenant that it names or that its token implies; empty for the default one.
-  // Without `supports_tenants`, every tenant but the default one is refused.
-  Result<std::string> resolve_tenant(const HttpRequest& request, const Route& route, bool supports_tenants) const;
+  Result<std::string> resolve_tenant(const HttpRequest& request, const Route& route) const;
 
  private:
   Status check_local_request(const HttpRequest& request) const;

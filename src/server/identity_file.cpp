@@ -1,5 +1,7 @@
 #include "server/identity_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <mutex>
@@ -37,13 +39,17 @@ void check_identity(const std::string& path, std::string_view text, const json::
 
 bool claim_data_directory(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
                           const std::string& node_name) {
-  // Version 1 until the cluster is known to use a later one, so that a node added during an upgrade can be downgraded.
-  const json::object identity = {
-      {"format_version", 1}, {"cluster_id", fmt::format("{:016x}", cluster_id)}, {"node_name", node_name}};
+  const json::object identity = {{"format_version", kMinDirectoryFormat},
+                                 {"cluster_id", fmt::format("{:016x}", cluster_id)},
+                                 {"node_name", node_name}};
   const std::string path = fmt::format("{}/{}", data_directory, kFileName);
   const Result<std::string> text = capture_failure([&] { return read_whole_file(file_system, path); });
   if (text || text.get_error().code != ErrorCode::kNotFound) {
     check_identity(path, *text, identity);
+    // A node must start on a full disk.
+    const Status status =
+        capture_failure([&] { raise_directory_format(file_system, data_directory, kMinDirectoryFormat); });
+    if (!status) spdlog::warn("cannot raise the format version in {}: {}", path, status.get_error().message);
     return false;
   }
   replace_file(file_system, data_directory, kFileName, json::serialize(identity) + '\n');

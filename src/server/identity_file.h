@@ -1,6 +1,6 @@
 // identity.json binds a data directory to one node of one cluster:
 //
-//   {"format_version": 1, "cluster_id": "5f0c1e7a9b3d2c41", "node_name": "node-0"}
+//   {"format_version": 4, "cluster_id": "5f0c1e7a9b3d2c41", "node_name": "node-0"}
 #pragma once
 
 #include <string>
@@ -11,13 +11,15 @@
 
 namespace wintrail {
 
-// Writes the file and returns true if `data_directory` has none. Otherwise it writes nothing, so it works on a full
-// disk, and throws Failure if the file is unreadable, of a newer version, or names another cluster or node.
+// The format_version of a directory that this release has opened before the cluster's raise. Only release 0.3.0 also
+// opens it.
+inline constexpr uint32_t kMinDirectoryFormat = 3;
+
+// Writes the file and returns true if `data_directory` has none. Otherwise it raises the file to kMinDirectoryFormat
+// unless the disk refuses that, and throws Failure if the file is unreadable, of a newer version, or names another
+// cluster or node.
 bool claim_data_directory(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
                           const std::string& node_name);
-
-// A directory has the cluster's format version, or this one once a local log has needed it; see has_recovery_state.
-inline constexpr uint32_t kRecoveryDirectoryFormat = 3;
 
 // Raises the file's format_version to at least `version`, so that older binaries refuse to start. Throws Failure.
 void raise_directory_format(FileSystem& file_system, const std::string& data_directory,

@@ -160,7 +160,7 @@ Task<Status> Node::serve_cluster() {
       if (services_) report_unread_refusal(services_->get_gateway(), request, code);
     });
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),
-                                   [this] { return directory_.confirm_format_version(); });
+                                   [this] { return check_format_version(*directory_.get_map()); });
   });
   if (!status) co_return status;
   spdlog::info("serving as node {} of cluster {:016x}", *node, options_.cluster_id);

@@ -32,7 +32,10 @@ std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node
                             .cluster = options.cluster_id,
                             .listen_address = options.peer_listen_address,
                             .resolve_address = resolve_address};
-  network.get_required_version = [&directory] { return directory.get_map()->format_version; };
+  network.get_required_version = [&directory] {
+    // Release 0.3.0 follows the rules of 0.1.0 while the format version is 1.
+    return check_format_version(*directory.get_map()) ? directory.get_map()->format_version : kPeerProtocolVersion;
+  };
   if (!options.peer_tls.certificate_file.empty()) {
     network.tls = options.peer_tls;
     network.list_expected_peers = std::move(list_expected_peers);
@@ -58,7 +61,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       environment_{node, loop, file_system, *network_, store, directory, flow_control_},
       replicas_(environment_, options.replica, options.data_directory, create_node_recovery,
                 [&file_system, path = options.data_directory] {
-                  raise_directory_format(file_system, path, kRecoveryDirectoryFormat);
+                  raise_directory_format(file_system, path, kMinDirectoryFormat);
                 }),
       gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
@@ -92,6 +95,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
 
 Status NodeServices::check_readiness() const {
   if (is_shutting_down_) return make_error(ErrorCode::kShuttingDown, "this node is shutting down");
+  if (const Status format = check_format_version(*environment_.directory.get_map()); !format) return format;
   if (const Status health = gateway_.get_health().check_health(); !health) return health;
   const NodeStatus status = get_node_status();
   // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.

@@ -78,9 +78,9 @@ Task<> run_authorized_web_socket(std::function<Task<>(WebSocket&)> handler, std:
 Task<HttpResponse> run_revocable_query(const AccessControl& access_control, const Route& route, HttpRequest request) {
   const HttpRequest credentials{.path = request.path, .headers = request.headers};
   const auto check_access = [&access_control, &route, credentials,
-                             tenant = *access_control.resolve_tenant(credentials, route, /*supports_tenants=*/true)] {
+                             tenant = *access_control.resolve_tenant(credentials, route)] {
     access_control.authorize_request(credentials, route.right).throw_if_error();
-    if (*access_control.resolve_tenant(credentials, route, /*supports_tenants=*/true) != tenant) {
+    if (*access_control.resolve_tenant(credentials, route) != tenant) {
       throw_failure(ErrorCode::kForbidden, "the token's first tenant changed during the request");
     }
   };
@@ -103,10 +103,10 @@ Task<HttpResponse> run_revocable_query(const AccessControl& access_control, cons
 RequestDispatcher::RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes)
     : runtime_(runtime), access_control_(std::move(access_control)), startup_routes_(std::move(startup_routes)) {}
 
-void RequestDispatcher::add_service_routes(Routes routes, FormatVersionSource get_format_version) {
+void RequestDispatcher::add_service_routes(Routes routes, AvailabilityCheck check_availability) {
   WINTRAIL_CHECK(service_routes_.empty(), "service routes were added twice");
   service_routes_ = std::move(routes);
-  get_format_version_ = std::move(get_format_version);
+  check_availability_ = std::move(check_availability);
 }
 
 const Route* RequestDispatcher::select_route(const HttpRequest& request) {
@@ -128,8 +128,12 @@ std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& requ
   if (route->right == Right::kNone && declares_body(request)) {
     return refuse_request(request, make_error(ErrorCode::kBadRequest, "{} takes no request body", request.path));
   }
-  const Result<std::string> tenant = access_control_.resolve_tenant(request, *route, /*supports_tenants=*/true);
+  const Result<std::string> tenant = access_control_.resolve_tenant(request, *route);
   if (!tenant) return refuse_request(request, tenant.get_error());
+  if (route->right == Right::kInsert || route->is_tenant_scoped) {
+    if (const Status availability = check_availability_(); !availability)
+      return refuse_request(request, availability.get_error());
+  }
   request.tenant = *tenant;
   request.needs_open_input = route->right == Right::kAdmin && request.method != "GET" && request.method != "HEAD";
   if (route->right == Right::kInsert) request.kind = RequestKind::kInsert;
@@ -146,10 +150,6 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
   const bool tolerates_polling = is_insert && !is_sender_waiting(request);
   HttpResponse response;
   try {
-    // Format version 1 cannot keep tenants apart.
-    if (!request.tenant.empty() && *co_await get_format_version_() < 2) {
-      request.tenant = *access_control_.resolve_tenant(request, *route, /*supports_tenants=*/false);
-    }
     if (request.kind == RequestKind::kQuery) {
       response = co_await run_revocable_query(access_control_, *route, std::move(request));
     } else {

@@ -14,13 +14,13 @@ namespace wintrail {
 
 class RequestDispatcher {
  public:
-  // Yields ClusterMap::format_version.
-  using FormatVersionSource = std::function<Task<Result<uint32_t>>()>;
+  // Fails while the routes that insert, read or delete lines must be refused.
+  using AvailabilityCheck = std::function<Status()>;
 
   // Until add_service_routes, a request that `startup_routes` does not match gets 503.
   RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes);
 
-  void add_service_routes(Routes routes, FormatVersionSource get_format_version);
+  void add_service_routes(Routes routes, AvailabilityCheck check_availability);
   void set_access_control(AccessControl access_control) { access_control_ = std::move(access_control); }
   // `observer` gets each insert that is refused before its handler.
   void set_refusal_observer(std::function<void(const HttpRequest&, ErrorCode)> observer) {
@@ -57,7 +57,7 @@ class RequestDispatcher {
   // Neither changes once it is set, so running handlers can refer to their routes.
   Routes startup_routes_;
   Routes service_routes_;
-  FormatVersionSource get_format_version_;
+  AvailabilityCheck check_availability_;
   std::function<void(const HttpRequest&, ErrorCode)> refusal_observer_;
   // Each request is routed twice, and most repeat the path of the one before.
   RouteMatch last_match_;

@@ -1,7 +1,6 @@
 // A give-up removes an added shard from the cluster map, and its only holder returns.
 #include <gmock/gmock.h>
 
-#include "coordination/settings_negotiator.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 
@@ -116,41 +115,6 @@ TEST_F(GivenUpShard, AnotherGiveUpOfTheSameEpochStartsAnotherLog) {
   const std::string head = make_head();
   ++map.restore_count;
   EXPECT_NE(make_head(), head);
-}
-
-// The reply of 1eb9553.
-struct FormerNodeSettings {
-  uint32_t max_format_version = 2;
-  Duration retention{};
-};
-
-struct FormerNodeSettingsRequest {
-  static constexpr MessageType kType = MessageType::kNodeSettings;
-  using Reply = FormerNodeSettings;
-
-  bool prepares_raise = false;
-};
-
-TEST_F(GivenUpShard, IsNotAddedAgainWhileThreeNodesCannotStartIt) {
-  cluster->start_node(kNodeA);
-  cluster->run_for(30s);
-  for (const NodeId node : cluster->get_nodes()) {
-    serve_requests<FormerNodeSettingsRequest>(
-        *cluster->find_process(node)->network,
-        [](NodeId, FormerNodeSettingsRequest) -> Task<Result<FormerNodeSettings>> { co_return FormerNodeSettings{}; });
-  }
-  const Status status = cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2));
-  ASSERT_FALSE(status);
-  EXPECT_THAT(status.get_error().message, testing::HasSubstr("upgrade"));
-  EXPECT_EQ(cluster->get_newest_map().shards.size(), 1);
-  // A node that does not answer may run either release.
-  cluster->kill_node(kNodeA);
-  cluster->run_for(5s);
-  EXPECT_FALSE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2)));
-  EXPECT_EQ(cluster->get_newest_map().shards.size(), 1);
-  NodeProcess& process = *cluster->find_process(kNodeB);
-  const SettingsNegotiator negotiator(kNodeB, process.runtime, *process.network, *process.directory, 24h, [] {});
-  add_shard(kNodeC);
 }
 
 TEST_F(GivenUpShard, DeletionWaitsForItsQuarantinedBlocks) {

@@ -4,7 +4,6 @@
 
 #include "coordination/placement.h"
 #include "coordination/routing.h"
-#include "coordination/settings_negotiator.h"
 #include "replica/map_exchange.h"
 #include "replica/replica_status.h"
 #include "replica/routing/routing_messages.h"
@@ -18,8 +17,6 @@ constexpr Duration kStartTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
 // Covers the coordinators' first requests after a cold start, their retry, and this node's next poll.
 constexpr Duration kMinIncarnationAge = 4s;
-// Fewer than a shard's replicas.
-constexpr size_t kMaxOldNodeCount = 2;
 
 // Succeeds once this node's map has every change that shard 0 has recorded.
 Task<Status> send_change(NodeEnvironment environment, ChangeRoutingRequest request, Duration timeout) {
@@ -42,31 +39,6 @@ Task<Status> send_change(NodeEnvironment environment, ChangeRoutingRequest reque
     }
     co_await sleep_for(environment.runtime, kRetryDelay);
   }
-}
-
-// A shard cannot be removed, and one that never starts fails every backup. See LogStore::add_replacement.
-Task<Status> check_shards_can_start(NodeEnvironment environment) {
-  const std::shared_ptr<const ClusterMap> map = environment.directory.get_map();
-  if (map->restore_count == 0) co_return Ok{};
-  TaskGroup<Result<NodeSettings>> calls(environment.runtime);
-  for (const NodeId node : list_present_nodes(*map)) {
-    const NodeRecord& record = map->nodes[node.value];
-    if (record.state == NodeState::kActive && !record.is_gateway_only)
-      calls.spawn_task(call_node(environment.network, node, NodeSettingsRequest{}));
-  }
-  size_t old_node_count = 0;
-  size_t silent_node_count = 0;
-  while (const auto reply = co_await calls.wait_for_result()) {
-    if (!*reply) ++silent_node_count;
-    if (*reply && !(*reply)->starts_shards_after_restore) ++old_node_count;
-  }
-  // Absent nodes count only during an upgrade, so that they block no growth of an upgraded cluster.
-  if (old_node_count == 0 || old_node_count + silent_node_count <= kMaxOldNodeCount) co_return Ok{};
-  co_return make_error(
-      ErrorCode::kConflict,
-      "after restore-log, a new shard needs an upgraded replica, but {} nodes run an earlier release and "
-      "{} do not answer; upgrade them first",
-      old_node_count, silent_node_count);
 }
 
 // Beside an absent replica, a new shard starts only in the incarnation in which it was created. After a cold start of
@@ -173,8 +145,7 @@ Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::
   const StoreIncarnation incarnation = directory.get_store_lease().get_incarnation().value_or(StoreIncarnation());
   co_await collect_cluster_maps(environment);
   const ChangeRoutingRequest confirmation{.prepares_growth = shard_count > directory.get_map()->shards.size()};
-  if (confirmation.prepares_growth) status = co_await check_shards_can_start(environment);
-  if (status) status = co_await send_change(environment, confirmation, kChangeTimeout);
+  status = co_await send_change(environment, confirmation, kChangeTimeout);
   if (status) status = co_await create_shards(environment, shard_count, incarnation, std::move(avoided_nodes));
   if (status) co_await collect_cluster_maps(environment);
   while (status) {

@@ -29,6 +29,8 @@ struct NegotiatingNode {
   std::optional<SettingsNegotiator> negotiator;
 };
 
+Task<Result<NodeSettings>> report_previous_settings() { co_return NodeSettings{2, 24h}; }
+
 class SettingsNegotiatorTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(clock.run_task(initialize_cluster(store, initial_map))); }
@@ -39,6 +41,10 @@ class SettingsNegotiatorTest : public testing::Test {
     nodes[index] = std::make_unique<NegotiatingNode>(NodeId(index), clock, network, store, initial_map);
     return *nodes[index];
   }
+  void start_previous_node(uint32_t index) {
+    serve_requests<NodeSettingsRequest>(*start_old_node(index).network,
+                                        [](NodeId, auto) { return report_previous_settings(); });
+  }
   void start_new_node(uint32_t index, Duration retention = 24h) {
     NegotiatingNode& node = start_old_node(index);
     node.negotiator.emplace(NodeId(index), clock, *node.network, node.directory, retention,
@@ -47,7 +53,7 @@ class SettingsNegotiatorTest : public testing::Test {
   }
   const ClusterMap& get_map(uint32_t index = 0) const { return *nodes[index]->directory.get_map(); }
 
-  const ClusterMap initial_map = make_placed_map(kNodeCount, kNodeCount, 4);
+  ClusterMap initial_map = make_placed_map(kNodeCount, kNodeCount, 4);
   SimulatedRuntime clock;
   SimulatedNetwork network{clock};
   SimulatedStore store{clock};
@@ -61,10 +67,11 @@ TEST_F(SettingsNegotiatorTest, RaisesAfterTheLastUpgradeAndAdoptsTheLongestReten
   start_new_node(1, 2160h);
   start_new_node(2, 24h);
   EXPECT_EQ(get_map(), initial_map);
+  EXPECT_FALSE(check_format_version(get_map()));
   EXPECT_TRUE(marked_nodes.empty());
   start_new_node(3, 1h);
   for (uint32_t index = 0; index < kNodeCount; ++index) {
-    EXPECT_EQ(get_map(index).format_version, 2);
+    EXPECT_EQ(get_map(index).format_version, kClusterFormatVersion);
     EXPECT_EQ(get_map(index).retention, 2160h);
   }
   EXPECT_EQ(marked_nodes.size(), kNodeCount);
@@ -83,7 +90,7 @@ TEST_F(SettingsNegotiatorTest, UnreachableNodeHoldsTheRaiseBackUntilItIsRemoved)
   ASSERT_TRUE(clock.run_task(
       nodes[0]->directory.update_map([](ClusterMap& map) { map.nodes[3].state = NodeState::kRemoved; })));
   clock.run_for(5s);
-  EXPECT_EQ(get_map().format_version, 2);
+  EXPECT_EQ(get_map().format_version, kClusterFormatVersion);
 }
 
 // Nothing expires while the map has no retention. Two promises conflict; see
@@ -107,27 +114,29 @@ TEST_F(SettingsNegotiatorTest, RestartsWithAnotherRetentionChangeNothing) {
   EXPECT_EQ(get_map().retention, 24h);
 }
 
-TEST_F(SettingsNegotiatorTest, NodeThatMissedTheRaiseNeverConfirmsTheOldVersion) {
-  for (uint32_t index = 0; index < kNodeCount; ++index) start_new_node(index);
-  start_new_node(2);
-  ASSERT_EQ(get_map(2).format_version, 1);
-  store.set_quorum(false);
-  EXPECT_FALSE(clock.run_task(nodes[2]->directory.confirm_format_version()));
-  EXPECT_EQ(*clock.run_task(nodes[1]->directory.confirm_format_version()), 2);
-  store.set_quorum(true);
-  EXPECT_EQ(*clock.run_task(nodes[2]->directory.confirm_format_version()), 2);
+TEST_F(SettingsNegotiatorTest, NodeOfThePreviousReleaseHoldsVersion2AndEveryNodeCanBeDowngraded) {
+  start_previous_node(3);
+  ASSERT_TRUE(clock.run_task(nodes[3]->directory.update_map([](ClusterMap& map) {
+    map.format_version = 2;
+    map.retention = 1h;
+  })));
+  initial_map = get_map(3);
+  for (uint32_t index = 0; index < 3; ++index) start_new_node(index);
+  clock.run_for(1h);
+  EXPECT_EQ(get_map(), initial_map);
+  EXPECT_TRUE(check_format_version(get_map()));
+  EXPECT_TRUE(marked_nodes.empty());
+  start_new_node(3);
+  EXPECT_EQ(get_map().format_version, kClusterFormatVersion);
+  EXPECT_EQ(get_map().retention, 1h);
+  EXPECT_EQ(marked_nodes.size(), kNodeCount);
 }
 
-TEST_F(SettingsNegotiatorTest, NodeThatRestartsBetweenItsConsentAndTheRaiseNeverConfirmsTheOldVersion) {
-  // Node 3 is absent, so only this test raises the version.
-  for (uint32_t index = 0; index < 3; ++index) start_new_node(index);
-  ASSERT_TRUE(clock.run_task(call_node(*nodes[0]->network, NodeId(2), NodeSettingsRequest{.prepares_raise = true})));
-  ASSERT_TRUE(marked_nodes.contains(2));
-  start_new_node(2);
-  ASSERT_EQ(*clock.run_task(nodes[2]->directory.confirm_format_version()), 1);
-  ASSERT_TRUE(clock.run_task(nodes[0]->directory.update_map([](ClusterMap& map) { map.format_version = 2; })));
-  const uint32_t confirmed_version = *clock.run_task(nodes[2]->directory.confirm_format_version());
-  EXPECT_KNOWN_BUG(EXPECT_EQ(confirmed_version, 2), "confirmed_version");
+TEST_F(SettingsNegotiatorTest, RaiseByThePreviousReleaseMarksNoDirectory) {
+  start_old_node(0);
+  start_new_node(1);
+  ASSERT_TRUE(clock.run_task(call_node(*nodes[0]->network, NodeId(1), NodeSettingsRequest{.prepares_raise = true})));
+  EXPECT_TRUE(marked_nodes.empty());
 }
 
 TEST_F(SettingsNegotiatorTest, LaterMapOfTheOldFormatIsIgnored) {
@@ -135,7 +144,7 @@ TEST_F(SettingsNegotiatorTest, LaterMapOfTheOldFormatIsIgnored) {
   ClusterMap rolled_back_map = initial_map;
   rolled_back_map.version = 100;
   nodes[0]->directory.adopt_map(rolled_back_map);
-  EXPECT_EQ(get_map().format_version, 2);
+  EXPECT_EQ(get_map().format_version, kClusterFormatVersion);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <list>
 #include <thread>
 
 #include "rpc/peer_frame.h"
@@ -108,7 +109,7 @@ TEST_P(TcpNetworkTest, SendsMoreSegmentsThanOneWriteTakes) {
 }
 
 TEST_P(TcpNetworkTest, EchoesLargePayloadsAtEachProtocolVersion) {
-  for (uint32_t version = 1; version <= kPeerProtocolVersion; ++version) {
+  for (uint32_t version = kOldestPeerProtocolVersion; version <= kPeerProtocolVersion; ++version) {
     options.get_required_version = [version] { return version; };
     client.reset();
     server.reset();
@@ -336,7 +337,8 @@ TEST_P(TcpNetworkTest, ChecksTheHandshakeAndSendsHeartbeatsDuringAnUpload) {
   start_nodes();
   const auto encode_hello = [&](uint32_t version) {
     return encode_frame(
-        {FrameKind::kHello, 0, SharedBytes(encode_value(PeerHello{version, options.cluster, kClient, kServer}))});
+        {FrameKind::kHello, 0,
+         SharedBytes(encode_value(PeerHello{version, options.cluster, kClient, kServer, false, version}))});
   };
   const std::string request = encode_frame({FrameKind::kRequest, 1, SharedBytes("payload"), kEcho});
   RawClient without_hello(loop, server->get_port());
@@ -352,25 +354,81 @@ TEST_P(TcpNetworkTest, ChecksTheHandshakeAndSendsHeartbeatsDuringAnUpload) {
   EXPECT_FALSE(last_sender);
 }
 
-TEST_P(TcpNetworkTest, ServesNoOpenConnectionOfAnOldNodeAfterTheRaise) {
-  options.tls.reset();
-  const auto format_version = std::make_shared<uint32_t>(1);
-  options.get_required_version = [format_version] { return *format_version; };
-  start_nodes();
-  ASSERT_TRUE(call_echo());
-  RawClient old_node(loop, server->get_port());
-  const PeerHello hello{1, options.cluster, kClient, kServer};
-  old_node.send_bytes(encode_frame({FrameKind::kHello, 0, SharedBytes(encode_value(hello))}) +
-                      encode_frame({FrameKind::kRequest, 1, SharedBytes("before"), kEcho}));
-  ASSERT_THAT(old_node.read_until("before"), HasSubstr("before"));
+Task<Result<ReleaseProbeReply>> answer_release_probe(bool is_supported_release) {
+  co_return ReleaseProbeReply{.is_supported_release = is_supported_release};
+}
 
-  *format_version = 2;
+class OlderPeerTest : public TcpNetworkTest {
+ protected:
+  OlderPeerTest() {
+    options.get_required_version = [this] { return format_version; };
+    start_nodes();
+  }
+
+  // Sends the hello of a release with `max_version`, and an echo request with the payload "first".
+  std::unique_ptr<RawClient> connect_caller(uint32_t max_version, bool is_supported_release) {
+    serve_requests<ReleaseProbe>(*client, [=](NodeId, auto) { return answer_release_probe(is_supported_release); });
+    const PeerHello hello{max_version, options.cluster, kClient, kServer, false, max_version};
+    auto caller = std::make_unique<RawClient>(loop, server->get_port());
+    caller->send_bytes(encode_frame({FrameKind::kHello, 0, SharedBytes(encode_value(hello))}) +
+                       encode_frame({FrameKind::kRequest, 1, SharedBytes("first"), kEcho}));
+    return caller;
+  }
+
+  // Calls a node that sends `output` and nothing else.
+  Result<SharedBytes> call_callee(const std::string& output) {
+    const Listener listener(loop, "127.0.0.1:0");
+    addresses[kServer] = fmt::format("127.0.0.1:{}", listener.get_port());
+    std::list<Stream> streams;
+    TaskScope accepting;
+    accepting.spawn_task(listener.accept_connections([&](Socket socket) {
+      const std::string_view bytes = output;
+      return streams.emplace_back(std::move(socket)).write_available({&bytes, 1}) == bytes.size();
+    }));
+    return call_echo();
+  }
+
+  static std::string encode_handshake(bool is_supported_release) {
+    const ReleaseProbeReply reply{.is_supported_release = is_supported_release};
+    return encode_frame({FrameKind::kWelcome, 0, SharedBytes(encode_value(PeerWelcome{}))}) +
+           encode_frame({FrameKind::kHeartbeat}) +
+           encode_frame({FrameKind::kReply, 0, SharedBytes(encode_value(reply))});
+  }
+
+  uint32_t format_version = 2;
+};
+
+INSTANTIATE_TEST_SUITE_P(Plain, OlderPeerTest, testing::Values(Transport::kPlain));
+
+TEST_P(OlderPeerTest, ServesThePreviousReleaseOnlyUntilTheRaise) {
+  const auto caller = connect_caller(2, /*is_supported_release=*/true);
+  ASSERT_THAT(caller->read_until("first"), HasSubstr("first"));
+  ASSERT_TRUE(call_echo());
+
+  format_version = kPeerProtocolVersion;
   last_sender.reset();
-  old_node.send_bytes(encode_frame({FrameKind::kRequest, 2, SharedBytes("after"), kEcho}));
-  EXPECT_THAT(old_node.read_until_closed(), testing::Not(HasSubstr("after")));
+  caller->send_bytes(encode_frame({FrameKind::kRequest, 2, SharedBytes("after"), kEcho}));
+  EXPECT_THAT(caller->read_until_closed(), testing::Not(HasSubstr("after")));
   EXPECT_FALSE(last_sender);
-  // This connection also began at version 1, but its caller reads version 2.
+  // This connection also began before the raise, but its caller speaks the new version.
   EXPECT_TRUE(call_echo());
+}
+
+TEST_P(OlderPeerTest, RunsNoRequestOfAnOlderRelease) {
+  EXPECT_THAT(connect_caller(1, /*is_supported_release=*/false)->read_until_closed(), HasSubstr(kUpgradeInstruction));
+  EXPECT_THAT(connect_caller(2, /*is_supported_release=*/false)->read_until_closed(), testing::Not(HasSubstr("first")));
+  EXPECT_FALSE(last_sender);
+}
+
+TEST_P(OlderPeerTest, SendsNoRequestToAnOlderRelease) {
+  const Result<SharedBytes> reply = call_callee(encode_handshake(/*is_supported_release=*/false));
+  expect_error(reply, ErrorCode::kUnreachable, /*is_outcome_unknown=*/false);
+  EXPECT_THAT(reply.get_error().message, HasSubstr(kUpgradeInstruction));
+}
+
+TEST_P(OlderPeerTest, CallsThePreviousRelease) {
+  const std::string reply = encode_frame({FrameKind::kReply, 1, SharedBytes("reply")});
+  EXPECT_EQ(call_callee(encode_handshake(/*is_supported_release=*/true) + reply)->get_view(), "reply");
 }
 
 TEST_P(TcpNetworkTest, KeepsPayloadChecksumsWithoutTls) {
@@ -380,14 +438,15 @@ TEST_P(TcpNetworkTest, KeepsPayloadChecksumsWithoutTls) {
                         .cluster = options.cluster,
                         .sender = kClient,
                         .target = kServer,
-                        .max_version = 2,
+                        .max_version = kPeerProtocolVersion,
                         .omits_checksums = true};
   std::string request = encode_frame({FrameKind::kRequest, 1, SharedBytes("payload"), kEcho});
   request.back() ^= 1;
   RawClient caller(loop, server->get_port());
   caller.send_bytes(encode_frame({FrameKind::kHello, 0, SharedBytes(encode_value(hello))}) + request);
   EXPECT_EQ(caller.read_until_closed(),
-            encode_frame({FrameKind::kWelcome, 0, SharedBytes(encode_value(PeerWelcome{}))}));
+            encode_frame(
+                {FrameKind::kWelcome, 0, SharedBytes(encode_value(PeerWelcome{.max_version = kPeerProtocolVersion}))}));
   EXPECT_FALSE(last_sender);
 }
 

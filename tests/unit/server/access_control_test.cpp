@@ -40,7 +40,7 @@ class TenantTest : public testing::Test {
   std::string resolve_tenant(std::string_view secret, std::initializer_list<std::string> names) const {
     HttpRequest request{.headers = {{"authorization", fmt::format("Bearer {}-secret-0123456789", secret)}}};
     for (const std::string& name : names) request.headers.emplace_back("x-scope-orgid", name);
-    const Result<std::string> tenant = access.resolve_tenant(request, route, supports_tenants);
+    const Result<std::string> tenant = access.resolve_tenant(request, route);
     return tenant ? *tenant : std::string(get_error_name(tenant.get_error().code));
   }
 
@@ -50,7 +50,6 @@ class TenantTest : public testing::Test {
 
   const AccessControl access{parse_token_file(make_token_file("tenants = ['a', 'b']")), ""};
   Route route{.right = Right::kQuery, .is_tenant_scoped = true};
-  bool supports_tenants = true;
 };
 
 TEST_F(TenantTest, UnboundTokenReachesEveryTenant) {
@@ -67,14 +66,6 @@ TEST_F(TenantTest, BoundTokenReachesOnlyItsTenants) {
   for (const char* name : {"c", "A", "default"}) EXPECT_EQ(resolve_tenant("bound", {name}), "forbidden");
   route.is_tenant_scoped = false;
   EXPECT_EQ(resolve_tenant("bound", {"a"}), "forbidden");
-}
-
-TEST_F(TenantTest, OtherTenantsWaitForTheUpgrade) {
-  supports_tenants = false;
-  EXPECT_EQ(resolve_tenant("insert", {"c"}), "data_unavailable");
-  EXPECT_EQ(resolve_tenant("insert", {"default"}), "");
-  EXPECT_EQ(resolve_tenant("insert", {}), "");
-  EXPECT_EQ(resolve_tenant("bound", {}), "data_unavailable");
 }
 
 TEST_F(TenantTest, InvalidBindingIsRefused) {

@@ -53,6 +53,8 @@ class IdentityFileTest : public testing::Test {
 };
 
 TEST_F(IdentityFileTest, AcceptsItsOwnNodeOnAFullDisk) {
+  replace_file(file_system, "/data", "identity.json",
+               R"({"format_version":2,"cluster_id":"0000000000000001","node_name":"node-0"})");
   file_system.set_capacity(0);
   EXPECT_FALSE(*claim_directory(1, "node-0"));
 }
@@ -64,20 +66,24 @@ TEST_F(IdentityFileTest, RefusesAnotherClusterOrNode) {
 
 TEST_F(IdentityFileTest, RaisedFormatKeepsTheIdentity) {
   raise_directory_format(file_system, "/data");
-  EXPECT_TRUE(read_whole_file(file_system, "/data/identity.json").starts_with(R"({"format_version":2,)"));
+  EXPECT_TRUE(read_whole_file(file_system, "/data/identity.json").starts_with(R"({"format_version":4,)"));
   EXPECT_FALSE(*claim_directory(1, "node-0"));
   EXPECT_EQ(claim_directory(1, "node-1").get_error().code, ErrorCode::kConflict);
 }
 
-TEST_F(IdentityFileTest, RecoveryFormatIsReadAndNeverLowered) {
-  raise_directory_format(file_system, "/data", kRecoveryDirectoryFormat);
-  raise_directory_format(file_system, "/data");
-  EXPECT_TRUE(read_whole_file(file_system, "/data/identity.json").starts_with(R"({"format_version":3,)"));
-  EXPECT_FALSE(*claim_directory(1, "node-0"));
+TEST_F(IdentityFileTest, OnlyThePreviousReleaseOpensAClaimedDirectory) {
+  for (const auto& [version, expected] : {std::pair(1, 3), {2, 3}, {3, 3}, {4, 4}}) {
+    const auto format_identity = [](int number) {
+      return fmt::format(R"({{"format_version":{},"cluster_id":"0000000000000001","node_name":"node-0"}})", number);
+    };
+    replace_file(file_system, "/data", "identity.json", format_identity(version));
+    EXPECT_FALSE(*claim_directory(1, "node-0"));
+    EXPECT_TRUE(read_whole_file(file_system, "/data/identity.json").starts_with(format_identity(expected))) << version;
+  }
 }
 
 TEST_F(IdentityFileTest, RefusesNewerVersionAndDamage) {
-  replace_file(file_system, "/data", "identity.json", R"({"format_version": 4})");
+  replace_file(file_system, "/data", "identity.json", R"({"format_version": 5})");
   EXPECT_EQ(claim_directory(1, "node-0").get_error().code, ErrorCode::kUnsupported);
   replace_file(file_system, "/data", "identity.json", "{");
   EXPECT_EQ(claim_directory(1, "node-0").get_error().code, ErrorCode::kCorrupt);

@@ -15,7 +15,7 @@ Task<HttpResponse> echo_body(HttpRequest request) {
   co_return make_response(request.body, "text/plain");
 }
 
-Task<Result<uint32_t>> get_format_version() { co_return 2U; }
+Status report_available() { return Ok{}; }
 
 class RequestDispatcherTest : public testing::Test {
  protected:
@@ -24,7 +24,7 @@ class RequestDispatcherTest : public testing::Test {
     return runtime.run_task(dispatcher.handle_request(request));
   }
   void start_services() {
-    dispatcher.add_service_routes({{{"POST"}, "/*/insert", Right::kInsert, echo_body}}, get_format_version);
+    dispatcher.add_service_routes({{{"POST"}, "/*/insert", Right::kInsert, echo_body}}, report_available);
   }
 
   SimulatedRuntime runtime;
@@ -53,13 +53,23 @@ TEST_F(RequestDispatcherTest, RefusesInsertsAsTransientUntilServicesStart) {
 TEST_F(RequestDispatcherTest, EveryTransientRefusalOfRsyslogClosesItsConnection) {
   HttpRequest request{"POST", "/_bulk", {}, {{"accept", "*/*"}, {"content-type", "application/json; charset=utf-8"}}};
   EXPECT_TRUE(send_request(request).drops_connection);
-  dispatcher.add_service_routes({{{"POST"}, "/_bulk", Right::kInsert, echo_body}}, get_format_version);
+  dispatcher.add_service_routes({{{"POST"}, "/_bulk", Right::kInsert, echo_body}}, report_available);
   EXPECT_FALSE(send_request(request).drops_connection);
   EXPECT_TRUE(dispatcher.refuse_request(request, {ErrorCode::kOverloaded, "full"}).drops_connection);
   request.body = "throw";
   EXPECT_TRUE(send_request(request).drops_connection);
   request.headers.emplace_back("user-agent", "curl");
   EXPECT_FALSE(send_request(request).drops_connection);
+}
+
+TEST_F(RequestDispatcherTest, UnavailableClusterServesOnlyRoutesWithoutLines) {
+  dispatcher.add_service_routes({{{"POST"}, "/insert", Right::kInsert, echo_body},
+                                 {{"POST"}, "/query", Right::kQuery, echo_body, /*is_tenant_scoped=*/true},
+                                 {{"POST"}, "/status", Right::kQuery, echo_body},
+                                 {{"POST"}, "/admin", Right::kAdmin, echo_body}},
+                                [] { return Status(Error{ErrorCode::kDataUnavailable, "format version 1"}); });
+  for (const char* path : {"/insert", "/query"}) EXPECT_EQ(send_request({"POST", path}).status, 503) << path;
+  for (const char* path : {"/status", "/admin"}) EXPECT_EQ(send_request({"POST", path}).status, 200) << path;
 }
 
 TEST_F(RequestDispatcherTest, DistinguishesUnknownPathFromWrongMethod) {
