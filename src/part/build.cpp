@@ -93,7 +93,7 @@ class SortedRows {
     uint32_t shape_id;
   };
 
-  SortedRows(std::span<const KeyedRows> batches, BlockShapes& shapes, bool separates_outliers) {
+  SortedRows(std::span<const KeyedRows> batches, BlockShapes& shapes) {
     const size_t byte_count = count_bytes(batches);
     entries_.reserve_tail(byte_count / 128);
     origins_.reserve_tail(byte_count / 128);
@@ -105,7 +105,7 @@ class SortedRows {
     }
     if (entries_.size() >= UINT32_MAX) throw_failure(ErrorCode::kTooLarge, "a block has {} rows", entries_.size());
     const Buffer<SortKey> keys = sort_by_time();
-    const std::span<const SortKey> ordinary = separates_outliers ? find_ordinary_rows(keys) : keys;
+    const std::span<const SortKey> ordinary = find_ordinary_rows(keys);
     order_.reserve_tail(keys.size());
     group_by_service(ordinary, segment_groups_[0]);
     group_by_service({keys.begin(), ordinary.data()}, segment_groups_[1]);
@@ -347,13 +347,12 @@ uint64_t derive_salt(std::span<const KeyedRows> batches, int64_t insert_time_ns)
 }  // namespace
 }  // namespace columnar
 
-BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns,
-                     uint32_t format_version) {
+BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
   using namespace columnar;
-  PartWriter writer(nullptr, derive_salt(batches, insert_time_ns), kBuildOptions, format_version);
+  PartWriter writer(nullptr, derive_salt(batches, insert_time_ns), kBuildOptions);
   writer.reserve_bytes(count_bytes(batches) / 4);
   BlockShapes shapes(writer.get_encoder().get_fields());
-  const SortedRows rows(batches, shapes, format_version > 1);
+  const SortedRows rows(batches, shapes);
   RowPrefetcher prefetcher(rows.get_entries(), shapes);
   for (size_t segment = 0; segment < SortedRows::kSegmentCount; ++segment) {
     rows.visit_services(segment,
@@ -377,8 +376,8 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
   return {summary, share_bytes(writer.take_bytes())};
 }
 
-BuiltPart build_empty_part(uint32_t block_count, int64_t window_end_ns, uint64_t salt, uint32_t format_version) {
-  columnar::PartWriter writer(nullptr, salt, columnar::kBuildOptions, format_version);
+BuiltPart build_empty_part(uint32_t block_count, int64_t window_end_ns, uint64_t salt) {
+  columnar::PartWriter writer(nullptr, salt, columnar::kBuildOptions);
   writer.begin_batch_keys();
   const PartSummary summary = writer.finish(block_count, window_end_ns);
   return {summary, share_bytes(writer.take_bytes())};

@@ -99,19 +99,13 @@ uint64_t derive_salt(std::span<const SourcePart> parts) {
   return salt;
 }
 
-uint32_t select_format_version(std::span<const SourcePart> parts, uint32_t min_version) {
-  for (const SourcePart& part : parts) min_version = std::max(min_version, part.footer.format_version);
-  return min_version;
-}
-
 class Merger {
  public:
   Merger(std::span<const std::unique_ptr<PartInput>> files, WritableFile& output, const std::atomic<bool>& is_cancelled,
          const MergeOptions& options)
       : parts_(open_sources(files, options)),
         block_count_(parts_.back().block_index_offset + parts_.back().footer.block_count),
-        format_version_(select_format_version(parts_, options.format_version)),
-        writer_(&output, derive_salt(parts_), kMergeOptions, format_version_),
+        writer_(&output, derive_salt(parts_), kMergeOptions),
         is_cancelled_(is_cancelled) {}
 
   PartSummary merge() {
@@ -121,8 +115,7 @@ class Merger {
       for (uint32_t index = 0; const SegmentEntry& entry : parts_[source].footer.segments)
         segments.push_back({source, index++, entry});
     }
-    for (const MergedSegment& segment : plan_merged_segments(segments, format_version_ > 1 ? kMaxSegmentCount : 1))
-      merge_segment(segment);
+    for (const MergedSegment& segment : plan_merged_segments(segments, kMaxSegmentCount)) merge_segment(segment);
     for (const SourcePart& part : parts_) {
       check_cancellation();
       for (const IdSegment& segment : part.footer.id_segments)
@@ -143,8 +136,7 @@ class Merger {
                       [](const SourceSegment& source) { return std::pair(source.source_index, source.segment_index); });
     std::deque<MergeSource> sources;
     for (const SourceSegment& source : segment.sources)
-      open_sources_.push_back(
-          &sources.emplace_back(parts_[source.source_index], source.segment_index, format_version_));
+      open_sources_.push_back(&sources.emplace_back(parts_[source.source_index], source.segment_index));
 
     while (select_active_sources()) merge_service();
     writer_.end_segment(segment.is_outlying);
@@ -270,7 +262,6 @@ class Merger {
 
   std::vector<SourcePart> parts_;
   uint32_t block_count_;
-  uint32_t format_version_;
   PartWriter writer_;
   const std::atomic<bool>& is_cancelled_;
   // Those of the current segment, in block order.

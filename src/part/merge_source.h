@@ -34,7 +34,7 @@ struct SourcePart {
 // due.
 class MergeSource {
  public:
-  MergeSource(SourcePart& part, size_t segment_index, uint32_t result_format_version);
+  MergeSource(SourcePart& part, size_t segment_index);
 
   uint32_t get_block_index_offset() const { return block_index_offset_; }
 

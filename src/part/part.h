@@ -20,7 +20,7 @@
 
 namespace wintrail {
 
-// The newest format, and the greatest that this program reads.
+// The format that this program writes, and the greatest that it reads.
 inline constexpr uint32_t kPartFormatVersion = 2;
 
 // Rows whose timestamps lie far from those of most rows are stored apart, so that a late batch or a wrong clock widens
@@ -84,14 +84,12 @@ struct BuiltPart {
 // Encodes one block. Rows with equal service and timestamp keep their input order.
 // Merges count the age of batch keys from `window_end_ns`, which is earlier if the time is uncertain.
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
-                     std::optional<int64_t> window_end_ns = std::nullopt, uint32_t format_version = kPartFormatVersion);
+                     std::optional<int64_t> window_end_ns = std::nullopt);
 
 // Encodes `block_count` blocks that have neither rows nor batch keys.
-BuiltPart build_empty_part(uint32_t block_count, int64_t window_end_ns, uint64_t salt, uint32_t format_version);
+BuiltPart build_empty_part(uint32_t block_count, int64_t window_end_ns, uint64_t salt);
 
 struct MergeOptions {
-  // The result has the greatest of this and the sources' versions.
-  uint32_t format_version = kPartFormatVersion;
   // Empty, or for each source null or the rows to leave out. Nothing of them reaches the result, but their batch keys
   // stay.
   std::vector<std::shared_ptr<const RowMask>> omitted_rows;

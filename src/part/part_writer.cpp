@@ -4,14 +4,13 @@
 
 namespace wintrail::columnar {
 
-PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& options, uint32_t format_version)
+PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& options)
     : options_(options),
       output_(output, salt),
-      index_(output_, options.effort, format_version),
-      id_index_(output_, options.effort, format_version),
-      batch_keys_(output_),
-      encoder_(format_version) {
-  summary_.format_version = footer_.format_version = format_version;
+      index_(output_, options.effort),
+      id_index_(output_, options.effort),
+      batch_keys_(output_) {
+  summary_.format_version = kPartFormatVersion;
 }
 
 void PartWriter::begin_service(std::string_view service, bool is_overlapped) {
@@ -80,8 +79,7 @@ void PartWriter::end_segment(bool is_outlying) {
   summary_.max_timestamp_ns = std::max(is_first ? INT64_MIN : summary_.max_timestamp_ns, segment_.max_timestamp_ns);
   summary_.row_count += segment_.row_count;
   summary_.segments.push_back(segment_);
-  // Format version 1 stores no segments, and its last index page follows the id segments that a merge copies.
-  if (footer_.format_version > 1) footer_.segments.push_back({segment_, index_.write_page(), is_outlying});
+  footer_.segments.push_back({segment_, index_.write_page(), is_outlying});
   segment_ = {};
 }
 
@@ -98,7 +96,7 @@ PartSummary PartWriter::finish(uint32_t block_count, int64_t key_window_end_ns, 
   footer_.key_pages = batch_keys_.finish();
   footer_.time_histogram = histogram_.finish(output_);
   footer_.time_histogram_version = kTimeHistogramVersion;
-  if (footer_.format_version > 1) write_tie_gaps(output_, tie_gaps, footer_);
+  write_tie_gaps(output_, tie_gaps, footer_);
   write_footer(output_, footer_);
   if (summary_.segments.size() == 1) summary_.segments.clear();
   summary_.byte_count = output_.get_offset();

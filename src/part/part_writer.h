@@ -25,7 +25,7 @@ class PartWriter {
   };
 
   // Without `output`, take_bytes returns the file after finish.
-  PartWriter(WritableFile* output, uint64_t salt, const Options& options, uint32_t format_version);
+  PartWriter(WritableFile* output, uint64_t salt, const Options& options);
 
   // The following rows belong to `service`, which must be padded and stay valid. `is_overlapped` predicts that
   // rows of neighbouring parts sort among them, so that no merge could copy their granules.

@@ -39,11 +39,11 @@ std::vector<AppendBlockRequest> extract_blocks(FileSystem& file_system, const Vi
 }
 
 // A part does not say which rows belong to which key, so the first key takes them all.
-BuiltPart build_block(const AppendBlockRequest& request, TimeBounds time, uint32_t format_version) {
+BuiltPart build_block(const AppendBlockRequest& request, TimeBounds time) {
   std::vector<KeyedRows> batches(std::max<size_t>(request.keys.size(), 1), {.rows = RowBatchBuilder().finish()});
   for (size_t index = 0; index < request.keys.size(); ++index) batches[index].key = request.keys[index];
   batches.front().rows = request.rows;
-  return build_part(batches, time.max_time_ns, time.min_time_ns, format_version);
+  return build_part(batches, time.max_time_ns, time.min_time_ns);
 }
 
 // The deletions that the log may have run without the block. Their filters are not stored.
@@ -464,10 +464,8 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
 
 Task<Result<Proposal>> BranchRecovery::build_proposal(AppendBlockRequest request) {
   Runtime& runtime = core_.context.runtime;
-  auto built = co_await run_work(
-      runtime, WorkClass::kTransfer,
-      std::bind_front(build_block, std::move(request), core_.log.get_time_bounds(),
-                      std::min(core_.context.directory.get_map()->format_version, kPartFormatVersion)));
+  auto built = co_await run_work(runtime, WorkClass::kTransfer,
+                                 std::bind_front(build_block, std::move(request), core_.log.get_time_bounds()));
   if (!built) co_return built.get_error();
   co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
 }

@@ -74,10 +74,10 @@ Task<Status> LostPartReplacer::replace_part(LoggedPart lost) {
   NodeContext& context = core_.context;
   if (const Status status = co_await check_other_holders(lost.blocks); !status) co_return status;
   const PartId id(context.runtime.draw_random());
-  const auto built = co_await run_work(
-      context.runtime, WorkClass::kTransfer,
-      std::bind_front(build_empty_part, lost.blocks.last.value + 1 - lost.blocks.first.value, lost.min_insert_time_ns,
-                      id.value, std::min(context.directory.get_map()->format_version, kPartFormatVersion)));
+  const auto built =
+      co_await run_work(context.runtime, WorkClass::kTransfer,
+                        std::bind_front(build_empty_part, lost.blocks.last.value + 1 - lost.blocks.first.value,
+                                        lost.min_insert_time_ns, id.value));
   if (!built) co_return built.get_error();
   Proposal proposal{describe_empty_replacement(lost, id, built->summary), built->bytes};
   if (const Status status = co_await quorum_.stage_part(proposal, context.get_time() + kStageTimeout); !status)

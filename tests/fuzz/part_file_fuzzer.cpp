@@ -4,11 +4,12 @@
 
 #include "support/part_model.h"
 #include "support/string_file.h"
+#include "support/version_one_parts.h"
 
 namespace wintrail::part_model {
 namespace {
 
-BuiltPart make_sample_block(int64_t row_count, int64_t first_timestamp_ns, uint32_t format_version) {
+BuiltPart make_sample_block(int64_t row_count, int64_t first_timestamp_ns) {
   Rows rows;
   for (int64_t index = 0; index < row_count; ++index) {
     const uint64_t bits = (index + 1) * uint64_t{0x9e3779b97f4a7c15};
@@ -23,11 +24,11 @@ BuiltPart make_sample_block(int64_t row_count, int64_t first_timestamp_ns, uint3
     if (index % 5 == 0) row.fields.push_back({fmt::format("p{}{}k{}", bits % 2, kPathSeparator, bits % 3), "1"});
     if (index % 11 == 0) row.fields.push_back({"trace", fmt::format("{:x}", ~bits), FieldType::kJson});
   }
-  return build_block(rows, 50, 0, format_version);
+  return build_block(rows);
 }
 
 // Its records are stored with references, and its merge has numeric columns.
-BuiltPart make_wide_block(uint32_t format_version) {
+BuiltPart make_wide_block() {
   Rows rows;
   for (int64_t index = 0; index < 20; ++index) {
     OwnedRow& row = rows.emplace_back(OwnedRow{index, "a", "info"});
@@ -36,7 +37,7 @@ BuiltPart make_wide_block(uint32_t format_version) {
     }
     row.fields.push_back({"long", std::string(4 * index, 'x')});
   }
-  return build_block(rows, 50, 0, format_version);
+  return build_block(rows);
 }
 
 // Its merge has a message table, with whole templates or only their tails, and two time segments.
@@ -104,15 +105,13 @@ void read_part(const SharedBytes& bytes) {
 }
 
 std::vector<BuiltPart> make_samples() {
-  std::vector<BuiltPart> samples;
-  for (const uint32_t version : {1, 2}) {
-    samples.insert(
-        samples.end(),
-        {make_sample_block(3, 0, version), make_sample_block(60, 0, version), make_wide_block(version),
-         merge_in_memory(std::vector{make_wide_block(version)}, {version}),
-         merge_in_memory(std::vector{make_sample_block(160, 0, version), make_sample_block(160, 5000, version)},
-                         {version})});
-  }
+  std::vector<BuiltPart> samples = {
+      make_sample_block(3, 0), make_sample_block(60, 0), make_wide_block(),
+      merge_in_memory(std::vector{make_wide_block()}),
+      merge_in_memory(std::vector{make_sample_block(160, 0), make_sample_block(160, 5000)})};
+  for (const std::string_view text :
+       {kVersionOnePart, kVersionOneInsertedPart, kVersionOneWidePart, kVersionOneMergedWidePart})
+    samples.push_back({{}, decode_base64(text)});
   for (const bool has_many_templates : {false, true})
     samples.push_back(merge_in_memory(std::vector{make_structured_block(has_many_templates)}));
   samples.push_back(merge_in_memory(std::vector{build_block(make_rare_key_rows())}));

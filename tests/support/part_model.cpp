@@ -34,13 +34,13 @@ SharedBytes encode_batch(std::span<const OwnedRow> rows) {
   return builder.finish();
 }
 
-BuiltPart build_block(const Rows& rows, size_t batch_row_count, int64_t insert_time_ns, uint32_t format_version) {
+BuiltPart build_block(const Rows& rows, size_t batch_row_count, int64_t insert_time_ns) {
   std::vector<KeyedRows> batches;
   for (size_t first = 0; first < rows.size(); first += batch_row_count) {
     batches.push_back({{static_cast<uint32_t>(insert_time_ns), 0, static_cast<uint32_t>(batches.size())},
                        encode_batch(std::span(rows).subspan(first, std::min(batch_row_count, rows.size() - first)))});
   }
-  return build_part(batches, insert_time_ns, std::nullopt, format_version);
+  return build_part(batches, insert_time_ns);
 }
 
 BuiltPart merge_in_memory(std::span<const BuiltPart> sources, const MergeOptions& options) {

@@ -39,8 +39,7 @@ OwnedRow copy_row(const Row& row, uint32_t block_index);
 SharedBytes encode_batch(std::span<const OwnedRow> rows);
 
 // Builds one block from batches of up to `batch_row_count` rows.
-BuiltPart build_block(const Rows& rows, size_t batch_row_count = 50, int64_t insert_time_ns = 0,
-                      uint32_t format_version = kPartFormatVersion);
+BuiltPart build_block(const Rows& rows, size_t batch_row_count = 50, int64_t insert_time_ns = 0);
 BuiltPart merge_in_memory(std::span<const BuiltPart> sources, const MergeOptions& options = {});
 
 // Their merge has wide entries, a coded key directory, shared and prefixed values, sparse ranks, and an id index with

@@ -31,7 +31,6 @@ struct Options {
   std::string substring = "timeout";
   std::vector<std::string> columns;
   std::vector<uint32_t> read_row_counts = {1, 10, 100, 8192};
-  uint32_t format_version = kPartFormatVersion;
   int scan_count = 1;
   bool skips_reads = false;
 };
@@ -54,9 +53,7 @@ class ShardBenchmark {
       : options_(options),
         senders_(std::max<size_t>(1, options.block_rows / options.piece_rows)),
         levels_(options.fan_ins.size() + 1),
-        stages_(levels_.size()) {
-    request_.format_version = options.format_version;
-  }
+        stages_(levels_.size()) {}
 
   // Senders take lines at random and flush in turn, so a piece spans one block interval and blocks overlap in time.
   void add_line(std::string_view line) {
@@ -133,7 +130,7 @@ class ShardBenchmark {
   void seal_block() {
     next_sender_ = 0;
     BuiltPart part;
-    stages_[0].cpu_ns += measure_cpu_ns([&] { part = build_part(pieces_, 0, std::nullopt, options_.format_version); });
+    stages_[0].cpu_ns += measure_cpu_ns([&] { part = build_part(pieces_, 0); });
     pieces_.clear();
     if (part.summary.row_count >= inserted_part_.summary.row_count) inserted_part_ = part;
     add_part(0, std::move(part));
@@ -157,8 +154,8 @@ class ShardBenchmark {
     StringWritableFile output;
     output.reserve_bytes(byte_count);
     PartSummary summary;
-    stages_[level + 1].cpu_ns += measure_cpu_ns(
-        [&] { summary = merge_parts(files, output, std::atomic<bool>(false), {options_.format_version}); });
+    stages_[level + 1].cpu_ns +=
+        measure_cpu_ns([&] { summary = merge_parts(files, output, std::atomic<bool>(false)); });
     add_part(level + 1, {summary, output.take_bytes()});
   }
 
@@ -357,8 +354,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--substring", options.substring, "Text to search for");
   app.add_option("--column", options.columns, "Keys to scan, each as [json:|logfmt:]NAME=VALUE");
   app.add_option("--read-rows", options.read_row_counts, "Numbers of consecutive rows to read from each granule");
-  app.add_option("--format-version", options.format_version, "The format to write")
-      ->check(CLI::Range(1U, wintrail::kPartFormatVersion));
   app.add_option("--scans", options.scan_count, "Repeat each scan, and print its least time")
       ->check(CLI::PositiveNumber);
   app.add_flag("--skip-reads", options.skips_reads, "Measure only the write path, as for a profile");

@@ -9,7 +9,7 @@ enum class Effort : uint8_t {
   kLow,   // LZ4, and integers without entropy coding. For bytes that the next merge will repack.
   kHigh,  // zstd and prefix codes.
   // For dictionaries of similar texts: zstd with two hash tables, whose longer matches also decode faster. Only
-  // write_compressed takes it, and format version 1 never uses it.
+  // write_compressed takes it.
   kHighest,
 };
 

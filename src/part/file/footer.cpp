@@ -70,8 +70,8 @@ void check_footer(const Footer& footer, uint64_t file_size) {
 }  // namespace
 
 void write_footer(SectionWriter& output, const Footer& footer) {
-  write_varint(output.get_buffer(), footer.format_version);
-  if (footer.format_version > 1) write_text(output.get_buffer(), encode_extension(footer));
+  write_varint(output.get_buffer(), kPartFormatVersion);
+  write_text(output.get_buffer(), encode_extension(footer));
   output.get_buffer().append(encode_value<VersionOneFooter>(footer));
   const Trailer trailer{output.get_salt(), static_cast<uint32_t>(output.end_section().byte_count), kMagic};
   output.append_verbatim({reinterpret_cast<const char*>(&trailer), sizeof trailer});

@@ -40,7 +40,7 @@ struct KeyPageEntry {
   int64_t max_insert_time_ns = 0;
 };
 
-// It and the structs above are frozen, because nodes of two releases must reproduce each other's version 1 merges.
+// It and the structs above are frozen, because stored parts of version 1 have them.
 struct VersionOneFooter {
   uint32_t block_count = 0;
   int64_t key_window_end_ns = 0;

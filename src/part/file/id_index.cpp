@@ -53,7 +53,7 @@ GranuleSet find_field(IdSegmentReader& reader, const IdSegment& segment, const R
 }  // namespace
 
 void IdIndexWriter::make_room(size_t granule_count, size_t entry_count) {
-  const IdSegmentLimits limits = get_id_segment_limits(format_version_);
+  const IdSegmentLimits limits = get_id_segment_limits(kPartFormatVersion);
   if (granules_.size() + granule_count > limits.granule_count || entries_.size() + entry_count > limits.entry_count)
     write_segment();
 }
@@ -62,9 +62,7 @@ void IdIndexWriter::add_granule(uint32_t granule, std::span<const uint32_t> hash
   if (hashes.empty()) return;
   make_room(1, hashes.size());
   uint32_t* const first = entries_.hashes.reserve_tail(hashes.size());
-  // In format version 1, repetitions count towards the end of a segment.
-  uint32_t* const end = format_version_ == 1 ? std::ranges::copy(hashes, first).out
-                                             : run_kernel<copy_new_hashes>(hashes, recent_hashes_, first);
+  uint32_t* const end = run_kernel<copy_new_hashes>(hashes, recent_hashes_, first);
   entries_.hashes.set_end(end);
   std::fill_n(entries_.granule_indexes.extend(end - first), end - first, granules_.size());
   granules_.push_back(granule);
@@ -86,7 +84,7 @@ void IdIndexWriter::copy_segment(const PartInput& file, const IdSegment& segment
     if (granule != kDroppedGranule) granules_.push_back(granule);
   }
   are_copyable_.resize(granules_.size(), true);
-  IdSegmentReader reader(file, format_version_);
+  IdSegmentReader reader(file, kPartFormatVersion);
   IdEntries page_entries;
   for (size_t page = 0; page < segment.page_bounds.size(); ++page) {
     reader.read_page(segment, page, page_entries);
@@ -106,7 +104,7 @@ void IdIndexWriter::copy_segment(const PartInput& file, const IdSegment& segment
 
 void IdIndexWriter::write_segment(unsigned dropped_bits) {
   if (granules_.empty()) return;
-  write_id_segment(output_, entries_, format_version_, effort_, dropped_bits,
+  write_id_segment(output_, entries_, effort_, dropped_bits,
                    segments_.emplace_back(IdSegment{std::exchange(granules_, {})}));
   are_copyable_.clear();
   entries_.hashes.clear();
@@ -138,7 +136,7 @@ void IdIndexWriter::write_small_index() {
 }
 
 std::vector<IdSegment> IdIndexWriter::finish() {
-  if (format_version_ > 1 && segments_.empty()) write_small_index();
+  if (segments_.empty()) write_small_index();
   write_segment();
   return std::move(segments_);
 }

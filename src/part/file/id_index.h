@@ -19,13 +19,12 @@ inline constexpr uint32_t kDroppedGranule = UINT32_MAX;
 
 class IdIndexWriter {
  public:
-  IdIndexWriter(SectionWriter& output, Effort effort, uint32_t format_version)
-      : output_(output), effort_(effort), format_version_(format_version) {}
+  IdIndexWriter(SectionWriter& output, Effort effort) : output_(output), effort_(effort) {}
 
   // `hashes` may repeat. copy_segment can move only the entries of a granule that `is_copyable`.
   void add_granule(uint32_t granule, std::span<const uint32_t> hashes, bool is_copyable);
   // Adds the entries of another part. `granule_map` has, for each of its granules, the index here or kDroppedGranule.
-  // Unless the part has the same format version, all must be dropped.
+  // Unless the part has kPartFormatVersion, all must be dropped.
   void copy_segment(const PartInput& file, const IdSegment& segment, std::span<const uint32_t> granule_map);
   std::vector<IdSegment> finish();
 
@@ -37,7 +36,6 @@ class IdIndexWriter {
 
   SectionWriter& output_;
   Effort effort_;
-  uint32_t format_version_;
   std::vector<IdSegment> segments_;
   std::vector<uint32_t> granules_;
   // For each of granules_.

@@ -12,43 +12,10 @@ constexpr unsigned kFullPageBits = 10;
 constexpr unsigned kListsFlag = 64;
 constexpr unsigned kDroppedBitsUnit = 128;
 constexpr unsigned kVersionOneHashBits = 24;
-constexpr unsigned kVersionOneGranuleBits = 32 - kVersionOneHashBits;
 constexpr unsigned kVersionOneHashShift = kIdHashBits - kVersionOneHashBits;
 
 size_t select_version_one_page(uint32_t short_hash, size_t page_count) {
   return (short_hash * page_count) >> kVersionOneHashBits;
-}
-
-void write_version_one_pages(SectionWriter& output, const IdEntries& unsorted, Effort effort, IdSegment& segment) {
-  Buffer<uint32_t> entries(unsorted.size());
-  for (size_t index = 0; index < entries.size(); ++index) {
-    entries[index] =
-        (unsorted.hashes[index] >> kVersionOneHashShift << kVersionOneGranuleBits) | unsorted.granule_indexes[index];
-  }
-  const auto get_hash = [](uint32_t entry) { return entry >> kVersionOneGranuleBits; };
-  // Entries with one hash were added in granule order.
-  radix_sort(entries, kVersionOneHashBits, get_hash);
-  entries.set_end(std::unique(entries.begin(), entries.end()));
-
-  const auto compute_key = [&, granule_count = static_cast<uint32_t>(segment.granules.size())](uint32_t entry) {
-    return (get_hash(entry) * granule_count) + (entry % (1U << kVersionOneGranuleBits));
-  };
-  const size_t page_count = (entries.size() >> kFullPageBits) + 1;
-  Buffer<uint32_t> gaps;
-  uint32_t* first = entries.begin();
-  for (size_t page = 0; page < page_count; ++page) {
-    uint32_t* end = std::partition_point(first, entries.end(), [&](uint32_t entry) {
-      return select_version_one_page(get_hash(entry), page_count) <= page;
-    });
-    gaps.assign(end - first, 0);
-    for (size_t index = 1; index < gaps.size(); ++index)
-      gaps[index] = compute_key(first[index]) - compute_key(first[index - 1]);
-    write_varint(output.get_buffer(), gaps.size());
-    write_varint(output.get_buffer(), gaps.empty() ? 0 : compute_key(*first));
-    write_integers(output.get_buffer(), gaps, effort);
-    segment.page_bounds.push_back(output.end_section().byte_count);
-    first = end;
-  }
 }
 
 // Sets `keys` to the page's, in ascending order.
@@ -301,11 +268,10 @@ WINTRAIL_KERNEL void list_page_entries(const PageView& page, uint32_t page_index
 
 }  // namespace
 
-void write_id_segment(SectionWriter& output, const IdEntries& entries, uint32_t format_version, Effort effort,
-                      unsigned dropped_bits, IdSegment& segment) {
+void write_id_segment(SectionWriter& output, const IdEntries& entries, Effort effort, unsigned dropped_bits,
+                      IdSegment& segment) {
   segment.offset = output.get_offset();
-  format_version == 1 ? write_version_one_pages(output, entries, effort, segment)
-                      : write_pages(output, entries, effort, dropped_bits, segment);
+  write_pages(output, entries, effort, dropped_bits, segment);
 }
 
 // Also sets keys_ in format version 1.

@@ -45,8 +45,8 @@ struct IdEntries {
 
 // Writes the pages of `segment`, which has its granules, and sets the rest of it. Entries may repeat. Hashes lose
 // `dropped_bits`, so read_page cannot return them unless that is 0.
-void write_id_segment(SectionWriter& output, const IdEntries& entries, uint32_t format_version, Effort effort,
-                      unsigned dropped_bits, IdSegment& segment);
+void write_id_segment(SectionWriter& output, const IdEntries& entries, Effort effort, unsigned dropped_bits,
+                      IdSegment& segment);
 
 // Keeps its last page.
 class IdSegmentReader {

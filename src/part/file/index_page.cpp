@@ -130,11 +130,9 @@ uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation&
   write_varint(records_, location.weight);
   write_varint(records_, location.time_unit_ns);
   write_varint(records_, static_cast<uint64_t>(location.is_copyable));
-  if (format_version_ > 1) {
-    write_varint(records_, encode_traits(granule.traits));
-    write_varint(records_, static_cast<uint64_t>(location.has_field_table));
-    write_varint(records_, location.section_sizes.size() - location.message_table_section);
-  }
+  write_varint(records_, encode_traits(granule.traits));
+  write_varint(records_, static_cast<uint64_t>(location.has_field_table));
+  write_varint(records_, location.section_sizes.size() - location.message_table_section);
   write_fixed(records_, granule.min_timestamp_ns);
   write_element_count(1, granule.levels.size());
   for (const std::string_view level : granule.levels) write_text(records_, level);
@@ -143,7 +141,7 @@ uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation&
     write_text(records_, run.service);
     write_varint(records_, subtract_timestamps(run.min_timestamp_ns, granule.min_timestamp_ns) / location.time_unit_ns);
     write_varint(records_, subtract_timestamps(run.max_timestamp_ns, run.min_timestamp_ns) / location.time_unit_ns);
-    if (format_version_ > 1) write_varint(records_, run.message_byte_count ? *run.message_byte_count + 1 : 0);
+    write_varint(records_, run.message_byte_count ? *run.message_byte_count + 1 : 0);
     write_element_count(3, run.level_counts.size());
     for (const LevelCount& count : run.level_counts) {
       write_varint(records_, count.level_index);

@@ -91,8 +91,7 @@ class IndexPage {
 
 class IndexWriter {
  public:
-  IndexWriter(SectionWriter& output, Effort effort, uint32_t format_version)
-      : output_(output), effort_(effort), format_version_(format_version) {}
+  IndexWriter(SectionWriter& output, Effort effort) : output_(output), effort_(effort) {}
 
   // Ignores granule.index and granule.location. Returns the granule's index.
   uint32_t add_granule(const Granule& granule, const GranuleLocation& location);
@@ -104,7 +103,6 @@ class IndexWriter {
  private:
   SectionWriter& output_;
   Effort effort_;
-  uint32_t format_version_;
   std::vector<IndexPageEntry> pages_;
   IndexPageEntry page_;
   ByteBuffer records_;

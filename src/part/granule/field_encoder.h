@@ -71,8 +71,8 @@ class FieldEncoder {
   }
 
   // Both call `end_section` after each section, and throw Failure(kCorrupt) for a malformed record or hex value.
-  // The first writes no column table, so only format version 1 uses it with high effort.
-  void write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
+  // The first has low effort, and writes no column table.
+  void write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                       const std::function<void()>& end_section);
   void write_table_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                             const std::function<void()>& end_section);

@@ -72,33 +72,19 @@ void FieldEncoder::transpose_records(std::span<const uint32_t> key_columns, std:
   columns_.intern_values(bytes, kinds, false);
 }
 
-void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
+void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                                   const std::function<void()>& end_section) {
-  key_table_.write_keys(output, key_ids_, effort);
-  indexed_shapes_.write_shapes(output, effort);
-  write_dictionary_indexes(output, records_.get_indexes(), run_sizes, effort);
-  write_dictionary_indexes(output, records_.get_dictionary().get_tags(), {}, effort);
+  key_table_.write_keys(output, key_ids_, Effort::kLow);
+  indexed_shapes_.write_shapes(output, Effort::kLow);
+  write_dictionary_indexes(output, records_.get_indexes(), run_sizes, Effort::kLow);
+  write_dictionary_indexes(output, records_.get_dictionary().get_tags(), {}, Effort::kLow);
   ByteBuffer whole_records;
-  Buffer<uint32_t> page_key_counts;
-  if (effort == Effort::kLow) {
-    write_fixed(output, write_whole_records(whole_records));
-  } else {
-    write_fixed(output, RecordLayout::kVersionOnePages);
-    transpose_records(list_indexes(kinds_.size()), kinds_);
-    page_key_counts = divide_into_version_one_pages(columns_, kinds_);
-    write_integers(output, page_key_counts, effort);
-  }
+  write_fixed(output, write_whole_records(whole_records));
   end_section();
-  write_hex_values(output, effort);
+  write_hex_values(output, Effort::kLow);
   end_section();
-  if (effort == Effort::kLow) {
-    output.append(whole_records);
-    end_section();
-  }
-  for (size_t first_key = 0; const uint32_t key_count : page_key_counts) {
-    write_version_one_page(output, columns_, kinds_, std::exchange(first_key, first_key + key_count), key_count);
-    end_section();
-  }
+  output.append(whole_records);
+  end_section();
 }
 
 void FieldEncoder::write_table_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,

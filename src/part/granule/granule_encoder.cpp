@@ -80,11 +80,9 @@ void GranuleEncoder::write_block_indexes(ByteBuffer& output, Effort effort) {
 
 const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effort) {
   describe_runs();
-  if (format_version_ > 1) {
-    granule_.traits.has_empty_message = messages_.measure_messages(runs_);
-    fields_.describe_keys(granule_.traits);
-  }
-  location_.has_field_table = format_version_ > 1 && effort == Effort::kHigh;
+  granule_.traits.has_empty_message = messages_.measure_messages(runs_);
+  fields_.describe_keys(granule_.traits);
+  location_.has_field_table = effort == Effort::kHigh;
   const bool has_message_table = location_.has_field_table && messages_.prepare_table();
   location_.offset = output.get_offset();
   location_.weight = std::min<size_t>(get_weight(), UINT32_MAX);
@@ -104,7 +102,7 @@ const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effor
   if (location_.has_field_table) {
     fields_.write_table_sections(buffer, run_sizes_, end_section);
   } else {
-    fields_.write_sections(buffer, run_sizes_, effort, end_section);
+    fields_.write_sections(buffer, run_sizes_, end_section);
   }
   location_.message_table_section = section_sizes_.size();
   if (has_message_table) messages_.write_table_sections(buffer, run_sizes_, end_section);
@@ -115,7 +113,7 @@ const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effor
 void GranuleEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
   messages_.collect_ids(hashes);
   // The text of a row without a message is its fields, with their names.
-  fields_.collect_ids(hashes, format_version_ > 1 && granule_.traits.has_empty_message);
+  fields_.collect_ids(hashes, granule_.traits.has_empty_message);
 }
 
 void GranuleEncoder::clear() {

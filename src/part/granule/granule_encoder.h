@@ -14,8 +14,6 @@ namespace wintrail::columnar {
 // All texts must be padded.
 class GranuleEncoder {
  public:
-  explicit GranuleEncoder(uint32_t format_version) : format_version_(format_version), messages_(format_version) {}
-
   size_t get_row_count() const { return timestamps_.size(); }
   size_t get_run_count() const { return run_starts_.size(); }
   size_t get_weight() const {
@@ -64,7 +62,6 @@ class GranuleEncoder {
   void write_timestamps(ByteBuffer& output, Effort effort);
   void write_block_indexes(ByteBuffer& output, Effort effort);
 
-  uint32_t format_version_;
   StringList services_;
   Buffer<uint32_t> run_starts_;
   StringDictionary levels_;

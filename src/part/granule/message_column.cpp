@@ -86,7 +86,7 @@ void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_
   const StringList tails = has_table_ && are_many ? table_.list_tails() : StringList();
   const StringList& stored = has_table_ && are_many ? tails : templates;
   // A search that decompresses as many bytes of lines gains as much from their higher effort as it loses here.
-  const bool has_many_lines = format_version_ > 1 && 2 * lines_.get_dictionary().bytes.size() >= stored.bytes.size();
+  const bool has_many_lines = 2 * lines_.get_dictionary().bytes.size() >= stored.bytes.size();
   const Effort template_effort = are_many || has_many_lines ? effort : Effort::kLow;
   const auto select_text_effort = [&](Effort base_effort) {
     return base_effort == Effort::kHigh && has_many_lines ? Effort::kHighest : base_effort;
@@ -164,8 +164,7 @@ void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
     if (!message_template.has_variables()) collect_id_hashes(message_template.get_text(), hashes);
   }
   if (!has_copied_rows()) return hashes.append(scanned_id_hashes_);
-  if (needs_rendering)
-    collect_variable_ids({templates, templates_.get_indexes(), numbers_, hex_values_}, format_version_, hashes);
+  if (needs_rendering) collect_variable_ids({templates, templates_.get_indexes(), numbers_, hex_values_}, hashes);
 }
 
 void MessageEncoder::clear() {

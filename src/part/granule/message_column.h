@@ -43,8 +43,6 @@ struct MessageDecoder {
 
 class MessageEncoder {
  public:
-  explicit MessageEncoder(uint32_t format_version) : format_version_(format_version), splitter_(format_version) {}
-
   // The handles of the dictionary entries of one source granule; see DictionaryColumn.
   struct SourceMap {
     void reset(const MessageDecoder& source) {
@@ -126,7 +124,6 @@ class MessageEncoder {
   void measure_copied_messages(std::span<ServiceRun> runs) const;
   void split_queue();
 
-  uint32_t format_version_;
   DictionaryColumn templates_;
   Buffer<uint32_t> numbers_;
   StringList hex_values_;

@@ -61,13 +61,13 @@ class IdCollector {
  public:
   IdCollector(const SplitMessages& messages, Buffer<uint32_t>& hashes) : messages_(messages), hashes_(hashes) {}
 
-  void plan_templates(uint32_t format_version) {
+  void plan_templates() {
     const Buffer<uint32_t> use_counts = count_index_uses(messages_.template_indexes, messages_.templates.size());
     for (size_t index = 0; index < use_counts.size(); ++index) {
       const MessageTemplate message_template(messages_.templates[index]);
       Plan plan{static_cast<uint32_t>(words_.size()), 0, static_cast<uint8_t>(message_template.get_number_count()),
                 static_cast<uint8_t>(message_template.get_hex_count()), needs_id_scan(message_template)};
-      if (plan.is_rendered && format_version > 1 && use_counts[index] >= kMinAnalysedUseCount &&
+      if (plan.is_rendered && use_counts[index] >= kMinAnalysedUseCount &&
           run_kernel<find_number_words>(message_template, words_)) {
         plan.word_count = plan.number_count;
         plan.is_rendered = false;
@@ -130,9 +130,9 @@ class IdCollector {
 
 }  // namespace
 
-void collect_variable_ids(const SplitMessages& messages, uint32_t format_version, Buffer<uint32_t>& hashes) {
+void collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes) {
   IdCollector collector(messages, hashes);
-  collector.plan_templates(format_version);
+  collector.plan_templates();
   run_kernel<&IdCollector::collect_hashes>(&collector);
 }
 

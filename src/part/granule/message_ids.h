@@ -21,8 +21,7 @@ struct SplitMessages {
   const StringList& hex_values;
 };
 
-// Appends the hashes of the id tokens in the messages that need a scan. Format version 1 lists each occurrence, and
-// later versions may omit repetitions and whole hex values.
-void collect_variable_ids(const SplitMessages& messages, uint32_t format_version, Buffer<uint32_t>& hashes);
+// Appends the hashes of the id tokens in the messages that need a scan. It may omit repetitions and whole hex values.
+void collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes);
 
 }  // namespace wintrail::columnar

@@ -333,7 +333,7 @@ WINTRAIL_KERNEL bool MessageSplitter::split_heads(std::span<const std::string_vi
 const StringList& MessageSplitter::split_messages(std::span<const std::string_view> messages, Buffer<uint32_t>& numbers,
                                                   StringList& hex_values) {
   const size_t hex_count = hex_values.size();
-  for (HeadRule rule = first_rule_;
+  for (HeadRule rule = HeadRule::kWholeStructures;
        !run_kernel<&MessageSplitter::split_heads>(this, messages, rule, numbers, hex_values);
        rule = HeadRule::kLimited) {
     hex_values.offsets.resize(hex_count + 1);

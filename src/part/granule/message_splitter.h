@@ -15,9 +15,6 @@ namespace wintrail::columnar {
 
 class MessageSplitter {
  public:
-  explicit MessageSplitter(uint32_t format_version = kPartFormatVersion)
-      : first_rule_(format_version > 1 ? HeadRule::kWholeStructures : HeadRule::kLimited) {}
-
   // Appends the variables of the padded `messages`. Returns their templates, which are valid until the next call.
   const StringList& split_messages(std::span<const std::string_view> messages, Buffer<uint32_t>& numbers,
                                    StringList& hex_values);
@@ -48,7 +45,6 @@ class MessageSplitter {
   WINTRAIL_KERNEL bool write_trailers();
   WINTRAIL_KERNEL void append_tails(std::span<const std::string_view> messages);
 
-  HeadRule first_rule_;
   // The head of a message is the part that can have variables. Each is followed by zeros in place of its trailer.
   ByteBuffer text_;
   // The start of each head in text_, and then the end.

@@ -6,8 +6,6 @@
 namespace wintrail::columnar {
 namespace {
 
-// A page takes no column after its value bytes and occurrences reach this.
-constexpr size_t kFullPageSize = 48 << 10;
 // The columns of a page that have fewer occurrences share one integer column.
 constexpr size_t kMinSeparateColumnSize = 256;
 
@@ -17,49 +15,6 @@ size_t count_value_lists(std::span<const uint32_t> alphabets) {
 }
 
 }  // namespace
-
-Buffer<uint32_t> divide_into_version_one_pages(const TableColumns& columns, std::span<const uint32_t> kinds) {
-  Buffer<uint32_t> key_counts;
-  size_t page_size = kFullPageSize;
-  for (size_t key = 0; key < columns.size(); ++key) {
-    size_t column_size = 0;
-    for (const Cell& cell : columns.get_cells(key)) column_size += is_hex_kind(kinds[key]) ? 0 : 1 + cell.size;
-    if (page_size >= kFullPageSize || column_size >= kFullPageSize) {
-      key_counts.push_back(0);
-      page_size = 0;
-    }
-    ++key_counts.back();
-    page_size += column_size;
-  }
-  return key_counts;
-}
-
-void write_version_one_page(ByteBuffer& output, const TableColumns& columns, std::span<const uint32_t> kinds,
-                            size_t first_key, size_t key_count) {
-  Buffer<uint32_t> ranks;
-  Buffer<uint32_t> shared_ranks;
-  const Buffer<uint32_t> alphabets(key_count, static_cast<uint32_t>(Alphabet::kAny));
-  std::array<StringList, kAlphabetCount> value_lists;
-  for (size_t key = first_key; key < first_key + key_count; ++key) {
-    if (is_hex_kind(kinds[key])) continue;
-    const auto alphabet =
-        static_cast<uint32_t>(run_kernel<select_alphabet>(columns.get_value_bytes(key), columns.get_value_count(key)));
-    alphabets[key - first_key] = alphabet;
-    value_lists[alphabet].append(columns.values, columns.value_offsets[key], columns.get_value_count(key));
-    ranks.clear();
-    ranks.append(columns.get_value_indexes(key));
-    convert_indexes_to_ranks(ranks);
-    if (ranks.size() < kMinSeparateColumnSize) {
-      shared_ranks.append(ranks);
-    } else {
-      write_integers(output, ranks, Effort::kHigh);
-    }
-  }
-  write_integers(output, shared_ranks, Effort::kHigh);
-  write_integers(output, alphabets, Effort::kHigh);
-  for (size_t list = 0; list < count_value_lists(alphabets); ++list)
-    write_strings(output, value_lists[list], Effort::kHigh, static_cast<Alphabet>(list));
-}
 
 void VersionOnePages::read_layout(ByteReader& input, GranuleSections& sections,
                                   std::span<const uint32_t> occurrence_counts) {

@@ -11,11 +11,6 @@
 
 namespace wintrail::columnar {
 
-// Returns the number of keys in each page.
-Buffer<uint32_t> divide_into_version_one_pages(const TableColumns& columns, std::span<const uint32_t> kinds);
-void write_version_one_page(ByteBuffer& output, const TableColumns& columns, std::span<const uint32_t> kinds,
-                            size_t first_key, size_t key_count);
-
 // Decodes each page on first use.
 class VersionOnePages {
  public:

@@ -316,11 +316,9 @@ Task<Result<Proposal>> Inserter::build_proposal(const Pieces& pieces) {
   for (const Piece& piece : pieces) {
     if (!piece.is_repeated) batches.push_back(piece.batch);
   }
-  auto built = co_await run_work(
-      runtime, WorkClass::kSeal,
-      [batches = std::move(batches), time = core_.log.get_time_bounds(),
-       format_version = std::min(core_.context.directory.get_map()->format_version, kPartFormatVersion)] {
-        return build_part(batches, time.max_time_ns, time.min_time_ns, format_version);
+  auto built =
+      co_await run_work(runtime, WorkClass::kSeal, [batches = std::move(batches), time = core_.log.get_time_bounds()] {
+        return build_part(batches, time.max_time_ns, time.min_time_ns);
       });
   if (!built) co_return built.get_error();
   co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};

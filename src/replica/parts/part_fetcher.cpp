@@ -217,6 +217,7 @@ Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> 
 }
 
 Task<bool> PartFetcher::reproduce_merge(LoggedPart part) {
+  if (part.summary.format_version != kPartFormatVersion) co_return false;
   auto sources = core_.parts.find_cover(part.blocks);
   uint64_t deleted_row_count = 0;
   for (const VisiblePart& source : sources) deleted_row_count += source.part.get_deleted_row_count();

@@ -12,8 +12,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
                                            std::optional<PartSummary> expected) {
   if (const Status status = core.masks.attach_current_masks(sources); !status) co_return status.get_error();
   uint64_t source_bytes = 0;
-  MergeOptions options{expected ? expected->format_version
-                                : std::min(core.context.directory.get_map()->format_version, kPartFormatVersion)};
+  MergeOptions options;
   for (const VisiblePart& source : sources) {
     source_bytes += source.part.summary.byte_count;
     options.omitted_rows.push_back(source.mask);

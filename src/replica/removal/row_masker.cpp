@@ -43,9 +43,6 @@ uint64_t count_bounds(const RowMask& mask) {
 }  // namespace
 
 Task<Status> RowMasker::prepare_scan() {
-  if (core_.context.directory.get_map()->format_version < 2) {
-    co_return make_error(ErrorCode::kReplicaBehind, "node {} has not seen format version 2 yet", core_.context.node);
-  }
   if (const Status status = core_.check_proposal(); !status) co_return status;
   if (const auto fresh = co_await snapshots_.acquire_snapshot({.is_probe = true}); !fresh) co_return fresh.get_error();
   co_return Ok{};

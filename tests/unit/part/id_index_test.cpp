@@ -21,12 +21,11 @@ struct IndexFile {
   Footer footer;
 };
 
-IndexFile write_index(uint32_t format_version, const std::function<void(IdIndexWriter&)>& add_entries) {
+IndexFile write_index(const std::function<void(IdIndexWriter&)>& add_entries) {
   SectionWriter output(nullptr, 0);
-  IdIndexWriter writer(output, Effort::kHigh, format_version);
+  IdIndexWriter writer(output, Effort::kHigh);
   add_entries(writer);
   Footer footer;
-  footer.format_version = format_version;
   footer.id_segments = writer.finish();
   for (IdSegment& segment : footer.id_segments)
     std::partial_sum(segment.page_bounds.begin(), segment.page_bounds.end(), segment.page_bounds.begin());
@@ -52,14 +51,13 @@ TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
   for (uint64_t seed = 1; seed <= 24; ++seed) {
     SCOPED_TRACE(seed);
     SeededRandom random(seed);
-    const uint32_t version = 1 + (seed % 2);
     const auto granule_count = std::array<uint32_t, 6>{1, 2, 17, 300, 4096, 9000}[(seed / 2) % 6];
     const size_t max_token_count = std::max<size_t>(2, (seed <= 12 ? 10 : 20'000) / granule_count);
     const auto vocabulary_size = random.draw_element<size_t>({3, 500, 1'000'000});
     const auto copyable_probability = random.draw_element<double>({0, 0.3, 1, 1});
     std::vector<bool> is_copyable(granule_count);
     TokenGranules expected;
-    const IndexFile source = write_index(version, [&](IdIndexWriter& writer) {
+    const IndexFile source = write_index([&](IdIndexWriter& writer) {
       for (uint32_t granule = 0; granule < granule_count; ++granule) {
         std::vector<uint32_t> hashes(random.draw_integer(1, max_token_count));
         for (uint32_t& hash : hashes) {
@@ -81,7 +79,7 @@ TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
         if (granule_map[granule] != kDroppedGranule) granules.insert(granule_map[granule]);
       }
     }
-    const IndexFile copy = write_index(version, [&](IdIndexWriter& writer) {
+    const IndexFile copy = write_index([&](IdIndexWriter& writer) {
       for (const IdSegment& segment : source.footer.id_segments)
         writer.copy_segment(*source.input, segment, granule_map);
     });
@@ -120,7 +118,7 @@ TEST(IdIndex, StoresARecurringTokenInAFewBitsForEachGranule) {
   SeededRandom random(1);
   TokenGranules expected;
   size_t entry_count = 0;
-  const IndexFile file = write_index(2, [&](IdIndexWriter& writer) {
+  const IndexFile file = write_index([&](IdIndexWriter& writer) {
     for (uint32_t granule = 0; granule < kGranuleCount; ++granule) {
       std::vector<uint32_t> hashes;
       for (size_t index = 0; index < kTokenCount; ++index) {

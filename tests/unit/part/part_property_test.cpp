@@ -16,7 +16,7 @@
 namespace wintrail::part_model {
 namespace {
 
-void check_runs(const Granule& granule, const Rows& rows, uint32_t format_version) {
+void check_runs(const Granule& granule, const Rows& rows) {
   uint32_t next_row = 0;
   for (const ServiceRun& run : granule.runs) {
     ASSERT_EQ(run.first_row, next_row);
@@ -30,7 +30,7 @@ void check_runs(const Granule& granule, const Rows& rows, uint32_t format_versio
       byte_count += rows[row].message.size();
       EXPECT_TRUE(granule.traits.has_empty_message || !rows[row].message.empty());
     }
-    EXPECT_EQ(run.message_byte_count, format_version > 1 ? std::optional(byte_count) : std::nullopt);
+    EXPECT_EQ(run.message_byte_count, byte_count);
     std::map<std::string_view, uint32_t> counts;
     for (const LevelCount& count : run.level_counts) counts[granule.levels[count.level_index]] = count.row_count;
     EXPECT_EQ(counts, expected_counts);
@@ -82,7 +82,7 @@ void check_time_histogram(const PartReader& reader, const Rows& rows) {
   }
 }
 
-void check_part(const BuiltPart& part, const Rows& expected, uint32_t format_version, SeededRandom& random) {
+void check_part(const BuiltPart& part, const Rows& expected, SeededRandom& random) {
   OpenPart open_part(part.bytes);
   const Rows actual = open_part.read_all_rows();
   ASSERT_EQ(actual.size(), expected.size());
@@ -95,7 +95,7 @@ void check_part(const BuiltPart& part, const Rows& expected, uint32_t format_ver
     summary.max_timestamp_ns = std::ranges::max_element(expected, {}, &OwnedRow::timestamp_ns)->timestamp_ns;
   }
   summary.salt = make_part_input(part.bytes)->get_salt();
-  summary.format_version = format_version;
+  summary.format_version = kPartFormatVersion;
   std::tuple<uint32_t, std::string, int64_t, uint32_t> previous_key{0, "", INT64_MIN, 0};
   std::map<std::pair<int64_t, uint32_t>, uint32_t> segments_by_time_and_block;
   open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch& match) {
@@ -122,7 +122,7 @@ void check_part(const BuiltPart& part, const Rows& expected, uint32_t format_ver
     check_field_columns(reopen_granule(), rows, random);
     check_field_search(reopen_granule(), rows, random);
     check_message_columns(reopen_granule(), rows, random);
-    check_runs(granule, rows, format_version);
+    check_runs(granule, rows);
     check_filters(open_part.reader, granule, rows, random);
   });
   if (summary.segments.size() == 1) summary.segments.clear();
@@ -152,34 +152,27 @@ void check_omission(const BuiltPart& part, SeededRandom& random) {
   const BuiltPart result = merge_in_memory({&part, 1}, {.omitted_rows = {omitted}});
   EXPECT_NE(result.summary.salt, part.summary.salt);
   EXPECT_EQ(result.summary.row_count + omitted->row_count, part.summary.row_count);
-  check_part(result, compute_expected_rows(kept_blocks), kPartFormatVersion, random);
+  check_part(result, compute_expected_rows(kept_blocks), random);
 }
 
 void check_merge_tree(uint64_t seed, size_t max_block_count, size_t max_row_count) {
   SCOPED_TRACE(fmt::format("seed {}", seed));
   SeededRandom random(seed);
   RowGenerator generator(random);
-  const double version_one_probability = std::array{0.0, 0.5, 1.0, 0.0}[seed % 4];
-  const auto draw_version = [&] { return random.draw_bool(version_one_probability) ? 1 : kPartFormatVersion; };
   std::vector<Rows> blocks(random.draw_integer(1, max_block_count));
   std::vector<BuiltPart> parts;
-  uint32_t max_version = 1;
   for (Rows& block : blocks) {
     block = generator.draw_block(random.draw_integer(0, max_row_count));
-    const uint32_t version = draw_version();
-    max_version = std::max(max_version, version);
-    parts.push_back(build_block(block, random.draw_element<size_t>({1, 50, 100'000}), 0, version));
-    if (parts.size() == 1) check_part(parts[0], compute_expected_rows(std::span(blocks).first(1)), version, random);
+    parts.push_back(build_block(block, random.draw_element<size_t>({1, 50, 100'000})));
+    if (parts.size() == 1) check_part(parts[0], compute_expected_rows(std::span(blocks).first(1)), random);
   }
   while (parts.size() > 1) {
     const size_t count = random.draw_integer(2, parts.size());
     const auto first = parts.begin() + random.draw_integer(0, parts.size() - count);
-    const uint32_t version = draw_version();
-    max_version = std::max(max_version, version);
-    *first = merge_in_memory({first, count}, {version});
+    *first = merge_in_memory({first, count});
     parts.erase(first + 1, first + count);
   }
-  check_part(parts.front(), compute_expected_rows(blocks), max_version, random);
+  check_part(parts.front(), compute_expected_rows(blocks), random);
   if (seed % 3 == 0) check_omission(parts.front(), random);
 }
 

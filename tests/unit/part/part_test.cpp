@@ -270,32 +270,26 @@ TEST(BatchKeys, LeaveAMergeOnlyOutsideBothWindows) {
   }
 }
 
-TEST(IdIndex, SelectsFewGranulesAcrossSegments) {
+TEST(IdIndex, SelectsFewGranules) {
   constexpr int64_t kBlockRows = 400'000;
-  // 1,000 lookups, each with 1.2 million chances in 2^24, or in 2^27, of a false positive.
-  for (const auto& [version, max_match_count] : {std::pair<uint32_t, size_t>{1, 1120}, {2, 1025}}) {
-    std::vector<BuiltPart> parts;
-    parts.reserve(3);
-    for (int64_t block = 0; block < 3; ++block) {
-      parts.push_back(build_block(make_sequential_rows(block * kBlockRows, kBlockRows), 50, 0, version));
-    }
-    const SharedBytes bytes = merge_in_memory(parts, {version}).bytes;
-    // Release 0.1.0 must be able to reproduce a merge of version 1, so its sections keep their order.
-    const columnar::Footer footer = columnar::read_footer(*make_part_input(bytes));
-    ASSERT_EQ(footer.id_segments.size(), version == 1 ? 2 : 1);
-    EXPECT_EQ(footer.index_pages.back().range.offset > footer.id_segments[0].offset, version == 1);
-    const OpenPart part(bytes);
-    size_t match_count = 0;
-    for (int64_t number = 0; number < 3 * kBlockRows; number += 1200) {
-      const std::string id = make_request_id(number);
-      const auto matches = part.reader.find_granules({.id_tokens = find_id_tokens(id)});
-      ASSERT_TRUE(std::ranges::any_of(matches, [&](const GranuleMatch& match) {
-        return match.granule->min_timestamp_ns <= number && number <= match.granule->max_timestamp_ns;
-      }));
-      match_count += matches.size();
-    }
-    EXPECT_LT(match_count, max_match_count);
+  // 1,000 lookups, each with 1.2 million chances in 2^27 of a false positive.
+  std::vector<BuiltPart> parts;
+  parts.reserve(3);
+  for (int64_t block = 0; block < 3; ++block) {
+    parts.push_back(build_block(make_sequential_rows(block * kBlockRows, kBlockRows)));
   }
+  const SharedBytes bytes = merge_in_memory(parts).bytes;
+  const OpenPart part(bytes);
+  size_t match_count = 0;
+  for (int64_t number = 0; number < 3 * kBlockRows; number += 1200) {
+    const std::string id = make_request_id(number);
+    const auto matches = part.reader.find_granules({.id_tokens = find_id_tokens(id)});
+    ASSERT_TRUE(std::ranges::any_of(matches, [&](const GranuleMatch& match) {
+      return match.granule->min_timestamp_ns <= number && number <= match.granule->max_timestamp_ns;
+    }));
+    match_count += matches.size();
+  }
+  EXPECT_LT(match_count, 1025);
 }
 
 TEST(PartCache, StaysWithinItsCapacityUnderConcurrentReaders) {

@@ -1,108 +1,15 @@
 // Parts on disk outlive the program that wrote them. These must stay readable; never regenerate them.
-#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include "part/file/index_page.h"
 #include "part/service_key.h"
 #include "support/part_model.h"
 #include "support/string_file.h"
+#include "support/version_one_parts.h"
 #include "unit/part/column_checks.h"
 
 namespace wintrail::part_model {
 namespace {
-
-// The merge of the two blocks of make_stored_blocks, with insert times 5 and 6 and one batch each.
-constexpr std::string_view kVersionOnePart =
-    "AyEBGQcHd3ZWVFRDM1NlZgWlGukKlsQ0tp54S8PitbxeAC5RF9HL/I3IrdLN3O3mDfEt+0PFY8+D2aPjw+3j9wbBFsYmyzbQRtVW2mbfduSG6Zbu"
-    "6/3xdXD4I+LUydMNTY3NWYLCAkODwzuM1K1j187dE6RAkyhVsnQJUyZFnDp5+gGGGGSYqgYbbsAhBx124MqHBwABBAwgUNgBBAkULGDQwDEIESRM"
-    "oFDBwmUZNGzg0MHDL0CJMgoppZhyCipJrcJKK668AkssUtFSiy234JKLLlv14ssngAISaCDCGXQQQgkptBBDjXsIoogkmoiiiiyHUUYabcRRRx59"
-    "LiSRRiKpJJNOQp1KK7HUkksvwRS7mWiqyaabcMpJdzz15NMvgAQiyDArxJBDEElEkUWYmSOPQBKJJJNQUs0uwSQTTTbhpBNvBkooooxCSimmnLNU"
-    "VFmFlVZceQWeyTILLbXYcgsu+WwXXnrx5TeABUywIljBDHYwhCVMYYtVwxz2MIhFTGITo6wsdjGMZUxjG+NYZ/UxkIVMZCMjWclMK5SlTGUrY1nL"
-    "XPZaxUxmM6NZzWx2M9xKZzvjWQ+BB/4MphMAAMwLSum51wA2AAH+/////////3//////9////7//////+////9///////f///+//////Gev/Gmvb"
-    "YgcAIgISCACNAgB6oXdJBIm+cQIUBA42AHRpbWVvdXQgb2YgcmVxdWVzdCD9IGluIHdvcmtlcl/+AYFvZmZzZXQg/iB0b29rIP4gbXMCAGAHHgDS"
-    "AQE+8wEKCWF0IFdvcmtlci5ydW4oCwB/amF2YToxKR4ACR8yHgAKHzMeAAofNB4ACh81HgAKHzYeAAdQdmE6MCkBACEHAxcC7gKDqqqqqqqqqlIB"
-    "AABAAAAACAAAAAIAAEAAAAAQAAAAAgAAgAAAABAAAAAAAAAAd8kBmwIAIgQkBgBN0xgAAAADiMYa0VgjGmtEGmtEY41orBGNrBGNNaKxRjTWRjTW"
-    "iMYa0VgjNnBArsEF+YcKEABQAOlzl5v3pMdRyQqmhjthMVtWYguehpnvW8JRjpEVnhhVP1DxlLOTMF+bT2WXQohoWQg+2JrQjZBTdC1MjX9yuF3g"
-    "HM+ADnfgV10bM4OcbBlRAQDXCAkAQIIAAgYQKGDgAAIBZRQhARsBAAAAAgYAcwYAcAcAB6AGJ3rgwIEDBw4cOHDgDY6BAwcOHDhw4MCBAwcOHDhw"
-    "4MCBAwee1IED7wsBuHCACIiIREAERMCBQAREQIToSh4QAREQI4iACIggRkAEREAUIQIiIAIHAiIgAiIRERABERABERABEZcDpASmBQALIQIeM0RU"
-    "VVVFVlZWVWYAAGVm7g3t8bxWZe8xfxYS8QXN8bxWZe8xfxYS0RzPu9OegXznXI1AvsWX3sB9szFnIAeSgo9tfzFW4I37XrFKuLRhT0rRnU5RiOLx"
-    "Zj+nwh/2Mip4/3mC4MYyQvAjd2TtJPj0JWua4GPn2LCIwdVDjfyei0sHEsnetGcg3zlVI5C+9AZum405AzfiQFLwse0vxgrc94pVwpX9elKKjm10"
-    "hkIUTze7ORWHvYwK3H+eIPitG8sIwX/ckbWTYMWaJvjWKTQs4uvGVg818nMurhxIJHvTjoF85VSNQL7El97AXbMxZyC6A4AHqApHGluOYOyuOQIC"
-    "AAMoBQBzcGFu/wABAgICAgIGAGhvc3RpZAABAgACDAIBAQEDAAABAgEAIQcHJVE1BoMFBwAAAIBzbm5yc5Obm9zc5OYmt/OSl5e8vOTlJS8veXk5"
-    "liXLkmXJsmRZsnzJsmRZsixZlixLd1myLFmWLEuWJcueLEuWJcuSZcmy5MuSZckClwHIAuIDAQAClAIBAgBexEB9bWfLawcSAlYFQwARBHBBGDky"
-    "kUhYWXiDWQCEByI2eXcERoFhBUh2OZUGN4gmGGQHSUdBRzFFk4eUFRAyQ4AoUkEykVJVAmeSYAMWNAQ5zceCiTM99EgAAgQJAAADBgASAGhvc3Qt"
-    "MGhvc3QtMWhvc3QtMgAAAJq0aeoUZH68SAAIAgIEAAjIAzIR9wHoA5wBUigAp4kB6AcAAAAAAAAAAAACBWVycm9yBGluZm8CA2FwaQCZhwYCAAEB"
-    "IwJkYgGAmwYCAAcBlQIHRbgvej6QYBvGiEwAFQAA4H4bIHkd59bQQb6I40KQg4wHCjq3T13Zy46MkYm3BSCDEUFrEtE+H2vLgU/s7lohKlu0nT2j"
-    "h0HbsCB1LnkPgtsX5G80Q0H5dtEPVLYABQAAAAAAAAABBQAAAAAAAAAAAAAAAQYAAAAAAAAAAQYAAAAAAAAAAAAAAGS/pjLOZEIoAgVlcnJvcgIA"
-    "AQIHBGluZm8BArgC0Ibbx1mDfs8BPgAAAAIMAQEVAAAAAwAAAIAMUgABA2FwaQJkYgDQ/4VhAQYAAAABANIMAVUBCQAAAAMAAACnDTQBDAMAAADb"
-    "DR0B3PYThkOBovzGZCN0x43nCEsAAABXVFBU";
-
-// The second of those blocks, as build_part wrote it.
-constexpr std::string_view kVersionOneInsertedPart =
-    "wQINdMpi4S4txs88G5ATd4TPBCJDtcggXSXUlJ+UFAAcBQOAABQAA3AAEEACrAUMoAE4gAcAASKABDwGFcACXAAMkAE0wAbMBh7gA4CAECACRgAJ"
-    "XAcnAAWkABWwAlhAC+wHMCAGyIAZQANqgA18CDlAB+wAHtADfMAPDAlCYAgQgSJgBI4AEpwJS4AJNAEn8ASgQBQsClSgCliBK4AFsoAWvApdwAt8"
-    "ATAQBsTAGEwLZuAMoIE0oAbWABvcC28ADsQBOTAH6EAdbAx4IA/ogT3AB/qAH/wMgUAQDAJCUAgMwSGMDYpgETCCRuAIHgEkHA6TgBJUAktwCTBB"
-    "JqwOnKATeAIAACLav9K12SLcACIEEgUARggBAHBX7OgLOBJtAACWFPj+gFOKHwIUBOA2AG9mZnNldCD+IHRvb2sg/iBtcwIAdGltZW91dCBvZiBy"
-    "ZXF1ZXN0IP0gaW4gd29ya2VyX/4BgTAHHgDSAQE+8wEKCWF0IFdvcmtlci5ydW4oCwB/amF2YTo1KR4ACR82HgAKHzAeAAofMR4ACh8yHgAKHzMe"
-    "AAdQdmE6NCkAACIFAwUK4IwBAQAAIgI2BoAIGAAAAAOIxhrRWCMaa0Qaa0RjjWisEY0IqthNaZrAKAUQACgAyQqmhjthMVsIPtia0I2QU3QtTI1/"
-    "crhd4BzPgA534FddGzODnGwZUQALDaDqBeirBEC1GoDrGgAIbACIsQDAyzqARbMCcO0BKLcMQOIKgJ87ANguAMg8AMBWzJ8FAIIvQBMmAHZiqR6A"
-    "qloAtOoB+CoCgKwAgLQKANzKGpgrBACvVgDBcgAOiwBgLAAgsgIAy0IGNisAAC0UoLQOgNcaAGgLAMitAMC3rIDh8gaQiwRoLgNAuhgA7gIAwisA"
-    "MBTrdQ3AVwhQXwSAfjEA/yUAJFgA4GA5wIQ9AxjWAXSYACBiC8CJCQAsNgDY2AqwY8gAkGUARQYAKJkC8GQCAJUNAFkGAIxZF4BmFkCbeQBylgDc"
-    "WQDAZwNAoAEAlgLSJIBK6wA0DQH4tACA1AaAVAMAXA0AmLUnoNc2AGE7AI4NAGA2ASDaAABrswq2DQkAtwVA3QyAdwMA6E0AyDcAwN+OgoELAhAO"
-    "AWi4C+DiDgCOEwBCDgAwFSuXA8AcAVBzFoDOEQBEJwAkHQDgdCvB1MkAWAcAdB0FIHYEwNkZAHEHANhdR7B3KwDg9QCFJwEo3gDweAYA5QUAnucQ"
-    "jB4JgHo5QOtBALInANyeAcB7AUDwBQDL1wFAnw1QfQ6A9gUA31cAkF8AkH4BgPvJA/gnA/RfAyCAAMABFgAMGABEYABggeTABj4AJbgAqOAD8IIE"
-    "AA0CADkYAPhgNTCECAASrgBS6ABcIQHAhQBAGAYAIRJwS2fKcSMCAgADKAUAc3Bhbv8AAQICAgICBgBob3N0aWQAAQIAAgwCAQECAwAAAQQAAAMA"
-    "AAAAAACIIkSIIkSIIkSIIkSIMkSIIkSIIkSIIkSIIkSIIkSgIkSIIkSIIkSIIkSIIkSIokaIIkSIIgQAAAEcADbpUMfg7/o0AxIBAxwAFHQUUzR5"
-    "SFkBITMEiCIVJBMpVSVwJgk2YEFDkOFZYUY7yZxaBgcAKgCGaG9zdC0whmhvc3QtMYZob3N0LTKGaG9zdC0yhmhvc3QtMYZob3N0LTBQ9vVwl2F7"
-    "BkUACAICAwAIjgISCrQBuAR2KjcA1kfoBwAAoIYBAAAAAAIEaW5mbwVlcnJvcgIDYXBphAWVugQBABICZGIAgdMEAgCKAQEEtnpMecHAkx8NxohM"
-    "ABYAAMCPDgIfEcYDBTq3z29AvAUguUkTRbMFn9j10BBtZ083JAzKzJqDRy7ePgAGAAAAAAAAAAEGAAAAAAAAAAAAAACFtYuj4z4GuQIFZXJyb3IB"
-    "AgQEaW5mbwECnAEqsY1vF/X/vgFBAAAAAQwBARgAAAADAAAA7QlPAAEDYXBpAmRigIC1GND/hWEBBgAAAAEAvAoBMgEJAAAAAwAAAO4KHgAMAwAA"
-    "AIwLGwE9NqZ3/pkKJXNA0OGOcK8sTgAAAFdUUFQ=";
-
-// The block of make_wide_block, whose records are stored with references; and its merge, which has numeric columns.
-constexpr std::string_view kVersionOneWidePart =
-    "AQAAAOIXLDvZmh8tAADzFdKymYo4xQAABRTSspmKOMUBBwAHAGV2ZW50AAAAAAAAJa8TZZSczUAAAAAAH1gGu7Fgr74FAQAAAAAAAAUCAgACDABr"
-    "MGsxazJrM2xvbmcAA4hGAAABKQApAAADiIZoiIZoiIZoiIZoiIZoBAABBSCIQYo5KKnFmnswykmrvRgAAAACBJdJLpZe/WQAAADuadUfHMxAHRro"
-    "AQeAAOAICAACgEBAEBAEBAFBQBAQBAQBAdAIAACELTAuNYV2YWx1ZQAGAAgADwAMAA4AEAAXABQAFgAYAB8AHAAeACAAJwAkACYAKAAvACwALgAw"
-    "ADcANAA2ADgAPwA8AD4AQABHAEQARgBIAE8ATABOAFCBMIQtMS41AFkAWwBdAAsAYQBjAGUAEwBpAGsAbQAbAHEAcwB1ACMAeQB7AH0AKwCBAIMA"
-    "hQAzAIkAiwCNADsAkQCTAJUAQwCZAJsAnQBLAKEAowClgngxhC0yLjUArwCxALMACwC3ALkAuwATAL8AwQDDABsAxwDJAMsAIwDPANEA0wArANcA"
-    "2QDbADMA3wDhAOMAOwDnAOkA6wBDAO8A8QDzAEsA9wD5APuBMoQtMy41AQQBBgEIAAsBDAEOARAAEwEUARYBGAAbARwBHgEgACMBJAEmASgAKwEs"
-    "AS4BMAAzATQBNgE4ADsBPAE+AUAAQwFEAUYBSABLAUwBTgFQx4F4eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4"
-    "eHh4eHh4eHh4eHh4eHh4eHh4eHh4eHh4M4QtNC41AaABogGkAAsBqAGqAawAEwGwAbIBtAAbAbgBugG8ACMBwAHCAcQAKwHIAcoBzAAzAdAB0gHU"
-    "ADsB2AHaAdwAQwHgAeIB5ABLAegB6gHsgTSELTUuNQH1AfcB+QALAf0B/wIBABMCBQIHAgkAGwINAg8CEQAjAhUCFwIZACsCHQIfAiEAMwIlAicC"
-    "KQA7Ai0CLwIxAEMCNQI3AjkASwI9Aj8CQYJ4NYQtNi41AksCTQJPAAsCUwJVAlcAEwJbAl0CXwAbAmMCZQJnACMCawJtAm8AKwJzAnUCdwAzAnsC"
-    "fQJ/ADsCgwKFAocAQwKLAo0CjwBLApMClQKXgTYCoAKdAp8CoQKoAqUCpwKpArACrQKvArECuAK1ArcCuQLAAr0CvwLBAsgCxQLHAskC0ALNAs8C"
-    "0QLYAtUC1wLZAuAC3QLfAuEC6ALlAucC6YJ4NwKaAvAC8gL0AqIC+AL6AvwCqgMAAwIDBAKyAwgDCgMMAroDEAMSAxQCwgMYAxoDHALKAyADIgMk"
-    "AtIDKAMqAywC2gMwAzIDNALiAzgDOgM8gTgClgNCA0QDRgKeA0oDTANOAqYDUgNUA1YCrgNaA1wDXgK2A2IDZANmAr4DagNsA24CxgNyA3QDdgLO"
-    "A3oDfAN+AtYDggOEA4YC3gOKA4wDjoJ4OQKUA5UDlwOZApwDnQOfA6ECpAOlA6cDqQKsA60DrwOxArQDtQO3A7kCvAO9A78DwQLEA8UDxwPJAswD"
-    "zQPPA9EC1APVA9cD2QLcA90D3wPhgjEwAksD6APqA+wCUwPwA/ID9AJbA/gD+gP8AmMEAAQCBAQCawQIBAoEDAJzBBAEEgQUAnsEGAQaBBwCgwQg"
-    "BCIEJAKLBCgEKgQsApMEMAQyBDSDeDExAkoEPAQ+BEACUgREBEYESAJaBEwETgRQAmIEVARWBFgCagRcBF4EYAJyBGQEZgRoAnoEbARuBHACggR0"
-    "BHYEeAKKBHwEfgSAApIEhASGBIiCMTICRwSPBJEEkwJPBJcEmQSbAlcEnwShBKMCXwSnBKkEqwJnBK8EsQSzAm8EtwS5BLsCdwS/BMEEwwJ/BMcE"
-    "yQTLAocEzwTRBNMCjwTXBNkE24N4MTME5gTjBOUE5wTuBOsE7QTvBPYE8wT1BPcE/gT7BP0E/wUGBQMFBQUHBQ4FCwUNBQ8FFgUTBRUFFwUeBRsF"
-    "HQUfBSYFIwUlBScFLgUrBS0FL4IxNATgBTYFOAU6BOgFPgVABUIE8AVGBUgFSgT4BU4FUAVSBQAFVgVYBVoFCAVeBWAFYgUQBWYFaAVqBRgFbgVw"
-    "BXIFIAV2BXgFegUoBX4FgAWCg3gxNQTeBYoFjAWOBOYFkgWUBZYE7gWaBZwFngT2BaIFpAWmBP4FqgWsBa4FBgWyBbQFtgUOBboFvAW+BRYFwgXE"
-    "BcYFHgXKBcwFzgUmBdIF1AXWgjE2BNwF3QXfBeEE5AXlBecF6QTsBe0F7wXxBPQF9QX3BfkE/AX9Bf8GAQUEBgUGBwYJBQwGDQYPBhEFFAYVBhcG"
-    "GQUcBh0GHwYhBSQGJQYnBimDeDE3BJQGMQYzBjUEnAY5BjsGPQSkBkEGQwZFBKwGSQZLBk0EtAZRBlMGVQS8BlkGWwZdBMQGYQZjBmUEzAZpBmsG"
-    "bQTUBnEGcwZ1BNwGeQZ7Bn2CMTgEkgaEBoYGiASaBowGjgaQBKIGlAaWBpgEqgacBp4GoASyBqQGpgaoBLoGrAauBrAEwga0BrYGuATKBrwGvgbA"
-    "BNIGxAbGBsgE2gbMBs4G0IN4MTkEkAbYBtoG3ASYBuAG4gbkBKAG6AbqBuwEqAbwBvIG9ASwBvgG+gb8BLgHAAcCBwQEwAcIBwoHDATIBxAHEgcU"
-    "BNAHGAcaBxwE2AcgByIHJIIyMAcuBysHLQcvBzYHMwc1BzcHPgc7Bz0HPwdGB0MHRQdHB04HSwdNB08HVgdTB1UHVwdeB1sHXQdfB2YHYwdlB2cH"
-    "bgdrB20Hbwd2B3MHdQd3g3gyMQcpB38HgQeDBzEHhweJB4sHOQePB5EHkwdBB5cHmQebB0kHnwehB6MHUQenB6kHqwdZB68HsQezB2EHtwe5B7sH"
-    "aQe/B8EHwwdxB8cHyQfLgjIyByYH0gfUB9YHLgfaB9wH3gc2B+IH5AfmBz4H6gfsB+4HRgfyB/QH9gdOB/oH/Af+B1YIAggECAYHXggKCAwIDgdm"
-    "CBIIFAgWB24IGggcCB6DeDIzByUIJggoCCoHLQguCDAIMgc1CDYIOAg6Bz0IPghACEIHRQhGCEgISgdNCE4IUAhSB1UIVghYCFoHXQheCGAIYgdl"
-    "CGYIaAhqB20IbghwCHKCMjQG3Ah5CHsIfQbkCIEIgwiFBuwIiQiLCI0G9AiRCJMIlQb8CJkImwidBwQIoQijCKUHDAipCKsIrQcUCLEIswi1BxwI"
-    "uQi7CL0HJAjBCMMIxYN4MjUhBGw+PiE0ICwACAEBAQAIDAoKGAxXC/cRAONIAQAAAAAAAAAAAAEEaW5mbwEDYXBpABkBABopv0UDwuq/KAHMk6kG"
-    "AABJkqh4J82B9gAAAAAAAAAAAAEAAAAAAAAAAAAAAABpSgqP6dsTcwEEaW5mbwIAAQIZTQxRZf7ocsMBPAAAAAEAAQETAAAAAwAAAJ0TNgABA2Fw"
-    "aQNhcGkAMgEGAAAAAQDTEwEPAQkAAAADAAAA4hMeAAADAAAAgBQTAct59chfi1Nr6kD6rZepHfZJAAAAV1RQVA==";
-constexpr std::string_view kVersionOneMergedWidePart =
-    "AQAAAOIXLDvZmh8tAADzFdKymYo4xQAABRTSspmKOMUBBwAHAGV2ZW50AAAAAQEAVi6E8mfRoEQAAAAAH1gGu7Fgr74FAQAAAAAAAAUCAgACDABr"
-    "MGsxazJrM2xvbmcAA4hGAAABKQApAAADiIZoiIZoiIZoiIZoiIZoBAEAAAEBAAEFAKRlHn1gqF8wAAAAHGnVHxzMQB0AA0iSJAmSJEmCJEmSIEmS"
-    "JEiSJAmSJEmCJEmS/P///7Zt23bbtm1LkiRJbtu2bZIkSVKSJEny////27Zt223bti1JkiS5bdu2SZIkSUmSJMn///9v27Ztt23btiRJkuS2bdsG"
-    "AAH+/////////////////////////////////////////w8AAf7/////////////////////////////////////////DwAB/v//////////////"
-    "//////////////////////////8PAAAAAgIAHQEHBAIBEAAYAQFAABAICAKCgCAgCAgCgoAgIACLAQFFVnZhbHVlBQBfMHgxMngBADLwIzM0eDU2"
-    "eDc4eDkxMHgxMTEyeDEzMTR4MTUxNngxNzE4eDE5MjB4MjEyMngyMzI0eDI1AAAABwQADgBSo2KjcqOCo5KjoqOyo7W8nZ0ZIOzjLAAIAQEBAAgM"
-    "CgoYDEkL1wIA40gBAAAAAAAAAAAAAQRpbmZvAQNhcGkAGQEAGhOxe5dJUYLVAcyTqQYAAPubqHgnzYH2AAAAAAAAAAAAAQAAAAAAAAAAAAAAALtD"
-    "Co/p2xNzAQRpbmZvAgABAhmbBVFl/uhywwE8AAAAAQABARMAAAADAAAA7wM2AAEDYXBpA2FwaQAyAQYAAAABAKUEAQ8BCQAAAAMAAAC0BB4AAAMA"
-    "AADSBBMBcP2jPRTife7qQPqtl6kd9kkAAABXVFBU";
 
 // The merge of the two blocks of make_structured_blocks, and the second of them as build_part wrote it.
 constexpr std::string_view kVersionTwoPart =
@@ -274,12 +181,6 @@ std::vector<Rows> make_structured_blocks() {
   return blocks;
 }
 
-SharedBytes decode_base64(std::string_view text) {
-  std::string decoded;
-  EXPECT_TRUE(absl::Base64Unescape({text.data(), text.size()}, &decoded));
-  return SharedBytes(decoded);
-}
-
 TEST(StoredFormat, InsertedPartOfVersionOneIsReadable) {
   EXPECT_TRUE(OpenPart(decode_base64(kVersionOneInsertedPart)).read_all_rows() ==
               compute_expected_rows(std::span<const Rows>(make_stored_blocks()).subspan(1)));
@@ -313,6 +214,33 @@ TEST(StoredFormat, VersionOneIsRewrittenByAMerge) {
   EXPECT_EQ(part.reader.find_granules({.id_tokens = find_id_tokens("9e3779b97f4a7c15 worker_0032")}).size(), 1);
   const RequiredField absent_field{compute_name_code("host"), "host-3"};
   EXPECT_TRUE(part.reader.find_granules({.required_fields = {&absent_field, 1}}).empty());
+}
+
+TEST(StoredFormat, VersionOneMergesWithNewerPartsInEveryOrder) {
+  for (size_t old_index = 0; old_index < 3; ++old_index) {
+    std::vector<Rows> blocks = make_structured_blocks();
+    std::vector<BuiltPart> parts = {build_block(blocks[0]), build_block(blocks[1])};
+    const auto offset = static_cast<ptrdiff_t>(old_index);
+    const std::vector<Rows> old_blocks = make_stored_blocks();
+    blocks.insert(blocks.begin() + offset, {old_blocks[0], old_blocks[1], make_wide_block(), old_blocks[1]});
+    parts.insert(parts.begin() + offset, {{{}, decode_base64(kVersionOnePart)},
+                                          {{}, decode_base64(kVersionOneMergedWidePart)},
+                                          {{}, decode_base64(kVersionOneInsertedPart)}});
+    EXPECT_TRUE(OpenPart(merge_in_memory(parts).bytes).read_all_rows() == compute_expected_rows(blocks)) << old_index;
+  }
+}
+
+TEST(StoredFormat, ColumnsOfVersionOneAreReadable) {
+  SeededRandom random(1);
+  for (const std::string_view text :
+       {kVersionOnePart, kVersionOneInsertedPart, kVersionOneWidePart, kVersionOneMergedWidePart}) {
+    OpenPart part(decode_base64(text));
+    part.visit_granules({}, [&](const GranuleMatch& match) {
+      const Rows rows = part.read_granule_rows(*match.granule);
+      check_field_columns(part.granule_reader, rows, random);
+      check_message_columns(part.granule_reader, rows, random);
+    });
+  }
 }
 
 TEST(StoredFormat, InsertedPartOfVersionTwoIsReadable) {

@@ -91,7 +91,6 @@ ModelRow ModelStore::draw_source() {
   // As real services do, each has its usual syntax.
   row.syntax = row.service == "api" ? Syntax::kJson : row.service == "auth" ? Syntax::kLogfmt : Syntax::kPlain;
   if (row.service == "web") row.syntax = random.draw_element({Syntax::kJson, Syntax::kLogfmt, Syntax::kNoMessage});
-  if (cluster_.part_format_version == 1) return row;
   row.tenant = random.draw_element({"", "", "blue", "green"});
   if (row.syntax == Syntax::kNoMessage || random.draw_bool(0.4)) return row;
   row.stream = {{"app", row.service}};

@@ -169,12 +169,9 @@ logql::Dialect get_dialect(const ModelQuery& query) {
 
 class ModelTest : public testing::TestWithParam<uint64_t> {
  protected:
-  // A third of the seeds never merge. Half of them begin with parts of version 1, as an upgraded cluster does.
+  // A third of the seeds never merge.
   ModelTest() {
-    for (int batch = 0; batch < 10; ++batch) {
-      cluster.part_format_version = GetParam() % 4 >= 2 && batch < 4 ? 1 : kPartFormatVersion;
-      insert_batch();
-    }
+    for (int batch = 0; batch < 10; ++batch) insert_batch();
   }
 
   // Every seventh seed has enough rows for several granules.

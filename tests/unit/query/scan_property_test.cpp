@@ -28,11 +28,11 @@ class ScanGenerator {
       : random(seed), has_edge_cases_(has_edge_cases), has_word_searches_(has_word_searches) {}
 
   // A block has only some of the irregularities, so that both the shortcuts and their fallbacks run.
-  std::vector<TestRow> draw_block(int64_t start_ns, bool is_version_1) {
+  std::vector<TestRow> draw_block(int64_t start_ns) {
     const auto draw_rate = [&] { return random.draw_element({0.0, 0.0, 0.03, 0.5}); };
-    const double stream_rate = is_version_1 ? 0 : random.draw_element({0.0, 0.5, 1.0}) * stream_scale_;
+    const double stream_rate = random.draw_element({0.0, 0.5, 1.0}) * stream_scale_;
     const double skew_rate = random.draw_element({0.0, 0.05});
-    const double tenant_rate = is_version_1 ? 0 : draw_rate();
+    const double tenant_rate = draw_rate();
     irregular_rate_ = draw_rate() * irregular_scale_;
     if (has_edge_cases_) edge_rate_ = random.draw_element({0.0, 0.01, 0.2, 0.9});
     std::vector<TestRow> rows(random.draw_element<size_t>({5, 150, 150, 1500, max_block_size_}));
@@ -44,8 +44,8 @@ class ScanGenerator {
       row.level = draw_text({"info", "info", "error", ""});
       row.message = draw_message();
       if (random.draw_bool(stream_rate)) add_stream_labels(row);
-      add_fields(row, is_version_1);
-      if (draw_edge_case(edge_rate_)) add_edge_case(row, is_version_1);
+      add_fields(row);
+      if (draw_edge_case(edge_rate_)) add_edge_case(row);
     }
     return rows;
   }
@@ -137,7 +137,7 @@ class ScanGenerator {
                       "x\ufffdy", "x y", "a/b", "l1\nl2"});
   }
 
-  void add_edge_case(TestRow& row, bool is_version_1) {
+  void add_edge_case(TestRow& row) {
     std::string quoted;
     append_json_string(quoted, draw_edge_text());
     switch (random.draw_index(8)) {
@@ -164,7 +164,7 @@ class ScanGenerator {
       case 6:
         return row.fields.push_back({draw_text({"status", "took"}), draw_edge_number(), FieldType::kJson});
       default:
-        if (is_version_1 || !random.draw_bool(0.1)) return row.fields.push_back({"route", draw_edge_text()});
+        if (!random.draw_bool(0.1)) return row.fields.push_back({"route", draw_edge_text()});
         row.fields.push_back({draw_text({"", kStreamLabelPrefix}) + draw_text({"service", "service_name"}),
                               std::string(random.draw_element({kMaxServiceBytes, kMaxServiceBytes + 1}), 'w')});
     }
@@ -249,7 +249,7 @@ class ScanGenerator {
     }
   }
 
-  void add_fields(TestRow& row, bool is_version_1) {
+  void add_fields(TestRow& row) {
     if (random.draw_bool(0.9)) row.fields.push_back({"host", draw_text({"a", "b", "c"})});
     if (random.draw_bool(field_rate_)) row.fields.push_back({"status", draw_text({"200", "500"}), FieldType::kJson});
     if (random.draw_bool(field_rate_)) row.fields.push_back({"took", draw_duration()});
@@ -259,7 +259,7 @@ class ScanGenerator {
     row.fields.push_back({draw_text({"host", "status", "http.code", "http\377code", "状態", "地域", "pod",
                                      "host_extracted", "__error__"}),
                           draw_status()});
-    if (!is_version_1 && random.draw_bool(0.3)) {
+    if (random.draw_bool(0.3)) {
       row.fields.push_back({draw_text({"level", "detected_level", "service", "service.name", "message"}),
                             draw_text({"", "error", "db"})});
     }
@@ -386,12 +386,9 @@ void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions =
   const auto draw_tenant = [&] { return random.draw_bool(0.15) ? "other" : ""; };
   std::vector<CountScan> repeated_scans(3);
   std::ranges::generate(repeated_scans, [&] { return generator.draw_count_scan(); });
-  const int64_t version_1_count = random.draw_element<int64_t>({0, 0, 3});
   const int64_t shift_ns = random.draw_element<int64_t>({1, 15, 60}) * kSecondNs;
   for (int64_t block = 0; block < 8 && !testing::Test::HasFailure(); ++block) {
-    const bool is_version_1 = block < version_1_count;
-    shard.insert_rows(generator.draw_block(kStartNs + (block * kBlockNs), is_version_1),
-                      is_version_1 ? 1 : kPartFormatVersion);
+    shard.insert_rows(generator.draw_block(kStartNs + (block * kBlockNs)));
     if (const size_t count = shard.get_part_count(); count >= 2 && random.draw_bool(0.5)) {
       const size_t first = random.draw_index(count - 1);
       shard.merge_parts(first, random.draw_integer(first + 2, count));

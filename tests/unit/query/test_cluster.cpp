@@ -133,7 +133,7 @@ void TestCluster::add_block(ShardId shard, std::vector<TestRow> rows, int64_t ma
     rows_.push_back(std::move(row));
   }
   const KeyedRows batch{{}, builder.finish(), max_batch_timestamp_ns};
-  const BuiltPart part = build_part({&batch, 1}, clock.get_unix_time_ns(), std::nullopt, part_format_version);
+  const BuiltPart part = build_part({&batch, 1}, clock.get_unix_time_ns());
   const PartId id(++last_part_id_);
   const VisiblePart visible{{id, part.summary, {block, block}}, make_part_file(id)};
   for (const auto& node : nodes_) {
@@ -165,8 +165,7 @@ void TestCluster::merge_on_node(TestNode& node, Snapshot& snapshot) {
   const PartId id(++last_part_id_);
   VisiblePart merged{{id, {}, {first->part.blocks.first, end[-1].part.blocks.last}}, make_part_file(id)};
   const auto output = node.file_system.create_file(merged.file->path, WriteMode::kBulk);
-  merged.part.summary =
-      merge_parts(sources, *output, std::atomic<bool>(false), {.format_version = part_format_version});
+  merged.part.summary = merge_parts(sources, *output, std::atomic<bool>(false));
   output->sync_data();
   parts.insert(parts.erase(first, end), merged);
 }

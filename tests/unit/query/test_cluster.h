@@ -94,8 +94,6 @@ class TestCluster {
 
   SimulatedRuntime clock;
   SeededRandom random;
-  // Of the parts that are inserted and merged from now on.
-  uint32_t part_format_version = kPartFormatVersion;
 
  private:
   void add_block(ShardId shard, std::vector<TestRow> rows, int64_t max_batch_timestamp_ns);

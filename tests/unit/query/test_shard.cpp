@@ -11,6 +11,7 @@
 #include "query/shard/line_renderer.h"
 #include "query/sort_key.h"
 #include "query/window_buckets.h"
+#include "support/version_one_parts.h"
 
 namespace wintrail {
 namespace {
@@ -92,7 +93,8 @@ void TestShard::insert_rows(std::vector<TestRow> rows, uint32_t format_version) 
     rows_.push_back(std::move(row));
   }
   const KeyedRows batch{{}, builder.finish()};
-  const BuiltPart part = build_part({&batch, 1}, 0, std::nullopt, format_version);
+  BuiltPart part = build_part({&batch, 1}, 0);
+  if (format_version == 1) part = part_model::find_version_one_block(part);
   const PartId id(++last_part_id_);
   const auto file = std::make_shared<const PartFile>(fmt::format("parts/{}", id));
   const auto output = file_system_.create_file(file->path, WriteMode::kBulk);

@@ -15,7 +15,7 @@ class TestShard {
 
   explicit TestShard(const QueryOptions& options = {});
 
-  // Adds one block, with the alias rows that ingest would add.
+  // Adds one block, with the alias rows that ingest would add. For format version 1, see find_version_one_block.
   void insert_rows(std::vector<TestRow> rows, uint32_t format_version = kPartFormatVersion);
   void merge_parts(size_t first_index, size_t end_index);
   void merge_all_parts() { merge_parts(0, get_part_count()); }
