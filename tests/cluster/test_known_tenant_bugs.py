@@ -1,8 +1,7 @@
 """What one tenant can learn about another."""
 
 from known_bugs import expect_known_bug, known_bug
-from local_cluster import LocalCluster, make_lines, send_request, wait_until
-from tcp_proxy import run_tcp_proxy
+from local_cluster import LocalCluster, make_lines, wait_until
 
 BASE_PORT = 30100
 OTHER_BATCH_COUNT = 20
@@ -27,25 +26,3 @@ def test_positions_do_not_count_the_inserts_of_another_tenant(tmp_path):
         second_position = insert_batch(cluster, "observer", 1)
         with expect_known_bug():
             assert second_position - first_position < OTHER_BATCH_COUNT
-
-
-@known_bug("a node of 0.1.0 ignores X-Scope-OrgID, so it stores every tenant's lines as those of `default`")
-def test_insert_at_a_node_of_the_first_release_stays_in_its_tenant(tmp_path):
-    def count_lines(tenant):
-        output = cluster.run_command("query", '{service="app"}', "--tenant", tenant).stdout
-        return len(output.splitlines())
-
-    # A node of 0.1.0 treats the header like any unknown one.
-    def rename_header(chunk):
-        return chunk.replace(b"X-Scope-OrgID", b"X-Unknown")
-
-    with LocalCluster(tmp_path / "cluster", BASE_PORT, ["--shards", "1"], ["--shutdown-delay", "0s"]) as cluster:
-        insert_batch(cluster, "team", 0)
-        assert (count_lines("team"), count_lines("default")) == (1, 0)
-        with run_tcp_proxy(cluster.get_process("node-0")["url"], transform_request=rename_header) as url:
-            response = send_request("POST", url, "/api/v1/insert", make_lines("app", 1, 1), {"X-Scope-OrgID": "team"})
-        assert response.status == 200
-        line_counts = (count_lines("team"), count_lines("default"))
-        assert sum(line_counts) == 2
-        with expect_known_bug():
-            assert line_counts == (2, 0)

@@ -50,14 +50,9 @@ def test_position_that_a_restore_invalidated_gets_log_diverged(tmp_path):
         assert b'"log_diverged"' in response.body
 
 
-def read_directory_formats(cluster):
-    return {json.loads((cluster.directory / name / "identity.json").read_text())["format_version"] for name in NODES}
-
-
 def test_shard_answers_after_consent_to_the_loss_of_a_part(tmp_path):
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
         cluster.insert_lines(1)
-        assert max(read_directory_formats(cluster)) <= 2
         cluster.kill_processes(*COORDINATORS, *NODES)
         saved_files = {path: path.read_bytes() for path in cluster.directory.glob("node-*/shards/0/*.part")}
         for path in saved_files:
@@ -71,7 +66,6 @@ def test_shard_answers_after_consent_to_the_loss_of_a_part(tmp_path):
                    "the shard answers")
         cluster.insert_lines(12)
         assert len(cluster.export_lines("operated")) == 120
-        wait_until(lambda: read_directory_formats(cluster) == {3}, "earlier releases refuse every data directory")
 
         cluster.kill_processes(*NODES)
         for path, contents in saved_files.items():

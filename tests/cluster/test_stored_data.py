@@ -1,5 +1,5 @@
 """Every release must open the data of every earlier one, which stored_data/ holds as whole cluster directories.
-Those since 1eb9553 also hold a backup.
+Those since 0.2.0 also hold a backup.
 
 To add the current release's directory: python3 tests/cluster/test_stored_data.py VERSION
 Never regenerate the archive of a released version.
@@ -65,6 +65,8 @@ def test_stored_cluster_opens_whole(archive, tmp_path):
     batches = json.loads((tmp_path / "batches.json").read_text())
     expected_lines = [line for lines in batches.values() for line in lines]
     with LocalCluster(tmp_path, BASE_PORT, ["--shards", str(SHARD_COUNT)], NODE_FLAGS) as cluster:
+        wait_until(lambda: cluster.send_request("GET", "/api/v1/status").parse_json()["format_version"] == 4,
+                   "the format version is raised")
         for node in cluster.list_processes("node"):
             lines = [line for shard in range(SHARD_COUNT)
                      for line in query_lines(cluster, "{}", node["name"], local="true", shard=shard)]

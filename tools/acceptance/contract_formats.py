@@ -13,11 +13,12 @@ import xxhash
 from harness import poll_until, run_command
 
 from .contract_protocols import encode_varint
+from .deployment import CLUSTER_FORMAT_VERSION
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
 _NODES = ["node-0", "node-1", "node-2"]
-_FORMAT_VERSION = 2
+_PART_FORMAT_VERSION = 2
 _LINE_COUNT = 3
 _RECORD_HEADER_SIZE = 12
 _TRAILER_SIZE = 16
@@ -88,7 +89,7 @@ def _refuse_files(environment: Environment, pattern: str, set_version: Callable[
 @register_scenario
 def refuse_newer_parts(environment: Environment) -> None:
     """The log keeps the checksum of the original file, so a node rightly calls the changed one damaged."""
-    _refuse_files(environment, "shards/0/*.part", _set_footer_version, _FORMAT_VERSION, cause="damaged")
+    _refuse_files(environment, "shards/0/*.part", _set_footer_version, _PART_FORMAT_VERSION, cause="damaged")
 
 
 @register_scenario
@@ -105,7 +106,7 @@ def refuse_newer_log_entry(environment: Environment) -> None:
 def refuse_newer_cluster_map(environment: Environment) -> None:
     """The file is a copy of the store's map, and is needed only while the store is down."""
     _refuse_files(environment, "cluster_map", functools.partial(_set_record_version, record_index=0),
-                  _FORMAT_VERSION, has_store=False)
+                  CLUSTER_FORMAT_VERSION, has_store=False)
 
 
 def _read_setting(config: Path, key: str) -> str:
@@ -128,9 +129,10 @@ def _send_hello(config: Path, version: int) -> tuple[int, bytes]:
 def refuse_newer_peer_and_store(environment: Environment) -> None:
     cluster = LocalCluster(environment, "", "--shards 1")
     config = cluster.directory / "config/node-0/config.toml"
-    poll_until(lambda: cluster.get_status()["format_version"] == _FORMAT_VERSION, 10)
-    cluster.expect_equal("CHECKER", "the answer to a current Hello", _send_hello(config, _FORMAT_VERSION)[0], _WELCOME)
-    for version in [_FORMAT_VERSION - 1, _FORMAT_VERSION + 1]:
+    poll_until(lambda: cluster.get_status()["format_version"] == CLUSTER_FORMAT_VERSION, 10)
+    cluster.expect_equal("CHECKER", "the answer to a current Hello",
+                         _send_hello(config, CLUSTER_FORMAT_VERSION)[0], _WELCOME)
+    for version in [CLUSTER_FORMAT_VERSION - 1, CLUSTER_FORMAT_VERSION + 1]:
         kind, payload = _send_hello(config, version)
         cluster.expect_equal("OP19", f"the answer to a Hello of version {version}: {payload!r}",
                              [kind, b"version" in payload], [_ERROR, True])

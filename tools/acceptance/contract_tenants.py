@@ -5,7 +5,7 @@ import signal
 import time
 import urllib.parse
 
-from harness import Response, poll_until
+from harness import Response
 
 from .batches import encode_lines
 from .client import Client
@@ -111,5 +111,4 @@ def isolate_tenants_before_all_nodes_start(environment: Environment) -> None:
             if b"mark" in read_path(cluster.client, cluster.urls[1], tenant, "/api/v1/query", {"query": "{}"}).body],
             ["a"] * (response.status == 200))
         cluster.start("node-3")
-        poll_until(lambda: cluster.get_status()["format_version"] == 2, 30)
         time.sleep(3)

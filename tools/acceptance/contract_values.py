@@ -122,7 +122,6 @@ def _read_packed_values(environment: Environment, first_environment: Environment
     _insert_lines(cluster, generator, lines)
     cluster.run_cluster_command("down")
     cluster = LocalCluster(environment, *_FLAGS)
-    poll_until(lambda: cluster.get_status().get("format_version") == 2, 60)
     _check_lines(cluster, generator, lines, "after the restart")
     _insert_lines(cluster, generator, lines)
     _wait_for_merges(cluster)

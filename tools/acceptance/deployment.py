@@ -14,6 +14,7 @@ from harness.namespaces import create_network
 from .client import Client
 from .record import Recorder
 
+CLUSTER_FORMAT_VERSION = 4
 COORDINATORS = [f"coordinator-{index}" for index in range(3)]
 
 

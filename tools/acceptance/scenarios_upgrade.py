@@ -1,4 +1,4 @@
-"""docs/operations.md: a rolling upgrade from `--previous-binary`, under load and faults."""
+"""docs/operations.md: a rolling upgrade from `--previous-binary`, a build of release 0.3.0, under load and faults."""
 
 import json
 import time
@@ -6,7 +6,7 @@ import time
 from harness import poll_until
 
 from .batches import encode_lines, format_timestamp
-from .deployment import COORDINATORS, Deployment
+from .deployment import CLUSTER_FORMAT_VERSION, COORDINATORS, Deployment
 from .scenario import Environment, FaultRun, FaultScript, register_on_request, run_faults
 from .scenarios_backup import restore_backup, start_backup
 
@@ -32,15 +32,14 @@ def _upgrade_machine(cluster: Deployment, index: int) -> None:
 
 
 def _wait_for_format_version(cluster: Deployment, environment: Environment) -> None:
-    environment.recorder.expect_at_most("OP30", "seconds until the format version is 2", poll_until(
-        lambda: cluster.get_status().get("format_version") == 2, 60), 60)
+    environment.recorder.expect_at_most("OP30", "seconds until the format version is raised", poll_until(
+        lambda: cluster.get_status().get("format_version") == CLUSTER_FORMAT_VERSION, 60), 60)
 
 
 def _run_upgrade(environment: Environment, script: FaultScript) -> None:
     environment.recorder.add("scenario", promises=["OP30"])
     cluster = _create_previous_cluster(environment, "--merge-fan-in 4 --log-retention-entries 30")
     client, = environment.create_model_clients(cluster, [""])
-    client.queries = [query for query in client.queries if "unwrap" not in query.format_text()]  # New since 0.1.0.
     run_faults(environment, cluster, script, [client])
 
 

@@ -17,7 +17,7 @@ class StatusReportTest : public testing::Test {
   void SetUp() override {
     for (int index = 0; index < 3; ++index) {
       map.nodes.push_back({.name = fmt::format("node-{}", index)});
-      statuses.emplace_back(NodeStatus{.has_store_quorum = true, .max_format_version = 2});
+      statuses.emplace_back(NodeStatus{.has_store_quorum = true, .max_format_version = kClusterFormatVersion});
       report.store.members.push_back({.name = fmt::format("coordinator-{}", index), .state = MemberState::kVoting});
     }
     for (ShardId shard; shard.value < 60; shard = shard + 1) {
@@ -35,7 +35,7 @@ class StatusReportTest : public testing::Test {
     return format_status_report(describe_cluster(map, report), TextStyler(ColorMode::kNever), false);
   }
 
-  ClusterMap map{.format_version = 2, .retention = 24h};
+  ClusterMap map{.format_version = kClusterFormatVersion, .retention = 24h};
   ClusterReport report;
   std::vector<std::optional<NodeStatus>>& statuses = report.nodes;
 };
@@ -58,7 +58,7 @@ TEST_F(StatusReportTest, EarlierReleaseBesideALostPartNeedsAnUpgradeAndNoRestore
 
 TEST_F(StatusReportTest, NamesTheUnreadablePartOfAReplacedReplica) {
   map.nodes.push_back({.name = "node-3"});
-  statuses.emplace_back(NodeStatus{.has_store_quorum = true, .max_format_version = 2});
+  statuses.emplace_back(NodeStatus{.has_store_quorum = true, .max_format_version = kClusterFormatVersion});
   statuses.back()->replicas.push_back({.shard = ShardId(7), .branch_problem = "cannot read part 3"});
   EXPECT_THAT(format_report(), HasSubstr("Keep the disk of node-3: shard 7: cannot read part 3"));
   statuses[0]->replicas[0].problem = statuses[0]->replicas[0].branch_problem = "cannot read part 4";
@@ -191,10 +191,10 @@ TEST_F(StatusReportTest, ShardWithoutACurrentReplicaMakesTheTotalsIncomplete) {
 }
 
 TEST_F(StatusReportTest, UpgradeIsHealthyAndNamesTheRemainingNodes) {
-  map.format_version = 1;
-  statuses[2]->max_format_version = 1;
+  map.format_version = 2;
+  statuses[2]->max_format_version = 2;
   EXPECT_THAT(format_report(), StartsWith("HEALTHY"));
-  EXPECT_THAT(format_report(), testing::ContainsRegex("format version stays at 1 [^:]*: node-2\n"));
+  EXPECT_THAT(format_report(), testing::ContainsRegex("format version stays at 2 [^:]*: node-2\n"));
 }
 
 }  // namespace

@@ -41,8 +41,6 @@ class RecorderOptions:
     think_time: float = 0.4  # Mean seconds between a client's operations.
     observation_interval: float = 0.4  # The same for the shard and log endpoints.
     seed: int = 1
-    # Release 0.1 takes a repeated body without a key for a retry if it has one precise timestamp.
-    has_old_gateways: bool = False
 
 
 @dataclass
@@ -161,8 +159,6 @@ class Recorder:
         self.writer.write_record(body)
         key = None if mode in ("unkeyed", "imprecise") else body_id
         batch = _Batch(body_id, content, old_batch.key if mode == "reused_key" and old_batch else key, get_time())
-        if self._options.has_old_gateways and has_precise_timestamps and not body.identifies_retry:
-            batch.key = batch.key or body_id
         self._sent_batches.append(batch)
         if mode == "concurrent":
             with ThreadPoolExecutor(1) as executor:
