@@ -157,7 +157,9 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
   Coverage coverage;
   for (const TailCursor::Shard& shard : result.cursor.shards) coverage.positions[shard.shard] = shard.position;
   JsonLines body{.prefix = R"({"lines":)", .first_page = std::move(result.lines), .add_page = add_lines};
+  const bool has_more = result.cursor.after || result.cursor.max_block_count > 0 || !result.cursor.backlogs.empty();
   body.make_suffix = [suffix = format_cursor(encode_cursor(result.cursor)) +
+                               fmt::format(R"(,"has_more":{})", has_more) +
                                format_coverage(coverage, /*allows_partial=*/false),
                       memory = result.memory](const LineKey&) { return suffix; };
   co_return attach_positions(co_await make_lines_response(std::move(body)), coverage.positions);

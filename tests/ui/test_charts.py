@@ -24,7 +24,19 @@ def test_a_small_ratio_keeps_its_digits(cluster, open_search, browser):
                            for index in range(30_000)])
     open_search(query='sum(rate({service="ratio", level="error"}[1m])) / sum(rate({service="ratio"}[1m]))',
                 start=START_SECONDS - 600, end=START_SECONDS + 30)
-    browser.wait_for_texts("#lines td.numeric", ["0.0000333"] * 3)
+    browser.wait_for_texts("#lines td.numeric", ["0.0000333", "–", "0.0000333"])
+
+
+@pytest.mark.parametrize("query, expected_minimum", [
+    ("sum(count_over_time({SELECTOR}[10s]))", "0"), ("rate({SELECTOR}[10s])", "0"),
+    ("sum(rate({SELECTOR}[10s])) * 60", "–"), ("max_over_time({SELECTOR} | unwrap took [10s])", "–"),
+    ("sum(count_over_time({SELECTOR}[1h]))", "1")])
+def test_empty_windows_count_for_the_minimum(cluster, open_search, browser, query, expected_minimum):
+    service = f"gaps-{time.time_ns()}"
+    insert_lines(cluster, [{"timestamp": START_SECONDS + offset, "service": service, "message": "x", "took": 7}
+                           for offset in (0, 300)])
+    open_search(query=query.replace("SELECTOR", f'service="{service}"'), start=START_SECONDS, end=START_SECONDS + 600)
+    browser.wait_for_texts("#lines td:nth-child(3)", [expected_minimum])
 
 
 def test_the_step_is_shown_exactly(open_search, browser):

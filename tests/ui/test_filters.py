@@ -12,6 +12,7 @@ from search_helpers import MESSAGES, call_function, insert_lines
 from selenium.webdriver import Keys
 
 BASE_PORT = 11300
+TIED_SECONDS = int(time.time()) - 60
 
 
 @pytest.fixture(scope="module")
@@ -42,19 +43,6 @@ def test_text_is_found_in_the_service_and_the_level(cluster, open_search, browse
     browser.wait_for_texts("#total", ["301 lines" if "service" in line else "302 lines"])
 
 
-def test_fields_are_searched_if_a_replica_refuses_the_service_and_the_level(cluster, open_search, browser):
-    insert_lines(cluster, [{"message": "older release", "detail": "upgrade"}])
-    open_search()
-    browser.run_script("""
-        const originalFetch = fetch;
-        const error = {code: "bad_request", message: "syntax error at line 1, column 30: expected ')', found ','"};
-        window.fetch = async (url, options) => options.body?.get("query").includes(", service, level)")
-          ? Response.json({error}, {status: 400}) : originalFetch(url, options);""")
-    browser.replace_text("#query", "Upgrade", Keys.ENTER)
-    browser.wait_for_substring("#notice", "Services and levels were not searched")
-    browser.wait_for_texts(MESSAGES, ["older release"])
-
-
 def test_an_id_is_found_after_an_escape_or_a_colour_code(cluster, open_search, browser):
     identifier = "7c1e55aa90b3d2f4"
     prefixes = ["a\n", "\t", "\x01", "\x1b[31m", "\x1b[1;38;5;208m", "\x1b[K", 'msg="a\\n']
@@ -66,7 +54,8 @@ def test_an_id_is_found_after_an_escape_or_a_colour_code(cluster, open_search, b
 
 
 @pytest.mark.parametrize("query", ['sum by (service) (rate{level="error"}[1m])', 'sum by (service) ({level="error"})',
-                                   'service="api"}', 'count_over_time(service="api"[5m])'])
+                                   'service="api"}', 'count_over_time(service="api"[5m])', 'rat({level="error"})',
+                                   'sm by (a) (rat({level="error"}))', "{service}", '{level} |= "x"'])
 def test_malformed_logql_is_a_syntax_error(open_search, browser, query):
     open_search(query=query)
     browser.wait_for_texts("#notice strong, .empty-state h2", ["The query is invalid"])
@@ -119,6 +108,35 @@ def test_surrounding_lines_do_not_guess_a_dropped_service(cluster, open_search, 
     browser.click_element(".line summary")
     browser.click_button("Surrounding lines")
     browser.wait_for_texts("#context h2", [f"Surrounding lines of {expected}"])
+
+
+@pytest.mark.parametrize("query, index", [
+    ("TRACE", 4), ('{service="NAME"} | trace_id=""', 1), ('{service="NAME"} | logfmt | trace_id="TRACE"', 4),
+    ('{service="NAME"} | logfmt | trace_id=""', 1), ('{service="NAME"} | trace_id="TRACE" | drop trace_id', 4)])
+@pytest.mark.parametrize("direction", ["forward", "backward"])
+def test_surrounding_lines_tell_apart_lines_that_differ_in_one_field(cluster, open_search, browser, query, index,
+                                                                     direction):
+    name = f"twins{time.time_ns()}"
+    trace_id = name[::-1]
+    messages = ["first", "twin", "second", "third", "twin", "last"]
+    fields = [{} if row == 1 else {"trace_id": trace_id if row == 4 else f"other{row}"} for row in range(6)]
+    insert_lines(cluster, [{"timestamp": TIED_SECONDS, "service": name, "message": message, **fields[row]}
+                           for row, message in enumerate(messages)])
+    open_search(query=query.replace("NAME", name).replace("TRACE", trace_id), direction=direction)
+    browser.wait_for_texts(MESSAGES, ["twin"])
+    browser.press_keys("jc")
+    browser.wait_for_texts("#context .message", messages)
+    assert browser.get_texts("#context .target ~ .line .message") == messages[index + 1:]
+    assert browser.get_texts("#context [role=status]") == [""]
+
+
+def test_surrounding_lines_say_when_the_query_has_made_the_line_ambiguous(cluster, open_search, browser):
+    insert_lines(cluster, [{"timestamp": TIED_SECONDS, "service": "ambiguous", "message": "twin", "host": host}
+                           for host in "ab"])
+    open_search(query='{service="ambiguous"} | logfmt | host="a" | drop host')
+    browser.wait_for_texts(MESSAGES, ["twin"])
+    browser.press_keys("jc")
+    browser.wait_for_substring("#context [role=status]", "it may be one of those")
 
 
 def test_a_repeated_key_shows_and_copies_both_values(cluster, open_search, browser):

@@ -1,5 +1,7 @@
 """A result that lacks shards, fields or values says so."""
 
+import re
+
 import pytest
 from local_cluster import LocalCluster
 from search_helpers import insert_lines
@@ -25,7 +27,7 @@ def test_an_empty_partial_result_does_not_claim_an_empty_store(tmp_path, browser
             browser.open_page(url, partial="true", **parameters)
             browser.find_element(".empty-state")
             assert browser.get_texts(".empty-state :is(h2, code)") == [expected_title]
-            assert "Missing shards: 0" in browser.get_texts("#notice")[0]
+            assert re.search(r"Shard 0 is missing|Shards 0[, ].* are missing", browser.get_texts("#notice")[0])
         browser.open_page(url, partial="true")
         browser.wait_for_texts("#total", ["Line counts are unavailable" if shard_count == 1 else "0 lines"])
         browser.wait_for_texts('#fields [data-label="level"] p', ["No values in the available shards"])
@@ -34,7 +36,7 @@ def test_an_empty_partial_result_does_not_claim_an_empty_store(tmp_path, browser
 def test_live_stops_naming_a_shard_that_has_returned(tmp_path, browser):
     with LocalCluster(tmp_path, BASE_PORT, ["--nodes", "4", "--shards", "1"]) as cluster:
         browser.open_page(kill_other_nodes(cluster), partial="true", live="true")
-        browser.wait_for_substring("#notice", "Missing shards: 0")
+        browser.wait_for_substring("#notice", "Shard 0 is missing")
         cluster.start_processes(*(node["name"] for node in cluster.list_processes("node")))
         browser.wait_for_texts("#notice span", ["Replicas were not checked for the newest lines."])
 

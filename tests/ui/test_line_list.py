@@ -98,6 +98,51 @@ def test_live_leaves_no_silent_gap_after_a_stop_or_a_pause(cluster, open_search,
     assert "only the newest 1,000" in browser.get_texts("#progress")[0]
 
 
+def test_live_jumps_over_a_backlog_to_the_newest_lines(cluster, open_search, browser):
+    open_search(query='{service="backlog"}', live="true")
+    browser.wait_for_substring("#progress", "Live")
+    browser.click_button("Pause")
+    cluster.run_command("insert", stdin=make_lines("backlog", 20_500))
+    browser.wait_for_texts("#progress", ["Paused"])
+    browser.run_script("""
+        window.newestMessages = [];
+        new MutationObserver(() => newestMessages.push(document.querySelector("#lines .message").textContent))
+          .observe(document.getElementById("lines"), {childList: true});""")
+    browser.click_button("Resume")
+    browser.find_element(MESSAGES)
+    assert browser.run_script("return newestMessages") == ["line 20499"]
+    assert browser.get_texts(MESSAGES) == [f"line {index}" for index in range(20_499, 19_499, -1)]
+    browser.wait_for_texts("#total", ["20,500 lines in the last 1h"])
+
+
+def test_live_says_that_it_is_behind_while_it_reads_large_lines(cluster, open_search, browser):
+    open_search(query='{service="large"}', live="true")
+    browser.wait_for_substring("#progress", "Live")
+    browser.click_button("Pause")
+    insert_lines(cluster, [{"service": "large", "message": f"{index} " + "x" * 200_000} for index in range(100)])
+    browser.wait_for_texts("#progress", ["Paused"])
+    browser.click_button("Resume")
+    browser.wait_for_substring("#progress", "Jump to the newest lines")
+    browser.wait_for_texts("#progress", ["Live · 100 lines shown"])
+
+
+@pytest.mark.parametrize("width, height", [(844, 340), (390, 750), (1440, 860)])
+def test_lines_and_fields_are_reachable_on_any_screen(cluster, open_search, browser, width, height):
+    service = f"screen-{width}"
+    insert_lines(cluster, [{"service": service, "level": "warn", "message": "x"}] * 100)
+    browser.set_viewport(width, height)
+    try:
+        open_search(query=f'{{service="{service}"}}', start="now-1h")
+        browser.wait_for_texts("#total", ["100 lines"])
+        assert 200 <= evaluate_elements(browser, "#scroller", "node.clientHeight")[0] < height
+        if width < 640:
+            browser.click_button("Fields")
+        browser.click_element('#fields [title="Only warn"]')
+        assert 'level="warn"' in browser.get_url_parameters()["query"]
+    finally:
+        browser.set_viewport(1440, 860)
+
+
 def test_fields_update_during_live(cluster, open_search, browser):
     insert_lines(cluster, [{"service": "growing", "level": "info", "message": "x"}] * 2)
     open_search(query='{service="growing"}', live="true")

@@ -48,17 +48,59 @@ def test_text_with_braces_is_searched_as_text(cluster, open_search, browser):
     browser.wait_for_texts("#lines mark", ["{size=3}"])
 
 
-def test_text_is_searched_in_messages_if_a_replica_lacks_any_field(cluster, open_search, browser):
-    insert_lines(cluster, [{"message": "rolling upgrade"}])
+@pytest.mark.parametrize("text", ["9e107d9d372bb682", "payment was declined"])
+def test_quotes_around_text_are_not_searched(cluster, open_search, browser, text):
+    insert_lines(cluster, [{"message": f'said "{text}"'}, {"message": f"said {text}"}, {"message": "x", "note": text}])
+    for quoted in [f'"{text}"', f"'{text}'", f"`{text}`", f" “{text}” "]:
+        open_search(query=quoted)
+        browser.wait_for_texts("#total", ["3 lines"])
+    if " " in text:
+        open_search(query=f'"{text}"')
+        browser.click_button("Search for the quotes too")
+        browser.wait_for_texts(MESSAGES, [f'said "{text}"'])
+
+
+def test_quotes_within_text_are_searched(open_search, browser):
     open_search()
-    browser.run_script("""
-        const originalFetch = fetch;
-        const error = {code: "bad_request", message: "expected a string, found 'any_field'"};
-        window.fetch = async (url, options) => String(options.body).includes("any_field")
-          ? Response.json({error}, {status: 400}) : originalFetch(url, options);""")
-    browser.replace_text("#query", "Rolling", Keys.ENTER)
-    browser.wait_for_substring("#notice", "Only messages were searched")
-    browser.wait_for_texts(MESSAGES, ["rolling upgrade"])
+    for text in ['"user":"ann"', '"GET /" 200', '""', '"open']:
+        assert call_function(browser, "search/query_input", "splitInput", text)["text"] == text
+
+
+@pytest.mark.parametrize("text, quoted", [("5d41402abc4b2a76", '"5d41402abc4b2a76"'), ('C:\\new "x"', r'"C:\\new \"x\""')])
+def test_filters_after_a_text_search_keep_the_input_readable(cluster, open_search, browser, text, quoted):
+    insert_lines(cluster, [{"service": service, "host": host, "message": text} for service in "ab" for host in "cd"]
+                 + [{"service": "a", "host": "c", "message": "other"}])
+    open_search(query=text)
+    browser.click_element('#fields [data-label="host"] summary')
+    browser.click_element('#fields [title="Only c"]')
+    browser.wait_for_texts("#total", ["2 lines"])
+    assert browser.get_url_parameters()["query"] == f'{quoted} | host="c"'
+    browser.click_element('#fields [title="Only a"]')
+    browser.wait_for_texts(MESSAGES, [text])
+    assert browser.get_url_parameters()["query"] == f'{quoted} {{service="a"}} | host="c"'
+
+
+@pytest.mark.parametrize("query, position, marked", [
+    ('|= "é" |= oops', "line 1, column 11", "oops"), ('|= "a"\n  |= oops', "line 2, column 6", "oops"),
+    ('"5d41402abc4b2a76" | json |= oops', "line 1, column 30", "oops"),
+    ('"text" {a="b", c=oops} | json', "line 1, column 18", "oops} | json"),
+    ("# note\nsum(rate({}[1s])) by oops", "line 2, column 22", "oops")])
+def test_the_position_of_an_error_refers_to_the_input(open_search, browser, query, position, marked):
+    open_search(query=query, since="30d")
+    browser.wait_for_texts("#notice mark", [marked])
+    assert position in browser.get_texts("#notice")[0]
+
+
+def test_a_level_that_no_line_can_have_gets_a_hint(cluster, open_search, browser):
+    insert_lines(cluster, [{"service": "spelled", "level": "ERROR", "message": "failed"}])
+    for query in ['{service="spelled", level="ERROR"}', '{service="spelled"} | level=~"Warning|ERR"']:
+        open_search(query=query)
+        browser.click_element("#hint button")
+        browser.wait_for_texts(MESSAGES, ["failed"])
+        assert browser.get_texts("#hint") == [""]
+    for query in ['{} | json | level="ERROR"', '{} |= `level="ERROR"`', '{log_level="ERROR"}', '{level="AUDIT"}']:
+        assert call_function(browser, "search/query_input", "normalizeLevels", query) == query
+    assert call_function(browser, "search/query_input", "suggestQuery", "{pod}") == '{pod!=""}'
 
 
 def test_a_log_query_may_have_parentheses_and_comments(cluster, open_search, browser):
@@ -147,3 +189,13 @@ def test_custom_range_takes_times_as_users_copy_them(open_search, browser):
     for text in ["2027-02-31", "2027-02-29 10:00", "2027-13-01", "25:00", "13:61"]:
         browser.replace_text("#end", text, Keys.ENTER)
         assert "Expected a time" in browser.find_element("#end").get_property("validationMessage"), text
+
+
+@pytest.mark.parametrize("start, end, first_day", [("23:50", "00:10", 7), ("2027-01-03 23:50", "00:10", 3),
+                                                   ("23:50", "2027-01-03 00:10", 2)])
+def test_a_range_of_times_of_day_may_span_midnight(open_search, browser, start, end, first_day):
+    open_search(start="2027-01-08 10:00", end="2027-01-08 11:00")
+    browser.replace_text("#start", start)
+    browser.replace_text("#end", end, Keys.ENTER)
+    assert browser.get_url_parameters() == {"start": f"2027-01-0{first_day}T23:50:00.000Z",
+                                            "end": f"2027-01-0{first_day + 1}T00:10:00.000Z"}

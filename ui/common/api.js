@@ -1,4 +1,5 @@
 // The client of the node's HTTP API.
+import { synchronizeClock } from "./clock.js";
 import { getTenant } from "./tenant.js";
 import { getToken, promptForToken, waitForPrompt } from "./token.js";
 
@@ -61,6 +62,7 @@ async function sendRequest(path, token, { form, signal, overdue, timeoutMs = REQ
   const overdueTimer = overdue && setTimeout(overdue.callback, overdue.delayMs);
   // This leaves a valid name unchanged, and makes any other a legal header value, which the node refuses.
   const tenant = encodeURIComponent(getTenant());
+  const requestTimeMs = Date.now();
   try {
     const response = await fetch(`../api/v1/${path}`, {
       method: form ? "POST" : "GET",
@@ -71,6 +73,7 @@ async function sendRequest(path, token, { form, signal, overdue, timeoutMs = REQ
       cache: "no-store",
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
+    synchronizeClock(response, requestTimeMs);
     return { status: response.status, body: await response.text() };
   } catch {
     const problem = timeout.aborted ? `did not answer within ${timeoutMs / 1000} s` : "is unreachable";

@@ -1,4 +1,5 @@
 // Times and durations in milliseconds, and their text in the selected time zone.
+import { getNowMs } from "./clock.js";
 
 const STORAGE_KEY = "wintrail.time-zone";
 
@@ -77,27 +78,35 @@ function convertCalendarTime(groups, referenceMs) {
  * @param {number} referenceMs Supplies a missing date. A missing year is the one that is nearest to it.
  * @returns {number} NaN if `text` is invalid.
  */
-export function parseTime(text, referenceMs = Date.now()) {
+export function parseTime(text, referenceMs = getNowMs()) {
   const trimmed = text.trim().replace(/^"(.*)"$/, "$1").toUpperCase();
   if (/^\d{10}((\d{3}){0,3}|\.\d+)$/.test(trimmed)) {
     return Number(trimmed.replace(".", "").padEnd(13, "0").slice(0, 13));
   }
   const relative = /^NOW(?:\s*-\s*(.+))?$/.exec(trimmed);
-  if (relative) return Date.now() - (relative[1] ? parseDuration(relative[1]) : 0);
+  if (relative) return getNowMs() - (relative[1] ? parseDuration(relative[1]) : 0);
   const groups = CALENDAR_TIME.exec(trimmed)?.groups;
   return groups ? convertCalendarTime(groups, referenceMs) : NaN;
 }
 
 /**
- * A bound without a date takes that of the other bound, or else that of `referenceMs`.
+ * A bound without a date takes that of the other bound, or else that of `referenceMs`. If the bounds would then
+ * be reversed, as in 23:50 to 00:10, the range spans midnight.
  * @param {string} startText
  * @param {string} endText
  * @param {number} referenceMs
  * @returns {TimeRange} An invalid bound is NaN.
  */
-export function parseTimeRange(startText, endText, referenceMs = Date.now()) {
+export function parseTimeRange(startText, endText, referenceMs = getNowMs()) {
   const endMs = parseTime(endText, parseTime(startText, referenceMs) || referenceMs);
-  return { startMs: parseTime(startText, endMs || referenceMs), endMs };
+  const startMs = parseTime(startText, endMs || referenceMs);
+  if (!(endMs < startMs)) return { startMs, endMs };
+  // A day before or after noon is on the adjacent date, also when daylight saving time begins or ends.
+  const candidates = [
+    { startMs: parseTime(startText, parseTime("12:00", endMs) - UNIT_MS.d), endMs },
+    { startMs, endMs: parseTime(endText, parseTime("12:00", startMs) + UNIT_MS.d) },
+  ].filter((range) => range.startMs < range.endMs);
+  return candidates.findLast((range) => range.startMs <= referenceMs) ?? candidates[0] ?? { startMs, endMs };
 }
 
 /**

@@ -18,7 +18,14 @@ const MAX_PAGE_LINE_COUNT = 50_000;
 const MAX_FILTER_LENGTH = 1000;
 const CONTEXT_RANGE_MS = parseDuration("1d");
 
-/** @typedef {{line: LogLine, duplicateIndex: number, isForward: boolean}} Target */
+/**
+ * @typedef {object} Target
+ * @property {LogLine} line
+ * @property {number} duplicateIndex The number of identical lines before it, in the direction of the search.
+ * @property {boolean} isForward
+ * @property {string} [service] Absent if it is unknown.
+ * @property {boolean} [isAmbiguous] The result may also be that of a stored line that differs from `line`.
+ */
 
 /** Reads lines in one direction, and buffers those that are not shown yet. */
 class LineReader {
@@ -57,36 +64,59 @@ class LineReader {
 }
 
 /**
- * The query may have added or dropped fields, so only those that both lines have are compared.
+ * Of the stored lines that do not contradict the result `line`, those that have the most of its fields.
+ * @param {LogLine[]} storedLines
  * @param {LogLine} line
  * @param {string[]} ignoredNames
- * @returns {(other: LogLine) => boolean}
+ * @returns {{line: LogLine, hasOtherFields: boolean}[]}
  */
-function makeLineMatcher(line, ignoredNames = []) {
-  const fields = listFields(line).filter(({ name }) => !ignoredNames.includes(name));
-  const fieldsByName = Map.groupBy(fields, ({ name }) => name);
-  return (other) => other.message === line.message &&
-    listFields(other).every(({ name, text }) => fieldsByName.get(name)?.some((field) => field.text === text) ?? true);
+function findClosestLines(storedLines, line, ignoredNames = []) {
+  const fieldsByName = Map.groupBy(listFields(line), ({ name }) => name);
+  const candidates = storedLines.filter(({ message }) => message === line.message).flatMap((storedLine) => {
+    const fields = listFields(storedLine).filter(({ name }) => !ignoredNames.includes(name));
+    const shared = fields.filter(({ name }) => fieldsByName.has(name));
+    if (!shared.every(({ name, text }) => fieldsByName.get(name)?.some((field) => field.text === text))) return [];
+    return { line: storedLine, sharedCount: shared.length, hasOtherFields: shared.length < fields.length };
+  });
+  const maxSharedCount = candidates.reduce((maxCount, { sharedCount }) => Math.max(maxCount, sharedCount), 0);
+  return candidates.filter(({ sharedCount }) => sharedCount === maxSharedCount);
 }
 
 /**
- * A stage may have replaced the service or the level of `line`, whereas surrounding lines are read without stages.
- * @param {LogLine} line
+ * A stage may have added, replaced or dropped fields of a result, whereas surrounding lines are read without stages.
+ * @param {Target} target
  * @param {Search} search
  * @param {AbortSignal} signal
- * @returns {Promise<LogLine>} `line` itself if no stored line matches it, or lines of several services may.
+ * @returns {Promise<Target>} `target` itself if no stored line matches it.
  */
-async function findStoredLine(line, { form }, signal) {
-  if (!findLastLabelStage(removeComments(form.query))) return line;
+async function findStoredLine(target, { form }, signal) {
+  const { line, duplicateIndex, isForward } = target;
+  const query = removeComments(form.query);
+  if (!findLastLabelStage(query)) return target;
   const text = JSON.stringify([...line.message].slice(0, MAX_FILTER_LENGTH).join(""));
-  const query = `${removeLabelStages(removeComments(form.query))} |= ${text}`;
-  const range = { start: line.timestamp, end: getNextTimestamp(line.timestamp) };
-  const { lines, next_cursor: cursor } =
-    await fetchLines("query", { ...form, ...range, query, limit: MAX_PAGE_LINE_COUNT }, signal);
-  if (cursor !== null) return line;
-  const isSameLine = makeLineMatcher(line);
-  const candidates = lines.filter(lines.some(isSameLine) ? isSameLine : makeLineMatcher(line, ["service", "level"]));
-  return new Set(candidates.map(({ service }) => service)).size === 1 ? candidates[0] : line;
+  const parameters = {
+    ...form, start: line.timestamp, end: getNextTimestamp(line.timestamp), direction: isForward && "forward",
+    limit: MAX_PAGE_LINE_COUNT,
+  };
+  const [stored, results] = await Promise.all([`${removeLabelStages(query)} |= ${text}`, query]
+    .map((pageQuery) => fetchLines("query", { ...parameters, query: pageQuery }, signal)));
+  if (stored.next_cursor !== null) return target;
+  const candidates = [[], ["service", "level"]].map((names) => findClosestLines(stored.lines, line, names))
+    .find(({ length }) => length > 0);
+  if (!candidates) return target;
+  // Stages keep the order, so if there are as many candidates as identical results, they correspond by index.
+  const resultCount = results.lines.filter(({ json }) => json === line.json).length;
+  const sources = [candidates, candidates.filter(({ hasOtherFields }) => !hasOtherFields)]
+    .find(({ length }) => length === resultCount && length > duplicateIndex);
+  const lines = (sources ?? candidates).map((candidate) => candidate.line);
+  const storedLine = lines[duplicateIndex] ?? lines[0];
+  return {
+    line: storedLine,
+    duplicateIndex: lines.filter(({ json }) => json === storedLine.json).indexOf(storedLine),
+    isForward,
+    service: lines.every(({ service }) => service === storedLine.service) ? storedLine.service : undefined,
+    isAmbiguous: !sources && lines.some(({ json }) => json !== storedLine.json),
+  };
 }
 
 /**
@@ -103,12 +133,11 @@ async function locateLine({ line, duplicateIndex, isForward }, form, signal) {
   const newer = new LineReader(
     { ...form, start: boundary, end: formatRfc3339(timeMs + CONTEXT_RANGE_MS), direction: "forward" }, signal);
   const [scanned, opposite] = isForward ? [newer, older] : [older, newer];
-  const isSameLine = makeLineMatcher(line);
   let index = -1;
   do {
     await scanned.fetchPage();
     let matchCount = 0;
-    index = scanned.buffer.findIndex((other) => isSameLine(other) && matchCount++ === duplicateIndex);
+    index = scanned.buffer.findIndex((other) => other.json === line.json && matchCount++ === duplicateIndex);
   } while (index < 0 && scanned.hasMorePages && scanned.buffer.at(-1)?.timestamp === line.timestamp);
   opposite.buffer = scanned.buffer.splice(0, Math.max(index, 0)).reverse();
   // If the query rewrote the message, the stored lines at its timestamp are shown next to it.
@@ -129,11 +158,12 @@ async function showSurroundingLines({ heading, container }, target, search, shar
     setChildren(progress, makeElement("span", { class: "error-text" }, getErrorMessage(error)));
   setChildren(container, progress);
   try {
-    const line = await findStoredLine(target.line, search, signal);
-    setChildren(heading, `Surrounding lines of ${escapeText(line.service ?? "all services", 60)}`);
-    let query = line.service === undefined ? "{}" : addFilter("{}", getServiceLabel(line), "=", line.service);
+    const storedTarget = await findStoredLine(target, search, signal);
+    const { line, service, isAmbiguous } = storedTarget;
+    setChildren(heading, `Surrounding lines of ${escapeText(service ?? "all services", 60)}`);
+    let query = service === undefined ? "{}" : addFilter("{}", getServiceLabel(line), "=", service);
     if (sharedField) query = addFieldFilter(query, await resolveField(line, sharedField, search), "=");
-    const { older, newer, storedLine } = await locateLine({ ...target, line }, { ...search.form, query }, signal);
+    const { older, newer, storedLine } = await locateLine(storedTarget, { ...search.form, query }, signal);
     const targetRow = makeLineRow(storedLine ?? line, rowOptions);
     targetRow.classList.add("target");
     const list = makeElement("div", { class: "lines" }, targetRow);
@@ -155,7 +185,8 @@ async function showSurroundingLines({ heading, container }, target, search, shar
     await Promise.all([extendList(older, olderButton), extendList(newer, newerButton)]);
     signal.throwIfAborted();
     setChildren(progress, !storedLine && "No stored line has this line's service, message and fields, as when the " +
-      "query has parsed or changed them. So its neighbours may be missing or out of order.");
+      "query has parsed or changed them. So its neighbours may be missing or out of order.",
+    isAmbiguous && "The query has dropped what tells this line from others of its time, so it may be one of those.");
     setChildren(container, olderButton, list, newerButton, progress);
     targetRow.scrollIntoView({ block: "center" });
     targetRow.querySelector("summary")?.focus();
@@ -170,7 +201,8 @@ async function showSurroundingLines({ heading, container }, target, search, shar
  * @param {Search} search
  */
 export function openContextDialog(line, duplicateIndex, search) {
-  const target = { line, duplicateIndex, isForward: search.state.isForward && !search.state.isLive };
+  const isForward = search.state.isForward && !search.state.isLive;
+  const target = { line, duplicateIndex, isForward, service: line.service };
   const fields = listFields(line).filter((field) => field.isScalar && !isStandardField(field));
   const container = makeElement("div", { class: "context-lines" });
   const heading = makeElement("h2", {}, "Surrounding lines");

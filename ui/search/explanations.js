@@ -5,23 +5,32 @@ import { showNotice } from "../common/notice.js";
 import { makeOtherNodeLinks } from "../common/status_poller.js";
 import { addTenant } from "../common/tenant.js";
 import { parseDuration } from "../common/time.js";
-import { isId, isPlainText, makeFieldQuery, makeMessageQuery, makeTextQuery, suggestQuery } from "./query_input.js";
+import {
+  findInputIndex, isId, isPlainText, makeTextQuery, normalizeLevels, quoteText, splitInput, suggestQuery,
+} from "./query_input.js";
 
 /** @import { Coverage, Search } from "./search.js" */
 
+export const ERROR_POSITION = /line (\d+), column (\d+)/;
 const WIDER_RANGES = ["1h", "24h", "7d", "30d"];
 
 /** @param {Search} search */
 export function showInputHint({ state: { query: input }, navigate }) {
-  const hint = getElement("hint");
-  const suggestion = isPlainText(input) && suggestQuery(input);
+  const { text, logql, isQuoted } = splitInput(input);
+  /** @type {(explanation: string, query: string, label?: string) => void} */
+  const showHint = (explanation, query, label) => setChildren(getElement("hint"), explanation,
+    makeButton(label ?? makeElement("code", {}, query), () => navigate({ query }), { class: "link" }));
+  const suggestion = !isQuoted && suggestQuery(text);
   if (suggestion) {
-    setChildren(hint, "This was searched as text. To filter by field, use ",
-      makeButton(makeElement("code", {}, suggestion), () => navigate({ query: suggestion }), { class: "link" }));
-  } else if (isId(input)) {
-    setChildren(hint, "This was looked up as a whole id, in messages and fields. ",
-      makeButton("Find it inside longer words too", () => navigate({ query: makeTextQuery(input) }),
-        { class: "link" }));
+    showHint("This was searched as text. To filter by field, use ", suggestion);
+  } else if (normalizeLevels(logql) !== logql) {
+    showHint("Levels are stored normalised, so no line has this spelling. Use ",
+      input.slice(0, -logql.length) + normalizeLevels(logql));
+  } else if (isId(text)) {
+    showHint("This was looked up as a whole id, in messages and fields. ", makeTextQuery(text, logql),
+      "Find it inside longer words too");
+  } else if (isQuoted && logql === "") {
+    showHint("The text between the quotes was searched. ", quoteText(input), "Search for the quotes too");
   }
 }
 
@@ -63,10 +72,29 @@ export function showEmptyState({ state, range, form, navigate }, title, coverage
  * @param {number} lineNumber From 1.
  * @param {number} column From 1, in bytes of UTF-8.
  */
-function markQuery(query, lineNumber, column) {
-  const line = query.split("\n")[lineNumber - 1] ?? "";
-  const prefix = new TextDecoder().decode(new TextEncoder().encode(line).subarray(0, column - 1));
-  return makeElement("pre", {}, prefix, makeElement("mark", {}, line.slice(prefix.length) || " "));
+function findQueryIndex(query, lineNumber, column) {
+  const lines = query.split("\n");
+  const prefix = new TextDecoder().decode(new TextEncoder().encode(lines[lineNumber - 1]).subarray(0, column - 1));
+  return [...lines.slice(0, lineNumber - 1), prefix].join("\n").length;
+}
+
+/**
+ * The node's position is in the completed query, and is shown as one in the input.
+ * @param {Search} search
+ * @param {string} message
+ */
+function showQueryError({ state: { query: input }, form, navigate }, message) {
+  const title = "The query is invalid";
+  if (isPlainText(input)) return showNotice("error", title, makeElement("span", {}, message));
+  const button = makeButton("Search for it as text", () => navigate({ query: quoteText(input) }));
+  const [, lineNumber, column] = ERROR_POSITION.exec(message) ?? [];
+  if (lineNumber === undefined) return showNotice("error", title, makeElement("span", {}, message), button);
+  const index = findInputIndex(input, findQueryIndex(form.query, Number(lineNumber), Number(column)));
+  const precedingLines = input.slice(0, index).split("\n");
+  const prefix = precedingLines[precedingLines.length - 1];
+  const position = `line ${precedingLines.length}, column ${[...prefix].length + 1}`;
+  showNotice("error", title, makeElement("span", {}, message.replace(ERROR_POSITION, position)), button,
+    makeElement("pre", {}, prefix, makeElement("mark", {}, input.slice(index).split("\n")[0] || " ")));
 }
 
 /**
@@ -74,7 +102,8 @@ function markQuery(query, lineNumber, column) {
  * @param {unknown} error
  * @param {string} title For a failure that is not the fault of the query or the tenant.
  */
-export function showFailure({ state, form, navigate }, error, title = "The search failed") {
+export function showFailure(search, error, title = "The search failed") {
+  const { state, navigate } = search;
   const text = getErrorMessage(error);
   const message = makeElement("span", {}, text);
   const { status, code } = error instanceof ApiError ? error : { status: undefined, code: undefined };
@@ -90,19 +119,5 @@ export function showFailure({ state, form, navigate }, error, title = "The searc
       status !== 0 && makeElement("a", { href: addTenant("cluster.html") }, "Cluster status"), makeOtherNodeLinks());
   }
   if (code === "limit_exceeded") return showNotice("error", "The query exceeds a limit", message);
-  if (isPlainText(state.query) && text.includes("any_field")) {
-    navigate({ query: makeMessageQuery(state.query) });
-    return showNotice("warning", "Only messages were searched",
-      makeElement("span", {}, "Fields can be searched once every node is upgraded."));
-  }
-  if (isPlainText(state.query) && text.includes("expected ')', found ','")) {
-    navigate({ query: makeFieldQuery(state.query) });
-    return showNotice("warning", "Services and levels were not searched",
-      makeElement("span", {}, "They can be searched once every node is upgraded."));
-  }
-  const position = /line (\d+), column (\d+)/.exec(text);
-  showNotice("error", "The query is invalid", message,
-    !isPlainText(state.query) &&
-      makeButton("Search for it as text", () => navigate({ query: makeTextQuery(state.query) })),
-    position && markQuery(form.query, Number(position[1]), Number(position[2])));
+  showQueryError(search, text);
 }

@@ -1,6 +1,6 @@
 // Line counts by level over time. The buckets cover exactly the range of the search, so their sum is its line count.
 import { callApi } from "../common/api.js";
-import { getElement, makeButton, makeElement, makeLegendEntry, makeSvgElement, setChildren } from "../common/dom.js";
+import { getElement, makeButton, makeElement, makeLegendEntry, makeSvgElement, updateChildren } from "../common/dom.js";
 import { formatCount, formatQuantity } from "../common/format.js";
 import { formatEvaluationTime, formatShortTime } from "../common/time.js";
 import { isEveryShardMissing } from "./explanations.js";
@@ -10,7 +10,8 @@ import { chooseStepMs, listStepTimes, showChart } from "./time_chart.js";
 
 /** @import { TimeRange } from "../common/time.js" */
 /** @import { MetricResponse, Search } from "./search.js" */
-/** @typedef {TimeRange & {counts: Record<string, number>}} Bucket */
+/** @typedef {{counts: Record<string, number>}} LevelCounts */
+/** @typedef {TimeRange & LevelCounts} Bucket */
 
 const MAX_BUCKET_COUNT = 150;
 // From the axis upwards, so that errors share a baseline.
@@ -44,14 +45,15 @@ async function fillBuckets(buckets, search) {
 }
 
 /**
- * @param {Bucket[]} buckets
+ * @param {LevelCounts[]} buckets
  * @param {string[]} levels
  */
 function sumCounts(buckets, levels = STACK_ORDER) {
-  return buckets.flatMap(({ counts }) => levels.map((level) => counts[level] ?? 0)).reduce((sum, count) => sum + count);
+  return buckets.flatMap(({ counts }) => levels.map((level) => counts[level] ?? 0))
+    .reduce((sum, count) => sum + count, 0);
 }
 
-/** @param {Bucket[]} buckets */
+/** @param {LevelCounts[]} buckets */
 function listLevelEntries(buckets) {
   return STACK_ORDER.flatMap((level) => {
     const count = sumCounts(buckets, [level]);
@@ -77,6 +79,28 @@ function drawBar({ startMs, endMs, counts }, { getX, getY }) {
 
 /**
  * @param {Search} search
+ * @param {LevelCounts[]} buckets
+ * @param {string} title
+ */
+function showTotals({ fieldActions }, buckets, title) {
+  updateChildren(getElement("total"), title);
+  updateChildren(getElement("legend"), ...listLevelEntries(buckets).map(({ level, entry }) => level === "other" ? entry
+    : makeButton(entry, () => fieldActions.addFilter("level", "=", level),
+      { class: "quiet", title: `Only ${level}` })));
+}
+
+/**
+ * @param {Search} search
+ * @param {import("./log_line.js").LogLine[]} lines
+ * @param {boolean} isComplete Whether `lines` are all lines of the search.
+ */
+export function showListTotals(search, lines, isComplete) {
+  const buckets = isComplete ? lines.map(({ level }) => ({ counts: { [getLevelStyle(level)]: 1 } })) : [];
+  showTotals(search, buckets, `${isComplete ? "" : "At least "}${formatQuantity(lines.length, "line")}`);
+}
+
+/**
+ * @param {Search} search
  * @param {TimeRange} range
  */
 export async function showHistogram(search, range) {
@@ -87,10 +111,10 @@ export async function showHistogram(search, range) {
   const groups = [buckets.slice(0, 1), buckets.slice(1, -1), buckets.slice(1).slice(-1)];
   await Promise.all(groups.map((group) => fillBuckets(group, search)));
 
-  setChildren(getElement("total"), formatQuantity(sumCounts(buckets), "line"));
-  setChildren(getElement("legend"), ...listLevelEntries(buckets).map(({ level, entry }) => level === "other" ? entry :
-    makeButton(entry, () => search.fieldActions.addFilter("level", "=", level),
-      { class: "quiet", title: `Only ${level}` })));
+  // The list of a live search may reach back before its range.
+  const { isLive, range: since } = search.state;
+  const suffix = isLive && typeof since === "string" ? ` in the last ${since}` : "";
+  if (!search.hasListTotals) showTotals(search, buckets, formatQuantity(sumCounts(buckets), "line") + suffix);
   showChart({
     description: "Line counts by level over time. Drag to zoom.",
     range,

@@ -1,10 +1,10 @@
-// Follows new lines, newest first. The cursor outlives pauses and failures, so no line is skipped or repeated.
+// Follows new lines, newest first. The cursor outlives pauses and failures, so the list has no gap and no duplicate.
 import { ApiError, waitForNextPoll } from "../common/api.js";
 import { getElement, makeButton, setChildren, updateChildren } from "../common/dom.js";
 import { formatCount, formatQuantity } from "../common/format.js";
 import { clearNotice } from "../common/notice.js";
 import { formatRfc3339, getRangeParameters } from "../common/time.js";
-import { showEmptyState, showFailure } from "./explanations.js";
+import { isEveryShardMissing, showEmptyState, showFailure } from "./explanations.js";
 import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
 import { fetchLines } from "./log_line.js";
@@ -38,24 +38,33 @@ export function togglePause() {
 /**
  * Keeps the list still while the user has paused it, scrolled down or expanded a line.
  * @param {AbortSignal} signal
+ * @returns {Promise<boolean>} Whether it has waited.
  */
 async function waitWhilePaused(signal) {
+  let hasWaited = false;
   while (isPaused || getElement("scroller").scrollTop > 0 || getElement("lines").querySelector("[open]")) {
     showProgress(isPaused ? "Paused" : "Paused. Collapse the lines and scroll to the top to continue.");
     await waitForNextPoll(POLL_INTERVAL_MS);
     signal.throwIfAborted();
+    hasWaited = true;
   }
+  return hasWaited;
 }
 
 /**
  * @param {Search} search
- * @param {number} lineCount Of all answers so far.
+ * @param {number} lineCount Of the list.
  * @param {boolean} hasBacklog
  */
 function showLineCount({ navigate }, lineCount, hasBacklog) {
   const isFull = lineCount >= MAX_ROW_COUNT;
   const shown = isFull ? `only the newest ${formatCount(MAX_ROW_COUNT)} lines` : formatQuantity(lineCount, "line");
-  showProgress(`Live · ${shown} shown${hasBacklog ? " · more are waiting; narrow the query to keep up" : ""}`);
+  if (hasBacklog) {
+    updateChildren(getElement("progress"), "Live · catching up; newer lines are waiting · ",
+      makeButton("Jump to the newest lines", () => navigate({}), { class: "link" }));
+  } else {
+    showProgress(`Live · ${shown} shown`);
+  }
   updateChildren(getElement("results-footer"), lineCount === 0 && "Waiting for matching lines…",
     isFull && makeButton("Stop Live to see older lines", () => navigate({ isLive: false })));
 }
@@ -65,9 +74,12 @@ function showLineCount({ navigate }, lineCount, hasBacklog) {
  * @param {string | null} cursor
  * @returns {Promise<LiveUpdate>}
  */
-async function fetchNewLines({ form: { query }, range, signal }, cursor) {
+async function fetchNewLines(search, cursor) {
+  const { form: { query }, range, signal } = search;
   const position = cursor === null ? { history: MAX_ROW_COUNT, start: formatRfc3339(range.startMs) } : { cursor };
   const page = await fetchLines("tail", { query, ...position, limit: MAX_ROW_COUNT, wait: "2s" }, signal);
+  // A backlog of more than a list would only pass through it, and may grow faster than the page can show it.
+  if (cursor !== null && page.has_more && page.lines.length === MAX_ROW_COUNT) return fetchNewLines(search, null);
   return { ...page, replacesList: cursor === null };
 }
 
@@ -91,7 +103,8 @@ export async function followLines(search) {
   const list = getElement("lines");
   /** @type {string | null} */
   let cursor = null;
-  let lineCount = 0;
+  /** @type {import("./log_line.js").LogLine[]} The oldest is first. */
+  let lines = [];
   let hasFailed = false;
   setPaused(false);
   pauseButton.hidden = false;
@@ -102,17 +115,18 @@ export async function followLines(search) {
       if (hasFailed) clearNotice();
       search.reportCoverage(page);
       hasFailed = false;
-      await waitWhilePaused(signal);
+      if (await waitWhilePaused(signal)) continue; // The page is outdated.
       search.clearMissingShards();
       search.reportCoverage(page);
       cursor = page.next_cursor;
-      lineCount = page.lines.length + (page.replacesList ? 0 : lineCount);
+      lines = [...(page.replacesList ? [] : lines), ...page.lines].slice(-MAX_ROW_COUNT);
       if (page.replacesList) setChildren(list);
       list.prepend(...page.lines.map((line) => makeLineRow(line, rowOptions)).reverse());
       while (list.childElementCount > MAX_ROW_COUNT) list.lastElementChild?.remove();
       if (page.lines.length > 0) fitColumns(getElement("scroller"));
-      showLineCount(search, lineCount, !page.replacesList && page.lines.length === MAX_ROW_COUNT);
-      if (lineCount === 0 && page.missing_shards?.length) showEmptyState(search, "No matching lines", page);
+      showLineCount(search, lines.length, page.has_more ?? false);
+      search.reportLiveLines(lines, lines.length < MAX_ROW_COUNT && !page.has_more && !isEveryShardMissing(page));
+      if (lines.length === 0 && page.missing_shards?.length) showEmptyState(search, "No matching lines", page);
       await waitForNextPoll(allowsPartial ? PARTIAL_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
     } catch (error) {
       if (!(error instanceof ApiError && error.isTransient())) throw error;

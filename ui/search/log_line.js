@@ -5,7 +5,8 @@ import { listJsonMembers, splitJson } from "./json_source.js";
 import { addFieldFilter, getLabelName } from "./logql.js";
 
 /** @typedef {{json: string, timestamp: string, message: string, service?: string, level?: string}} LogLine */
-/** @typedef {import("./search.js").Coverage & {lines: LogLine[], next_cursor: string | null}} LinePage */
+/** @import { Coverage } from "./search.js" */
+/** @typedef {Coverage & {lines: LogLine[], next_cursor: string | null, has_more?: boolean}} LinePage */
 /**
  * @typedef {object} Field
  * @property {string} name

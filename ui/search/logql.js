@@ -2,7 +2,7 @@
 
 export const STRING = /"(?:\\.|[^"\\])*"|`[^`]*`/.source;
 export const NAME = /[\w.\u0080-\uffff]+/.source;
-const SELECTOR = new RegExp(`^\\{((?:${STRING}|[^}"\`])*)\\}`);
+export const SELECTOR = new RegExp(`^\\{((?:${STRING}|[^}"\`])*)\\}`);
 const SELECTOR_MATCHER = new RegExp(`(?:${STRING}|[^,"\`])+`, "g");
 const EQUALITY = `(${NAME}|${STRING})\\s*(!?=)\\s*(${STRING})`;
 const EQUALITY_STAGE_OR_STRING = new RegExp(`\\s*\\|\\s*(${EQUALITY})(?=\\s*(?:$|[|!]))|${STRING}`, "g");
@@ -100,14 +100,36 @@ export function mapWindows(query, getNewWindowMs) {
   });
 }
 
+/** @param {string} query */
+function removeLiterals(query) {
+  return removeComments(query).replace(new RegExp(STRING, "g"), "");
+}
+
+/**
+ * The name of the range aggregation of `query`, in lower case; empty if the query also has a calculation.
+ * @param {string} query A metric query.
+ */
+function findOnlyRangeFunction(query) {
+  const match = /^[\w\s(),.]*?(\w+)\s*\([\d\s(,.]*\{[^[\]]*\[[^\]]*\](?:[^()]*\))?[\w\s(),]*$/
+    .exec(removeLiterals(query));
+  return match?.[1].toLowerCase() ?? "";
+}
+
 /**
  * True if `query` only aggregates the lines of its window. A rate, an absence and a calculation depend on its length.
  * @param {string} query A metric query.
  */
 export function canShrinkWindow(query) {
-  const text = removeComments(query).replace(new RegExp(STRING, "g"), "");
-  return /^[\w\s(),.]*\{[^[\]]*\[[^\]]*\](?:[^()]*\))?[\w\s(),]*$/.test(text) &&
-    !/\b(rate|bytes_rate|rate_counter|absent_over_time)\s*\(/i.test(text);
+  return /^(?!(rate|bytes_rate|rate_counter|absent_over_time)$)./.test(findOnlyRangeFunction(query));
+}
+
+/**
+ * True if `query` counts lines or bytes, so that a series without a sample has the value 0.
+ * @param {string} query A metric query.
+ */
+export function isZeroWithoutLines(query) {
+  return /^(count_over_time|bytes_over_time|rate|bytes_rate)$/.test(findOnlyRangeFunction(query)) &&
+    !/\b(unwrap|(approx_)?topk|bottomk)\b/i.test(removeLiterals(query));
 }
 
 /**

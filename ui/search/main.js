@@ -1,4 +1,5 @@
 // The search page. Every change goes into the URL, and the page is then rebuilt from the URL.
+import { watchFirstClockCorrection } from "../common/clock.js";
 import { copyText, getElement, getTypedElement, setChildren } from "../common/dom.js";
 import { showNotice } from "../common/notice.js";
 import { updateHeaderLinks } from "../common/tenant.js";
@@ -17,7 +18,7 @@ const LIVE_RANGE = "5m";
 let search;
 
 function loadSearch() {
-  const { state, hasValidRange } = readState();
+  const { state, problems } = readState();
   search?.abortRequests();
   search = new Search(state, navigateTo);
   document.title = `${state.query || "Search"} · Wintrail`;
@@ -28,12 +29,20 @@ function loadSearch() {
   setChildren(getElement("order"), state.isForward ? "Oldest first" : "Newest first");
   setChildren(getElement("time-zone"), getTimeZoneName());
   search.showResults();
-  if (!hasValidRange) showNotice("warning", "The link has an invalid time range, so the last hour is shown");
+  if (problems.length > 0) showNotice("warning", problems.join(". "));
+}
+
+/**
+ * Editing the tenant discards the results, so an edited one applies although it has not been submitted.
+ * @param {Partial<import("./search_state.js").SearchState>} change
+ */
+function formatChangedUrl(change) {
+  return formatUrl({ ...search.state, tenant: readTextInputs().tenant, ...change });
 }
 
 /** @type {import("./search.js").Navigate} */
 function navigateTo(change) {
-  const url = formatUrl({ ...search.state, ...change });
+  const url = formatChangedUrl(change);
   if (url !== formatUrl(search.state)) history.pushState(null, "", url);
   // Columns need no new results, so the list keeps its pages, its scroll position and its expanded lines.
   if (change.columns) search.showColumns(change.columns);
@@ -57,14 +66,18 @@ function toggleWrapping() {
   getElement("wrap").setAttribute("aria-pressed", String(document.body.classList.toggle("wraps-lines")));
 }
 
+function toggleFieldPanel() {
+  getElement("show-fields").setAttribute("aria-pressed", String(document.body.classList.toggle("shows-fields")));
+}
+
 function switchTimeZone() {
   toggleTimeZone();
-  loadSearch();
+  navigateTo({});
 }
 
 // A relative range would show other lines by the time that the link is opened.
 function copyLink() {
-  copyText(formatUrl({ ...search.state, range: search.getCurrentRange(), isLive: false }));
+  copyText(formatChangedUrl({ range: search.getShownRange(), isLive: false }));
 }
 
 function discardPreviousTenant() {
@@ -82,10 +95,11 @@ function bindControls() {
     { id: "later", key: "]", action: () => changeRange(1, 1) },
     { id: "zoom-out", key: "-", action: () => changeRange(0, 2) },
     { key: "+", action: () => changeRange(0, 0.5) },
-    { key: "r", action: loadSearch },
+    { key: "r", action: () => navigateTo({}) },
     { key: "/", action: () => getElement("query").focus() },
     { id: "show-help", key: "?", action: () => getTypedElement("help", HTMLDialogElement).showModal() },
     { id: "order", action: () => navigateTo({ isForward: !search.state.isForward }) },
+    { id: "show-fields", action: toggleFieldPanel },
     { id: "share", action: copyLink },
     { id: "time-zone", action: switchTimeZone },
   ];
@@ -94,6 +108,7 @@ function bindControls() {
   bindForm(navigateTo);
   getElement("tenant").addEventListener("input", discardPreviousTenant);
   addEventListener("popstate", loadSearch);
+  watchFirstClockCorrection(loadSearch);
   watchSession(() => search.discardResults(), loadSearch);
 }
 

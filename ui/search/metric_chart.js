@@ -1,11 +1,11 @@
 // The result of a metric query: a line for each series, and a table of their values.
-import { callApi } from "../common/api.js";
+import { ApiError, callApi } from "../common/api.js";
 import { getElement, makeElement, makeLegendEntry, makeSvgElement, makeTable, setChildren } from "../common/dom.js";
 import { formatCount, formatQuantity } from "../common/format.js";
 import { formatDuration, formatEvaluationTime, formatExactDuration, formatShortTime } from "../common/time.js";
-import { isEveryShardMissing } from "./explanations.js";
+import { ERROR_POSITION, isEveryShardMissing } from "./explanations.js";
 import { escapeText } from "./log_text.js";
-import { canShrinkWindow, listWindowsMs, mapWindows } from "./logql.js";
+import { canShrinkWindow, isZeroWithoutLines, listWindowsMs, mapWindows } from "./logql.js";
 import { chooseStepMs, showChart } from "./time_chart.js";
 
 /** @import { TimeRange } from "../common/time.js" */
@@ -17,6 +17,7 @@ import { chooseStepMs, showChart } from "./time_chart.js";
  * @property {Map<number, number>} values By step index.
  * @property {number} minValue
  * @property {number} maxValue
+ * @property {boolean} hasGaps Some steps have no sample.
  * @property {number} ageMs From the last sample to the end of the range.
  */
 
@@ -48,14 +49,17 @@ function drawSeries({ values, style }, formatPoint) {
  * Series that have ended come last, with their age.
  * @param {Series[]} series
  * @param {string} ageSuffix
+ * @param {boolean} isGapZero Whether a step without a sample has the value 0, rather than an unknown one.
  */
-function makeSeriesTable(series, ageSuffix) {
+function makeSeriesTable(series, ageSuffix, isGapZero) {
   const rows = series.toSorted((left, right) => Math.sign(left.ageMs) - Math.sign(right.ageMs))
-    .map(({ name, style, values, minValue, maxValue, ageMs }) => {
-      const [last, ...bounds] = [[...values.values()][values.size - 1], minValue, maxValue].map(VALUE_FORMAT.format);
+    .map(({ name, style, values, minValue, maxValue, hasGaps, ageMs }) => {
+      const [last, min, max] = [[...values.values()][values.size - 1], minValue, maxValue].map(VALUE_FORMAT.format);
+      const minWithGaps = isGapZero ? "0"
+        : makeElement("span", { title: `Some steps have no value. The lowest sample is ${min}.` }, "–");
       const lastCell = ageMs === 0 ? last
         : makeElement("span", { class: "muted" }, `${last} (${formatDuration(ageMs)} ${ageSuffix})`);
-      return [makeLegendEntry({ style }, name), lastCell, ...bounds];
+      return [makeLegendEntry({ style }, name), lastCell, hasGaps ? minWithGaps : min, max];
     });
   return makeTable(["Series", "Last sample", "Minimum", "Maximum"], rows, [1, 2, 3]);
 }
@@ -113,13 +117,27 @@ async function fetchSamples({ form, signal }, query, range, stepMs) {
 }
 
 /**
+ * The position of a syntax error refers to the query with changed windows, so the node is given the original one too.
+ * @param {Search} search
+ * @param {unknown} error
+ * @returns {Promise<never>}
+ */
+async function rethrowForOriginalQuery({ form, signal }, error) {
+  if (error instanceof ApiError && ERROR_POSITION.test(error.message)) {
+    await callApi("query", { form: { ...form, time: formatEvaluationTime(1) }, signal });
+  }
+  throw error;
+}
+
+/**
  * @param {Search} search
  * @param {TimeRange} range
  * @returns {Promise<{seriesCount: number, coverage: Coverage}>}
  */
 export async function showMetricChart(search, range) {
   const { stepMs, widensWindows, query } = planSteps(search.form.query, range);
-  const { firstEndMs, lookbackMs, ...response } = await fetchSamples(search, query, range, stepMs);
+  const { firstEndMs, lookbackMs, ...response } = await fetchSamples(search, query, range, stepMs)
+    .catch((error) => rethrowForOriginalQuery(search, error));
   const getStepIndex = (/** @type {number} */ timeMs) => Math.round((timeMs - firstEndMs) / stepMs);
   const getStepTime = (/** @type {number} */ index) => firstEndMs + index * stepMs;
   const lastIndex = getStepIndex(range.endMs);
@@ -131,6 +149,7 @@ export async function showMetricChart(search, range) {
     return {
       name: formatLabels(labels), values,
       minValue: Math.min(...values.values()), maxValue: Math.max(...values.values()),
+      hasGaps: values.size <= lastIndex,
       ageMs: (lastIndex - Math.max(...values.keys())) * stepMs,
     };
   }).filter(({ values }) => values.size > 0).sort((left, right) => right.maxValue - left.maxValue);
@@ -148,8 +167,8 @@ export async function showMetricChart(search, range) {
   setChildren(getElement("legend"), lookbackMs > 0 && makeElement("span", { class: "muted" },
     `Each sample covers the query's range before it, so the first ones reach back to ` +
       formatShortTime(range.startMs - lookbackMs)));
-  setChildren(getElement("lines"),
-    series.length > 0 && makeSeriesTable(series, typeof search.state.range === "string" ? "ago" : "before the end"));
+  const ageSuffix = typeof search.state.range === "string" ? "ago" : "before the end";
+  setChildren(getElement("lines"), series.length > 0 && makeSeriesTable(series, ageSuffix, isZeroWithoutLines(query)));
   showChart({
     description: "Values of each series over time. Drag to zoom.",
     range,

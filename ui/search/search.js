@@ -1,20 +1,22 @@
 // Runs one search, and shows its results.
 import { ApiError, getErrorMessage, waitForNextPoll } from "../common/api.js";
+import { getNowMs } from "../common/clock.js";
 import { getElement, makeButton, makeElement, setChildren } from "../common/dom.js";
 import { clearNotice, showNotice } from "../common/notice.js";
+import { formatRfc3339 } from "../common/time.js";
 import { openContextDialog } from "./context_dialog.js";
 import { showEmptyState, showFailure, showInputHint } from "./explanations.js";
 import { clearFields, showFields } from "./field_panel.js";
-import { showHistogram } from "./histogram.js";
+import { showHistogram, showListTotals } from "./histogram.js";
 import { showColumnHeadings } from "./line_columns.js";
 import { showLinePages } from "./line_pages.js";
 import { updateLineRow } from "./line_row.js";
 import { followLines } from "./live_tail.js";
-import { resolveField } from "./log_line.js";
+import { fetchLines, resolveField } from "./log_line.js";
 import { addFieldFilter, addFilter, isLogQuery, makeHighlightPattern } from "./logql.js";
 import { showMetricChart } from "./metric_chart.js";
-import { completeQuery, isPlainText } from "./query_input.js";
-import { resolveRange } from "./search_state.js";
+import { completeQuery, isPlainText, transformLogQuery } from "./query_input.js";
+import { CLOCK_SKEW_ALLOWANCE_MS, resolveRange } from "./search_state.js";
 import { clearChart } from "./time_chart.js";
 
 /** @import { TimeRange } from "../common/time.js" */
@@ -23,18 +25,31 @@ import { clearChart } from "./time_chart.js";
 /**
  * @typedef {object} Coverage
  * @property {Record<string, unknown>} positions By shard, for those that were read.
- * @property {unknown[]} [missing_shards] Absent unless the search allows partial results.
+ * @property {number[]} [missing_shards] Absent unless the search allows partial results.
  */
 /**
  * @typedef {Coverage & {series: {labels: Record<string, string>, values: [number, number | null][]}[]}} MetricResponse
  */
 
 const LIVE_REFRESH_INTERVAL_MS = 5000;
+// Lines that are on their way to the node are seldom older than this.
+const RECENT_RANGE_MS = 10_000;
+
+/** @param {number[]} shards */
+function describeMissingShards(shards) {
+  if (shards.length <= 1) return shards.map((shard) => `Shard ${shard} is missing. `).join("");
+  const names = shards.toSorted((left, right) => left - right).map(String);
+  return `Shards ${new Intl.ListFormat("en-GB").format(names)} are missing. `;
+}
 
 export class Search {
   #controller = new AbortController();
-  /** @type {Set<string>} */
+  /** @type {Set<number>} */
   #missingShards = new Set();
+  /** @type {import("./log_line.js").LogLine[]} The list of a live search. */
+  #liveLines = [];
+  /** Whether the totals count the list of a live search, because that holds all of its lines. */
+  hasListTotals = false;
 
   /**
    * @param {SearchState} state
@@ -49,11 +64,13 @@ export class Search {
     /** The parameters that every request of this search has. */
     this.form = { query, allow_partial: state.allowsPartial, allow_stale: state.allowsPartial };
     this.zoomToRange = (/** @type {TimeRange} */ range) => navigate({ range, isLive: false });
+    const changeQuery = (/** @type {(query: string) => string} */ transform) =>
+      navigate({ query: transformLogQuery(state.query, transform) });
     /** @type {import("./line_row.js").FieldActions} */
     this.fieldActions = {
-      addFilter: (label, operator, value) => navigate({ query: addFilter(query, label, operator, value) }),
+      addFilter: (label, operator, value) => changeQuery((text) => addFilter(text, label, operator, value)),
       addFieldFilter: (line, field, operator) => resolveField(line, field, this).then(
-        (resolvedField) => navigate({ query: addFieldFilter(query, resolvedField, operator) }),
+        (resolvedField) => changeQuery((text) => addFieldFilter(text, resolvedField, operator)),
         (error) => this.signal.aborted || showFailure(this, error)),
       toggleColumn: (label) => navigate({
         columns: state.columns.includes(label)
@@ -84,7 +101,29 @@ export class Search {
   getCurrentRange() {
     const { isLive, range } = this.state;
     if (!isLive) return this.range;
-    return resolveRange(typeof range === "string" ? range : { ...range, endMs: Math.max(range.endMs, Date.now()) });
+    const { startMs, endMs } = resolveRange(range);
+    const lookaheadMs = isLogQuery(this.form.query) ? CLOCK_SKEW_ALLOWANCE_MS : 0;
+    return { startMs, endMs: Math.max(endMs, getNowMs() + lookaheadMs) };
+  }
+
+  /** A fixed range that has the lines of this search, and none that are logged later. */
+  getShownRange() {
+    if (!this.state.isLive) return this.range;
+    const { startMs, endMs } = resolveRange(this.state.range);
+    const timesMs = this.#liveLines.map(({ timestamp }) => Date.parse(timestamp));
+    if (timesMs.length === 0) return { startMs, endMs: Math.max(endMs, getNowMs()) };
+    return { startMs: Math.min(startMs, ...timesMs), endMs: Math.max(...timesMs) + 1 };
+  }
+
+  /**
+   * @param {import("./log_line.js").LogLine[]} lines The list of a live search.
+   * @param {boolean} isComplete
+   */
+  reportLiveLines(lines, isComplete) {
+    this.#liveLines = lines;
+    // The node's count is up to LIVE_REFRESH_INTERVAL_MS older than the list.
+    if (isComplete || this.hasListTotals) showListTotals(this, lines, isComplete);
+    this.hasListTotals = isComplete;
   }
 
   /** @param {string[]} columns */
@@ -118,8 +157,8 @@ export class Search {
   /** @param {Coverage} coverage */
   reportCoverage({ missing_shards: shards }) {
     if (!shards) return;
-    for (const shard of shards) this.#missingShards.add(JSON.stringify(shard));
-    const missing = this.#missingShards.size > 0 ? `Missing shards: ${[...this.#missingShards].join(", ")}. ` : "";
+    for (const shard of shards) this.#missingShards.add(shard);
+    const missing = describeMissingShards([...this.#missingShards]);
     showNotice("warning", "These results may be incomplete",
       makeElement("span", {}, `${missing}Replicas were not checked for the newest lines.`),
       makeButton("Require complete results", () => this.navigate({ allowsPartial: false })));
@@ -167,7 +206,20 @@ export class Search {
     });
   }
 
+  /**
+   * Ends a relative range with its newest line, which may be ahead of the clock. So under traffic the list, the counts
+   * and a link all have the same lines, although they are read at different times.
+   */
+  async #pinRange() {
+    const [startMs, endMs] = [this.range.startMs - 1000, this.range.endMs - 1000]; // resolveRange rounds up.
+    const start = formatRfc3339(Math.max(startMs, endMs - RECENT_RANGE_MS));
+    const end = formatRfc3339(this.range.endMs + CLOCK_SKEW_ALLOWANCE_MS);
+    const { lines: [newestLine] } = await fetchLines("query", { ...this.form, start, end, limit: 1 }, this.signal);
+    this.range = { startMs, endMs: newestLine ? Date.parse(newestLine.timestamp) + 1 : endMs };
+  }
+
   async #showLogResults() {
+    if (typeof this.state.range === "string" && !this.state.isLive) await this.#pinRange();
     // The lines are requested first, because a browser opens only six connections to a node.
     const firstPage = this.state.isLive ? followLines(this) : showLinePages(this);
     const panels = Promise.all([this.#showVolume(), this.#refreshPanel((range) => showFields(this, range))]);

@@ -1,11 +1,14 @@
 // The state of a search, which the URL holds completely.
 import { encodeParameters } from "../common/api.js";
+import { getNowMs } from "../common/clock.js";
 import { getTenant } from "../common/tenant.js";
-import { getRangeParameters, parseDuration, parseTimeRange } from "../common/time.js";
+import { getRangeParameters, parseDuration, parseTime, parseTimeRange } from "../common/time.js";
 
 /** @import { TimeRange } from "../common/time.js" */
 
 const DEFAULT_SINCE = "1h";
+/** How far a search without an end reads beyond the clock, as the node does. A sender's clock may be ahead. */
+export const CLOCK_SKEW_ALLOWANCE_MS = 5000;
 
 /**
  * @typedef {object} SearchState
@@ -23,27 +26,37 @@ const DEFAULT_SINCE = "1h";
  * @returns {SearchState["range"] | undefined} Undefined if the range is invalid.
  */
 function parseRange(parameters) {
-  const start = parameters.get("start");
-  const since = parameters.get("since") ?? DEFAULT_SINCE;
-  if (start === null) return parseDuration(since) > 0 ? since : undefined;
-  const range = parseTimeRange(start, parameters.get("end") ?? "now");
+  const [start, end] = [parameters.get("start"), parameters.get("end")];
+  const since = parameters.get("since") || DEFAULT_SINCE;
+  if (!start && !end) return parseDuration(since) > 0 ? since : undefined;
+  const endMs = end ? parseTime(end) : getNowMs() + CLOCK_SKEW_ALLOWANCE_MS;
+  const range = start && end ? parseTimeRange(start, end)
+    : { startMs: start ? parseTime(start) : endMs - parseDuration(since), endMs };
   return range.startMs < range.endMs ? range : undefined;
 }
 
-/** @returns {{state: SearchState, hasValidRange: boolean}} */
+/** @returns {{state: SearchState, problems: string[]}} Each problem describes an invalid parameter. */
 export function readState() {
   const parameters = new URLSearchParams(location.search);
   const range = parseRange(parameters);
+  const problems = range ? [] : ["The link has an invalid time range, so the last hour is shown"];
+  /** @type {(name: string, truePattern?: RegExp, falsePattern?: RegExp) => boolean} */
+  const parseFlag = (name, truePattern = /^(true|yes|on|1|)$/i, falsePattern = /^(false|no|off|0)$/i) => {
+    const text = parameters.get(name);
+    if (text === null || falsePattern.test(text)) return false;
+    if (!truePattern.test(text)) problems.push(`The link's invalid parameter ${name}=${text} is ignored`);
+    return truePattern.test(text);
+  };
   const state = {
-    query: parameters.get("query") ?? "",
+    query: parameters.get("query")?.trim() ?? "",
     tenant: getTenant(),
     range: range ?? DEFAULT_SINCE,
-    isLive: parameters.has("live"),
-    isForward: parameters.get("direction") === "forward",
-    allowsPartial: parameters.has("partial"),
+    isLive: parseFlag("live"),
+    isForward: parseFlag("direction", /^forward$/i, /^(backward|)$/i),
+    allowsPartial: parseFlag("partial"),
     columns: parameters.getAll("column"),
   };
-  return { state, hasValidRange: range !== undefined };
+  return { state, problems };
 }
 
 /** @param {SearchState} state */
@@ -66,7 +79,7 @@ export function formatUrl(state) {
  */
 export function resolveRange(range) {
   if (typeof range !== "string") return range;
-  const endMs = Math.ceil((Date.now() + 1) / 1000) * 1000;
+  const endMs = Math.ceil((getNowMs() + 1) / 1000) * 1000;
   return { startMs: endMs - parseDuration(range), endMs };
 }
 
@@ -80,6 +93,6 @@ export function resolveRange(range) {
 export function transformRange({ startMs, endMs }, shift, scale) {
   const lengthMs = Math.ceil((endMs - startMs) * scale);
   const centreMs = (startMs + endMs) / 2 + (endMs - startMs) * shift;
-  const newEndMs = Math.min(Math.round(centreMs + lengthMs / 2), Math.max(endMs, Date.now()));
+  const newEndMs = Math.min(Math.round(centreMs + lengthMs / 2), Math.max(endMs, getNowMs()));
   return { startMs: Math.max(newEndMs - lengthMs, 0), endMs: Math.max(newEndMs, 1) };
 }
