@@ -137,7 +137,8 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
   }
   const uint64_t line_count = std::reduce(counts->begin(), counts->end());
   if (!request.is_dry_run) {
-    spdlog::info("deletion {:016x} has hidden {} lines of tenant '{}'", deletion.id, line_count, deletion.tenant);
+    spdlog::info("deletion {:016x} has hidden {} lines of tenant '{}'", deletion.id, line_count,
+                 deletion.tenant.empty() ? "default" : deletion.tenant);
   }
   co_return DeletionResult{line_count, std::move(*scope)};
 }

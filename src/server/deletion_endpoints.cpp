@@ -67,7 +67,14 @@ Task<HttpResponse> delete_lines(DeletionService& deletions, QueryGateway& gatewa
   const DeleteLinesRequest deletion{.deletion = deletions.make_request(request.tenant, range),
                                     .filter = parameters.get_query(),
                                     .is_dry_run = get_boolean_parameter(request, "dry_run")};
-  const DeletionResult result = *co_await deletions.delete_lines(deletion, find_scope(request));
+  std::optional<DeletionScope> scope = find_scope(request);
+  // A request that a proxy has delayed would otherwise cover the lines that arrived meanwhile.
+  if (!scope && !deletion.is_dry_run) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "the parameter scope is missing: send the request with dry_run=true, and pass the scope of its "
+                  "response");
+  }
+  const DeletionResult result = *co_await deletions.delete_lines(deletion, std::move(scope));
   json::object body = {{"lines", result.line_count}, {"applied", !deletion.is_dry_run}};
   if (deletion.is_dry_run) body["scope"] = seal_cursor(CursorKind::kDeletionScope, encode_value(result.scope));
   if (!deletion.is_dry_run) body["id"] = format_id(deletion.deletion);
@@ -92,15 +99,22 @@ Task<HttpResponse> list_deletions(DeletionService& deletions, HttpRequest reques
   co_return make_json_response({{"deletions", std::move(items)}});
 }
 
-// In Loki's API `start` is required, and `end` is inclusive.
+// In Loki's API `end` is inclusive. That API has no scope, so only a fixed `end` keeps a delayed request from covering
+// later lines.
 Task<HttpResponse> delete_loki_lines(DeletionService& deletions, QueryGateway& gateway, HttpRequest request) {
   add_form_parameters(request);
   check_parameters(request, {"query", "start", "end", "max_interval"});
   const QueryParameters parameters(request, gateway);
   check_times(parameters);
-  if (!parameters.find_text("start")) throw_failure(ErrorCode::kBadRequest, "the parameter start is missing");
+  for (const std::string_view name : {"start", "end"}) {
+    if (!parameters.find_text(name)) throw_failure(ErrorCode::kBadRequest, "the parameter {} is missing", name);
+  }
   const TimeRange range{parameters.get_start_ns(), parameters.get_end_ns()};
   if (range.max_ns < range.min_ns) throw_failure(ErrorCode::kBadRequest, "end must not be before start");
+  if (range.max_ns > parameters.get_now_ns()) {
+    throw_failure(ErrorCode::kBadRequest, "end {} must not be after the node's time, {}", format_rfc3339(range.max_ns),
+                  format_rfc3339(parameters.get_now_ns()));
+  }
   const DeleteLinesRequest deletion{.deletion = deletions.make_request(request.tenant, range),
                                     .filter = parameters.get_query(),
                                     .dialect = parameters.get_dialect()};

@@ -113,9 +113,11 @@ def test_every_answer_equals_that_of_a_tenant_that_never_had_the_lines(tmp_path)
         for parameters, is_match in filters:
             match_count = sum(map(is_match, remaining_lines))
             remaining_lines = [line for line in remaining_lines if not is_match(line)]
+            scope = {}
             for dry_run, line_count in [("true", match_count), ("false", match_count), ("true", 0)]:
                 response = cluster.send_request("POST", "/api/v1/admin/delete", headers={"X-Scope-OrgID": "a"},
-                                                dry_run=dry_run, **parameters)
+                                                dry_run=dry_run, **scope, **parameters)
+                scope = {"scope": response.parse_json()["scope"]} if dry_run == "true" else {}
                 assert match_count > 0 and response.parse_json()["lines"] == line_count, response.body
         for tenant in ["a", "a", "twin"]:
             assert read_answers(cluster, tenant) == expected_answers
@@ -270,10 +272,13 @@ def test_command_shows_the_count_and_asks_first(cluster):
         assert b"is empty" in cluster.run_command(*arguments, "{}", "--yes", expected_exit_code=2).stderr
     cluster.run_command("admin", "delete", "{}", "--yes", expected_exit_code=2, WINTRAIL_TENANT="")
     for path in [LOKI_PATH, "/api/v1/admin/delete"]:
-        assert cluster.send_request("POST", path, headers={"X-Scope-OrgID": ""}, query="{}", start=0).status == 400
+        response = cluster.send_request("POST", path, headers={"X-Scope-OrgID": ""}, query="{}", start=0)
+        assert response.status == 400 and b"X-Scope-OrgID" in response.body
     assert list_deletions(cluster) == []
     result = cluster.run_text_command("admin", "delete", FILTER, "--since", "1h", "--wait", stdin="y\n")
     assert "has hidden 6 lines" in result.stdout and "No file holds them" in result.stdout
+    assert any("has hidden 6 lines of tenant 'default'" in cluster.read_log(node["name"])
+               for node in cluster.list_processes("node"))
     assert list_files_with_secret(cluster) == []
     cluster.check_lines()
 
@@ -283,10 +288,13 @@ def test_loki_api_includes_the_end_and_refuses_ambiguous_requests(cluster):
     push = json.dumps({"streams": [{"stream": {"job": "loki"}, "values": values}]})
     assert cluster.send_request("POST", "/loki/api/v1/push", push, {"Content-Type": "application/json"}).status == 204
     valid = {"query": '{job="loki"}', "start": START + 1, "end": START + 3}
-    for change in [{"start": ""}, {"end": START}, {"query": ""}, {"query": "{job"}, {"ned": START + 2},
-                   {"query": 'count_over_time({job="loki"}[1m])'}]:
+    for change in [{"start": ""}, {"end": START}, {"end": int(time.time()) + 600}, {"query": ""}, {"query": "{job"},
+                   {"ned": START + 2}, {"query": 'count_over_time({job="loki"}[1m])'}]:
         assert cluster.send_request("POST", LOKI_PATH, **valid | change).status == 400, change
-    assert cluster.send_request("POST", LOKI_PATH, query="{}").status == 400
+    for path, parameters, name in [(LOKI_PATH, {"end": START + 3}, "start"), (LOKI_PATH, {"start": START}, "end"),
+                                   ("/api/v1/admin/delete", {"start": START, "end": START + 3}, "scope")]:
+        response = cluster.send_request("POST", path, query="{}", **parameters)
+        assert response.status == 400 and f"the parameter {name} is missing".encode() in response.body
     for path in [LOKI_PATH, "/api/v1/admin/delete"]:
         for change in [{"start": "20260109"}, {"start": "202601091200"}, {"end": "2601091200"}, {"end": "2601092400"},
                        {"start": "2026"}, {"start": "202601"}, {"start": "09012026"}]:

@@ -12,7 +12,6 @@ from urllib.parse import urlencode
 
 import pytest
 from coordinator_disks import restore_log
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 
@@ -171,15 +170,15 @@ def test_paused_node_refuses_a_deletion_whose_proxy_keeps_the_connection_open(tm
     with make_cluster(tmp_path) as cluster, closing(cluster.open_connection("node-2")) as connection:
         cluster.send_signal(signal.SIGSTOP, "node-2")
         try:
-            connection.request("POST", "/loki/api/v1/delete", 'query={service="app"}&start=1700000000',
+            connection.request("POST", "/loki/api/v1/delete", 'query={service="app"}&start=1700000000&end=1700000002',
                                {"Content-Type": "application/x-www-form-urlencoded"})
             time.sleep(2.5)
-            cluster.run_command("insert", stdin=make_lines("app", 2))
+            cluster.run_command("insert", stdin=b'{"service": "app", "timestamp": 1700000001}')
         finally:
             cluster.send_signal(signal.SIGCONT, "node-2")
         assert connection.getresponse().status == 503
         cluster.wait_until_healthy()
-        assert len(cluster.export_lines("app")) == 2
+        assert cluster.run_command("query", '{service="app"}', "--since", "2023-01-01T00:00:00Z").stdout
 
 
 def test_node_that_pauses_before_it_has_the_scope_deletes_nothing(tmp_path):
@@ -188,7 +187,7 @@ def test_node_that_pauses_before_it_has_the_scope_deletes_nothing(tmp_path):
         with closing(cluster.open_connection("node-3")) as connection:
             cluster.send_signal(signal.SIGSTOP, *NODES)
             try:
-                connection.request("POST", "/loki/api/v1/delete", 'query={service="app"}&start=1700000000',
+                connection.request("POST", "/loki/api/v1/delete", 'query={service="app"}&start=1700000000&end=1700000002',
                                    {"Content-Type": "application/x-www-form-urlencoded"})
                 time.sleep(0.2)
                 cluster.send_signal(signal.SIGSTOP, "node-3")
@@ -202,18 +201,19 @@ def test_node_that_pauses_before_it_has_the_scope_deletes_nothing(tmp_path):
         assert cluster.run_command("query", '{service="app"}', "--since", "2023-01-01T00:00:00Z").stdout
 
 
-@known_bug("a deletion without a scope that a proxy queues before it forwards it equals a new request")
-def test_loki_deletion_that_a_proxy_has_queued_spares_later_lines(tmp_path):
+def test_deletions_that_a_proxy_has_queued_spare_later_lines(tmp_path):
     with make_cluster(tmp_path) as cluster, socket.create_server(("127.0.0.1", BASE_PORT + 31)) as proxy:
-        with closing(HTTPConnection(*proxy.getsockname())) as client:
-            client.request("POST", "/loki/api/v1/delete?" + urlencode({"query": '{service="app"}', "start": 1}))
-        cluster.run_command("insert", stdin=make_lines("app", 2))
-        with proxy.accept()[0] as queued, socket.create_connection(("127.0.0.1", BASE_PORT)) as node:
-            node.sendall(queued.makefile("rb").read())
-            assert node.makefile("rb").readline().startswith(b"HTTP/1.1 ")
-        line_count = len(cluster.export_lines("app"))
-        with expect_known_bug():
-            assert line_count == 2
+        for index, (path, end, expected_status) in enumerate([
+                ("/loki/api/v1/delete", {}, b"400"), ("/loki/api/v1/delete", {"end": time.time_ns()}, b"204"),
+                ("/loki/api/v1/delete", {"end": int(time.time()) + 3600}, b"400"),
+                ("/api/v1/admin/delete", {}, b"400")]):
+            with closing(HTTPConnection(*proxy.getsockname())) as client:
+                client.request("POST", f"{path}?" + urlencode({"query": '{service="app"}', "start": 1, **end}))
+            cluster.run_command("insert", stdin=make_lines("app", 1, index))
+            with proxy.accept()[0] as queued, socket.create_connection(("127.0.0.1", BASE_PORT)) as node:
+                node.sendall(queued.makefile("rb").read())
+                assert node.makefile("rb").readline().split()[1] == expected_status
+            assert len(cluster.export_lines("app")) == index + 1
 
 
 def test_rolled_back_store_does_not_hide_a_shortening_of_the_retention(tmp_path):

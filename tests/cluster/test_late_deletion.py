@@ -4,7 +4,9 @@ import os
 import signal
 import socket
 import subprocess
+import time
 from contextlib import closing
+from urllib.parse import urlencode
 
 import pytest
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
@@ -48,19 +50,24 @@ def test_line_that_arrives_during_the_confirmation_prompt_stays(cluster):
 @pytest.mark.parametrize("path", [DELETE_PATH, "/loki/api/v1/delete"])
 def test_request_whose_input_has_ended_does_not_start(cluster, path):
     service = path.split("/")[1]
+    insert_lines(cluster, service, 2)
+    form = {"query": f'{{service="{service}"}}', "start": 1700000000, "end": time.time_ns()}
+    if path == DELETE_PATH:
+        form["scope"] = cluster.send_request("POST", path, dry_run="true", **form).parse_json()["scope"]
     with closing(cluster.open_connection("node-2")) as connection:
         cluster.send_signal(signal.SIGSTOP, "node-2")
         try:
-            connection.request("POST", path, f'query={{service="{service}"}}&start=1700000000',
-                               {"Content-Type": "application/x-www-form-urlencoded"})
+            connection.request("POST", path, urlencode(form), {"Content-Type": "application/x-www-form-urlencoded"})
             # Unlike a close, this causes no reset, like a client at the end of a slow link.
             connection.sock.shutdown(socket.SHUT_WR)
-            cluster.run_command("insert", stdin=make_lines(service, 2))
+            cluster.run_command("insert", stdin=make_lines(service, 2, 2))
         finally:
             cluster.send_signal(signal.SIGCONT, "node-2")
         assert connection.getresponse().status == 400
     cluster.wait_until_healthy()
-    assert list_indexes(cluster, service) == [0, 1]
+    assert list_indexes(cluster, service) == [0, 1, 2, 3]
+    assert cluster.send_request("POST", path, **form).status in (200, 204)
+    assert list_indexes(cluster, service) == [2, 3]
 
 
 def test_pending_work_names_the_first_replica_while_it_is_down(cluster):

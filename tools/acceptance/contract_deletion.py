@@ -81,7 +81,8 @@ def delete_by_mistake(environment: Environment) -> None:
         ({"X-Scope-OrgID": ""}, {}), ({}, {"dryrun": "true"}), ({}, {"dry_run": ""}), ({}, {"end": ""})]
     for index, (headers, parameters) in enumerate(requests):
         cluster.insert(b"line\n", service=f"h{index}")
-        cluster.post("/api/v1/admin/delete", b"", headers, 0, query="{}", **parameters)
+        scope = cluster.post("/api/v1/admin/delete", b"", query="{}", dry_run="true").parse_json()["scope"]
+        cluster.post("/api/v1/admin/delete", b"", headers, 0, query="{}", scope=scope, **parameters)
         cluster.expect_equal("DEL3", f"lines after {headers} {parameters}", len(cluster.read_service(f"h{index}")), 1)
 
 

@@ -127,8 +127,9 @@ def _read_packed_values(environment: Environment, first_environment: Environment
     _wait_for_merges(cluster)
     _check_lines(cluster, generator, lines, "after merges")
     # A deletion rewrites even those parts that no merge selects.
+    scope = cluster.post("/api/v1/admin/delete", b"", query="{}", dry_run="true").parse_json()["scope"]
     cluster.post("/api/v1/admin/delete", b"", query='{} |= "ord-0001"', start=str(lines[0]["timestamp"]),
-                 end=str(time.time_ns())).require_success()
+                 end=str(time.time_ns()), scope=scope).require_success()
     cluster.expect_at_most("DEL2", "seconds until the deletion is complete", poll_until(lambda: all(
         deletion["state"] != "hidden" for deletion in cluster.client.get(
             cluster.urls[0], "/api/v1/admin/deletions").parse_json()["deletions"]), 120), 120)

@@ -85,10 +85,10 @@ class ModelClient:
         numbers = {line.number for line in self._matches[query] if start <= line.nanoseconds < end}
         parameters = urllib.parse.urlencode({"query": query.selection, "start": start, "end": end})
         self._recorder.add("deletion", tenant=self._tenant, parameters=parameters, line_count=len(numbers))
+        answer = self.send_with_retries("POST", f"/api/v1/admin/delete?{parameters}&dry_run=true").parse_json()
         if self._retention_seconds is None:
-            answer = self.send_with_retries("POST", f"/api/v1/admin/delete?{parameters}&dry_run=true").parse_json()
             self._recorder.expect_equal("DEL1", f"lines that {parameters} would delete", answer["lines"], len(numbers))
-        self.send_with_retries("POST", f"/api/v1/admin/delete?{parameters}")
+        self.send_with_retries("POST", f"/api/v1/admin/delete?{parameters}&scope={urllib.parse.quote(answer['scope'])}")
         self.remove_lines(numbers)
         self.check_query(query)
 
