@@ -73,10 +73,15 @@ class BulkResponseProducer final : public HttpBodyProducer {
 
 Task<HttpResponse> serve_bulk(IngestGateway& gateway, HttpRequest request) {
   const std::string first_segment = split_request_path(request)[1];
+  const bool is_fluent_bit = is_from_fluent_bit(request);
   Result<InsertResult> result = co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk,
                                                           first_segment == "_bulk" ? "" : first_segment);
   // The whole request fails, because most shippers do not resend single items.
   if (!result) co_return add_product_header(make_insert_error_response(result.get_error()));
+  // It reads the items only if `errors` is true, and sends no filter_path that would say so.
+  if (is_fluent_bit && std::ranges::none_of(result->report.bulk_items, is_rejected)) {
+    co_return add_product_header(make_json_text_response(R"({"took":0,"errors":false,"items":[]})"));
+  }
   HttpResponse response = make_json_text_response("");
   add_positions_header(response, result->positions);
   auto producer = std::make_shared<BulkResponseProducer>(std::move(*result));
@@ -122,6 +127,10 @@ Task<HttpResponse> serve_index(HttpRequest request) {
 Task<HttpResponse> serve_constant(HttpResponse response, HttpRequest /*request*/) { co_return response; }
 
 }  // namespace
+
+bool is_from_fluent_bit(const HttpRequest& request) {
+  return request.find_header("user-agent").value_or("").starts_with("Fluent-Bit");
+}
 
 HttpResponse make_elasticsearch_root_response(const IngestOptions& options) {
   const boost::json::value version = {{"number", options.elasticsearch_version}, {"build_flavor", "default"}};

@@ -7,4 +7,7 @@ namespace wintrail {
 
 void add_elasticsearch_routes(Routes& routes, IngestGateway& gateway);
 
+// Fluent Bit resends a stored batch if the response exceeds its buffer, so it gets shorter responses.
+bool is_from_fluent_bit(const HttpRequest& request);
+
 }  // namespace wintrail

@@ -45,7 +45,7 @@ std::string format_insert_result(const InsertResult& result) {
 
 Task<HttpResponse> serve_insert(IngestGateway& gateway, HttpRequest request) {
   const BodyFormat format = has_content_type(request, "text/plain") ? BodyFormat::kText : BodyFormat::kLines;
-  const bool is_fluent_bit = request.find_header("user-agent").value_or("").starts_with("Fluent-Bit");
+  const bool is_fluent_bit = is_from_fluent_bit(request);
   Result<InsertResult> result = co_await insert_http_body(gateway, request, format);
   if (!result) co_return make_insert_error_response(result.get_error());
   if (is_fluent_bit && estimate_positions_bytes(result->positions) > kMaxFluentBitPositionsBytes)

@@ -112,6 +112,16 @@ def test_bulk_response_has_the_text_that_shippers_search_for(cluster):
     assert b'"errors":true' in cluster.send_request("POST", "/_bulk", b'{"delete":{"_id":"1"}}\n').body
 
 
+def test_bulk_response_fits_the_buffer_of_fluent_bit(cluster):
+    headers, line_count = {"User-Agent": "Fluent-Bit"}, 20_000
+    body = b'{"create":{"_index":"fluent-bit"}}\n{"message":"a"}\n' * line_count
+    response = cluster.send_request("POST", "/_bulk", body, headers)
+    assert (response.status, response.body) == (200, b'{"took":0,"errors":false,"items":[]}')
+    assert len(list_messages(cluster, "fluent-bit")) == line_count
+    items = cluster.send_request("POST", "/_bulk", b'{"create":{}}\n{}\n{"delete":{}}\n', headers).parse_json()["items"]
+    assert [result["status"] for item in items for result in item.values()] == [201, 400]
+
+
 def test_each_bulk_item_names_its_index(cluster):
     body = b'{"index":{"_index":"a"}}\n{}\n' * 2 + b'{"delete":{"_index":"b\\""}}\n{"create":{}}\n{}\n'
     items = cluster.send_request("POST", "/c/_bulk", body).parse_json()["items"]
