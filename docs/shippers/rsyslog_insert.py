@@ -4,10 +4,14 @@
 It appends each line to a file in SPOOL_DIRECTORY before it confirms it, and runs the command for each finished file.
 The file's name is its key, so every later process repeats the same request. A file is locked while it is written or
 sent, because the program of an earlier rsyslog may still be running.
+
+If this program dies between appending a line and confirming it, rsyslog passes that line to the next program first. Its
+member "uuid" tells it from an equal event, and is not sent to the cluster.
 """
 
 import fcntl
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -29,6 +33,11 @@ POLL_SECONDS = 0.1
 # After the end of the input, files start for this long, and the last one gets as long again. A file that is
 # abandoned may be stored, and its key may expire before the next start.
 STOP_TIMEOUT_SECONDS = 10
+LINE_ID_PATTERN = re.compile(rb'^\{"uuid":"([0-9A-F]{32})", ?', re.MULTILINE)
+
+
+def find_line_id(line: bytes) -> str | None:
+    return match[1].decode() if (match := LINE_ID_PATTERN.match(line)) else None
 
 
 class Spool:
@@ -40,6 +49,21 @@ class Spool:
 
     def list_files(self) -> list[Path]:
         return sorted(self.directory.glob("*.ndjson"))
+
+    def ends_with_line(self, line: bytes) -> bool:
+        """Returns whether `line` has an id, and ends a waiting file or the last file that was sent."""
+        if (line_id := find_line_id(line)) is None:
+            return False
+        for path in self.list_files():
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                file.seek(max(0, file.seek(0, os.SEEK_END) - len(line)))
+                if file.read() == line:
+                    return True
+        return (self.directory / f"{line_id}.sent").exists()  # Last, because a sender may rename a file meanwhile.
+
+    def append_first_line(self, line: bytes) -> None:
+        if not self.ends_with_line(line):
+            self.append_line(line)
 
     def create_file(self) -> FileIO:
         self.directory.mkdir(exist_ok=True)
@@ -79,16 +103,34 @@ def repeat_until_success(action: Callable[..., None], *arguments: object) -> Non
             time.sleep(1)
 
 
+def insert_lines(lines: bytes, path: Path, command: list[str]) -> None:
+    with open(os.memfd_create("lines"), "w+b") as body:
+        body.write(lines)
+        body.seek(0)
+        subprocess.run(["setpriv", "--pdeathsig", "KILL", *command, "--idempotency-key", path.stem], stdin=body,
+                       stdout=subprocess.DEVNULL, check=True)
+
+
+def remove_sent_file(path: Path, last_line_id: str | None) -> None:
+    """Leaves an empty file named after `last_line_id`, because that line may be unconfirmed."""
+    if last_line_id is None:
+        return path.unlink()
+    old_markers = list(path.parent.glob("*.sent"))
+    os.truncate(path.rename(path.with_name(f"{last_line_id}.sent")), 0)
+    for marker in old_markers:
+        marker.unlink(missing_ok=True)
+
+
 def send_file(path: Path, command: list[str]) -> bool:
     """Returns False if another writer or sender has the file."""
-    with suppress(BlockingIOError), FileIO(path, "r+") as file:
+    with suppress(BlockingIOError), FileIO(path) as file:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        file.truncate(file.readall().rfind(b"\n") + 1)  # A partly written line was not confirmed.
+        lines = file.readall()
+        lines = lines[:lines.rfind(b"\n") + 1]  # A partly written line was not confirmed.
         os.fsync(file.fileno())  # A key covers its body, which a power cut must therefore not change.
-        file.seek(0)
-        subprocess.run(["setpriv", "--pdeathsig", "KILL", *command, "--idempotency-key", path.stem], stdin=file,
-                       stdout=subprocess.DEVNULL, check=True)
-        path.unlink(missing_ok=True)
+        if path.exists():  # Another sender may have finished it before the lock was taken.
+            insert_lines(LINE_ID_PATTERN.sub(b"{", lines), path, command)
+            remove_sent_file(path, find_line_id(lines[lines.rfind(b"\n", 0, -1) + 1:]))
         return True
     return False
 
@@ -115,8 +157,8 @@ def main() -> None:
                               args=(send_files, spool, sys.argv[2:], input_ended, must_stop))
     sender.start()
     print("OK", flush=True)
-    for line in sys.stdin.buffer:
-        repeat_until_success(spool.append_line, line)
+    for index, line in enumerate(sys.stdin.buffer):
+        repeat_until_success(spool.append_line if index else spool.append_first_line, line)
         print("OK", flush=True)
     spool.finish_file()
     for event in (input_ended, must_stop):

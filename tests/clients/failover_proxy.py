@@ -26,7 +26,10 @@ class ProxyHandler(BaseHTTPRequestHandler):
         body = self.read_body()
         if self.command == "POST" and self.server.refusal_count > 0:
             self.server.refusal_count -= 1
-            self.send_error(502)
+            self.send_response(502)
+            self.send_header("Content-Length", str(len(self.server.refusal_body)))
+            self.end_headers()
+            self.wfile.write(self.server.refusal_body)
             return
         headers = {name: value for name, value in self.headers.items() if name.lower() not in HOP_HEADERS}
         connection = http.client.HTTPConnection(urlsplit(self.server.upstream_url).netloc, timeout=30)
@@ -61,6 +64,7 @@ def run_proxy(upstream_url: str, on_insert_response: Callable[[int], None]) -> I
     with ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as server:
         server.upstream_url = upstream_url
         server.refusal_count = 0  # This many inserts get 502, as if no node were reachable.
+        server.refusal_body = b""
         server.on_insert_response = on_insert_response
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:

@@ -1,5 +1,5 @@
 // Sends "line 0" to "line COUNT-1" through a real client library, with its default retry behaviour.
-// The clients named _retrying, _timeout and _pipe have the settings of docs/shippers.
+// The clients named _retrying, _timeout and _pipe have settings that outlast a fault.
 // usage: node ship.js CLIENT URL SERVICE COUNT
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";

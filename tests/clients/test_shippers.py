@@ -6,11 +6,11 @@ import itertools
 import os
 import re
 import select
-import shutil
 import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from contextlib import closing, contextmanager, nullcontext, suppress
@@ -18,8 +18,8 @@ from datetime import datetime, timezone
 from pathlib import Path
 
 import pytest
+from documented_setups import RSYSLOG_DIRECTORY, has_javascript_runtime, is_port_open
 from failover_proxy import run_proxy
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, send_request, wait_until
 from tcp_proxy import run_tcp_proxy
 
@@ -32,7 +32,6 @@ LINE_COUNT = 600
 PINO_LOKI_TIMEOUT_SECONDS = 30
 RSYSLOG_TOKEN = "rsyslog-secret-0123456789"
 CLIENTS_DIRECTORY = Path(__file__).resolve().parent
-RSYSLOG_DIRECTORY = CLIENTS_DIRECTORY.parents[1] / "build/clients/rsyslog/usr"
 NGINX = CLIENTS_DIRECTORY.parents[1] / "build/clients/nginx/usr/sbin/nginx"
 NGINX_SETTINGS_PATH = CLIENTS_DIRECTORY.parents[1] / "docs/shippers/nginx.conf"
 RSYSLOG_PROGRAM = CLIENTS_DIRECTORY.parents[1] / "docs/shippers/rsyslog_insert.py"
@@ -59,9 +58,10 @@ def count_stored_lines(cluster, service):
     return Counter(int(re.search(r"line (\d+)", line["message"])[1]) for line in lines)
 
 
-def is_port_open(port):
-    with socket.socket() as connection:
-        return connection.connect_ex(("127.0.0.1", port)) == 0
+def check_delivery(counts, line_count, is_exactly_once):
+    """Otherwise the client resends one batch in another grouping, as its page says."""
+    assert sorted(counts) == list(range(line_count))
+    assert max(counts.values()) == (1 if is_exactly_once else 2)
 
 
 @contextmanager
@@ -122,12 +122,6 @@ def restart_processes(cluster, processes):
     cluster.wait_until_healthy()
 
 
-def has_javascript_runtime():
-    """The clients need Node.js 20, which is newer than Debian 12's."""
-    check = "process.exit(parseInt(process.versions.node) < 20 ? 1 : 0)"
-    return shutil.which("npm") is not None and subprocess.run(["node", "-e", check]).returncode == 0
-
-
 def ship_with_a_kill(cluster, client, kills_gateway, work_directory):
     """Kill a node when the second batch is stored. If it is the gateway, the client never gets that response."""
     if client != "rsyslog" and not has_javascript_runtime():
@@ -171,9 +165,8 @@ def test_no_line_is_lost_when_the_gateway_dies(cluster, client, tmp_path):
     assert max(counts.values()) <= 2
 
 
-@pytest.mark.parametrize("uses_omprog", [True, pytest.param(False, marks=known_bug(
-    "omelasticsearch resends a batch line by line after a lost response, which stores the lines twice"))])
-def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path, uses_omprog):
+@pytest.mark.parametrize("uses_omprog", [True, False])
+def test_lost_response_duplicates_lines_only_with_omelasticsearch(cluster, tmp_path, uses_omprog):
     opening, regrouped, last = (f"{name}-{uses_omprog}" for name in ("opening", "regrouped", "closing"))
     response_counter = itertools.count(1)
 
@@ -195,13 +188,11 @@ def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path, uses
         wait_until_all_stored(cluster, regrouped, 5)
         send_syslog_lines(last, 1)
         wait_until_all_stored(cluster, last, 1)
-    with expect_known_bug():
-        assert count_stored_lines(cluster, regrouped) == Counter(range(5))
+    check_delivery(count_stored_lines(cluster, regrouped), 5, is_exactly_once=uses_omprog)
 
 
-@pytest.mark.parametrize("client", ["winston_pipe", pytest.param("winston_json", marks=known_bug(
-    "winston-loki resends a batch together with newer lines, which stores it twice after a lost response"))])
-def test_winston_stores_lines_once_after_a_lost_response(cluster, client):
+@pytest.mark.parametrize("client", ["winston_pipe", "winston_json"])
+def test_lost_response_duplicates_lines_only_with_winston_loki(cluster, client):
     response_counter = itertools.count(1)
 
     def drop_first_response(status):
@@ -214,10 +205,7 @@ def test_winston_stores_lines_once_after_a_lost_response(cluster, client):
             if client == "winston_pipe":
                 assert cluster.start_command("insert", "--url", url, stdin=shipper.stdout).wait(60) == 0
             assert shipper.wait(60) == 0
-    counts = count_stored_lines(cluster, f"merged-{client}")
-    assert sorted(counts) == list(range(LINE_COUNT))
-    with expect_known_bug():
-        assert counts == Counter(range(LINE_COUNT))
+    check_delivery(count_stored_lines(cluster, f"merged-{client}"), LINE_COUNT, client == "winston_pipe")
 
 
 @contextmanager
@@ -298,9 +286,8 @@ def test_rsyslog_loses_nothing_if_it_restarts_after_a_burst(cluster, tmp_path, i
     assert count_stored_lines(cluster, service) == Counter(range(line_count))
 
 
-@pytest.mark.parametrize("uses_omprog", [True, pytest.param(False, marks=known_bug(
-    "a killed rsyslog repeats what it has passed to omelasticsearch from a saved queue"))])
-def test_rsyslog_stores_lines_once_if_it_is_killed_while_it_drains_a_saved_backlog(cluster, tmp_path, uses_omprog):
+@pytest.mark.parametrize("uses_omprog", [True, False])
+def test_kill_during_a_saved_backlog_duplicates_lines_only_with_omelasticsearch(cluster, tmp_path, uses_omprog):
     line_count, service = 30_000, f"drained-{uses_omprog}"
 
     def kill_before_confirmation(status):
@@ -325,8 +312,8 @@ def test_rsyslog_stores_lines_once_if_it_is_killed_while_it_drains_a_saved_backl
             send_syslog_lines("after-drain", 1)
             wait_until_all_stored(cluster, "after-drain", 1)
         wait_until(has_duplicate_or_every_line, "the backlog is drained")
-    with expect_known_bug():
-        assert count_stored_lines(cluster, service) == Counter(range(line_count))
+    counts = count_stored_lines(cluster, service)
+    assert counts == Counter(range(line_count)) if uses_omprog else max(counts.values()) == 2
 
 
 @contextmanager
@@ -349,34 +336,23 @@ def run_rsyslog_with_full_queue(cluster, work_directory, service):
         yield output_path
 
 
-@known_bug("rsyslog waits 2 s for each line that its full queue does not take, and serves no other output meanwhile")
-def test_full_rsyslog_queue_does_not_stall_other_outputs(cluster, tmp_path):
-    with run_rsyslog_with_full_queue(cluster, tmp_path, "stalled") as output_path:
-        time.sleep(3)
-        with expect_known_bug():
-            assert f"line {LINE_COUNT - 1}\n" in output_path.read_text()
-
-
-@known_bug("rsyslog discards a line that its full queue has not taken within 2 s")
-def test_full_rsyslog_queue_loses_no_line(cluster, tmp_path):
-    with run_rsyslog_with_full_queue(cluster, tmp_path, "overflow"):
-        time.sleep(6)
+def test_full_rsyslog_queue_stalls_other_outputs_and_loses_no_line(cluster, tmp_path):
+    with run_rsyslog_with_full_queue(cluster, tmp_path, "overflow") as output_path:
+        time.sleep(6)  # By default, rsyslog discards a line that a full queue has not taken within 2 s.
+        assert f"line {LINE_COUNT - 1}\n" not in output_path.read_text()
         (tmp_path / "spool").unlink()
         wait_until(lambda: LINE_COUNT - 1 in count_stored_lines(cluster, "overflow"), "the last line is stored")
-    with expect_known_bug():
-        assert count_stored_lines(cluster, "overflow") == Counter(range(LINE_COUNT))
+        wait_until(lambda: f"line {LINE_COUNT - 1}\n" in output_path.read_text(), "the other output has the last line")
+    assert count_stored_lines(cluster, "overflow") == Counter(range(LINE_COUNT))
 
 
-@pytest.mark.parametrize("queue_size", [1_000_000, pytest.param(500, marks=known_bug(
-    "a stop of rsyslog discards the lines of a burst that exceed the action's queue"))])
-def test_rsyslog_loses_nothing_if_it_stops_while_its_program_is_behind_a_burst(cluster, tmp_path, queue_size):
+@pytest.mark.parametrize("queue_size", [1_000_000, 500])
+def test_stop_of_rsyslog_discards_only_a_burst_that_exceeds_its_queue(cluster, tmp_path, queue_size):
     line_count, service = 20_000, f"stopped-{queue_size}"
     settings = (CLIENTS_DIRECTORY / "rsyslog_omprog.conf").read_text()
     assert 'queue.size="1000000"' in settings
     configuration_path = tmp_path / "rsyslog.conf"
-    # timeoutEnqueue excludes the loss of test_full_rsyslog_queue_loses_no_line.
-    configuration_path.write_text(
-        settings.replace('queue.size="1000000"', f'queue.size="{queue_size}" queue.timeoutEnqueue="600000"'))
+    configuration_path.write_text(settings.replace('queue.size="1000000"', f'queue.size="{queue_size}"'))
     with run_rsyslog(get_node_port(cluster), tmp_path, configuration_path=configuration_path) as process:
         send_syslog_lines(f"before-{service}", 1)
         wait_until_all_stored(cluster, f"before-{service}", 1)
@@ -393,12 +369,11 @@ def test_rsyslog_loses_nothing_if_it_stops_while_its_program_is_behind_a_burst(c
         wait_until_all_stored(cluster, f"after-{service}", 1)
     counts = count_stored_lines(cluster, service)
     assert set(counts.values()) == {1}
-    with expect_known_bug():
-        assert len(counts) == line_count
+    assert len(counts) == line_count if queue_size > line_count else queue_size // 2 <= len(counts) < line_count
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
-def test_rsyslog_loses_nothing_if_its_program_is_signalled(cluster, tmp_path, signal_number):
+def test_rsyslog_stores_lines_once_if_its_program_is_signalled(cluster, tmp_path, signal_number):
     """Debian's log rotation sends SIGHUP to every process of the service."""
     line_count, round_count = 30_000, 3
     with run_rsyslog(get_node_port(cluster), tmp_path, uses_omprog=True) as process:
@@ -412,8 +387,7 @@ def test_rsyslog_loses_nothing_if_its_program_is_signalled(cluster, tmp_path, si
             os.kill(int(program_id), signal_number)
             send_syslog_lines(f"after-{service}", 1)
             wait_until_all_stored(cluster, f"after-{service}", 1)
-            counts = count_stored_lines(cluster, service)
-            assert len(counts) == line_count and counts.total() <= line_count + (signal_number == signal.SIGKILL)
+            assert count_stored_lines(cluster, service) == Counter(range(line_count))
 
 
 def test_rsyslog_stores_a_backlog_behind_the_default_body_limit_of_nginx(cluster, tmp_path):
@@ -438,21 +412,21 @@ def test_rsyslog_divides_a_backlog_of_wide_lines(cluster, tmp_path):
                    "every line is stored")
 
 
-@pytest.mark.parametrize("uses_omprog", [True, pytest.param(False, marks=known_bug(
-    "omelasticsearch ignores the status into which an HTTP proxy turns a closed connection"))])
-def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path, uses_omprog):
-    behind, marker = f"behind-{uses_omprog}", f"marker-{uses_omprog}"
+@pytest.mark.parametrize(("uses_omprog", "refusal_body", "expected_count"),
+                         [(True, b"", 1), (False, b"", 0), (False, b"<html>", 2)])
+def test_only_omelasticsearch_misreads_the_refusal_of_a_proxy(cluster, tmp_path, uses_omprog, refusal_body,
+                                                              expected_count):
+    behind, marker = f"behind-{expected_count}", f"marker-{expected_count}"
     with (run_proxy(cluster.get_process("node-0")["url"], lambda status: None) as proxy,
           run_rsyslog(proxy.server_port, tmp_path, uses_omprog=uses_omprog)):
         send_syslog_lines(f"before-{behind}", 1)  # It follows rsyslog's own lines.
         wait_until_all_stored(cluster, f"before-{behind}", 1)
-        proxy.refusal_count = 1
+        proxy.refusal_body, proxy.refusal_count = refusal_body, 1
         send_syslog_lines(behind, 1)
         wait_until(lambda: proxy.refusal_count == 0, "the proxy has answered 502")
         send_syslog_lines(marker, 1)
         wait_until_all_stored(cluster, marker, 1)
-    with expect_known_bug():
-        assert count_stored_lines(cluster, behind) == Counter([0])
+    assert count_stored_lines(cluster, behind) == Counter([0] * expected_count)
 
 
 @contextmanager
@@ -634,6 +608,30 @@ def test_elasticsearch_client_never_runs_out_of_retries(cluster):
     assert process.wait(TIMEOUT_SECONDS) == 0 and count_stored_lines(cluster, "unlimited") == Counter([0])
 
 
+def test_elasticsearch_helper_loses_flushes_during_an_outage(cluster):
+    if not has_javascript_runtime():
+        pytest.skip("Node.js 20 or later and npm are not installed")
+    outage_ended = threading.Event()
+    with run_proxy(cluster.get_process("node-0")["url"], lambda status: outage_ended.wait(TIMEOUT_SECONDS)) as proxy:
+        program = f"""
+            import {{ setTimeout as sleep }} from "node:timers/promises";
+            import {{ Client }} from "@elastic/elasticsearch";
+            async function* generateEvents() {{
+              for (let index = 0; index < 8; ++index, await sleep(100)) yield {{ message: `line ${{index}}` }};
+              console.log("every line is written");
+            }}
+            const client = new Client({{ node: "http://127.0.0.1:{proxy.server_port}", maxRetries: 1000 }});
+            await client.helpers.bulk({{ datasource: generateEvents(), flushInterval: 10,
+                                        onDocument: () => ({{ create: {{ _index: "flushed" }} }}) }});"""
+        with subprocess.Popen(["node", "--input-type=module", "-e", program], cwd=CLIENTS_DIRECTORY,
+                              stdout=subprocess.PIPE) as process:
+            assert process.stdout.readline() == b"every line is written\n"
+            outage_ended.set()
+            assert process.wait(TIMEOUT_SECONDS) == 0
+    assert sorted(line["message"] for line in cluster.export_lines("flushed")) == [
+        f"line {index}" for index in (0, 1, 2, 3, 4, 7)]
+
+
 @pytest.mark.parametrize("client", ["otlp_retrying", "elasticsearch_retrying"])
 def test_documented_settings_store_a_small_batch_once(cluster, client):
     response_counter = itertools.count(1)
@@ -647,14 +645,12 @@ def test_documented_settings_store_a_small_batch_once(cluster, client):
     assert next(response_counter) > 2 and count_stored_lines(cluster, f"small-{client}") == Counter([0])
 
 
-@known_bug("pino-loki never repeats a request")
-def test_pino_loki_loses_nothing_after_a_refusal(cluster):
+def test_pino_loki_never_repeats_a_refused_batch(cluster):
     with run_proxy(cluster.get_process("node-0")["url"], lambda status: None) as proxy:
         proxy.refusal_count = 1
         assert start_shipper("pino", f"http://127.0.0.1:{proxy.server_port}", "unrepeated", 1).wait(60) == 0
         assert proxy.refusal_count == 0
-    with expect_known_bug():
-        assert count_stored_lines(cluster, "unrepeated") == Counter([0])
+    assert count_stored_lines(cluster, "unrepeated") == Counter()
 
 
 def ship_oversized_backlog(client, directory):
@@ -682,26 +678,19 @@ def test_documented_opentelemetry_exporter_sends_a_burst_in_few_requests(cluster
     example = re.search(r"```js\n(.*?)```", (NGINX_SETTINGS_PATH.parent / "opentelemetry.md").read_text(), re.DOTALL)[1]
     with run_proxy(cluster.get_process("node-0")["url"], statuses.append) as proxy:
         example = example.replace(":3100/v1/logs", f":{proxy.server_port}/v1/logs")
-        program = example.replace("new BatchLog", "const processor = new BatchLog") + f"""
-            import {{ resourceFromAttributes }} from "@opentelemetry/resources";
-            import {{ BatchLogRecordProcessor, LoggerProvider }} from "@opentelemetry/sdk-logs";
-            const resource = resourceFromAttributes({{ "service.name": "otlp-burst" }});
-            const logger = new LoggerProvider({{ resource, processors: [processor] }}).getLogger("test");
+        program = example.replace('"shop"', '"otlp-burst"') + f"""
             for (let index = 0; index < {line_count}; ++index) {{
               logger.emit({{ body: `line ${{index}}`, severityText: "WARN" }});
             }}
-            await processor.shutdown();"""
+            await provider.shutdown();"""
         subprocess.run(["node", "--input-type=module"], input=program.encode(), cwd=CLIENTS_DIRECTORY, check=True,
                        timeout=TIMEOUT_SECONDS)
     assert count_stored_lines(cluster, "otlp-burst") == Counter(range(line_count))
     assert statuses.count(200) <= 2
 
 
-@known_bug("winston-loki never divides its backlog")
-def test_winston_loki_divides_an_oversized_backlog(tmp_path):
-    line_counts = ship_oversized_backlog("winston_json", tmp_path)
-    with expect_known_bug():
-        assert line_counts == Counter(range(LINE_COUNT))
+def test_winston_loki_never_divides_an_oversized_backlog(tmp_path):
+    assert LINE_COUNT - 1 not in ship_oversized_backlog("winston_json", tmp_path)
 
 
 def start_rsyslog_program(directory, script):
@@ -737,8 +726,7 @@ def test_no_insert_outlives_rsyslog_by_more_than_the_stop_timeouts(tmp_path):
         assert program.stderr.read() == b""
 
 
-def stop_program_beside_large_spool(tmp_path):
-    """Returns its first line of errors, and the rest, which includes what it has spooled."""
+def test_large_spool_leaves_a_reserve_until_rsyslog_stops(tmp_path):
     (tmp_path / "spool").mkdir()
     with (tmp_path / "spool/0.ndjson").open("wb") as backlog:
         backlog.truncate(100 << 20)
@@ -748,22 +736,9 @@ def stop_program_beside_large_spool(tmp_path):
         with subprocess.Popen([sys.executable, "-c", code, tmp_path / "spool", "sh", "-c", "cat >&2"], bufsize=0,
                               stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as program:
             program.stdin.write(b"line\n")
-            first_output = program.stderr.readline()
+            assert b"reserve" in program.stderr.readline()
             program.terminate()
-            return first_output, program.communicate(timeout=TIMEOUT_SECONDS)[1]
-
-
-def test_large_spool_leaves_a_reserve_until_rsyslog_stops(tmp_path):
-    first_output, last_output = stop_program_beside_large_spool(tmp_path)
-    assert last_output.endswith(b"line\n") and b"reserve" in first_output
-
-
-@known_bug("at a stop, the lines in memory can only be lost or take the nodes' reserve")
-def test_large_spool_leaves_a_reserve_after_rsyslog_stops(tmp_path):
-    first_output, last_output = stop_program_beside_large_spool(tmp_path)
-    assert b"reserve" in first_output
-    with expect_known_bug():
-        assert not last_output.endswith(b"line\n")
+            assert program.communicate(timeout=TIMEOUT_SECONDS)[1].endswith(b"line\n")
 
 
 def test_small_spool_uses_all_free_space_and_continues_on_a_full_disk(tmp_path):
@@ -785,15 +760,28 @@ def test_small_spool_uses_all_free_space_and_continues_on_a_full_disk(tmp_path):
     assert sorted(re.findall(rb"(?m)^li.*", output)) == [b"line %d" % index for index in range(4)]
 
 
-@known_bug("the line that rsyslog repeats after its program's death equals a second event")
+def make_identified_line(number):
+    return b'{"uuid":"%032X", "message":"event"}\n' % number
+
+
 def test_rsyslog_program_stores_a_line_once_if_its_confirmation_is_lost(tmp_path):
     with start_rsyslog_program(tmp_path, "false") as program:
         assert program.stdout.readline() == b"OK\n"
         program.stdout.close()
-        program.stdin.write(b"line 0\n")
+        program.stdin.write(make_identified_line(1))
         assert program.wait(TIMEOUT_SECONDS) != 0
     with start_rsyslog_program(tmp_path, "cat >&2") as program:
-        lines = program.communicate(b"line 0\n", TIMEOUT_SECONDS)[1].splitlines()
-    assert lines
-    with expect_known_bug():
-        assert lines == [b"line 0"]
+        confirmations, lines = program.communicate(make_identified_line(1) + make_identified_line(2), TIMEOUT_SECONDS)
+    assert (confirmations, lines) == (3 * b"OK\n", 2 * b'{"message":"event"}\n')
+
+
+@pytest.mark.parametrize(("first_line", "second_line", "expected_count"), [
+    (make_identified_line(1), make_identified_line(1), 1), (make_identified_line(1), make_identified_line(2), 2),
+    (b'{"message":"event"}\n', b'{"message":"event"}\n', 2)], ids=["same_id", "other_id", "no_id"])
+def test_rsyslog_program_recognises_a_line_whose_file_is_sent(tmp_path, first_line, second_line, expected_count):
+    output = b""
+    for line in (first_line, second_line):
+        with start_rsyslog_program(tmp_path, "cat >&2") as program:
+            output += program.communicate(line, TIMEOUT_SECONDS)[1]
+    assert output == expected_count * b'{"message":"event"}\n'
+    assert [path.stat().st_size for path in (tmp_path / "spool").iterdir()] in ([], [0])

@@ -1,0 +1,148 @@
+"""Every setup that docs/shippers calls exactly-once, through lost responses, its node's death and an outage.
+
+All setups run at once, each behind its own proxy. OUTAGE_SECONDS sets the length of the outage.
+"""
+
+import os
+import shutil
+import subprocess
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from documented_setups import Shipper, has_javascript_runtime, list_setups
+from failover_proxy import run_proxy
+from harness import poll_until
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
+
+BASE_PORT = 6400
+FIRST_INPUT_PORT = 6420
+OUTAGE_SECONDS = float(os.environ.get("OUTAGE_SECONDS", 12))
+OUTAGE_WRITE_INTERVAL_SECONDS = 0.4
+
+
+class ObservedShipper:
+    """A shipper behind a proxy that can drop the responses to stored batches."""
+
+    def __init__(self, cluster, name, start, directory, input_port, exit_stack):
+        self.cluster, self.name = cluster, name
+        self.expected_counts = Counter()
+        self.is_dropping = False
+        self.has_dropped = threading.Event()
+        self.failure = None
+        # A shipper may block its writer during the outage.
+        self.writer = ThreadPoolExecutor(1)
+        exit_stack.callback(self.writer.shutdown, wait=False, cancel_futures=True)
+        self.proxy = exit_stack.enter_context(run_proxy(cluster.get_process("node-0")["url"], self.filter_response))
+        self.send_lines = start(Shipper(name, directory, self.proxy.server_port, input_port, exit_stack))
+
+    def filter_response(self, status):
+        if status < 300 and self.is_dropping:
+            self.has_dropped.set()
+            raise ConnectionResetError
+
+    def write_lines(self, lines):
+        self.expected_counts.update(lines)
+        self.writer.submit(self.send_lines, lines)
+
+    def count_stored_lines(self):
+        return Counter(line["message"] for line in self.cluster.export_lines(self.name))
+
+    def wait_for_all_lines(self):
+        """Records a failure instead of raising it, so that the other setups get their results."""
+        if not self.failure:
+            poll_until(lambda: not self.expected_counts - self.count_stored_lines(), TIMEOUT_SECONDS, 0.5)
+            self.compare_lines()
+
+    def compare_lines(self):
+        stored_counts = self.count_stored_lines()
+        if stored_counts != self.expected_counts:
+            self.failure = (f"lost: {list(self.expected_counts - stored_counts)[:5]}, "
+                            f"duplicated: {list(stored_counts - self.expected_counts)[:5]}")
+
+
+def write_lines(shippers, name, line_count):
+    for shipper in shippers:
+        shipper.write_lines([f"{name} {index}" for index in range(line_count)])
+
+
+def store_without_response(shippers, name, line_count):
+    """Returns when each shipper has a stored batch that is unacknowledged. Its retries get no response either."""
+    for shipper in shippers:
+        shipper.has_dropped.clear()
+        shipper.is_dropping = True
+    write_lines(shippers, name, line_count)
+    wait_until(lambda: all(shipper.has_dropped.is_set() or shipper.failure for shipper in shippers),
+               "each shipper has lost a response")
+
+
+def resume_responses(shippers, url):
+    for shipper in shippers:
+        shipper.proxy.upstream_url, shipper.is_dropping = url, False
+    with ThreadPoolExecutor(len(shippers)) as executor:
+        list(executor.map(ObservedShipper.wait_for_all_lines, shippers))
+
+
+def write_for_duration(shippers, name, duration_seconds):
+    for index in range(round(duration_seconds / OUTAGE_WRITE_INTERVAL_SECONDS)):
+        write_lines(shippers, f"{name} {index}", 20)
+        time.sleep(OUTAGE_WRITE_INTERVAL_SECONDS)
+
+
+def inject_faults(cluster, shippers):
+    urls = cluster.list_urls()
+    # Equal batches within one second are distinct events.
+    for _ in range(3):
+        write_lines(shippers, "repeated", 1)
+    resume_responses(shippers, urls[0])
+
+    store_without_response(shippers, "small batch", 1)
+    resume_responses(shippers, urls[0])
+
+    store_without_response(shippers, "node death", 5000)
+    cluster.kill_processes("node-0")
+    resume_responses(shippers, urls[1])
+
+    # The outage begins with a lost response. Inserts get 503 in its first half, and no response in its second.
+    store_without_response(shippers, "before outage", 1)
+    cluster.kill_processes("node-2")
+    write_for_duration(shippers, "refused", OUTAGE_SECONDS / 2)
+    cluster.kill_processes("node-1")
+    write_for_duration(shippers, "unreachable", OUTAGE_SECONDS / 2)
+    for index in range(3):
+        cluster.run_cluster_command("start", f"node-{index}")
+    cluster.wait_until_healthy()
+    resume_responses(shippers, urls[2])
+
+    write_lines(shippers, "after outage", 1)
+    resume_responses(shippers, urls[2])
+    # A late retry would add a duplicate. Its backoff grows with the outage, to at most 30 s.
+    time.sleep(min(OUTAGE_SECONDS / 4, 45))
+    for shipper in shippers:
+        shipper.compare_lines()
+
+
+def is_installed(program):
+    return program is None or (has_javascript_runtime() if program == "node" else shutil.which(program) is not None)
+
+
+@pytest.fixture(scope="module")
+def failures(tmp_path_factory):
+    subprocess.run([Path(__file__).with_name("install.sh")], check=True)
+    with LocalCluster(tmp_path_factory.mktemp("cluster") / "data", BASE_PORT) as cluster, ExitStack() as exit_stack:
+        shippers = [
+            ObservedShipper(cluster, name, start, tmp_path_factory.mktemp(name), FIRST_INPUT_PORT + index, exit_stack)
+            for index, (name, program, start) in enumerate(list_setups()) if is_installed(program)]
+        inject_faults(cluster, shippers)
+        return {shipper.name: shipper.failure for shipper in shippers}
+
+
+@pytest.mark.parametrize(("name", "program"), [setup[:2] for setup in list_setups()])
+def test_documented_setup_stores_each_line_once(failures, name, program):
+    if name not in failures:
+        pytest.skip(f"{program} is not installed")
+    assert failures[name] is None
