@@ -16,6 +16,7 @@ from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 
 BASE_PORT = 14200
+LOKI_FORM = 'query={service="app"}&start=1700000000&end=1700000002'
 
 
 def make_cluster(tmp_path):
@@ -170,7 +171,7 @@ def test_paused_node_refuses_a_deletion_whose_proxy_keeps_the_connection_open(tm
     with make_cluster(tmp_path) as cluster, closing(cluster.open_connection("node-2")) as connection:
         cluster.send_signal(signal.SIGSTOP, "node-2")
         try:
-            connection.request("POST", "/loki/api/v1/delete", 'query={service="app"}&start=1700000000&end=1700000002',
+            connection.request("POST", "/loki/api/v1/delete", LOKI_FORM,
                                {"Content-Type": "application/x-www-form-urlencoded"})
             time.sleep(2.5)
             cluster.run_command("insert", stdin=b'{"service": "app", "timestamp": 1700000001}')
@@ -187,7 +188,7 @@ def test_node_that_pauses_before_it_has_the_scope_deletes_nothing(tmp_path):
         with closing(cluster.open_connection("node-3")) as connection:
             cluster.send_signal(signal.SIGSTOP, *NODES)
             try:
-                connection.request("POST", "/loki/api/v1/delete", 'query={service="app"}&start=1700000000&end=1700000002',
+                connection.request("POST", "/loki/api/v1/delete", LOKI_FORM,
                                    {"Content-Type": "application/x-www-form-urlencoded"})
                 time.sleep(0.2)
                 cluster.send_signal(signal.SIGSTOP, "node-3")
