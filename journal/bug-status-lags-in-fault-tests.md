@@ -1,12 +1,32 @@
-# Status contradicted inserts for over 6 s in two fault tests
+# Status said that a shard accepts inserts while they failed
 
-**Open.** Found by the last run of `make test`, on `9b2f289`. Both tests had passed in the four preceding runs, on earlier commits. No other check failed in either history.
+## How it showed
 
-| Test | Contradiction | What its history shows |
-|---|--:|---|
-| `test_restore_log_brings_back_every_line_after_a_wipe_and_a_rollback` | 6.2 s | The store was frozen for 1.8 s, and killed 1.5 s later. Some inserts succeeded in between, but the checker joins failures that are under 2.5 s apart. Status noticed only the second outage. |
-| `test_replica_catches_up_when_sources_are_deleted_during_its_fetch` | 7.6 s | Staging took up to 4.6 s, so inserts timed out. Status said `degraded`, and that the shard accepts inserts. |
+| Case | What happened |
+|---|---|
+| `test_restore_log_brings_back_every_line_after_a_wipe_and_a_rollback`, once | The store was frozen for 1.8 s, and killed 1.5 s later. The checker joins failures that are under 2.5 s apart, so it saw 6.2 s of contradiction. Status noticed only the second outage. |
+| `test_replica_catches_up_when_sources_are_deleted_during_its_fetch`, once | Staging took up to 4.6 s, so inserts timed out for 7.6 s. Every probe succeeded. |
+| One replica down, and another paused while it was cut off from the store | Status counted the paused one. |
+| Two unwritable replicas, of which the answering node could not reach one | Status assumed that the unreachable one could write. |
 
-**Cause,** from reading those histories: status derives `accepts_inserts` from probes, and not from the results of recent inserts. It misses a short outage and a slow link.
+**Cause.** Status predicted inserts from probes, with a second model of the insert path. Each earlier fix had added a rule to that model.
 
-**Fix.** None was tried. The checker and both tests are unchanged, so `make test` can fail this way again. How often was not measured.
+## Options
+
+| Option | Verdict |
+|---|---|
+| Further rules | No rule sees a slow link. |
+| Only the outcomes of inserts | An idle cluster would have no status, and a success would hide two dead replicas until the next insert. |
+| Outcomes, and probes only for shards without a recent one | The same delay for up to 5 s, although the probes already know. |
+| Refuse for some seconds after any failure | Wrong in the other direction while failures and successes alternate. |
+| A shard accepts inserts unless a probe of a plain necessity fails (store, disks, links), or its latest insert failed or is overdue | Chosen. The rule about store incarnations is deleted: the first failed insert shows that case. |
+
+An outcome counts for 5 s. A piece is overdue 2 s before its deadline, which includes the allowance for a large piece, unless it still waits for credit or
+its shard has answered another since. Nodes share their outcomes, so that a monitor need not ask the gateway that the clients use. A node's own outcome
+counts first, because one gateway's broken link says nothing about another's inserts.
+
+## The checker
+
+While failures and successes alternate, either value of a Boolean is contradicted. So status also reports `recent_insert_failure_count`, and is then not `healthy`.
+Treating a nonzero count as no claim would let a node report failures for ever beside a dead shard. So with a nonzero count, the checker still requires that every shard
+acknowledges an insert within each 6 s of failures. With a zero count, and for the other claims, it is unchanged.

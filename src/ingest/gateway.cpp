@@ -159,6 +159,7 @@ class IngestGateway::Pipeline {
     if (result) co_return result;
     key_pool_.renew_keys(body_digest);
     ++statistics_.failed_request_counts[result.get_error().code];
+    if (is_insert_outage(result.get_error())) sender_.get_outcomes().record_failed_request(runtime_.get_time());
     co_await delay_refusal(result.get_error().code, upload_bytes, is_admitted, start_time + kMaxRefusalDelay);
     co_return result;
   }
@@ -167,6 +168,7 @@ class IngestGateway::Pipeline {
     key_pool_.renew_keys({credentials_hash, body_bytes});
   }
   bool is_short_of_cpu() { return credits_.is_short_of_cpu(); }
+  const InsertOutcomes& get_outcomes() { return sender_.get_outcomes(); }
 
   IngestStatistics get_statistics() const {
     IngestStatistics statistics = statistics_;
@@ -346,6 +348,8 @@ void IngestGateway::record_unread_refusal(uint64_t credentials_hash, std::option
 }
 
 bool IngestGateway::is_short_of_cpu() { return pipeline_->is_short_of_cpu(); }
+
+const InsertOutcomes& IngestGateway::get_outcomes() const { return pipeline_->get_outcomes(); }
 
 IngestStatistics IngestGateway::get_statistics() const { return pipeline_->get_statistics(); }
 

@@ -12,6 +12,7 @@
 #include "http/http.h"
 #include "ingest/decode_queue.h"
 #include "ingest/gateway_health.h"
+#include "ingest/insert_outcomes.h"
 #include "shard_state/seal_policy.h"
 
 namespace wintrail {
@@ -77,6 +78,7 @@ class IngestGateway {
   // True while a CommitWindow holds back requests of some size.
   bool is_short_of_cpu();
   const GatewayHealth& get_health() const { return health_; }
+  const InsertOutcomes& get_outcomes() const;
   IngestStatistics get_statistics() const;
 
  private:

@@ -18,6 +18,8 @@ constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 200ms;
 // Writers notice a lost quorum at about the same time as the gateway. Their refusals make the outcome certain.
 constexpr Duration kNoQuorumGracePeriod = 500ms;
+// A piece is overdue for this long before its deadline.
+constexpr Duration kOverdueTime = 2s;
 // A batch that takes this much longer than the part interval is logged, at most once in kSlowReportInterval.
 constexpr Duration kSlowReportDelay = 1s;
 constexpr Duration kSlowReportInterval = 2s;
@@ -36,6 +38,13 @@ Error make_shard_error(ShardId shard, const Error* last_error) {
 }
 
 }  // namespace
+
+bool is_insert_outage(const Error& error) {
+  constexpr std::array kCodes = {ErrorCode::kNoQuorum,   ErrorCode::kNotEnoughReplicas, ErrorCode::kLogDiverged,
+                                 ErrorCode::kDiskFull,   ErrorCode::kDiskFailure,       ErrorCode::kTimeout,
+                                 ErrorCode::kUnreachable};
+  return std::ranges::count(kCodes, error.code) > 0;
+}
 
 // The state of one send_pieces call. All pieces share one timer, which keeps the cost of a piece low. Active attempts
 // keep it alive after the call has ended.
@@ -56,6 +65,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       pieces_.push_back({.request = std::move(request)});
     }
     deadline_ = start_time_ + sender.request_timeout_ + get_transfer_allowance(byte_count);
+    overdue_time_ = deadline_ - kOverdueTime;
     flow_control_.retries.record_first_attempts(pieces_.size());
   }
 
@@ -81,7 +91,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       }
     } else {
       piece.reply = outcome.reply;
-      sender_.get_success_time(piece.request.shard) = now;
+      sender_.outcomes_.record_success(piece.request.shard, now);
       if (--unanswered_count_ == 0) report_slow_piece(piece);
     }
     if (outcome.error || unanswered_count_ == 0 || final_error_) changed_.set_value({});
@@ -96,7 +106,8 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       deadline_ = std::min(deadline_, now + kNoQuorumGracePeriod);
     }
     changed_ = Future<Ok>(runtime_);
-    TimePoint wake_time = deadline_;
+    if (now >= overdue_time_) record_overdue_pieces(now);
+    TimePoint wake_time = std::min(deadline_, overdue_time_);
     for (Piece& piece : pieces_) {
       if (piece.reply || final_error_ || now >= deadline_) continue;
       if (piece.next_attempt_time <= now) start_attempt(piece, now);
@@ -108,12 +119,20 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
 
   const Future<Ok>& get_change() const { return changed_; }
 
+  void record_failures() {
+    for (const Piece& piece : pieces_) {
+      if (piece.reply) continue;
+      if (const Error error = make_piece_error(piece); is_insert_outage(error))
+        sender_.outcomes_.record_failure(piece.request.shard, error.code, runtime_.get_time());
+    }
+  }
+
   Result<std::vector<InsertPieceReply>> make_result() const {
     std::vector<InsertPieceReply> replies;
     replies.reserve(pieces_.size());
     for (const Piece& piece : pieces_) {
       if (!piece.reply) {
-        Error error = final_error_ ? *final_error_ : make_shard_error(piece.request.shard, piece.last_error.get());
+        Error error = make_piece_error(piece);
         error.is_outcome_unknown = may_have_stored_ || active_attempt_count_ > 0;
         return error;
       }
@@ -141,6 +160,19 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     bool may_return_to_writer = false;
   };
 
+  Error make_piece_error(const Piece& piece) const {
+    return final_error_ ? *final_error_ : make_shard_error(piece.request.shard, piece.last_error.get());
+  }
+
+  void record_overdue_pieces(TimePoint now) {
+    overdue_time_ = kNoDeadline;
+    for (const Piece& piece : pieces_) {
+      // A piece that still waits for credit meets an overload.
+      if (!piece.reply && piece.is_transferred)
+        sender_.outcomes_.record_overdue_piece(piece.request.shard, start_time_, now);
+    }
+  }
+
   bool is_last_node_responsive(const Piece& piece) const {
     return sender_.environment_.network.is_responsive(piece.tried_nodes.back());
   }
@@ -153,7 +185,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       return false;
     }
     // An outage spends the budget, which must not hold back the refused pieces once the shard works again.
-    return sender_.get_success_time(piece.request.shard) <= piece.refusal_time;
+    return sender_.outcomes_.get_success_time(piece.request.shard) <= piece.refusal_time;
   }
 
   void start_attempt(Piece& piece, TimePoint now) {
@@ -241,6 +273,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
   size_t untransferred_count_;
   TimePoint start_time_ = runtime_.get_time();
   TimePoint deadline_;
+  TimePoint overdue_time_;
   Duration max_transit_time_{};
 };
 
@@ -249,11 +282,6 @@ PieceSender::PieceSender(NodeEnvironment environment, Duration part_interval, Du
       part_interval_(part_interval),
       request_timeout_(request_timeout + std::max<Duration>(part_interval - 1s, 0s)),
       outbox_(environment, part_interval) {}
-
-TimePoint& PieceSender::get_success_time(ShardId shard) {
-  if (shard.value >= success_times_.size()) success_times_.resize(shard.value + 1);
-  return success_times_[shard.value];
-}
 
 Status PieceSender::check_quorum() const {
   if (environment_.directory.has_quorum()) return Ok{};
@@ -267,7 +295,9 @@ Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(std::vector
   while (const std::optional<TimePoint> wake_time = delivery->advance_attempts()) {
     co_await delivery->get_change().wait_until(*wake_time);
   }
-  co_return delivery->make_result();
+  Result<std::vector<InsertPieceReply>> result = delivery->make_result();
+  if (!result) delivery->record_failures();
+  co_return result;
 }
 
 }  // namespace wintrail

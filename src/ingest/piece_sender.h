@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/fair_budget.h"
+#include "ingest/insert_outcomes.h"
 #include "ingest/piece_outbox.h"
 
 namespace wintrail {
@@ -21,6 +22,9 @@ struct DeliveryOptions {
   // An earlier delivery has used up the part interval.
   bool is_resent = false;
 };
+
+// False for an error that concerns one request or sender, while its shards take other inserts.
+bool is_insert_outage(const Error& error);
 
 class PieceSender {
  public:
@@ -37,17 +41,16 @@ class PieceSender {
 
   uint64_t get_resent_piece_count() const { return resent_piece_count_; }
   const WriterClient& get_client() const { return outbox_.get_client(); }
+  InsertOutcomes& get_outcomes() { return outcomes_; }
 
  private:
   class Delivery;
-
-  TimePoint& get_success_time(ShardId shard);
 
   NodeEnvironment environment_;
   Duration part_interval_;
   Duration request_timeout_;
   uint64_t resent_piece_count_ = 0;
-  std::vector<TimePoint> success_times_;  // Indexed by shard: when it last acknowledged a piece.
+  InsertOutcomes outcomes_;
   TimePoint next_slow_report_time_;
   PieceOutbox outbox_;
 };

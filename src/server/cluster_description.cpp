@@ -204,7 +204,8 @@ Health add_nodes(const ClusterMap& map, const ClusterReport& report, json::objec
 }
 
 Health add_shards(const ClusterMap& map, const ClusterReport& report, json::object& body) {
-  Health health = Health::kHealthy;
+  body["recent_insert_failure_count"] = report.own_inserts.failure_count;
+  Health health = report.own_inserts.failure_count > 0 ? Health::kDegraded : Health::kHealthy;
   bool are_totals_complete = true;
   json::array shards;
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {

@@ -72,7 +72,8 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
           [&file_system, path = options.data_directory] { raise_directory_format(file_system, path); }),
       disk_monitor_(loop, file_system, options.data_directory, options.replica.reserved_disk_bytes),
       store_inspector_(loop, store_client, options.store),
-      status_collector_(environment_, replicas_, store_inspector_, [this] { return get_node_status(); }),
+      status_collector_(environment_, replicas_, store_inspector_, gateway_.get_outcomes(),
+                        [this] { return get_node_status(); }),
       start_time_(loop.get_time()) {
   serve_contact_reports(loop, *network_);
 }
@@ -170,7 +171,6 @@ NodeStatus NodeServices::get_node_status() const {
                     .max_format_version = kClusterFormatVersion,
                     .disk_problem = disk_monitor_.find_problem(),
                     .quarantined_block_count = replicas_.get_statistics().quarantined_block_count};
-  status.store_incarnation = environment_.directory.get_store_lease().get_incarnation().value_or(StoreIncarnation());
   for (const ShardId shard : replicas_.list_shards()) {
     Result<ReplicaStatus> replica = replicas_.get_replica_status(shard, StatusDetail::kSummary);
     if (!replica) continue;

@@ -15,10 +15,11 @@ std::string_view get_replica_state_name(ReplicaState state) {
 }
 
 StatusCollector::StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector,
-                                 std::function<NodeStatus()> get_local_status)
+                                 const InsertOutcomes& insert_outcomes, std::function<NodeStatus()> get_local_status)
     : environment_(environment),
       replicas_(replicas),
       store_inspector_(store_inspector),
+      insert_outcomes_(insert_outcomes),
       get_local_status_(std::move(get_local_status)),
       round_finished_(environment.runtime) {
   serve_requests<NodeStatusRequest>(environment_.network,
@@ -28,6 +29,7 @@ StatusCollector::StatusCollector(NodeEnvironment environment, ReplicaHost& repli
 Task<Result<NodeStatus>> StatusCollector::answer_request() const {
   NodeStatus status = get_local_status_();
   status.probe = co_await probe_node(environment_, replicas_, status.replicas);
+  status.inserts = insert_outcomes_.list_recent_inserts(environment_.runtime.get_time());
   co_return status;
 }
 
@@ -57,6 +59,7 @@ Task<> StatusCollector::run_round(std::shared_ptr<Round> round) {
   }
   round->report.store = co_await store_inspector_.inspect_store();
   while (!calls.empty()) co_await calls.wait_for_result();
+  round->report.own_inserts = insert_outcomes_.list_recent_inserts(environment_.runtime.get_time());
   boost::json::object status = describe_cluster(*map, round->report);
   status["served_by"] = map->nodes.at(environment_.node.value).name;
   round->json_text = boost::json::serialize(status) + '\n';

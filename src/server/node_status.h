@@ -10,6 +10,7 @@
 
 #include "coordination/store_inspector.h"
 #include "coordination/store_lease.h"
+#include "ingest/insert_outcomes.h"
 #include "replica/replica_host.h"
 #include "server/node_probe.h"
 
@@ -27,8 +28,8 @@ struct NodeStatus {
   std::optional<Error> disk_problem;
   std::optional<NodeProbe> probe;  // Only in a reply, and not in that of a node that reads only format version 1.
   uint64_t quarantined_block_count = 0;
-  // The one that the node last saw, or 0 before its first read. Absent from an earlier release.
-  std::optional<StoreIncarnation> store_incarnation;
+  std::optional<StoreIncarnation> reserved;  // Never set. Release 0.3.0 reads it.
+  RecentInserts inserts;                     // Only in a reply.
 };
 
 struct NodeStatusRequest {
@@ -42,6 +43,8 @@ struct ClusterReport {
   // Indexed by NodeId. It has no value for a node that did not answer.
   std::vector<std::optional<NodeStatus>> nodes;
   StoreHealth store;
+  // Of the node that collected the report, once the others had answered.
+  RecentInserts own_inserts;
 };
 
 // The body of /api/v1/status.
@@ -51,7 +54,7 @@ boost::json::object describe_cluster(const ClusterMap& map, const ClusterReport&
 class StatusCollector {
  public:
   StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector,
-                  std::function<NodeStatus()> get_local_status);
+                  const InsertOutcomes& insert_outcomes, std::function<NodeStatus()> get_local_status);
 
   // Yields describe_cluster as JSON text. Concurrent callers share one round of requests.
   Task<std::string> collect_cluster_status();
@@ -69,6 +72,7 @@ class StatusCollector {
   NodeEnvironment environment_;
   ReplicaHost& replicas_;
   StoreInspector& store_inspector_;
+  const InsertOutcomes& insert_outcomes_;
   std::function<NodeStatus()> get_local_status_;
   std::shared_ptr<Round> current_round_;
   Signal round_finished_;

@@ -19,26 +19,16 @@ std::optional<ErrorCode> find_disk_error(const ClusterReport& report, NodeId nod
   return problem ? problem->code : replica->disk_error;
 }
 
-// Without the store, a replica confirms an entry only if the writer has seen it there in the same incarnation.
-bool has_missed_incarnation(const NodeStatus* node, const NodeStatus* writer) {
-  return node != nullptr && writer != nullptr && !node->has_store_quorum && node->store_incarnation &&
-         writer->store_incarnation && node->store_incarnation != writer->store_incarnation;
-}
-
-bool is_voting(const ReplicaStatus* replica) {
-  return replica != nullptr && replica->state != ReplicaState::kStarting && replica->is_voting;
-}
-
 bool can_store_copy(const ClusterReport& report, const NodeStatus& writer, NodeId node, ShardId shard) {
   if (writer.probe && writer.probe->unreachable_peers.contains(node)) return false;
   // The writer may reach a node that this one does not.
   if (find_node_status(report, node) == nullptr) return writer.probe.has_value();
   const ReplicaStatus* replica = find_replica(report, node, shard);
-  return is_voting(replica) && !replica->needs_restore && !find_disk_error(report, node, shard) &&
-         !has_missed_incarnation(find_node_status(report, node), &writer);
+  return replica != nullptr && replica->state != ReplicaState::kStarting && replica->is_voting &&
+         !replica->needs_restore && !find_disk_error(report, node, shard);
 }
 
-bool can_commit(const ClusterReport& report, NodeId writer, ShardId shard) {
+bool has_two_copies(const ClusterReport& report, NodeId writer, ShardId shard) {
   const ReplicaStatus* replica = find_replica(report, writer, shard);
   if (replica == nullptr || !replica->accepts_inserts) return false;
   const NodeStatus& status = *find_node_status(report, writer);
@@ -46,22 +36,30 @@ bool can_commit(const ClusterReport& report, NodeId writer, ShardId shard) {
   return std::ranges::count_if(replica->replicas, stores_copy) >= 2;
 }
 
-std::optional<ErrorCode> find_insert_error(const ClusterReport& report, const ReplicaSet& nodes, ShardId shard) {
+// The probes show an outage before an insert meets it, but cover only what every insert needs.
+std::optional<ErrorCode> find_probed_error(const ClusterReport& report, const ReplicaSet& nodes, ShardId shard) {
   if (report.store.alarms.contains("NOSPACE")) return ErrorCode::kDiskFull;
   if (!has_store_quorum(report) || report.store.refuses_writes()) return ErrorCode::kNoQuorum;
-  if (std::ranges::any_of(nodes, [&](NodeId node) { return can_commit(report, node, shard); })) return std::nullopt;
+  if (std::ranges::any_of(nodes, [&](NodeId node) { return has_two_copies(report, node, shard); })) return std::nullopt;
   for (const NodeId node : nodes) {
     const ReplicaStatus* replica = find_replica(report, node, shard);
     if (replica != nullptr && replica->needs_restore) return ErrorCode::kLogDiverged;
     if (const auto code = find_disk_error(report, node, shard)) return code;
-    // A replica that does not vote refuses the part, before any incarnation is compared.
-    if (!is_voting(replica)) continue;
-    for (const NodeId writer : nodes) {
-      if (has_missed_incarnation(find_node_status(report, node), find_node_status(report, writer)))
-        return ErrorCode::kNoQuorum;
-    }
   }
   return ErrorCode::kNotEnoughReplicas;
+}
+
+// This node's own outcome counts first, because another node's may result from that node's links.
+std::optional<ErrorCode> find_observed_error(const ClusterReport& report, ShardId shard) {
+  if (const auto own = report.own_inserts.outcomes.find(shard); own != report.own_inserts.outcomes.end())
+    return own->second.error;
+  ShardOutcome latest{.age = Duration::max()};
+  for (const std::optional<NodeStatus>& status : report.nodes) {
+    if (!status || !status->has_store_quorum) continue;
+    const auto outcome = status->inserts.outcomes.find(shard);
+    if (outcome != status->inserts.outcomes.end() && outcome->second.age < latest.age) latest = outcome->second;
+  }
+  return latest.error;
 }
 
 }  // namespace
@@ -79,7 +77,8 @@ bool has_store_quorum(const ClusterReport& report) {
 
 ShardHealth judge_shard(const ClusterMap& map, const ClusterReport& report, ShardId shard) {
   const ReplicaSet& nodes = map.shards[shard.value].replicas;
-  ShardHealth result{.insert_error = find_insert_error(report, nodes, shard)};
+  ShardHealth result{.insert_error = find_probed_error(report, nodes, shard)};
+  if (!result.insert_error) result.insert_error = find_observed_error(report, shard);
   for (const NodeId node : nodes) {
     const ReplicaStatus* replica = find_replica(report, node, shard);
     const bool is_active = replica != nullptr && replica->state == ReplicaState::kActive;

@@ -161,6 +161,8 @@ std::vector<std::string> list_problems(const json::value& status) {
   find_store_problems(status, findings);
   for (const json::value& node : get_array(status, "nodes")) find_node_problems(status, node, findings);
   for (const json::value& shard : get_array(status, "shards")) find_shard_outages(shard, findings);
+  if (const auto count = get_count(status, "recent_insert_failure_count"); count > 0)
+    findings.add_finding("Inserts that have just failed at this node", fmt::to_string(count));
   find_setting_problems(status, findings);
   find_waiting_moves(status, findings);
   for (const json::value& shard : get_array(status, "shards")) find_replica_problems(status, shard, findings);

@@ -7,7 +7,6 @@ import threading
 import time
 from contextlib import ExitStack, contextmanager
 
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster, make_lines, wait_until
 from operated_cluster import COORDINATORS
 from tcp_proxy import run_tcp_proxy
@@ -69,7 +68,6 @@ def test_status_agrees_with_inserts_while_a_replica_has_missed_a_restart_of_the_
         wait_until(lambda: get_status()["shards"][0]["accepts_inserts"], "status counts node-1 again")
 
 
-@known_bug("status counts a replica that has reached neither the store nor every replica since a pause")
 def test_status_agrees_with_inserts_after_the_pause_of_a_replica_without_the_store(tmp_path):
     with run_partitioned_cluster(tmp_path / "cluster", BASE_PORT + 20) as (cluster, _):
         cluster.kill_processes("node-2")
@@ -81,5 +79,4 @@ def test_status_agrees_with_inserts_after_the_pause_of_a_replica_without_the_sto
         for _ in range(3):
             is_acknowledged = cluster.send_request("POST", "/api/v1/insert", b"line\n").status == 200
         status = json.loads(cluster.send_request("GET", "/api/v1/status").body)
-        with expect_known_bug():
-            assert status["shards"][0]["accepts_inserts"] == is_acknowledged
+        assert status["shards"][0]["accepts_inserts"] == is_acknowledged

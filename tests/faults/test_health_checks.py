@@ -8,6 +8,8 @@ from fault_testing.verdict import Verdict
 STATUSES = {
     "healthy": ("healthy", True, [], []),
     "degraded": ("degraded", True, [], []),
+    "recent failures": ("degraded", True, [], [], 2),
+    "healthy with recent failures": ("healthy", True, [], [], 2),
     "cut off": ("degraded", False, [], []),
     "cut off but healthy": ("healthy", False, [], []),
     "refusing": ("unavailable", True, ["0"], []),
@@ -18,6 +20,9 @@ REQUESTS = {
     "acknowledged": lambda time: Insert("a", time, time + 0.5, positions={"0": 1}),
     "refused": lambda time: Insert("a", time, time + 0.5, 503, "disk_full"),
     "refused elsewhere": lambda time: Insert("b", time, time + 0.5, 503, "no_quorum"),
+    "alternating": lambda time: REQUESTS["refused" if time % 2 else "acknowledged"](time),
+    "one shard alternating": lambda time: (
+        Insert("a", time, time + 0.5, positions={"1": 1}) if time == 6 else REQUESTS["alternating"](time)),
     "overloaded": lambda time: Insert("a", time, time + 0.5, 503, "overloaded"),
     "answered": lambda time: Read("a", time, time + 0.5, page_positions=[{"0": 1}]),
     "answered stale": lambda time: Read("a", time, time + 0.5, page_positions=[{"0": 1}], allows_stale=True),
@@ -37,7 +42,9 @@ def has_violation(status, request_kind, request_times=range(5, 15), sample_times
 
 @pytest.mark.parametrize("status, request_kind", [
     ("healthy", "refused"), ("degraded", "refused"), ("cut off but healthy", "refused"), ("refusing", "failed"),
-    ("unreadable", "refused"), ("refusing", "acknowledged"), ("unreadable", "answered")])
+    ("unreadable", "refused"), ("refusing", "acknowledged"), ("unreadable", "answered"),
+    ("recent failures", "refused"), ("degraded", "alternating"), ("healthy with recent failures", "alternating"),
+    ("recent failures", "one shard alternating")])
 def test_contradiction_is_a_violation_only_if_it_lasts_while_the_status_is_sampled(status, request_kind):
     assert has_violation(status, request_kind)
     assert not has_violation(status, request_kind, request_times=[1, 2, 3, 10, 11, 17])
@@ -47,6 +54,6 @@ def test_contradiction_is_a_violation_only_if_it_lasts_while_the_status_is_sampl
 @pytest.mark.parametrize("status, request_kind", [
     ("healthy", "acknowledged"), ("healthy", "overloaded"), ("degraded", "refused elsewhere"), ("cut off", "refused"),
     ("refusing", "refused"), ("other shard refusing", "acknowledged"), ("unreadable", "failed"),
-    ("unreadable", "answered stale")])
+    ("unreadable", "answered stale"), ("recent failures", "alternating")])
 def test_true_status_passes(status, request_kind):
     assert not has_violation(status, request_kind)

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "server/node_status.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -112,27 +111,35 @@ TEST_F(StatusReportTest, FailedWritesOfOneShardAffectOnlyThatShard) {
   EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (disk_failure): 7\n"));
 }
 
-TEST_F(StatusReportTest, ReplicaWithoutTheStoreConfirmsInsertsOnlyInTheWritersIncarnation) {
-  statuses[2].reset();
-  for (ReplicaStatus& replica : statuses[1]->replicas) replica.accepts_inserts = false;
-  statuses[0]->probe = {.unreachable_peers = {NodeId(2)}};
-  statuses[0]->store_incarnation = StoreIncarnation(3);
-  statuses[1]->store_incarnation = StoreIncarnation(5);
+TEST_F(StatusReportTest, OwnLatestInsertOverridesTheProbesAndOtherNodes) {
+  statuses[1]->inserts.outcomes[ShardId(7)] = {.age = 0s};
+  report.own_inserts.outcomes[ShardId(7)] = {1s, ErrorCode::kTimeout};
+  EXPECT_THAT(format_report(), StartsWith("UNAVAILABLE"));
+  EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (timeout): 7\n"));
+  std::swap(report.own_inserts.outcomes[ShardId(7)].error, statuses[1]->inserts.outcomes[ShardId(7)].error);
+  EXPECT_THAT(format_report(), StartsWith("HEALTHY"));
+}
+
+TEST_F(StatusReportTest, IdleNodeReportsTheLatestInsertOfANodeThatReachesTheStore) {
+  statuses[1]->inserts.outcomes[ShardId(7)] = {2s};
+  statuses[2]->inserts.outcomes[ShardId(7)] = {1s, ErrorCode::kNoQuorum};
+  EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (no_quorum): 7\n"));
+  statuses[2]->has_store_quorum = false;
   EXPECT_THAT(format_report(), StartsWith("DEGRADED"));
-  statuses[1]->has_store_quorum = false;
-  EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (no_quorum): 0, 1"));
-  statuses[1]->store_incarnation = statuses[0]->store_incarnation;
+  statuses[2]->has_store_quorum = true;
+  statuses[1]->inserts.outcomes[ShardId(7)].age = 0s;
+  EXPECT_THAT(format_report(), StartsWith("HEALTHY"));
+}
+
+TEST_F(StatusReportTest, RecentFailuresAreDegradedEvenIfTheLatestInsertSucceeded) {
+  report.own_inserts = {.outcomes = {{ShardId(7), {}}}, .failure_count = 3};
   EXPECT_THAT(format_report(), StartsWith("DEGRADED"));
-  // An earlier release does not report it.
-  statuses[1]->store_incarnation.reset();
-  EXPECT_THAT(format_report(), StartsWith("DEGRADED"));
+  EXPECT_THAT(format_report(), HasSubstr("! Inserts that have just failed at this node: 3\n"));
 }
 
 TEST_F(StatusReportTest, StartingReplicaWithoutTheStoreIsAMissingReplica) {
   statuses[2].reset();
   statuses[0]->probe = {.unreachable_peers = {NodeId(2)}};
-  statuses[0]->store_incarnation = StoreIncarnation(3);
-  statuses[1]->store_incarnation = StoreIncarnation();
   statuses[1]->has_store_quorum = false;
   for (ReplicaStatus& replica : statuses[1]->replicas) replica = {.shard = replica.shard, .is_voting = false};
   EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (not_enough_replicas): 0, 1"));
@@ -154,8 +161,8 @@ TEST_F(StatusReportTest, UnwritableReplicaBehindABrokenLinkDoesNotCount) {
   statuses[1]->probe = {.unreachable_peers = {NodeId(2)}};
   statuses[1]->replicas[7].disk_error = ErrorCode::kDiskFailure;
   statuses[2].reset();
-  EXPECT_KNOWN_BUG(EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (disk_failure): 7\n")),
-                   "DEGRADED");
+  statuses[0]->inserts.outcomes[ShardId(7)] = {1s, ErrorCode::kDiskFailure};
+  EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (disk_failure): 7\n"));
 }
 
 TEST_F(StatusReportTest, ActiveReplicasThatCannotReadServeNoQueries) {

@@ -251,6 +251,34 @@ TEST_F(Gateway, OutcomeIsUnknownIfAnotherPieceWasStored) {
   EXPECT_TRUE(error.is_outcome_unknown);
 }
 
+TEST_F(Gateway, ReportsEachShardsLatestOutcomeForFiveSeconds) {
+  const auto list_inserts = [&] { return gateway->get_outcomes().list_recent_inserts(runtime.get_time()); };
+  failing_shard = ShardId(1);
+  ASSERT_FALSE(insert_body(make_mixed_body()));
+  EXPECT_EQ(list_inserts().outcomes.at(ShardId(0)).error, std::nullopt);
+  EXPECT_EQ(list_inserts().outcomes.at(ShardId(1)).error, ErrorCode::kDiskFull);
+  failing_shard.reset();
+  ASSERT_TRUE(insert_body(make_mixed_body()));
+  EXPECT_EQ(list_inserts().outcomes.at(ShardId(1)).error, std::nullopt);
+  EXPECT_EQ(list_inserts().failure_count, 1U);
+  runtime.run_for(5s);
+  scripts[0].error = Error{ErrorCode::kOverloaded};
+  ASSERT_FALSE(insert_body(make_mixed_body()));
+  EXPECT_THAT(list_inserts().outcomes, testing::IsEmpty());
+  EXPECT_EQ(list_inserts().failure_count, 0U);
+}
+
+TEST_F(Gateway, ReportsAnOverduePieceBeforeItFails) {
+  scripts.fill({.delay = 1min});
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  start_inserts(inserts, 1);
+  runtime.run_for(2900ms);
+  EXPECT_THAT(gateway->get_outcomes().list_recent_inserts(runtime.get_time()).outcomes, testing::IsEmpty());
+  runtime.run_for(200ms);
+  EXPECT_THAT(gateway->get_outcomes().list_recent_inserts(runtime.get_time()).outcomes,
+              ElementsAre(Pair(testing::_, testing::Field(&ShardOutcome::error, ErrorCode::kTimeout))));
+}
+
 TEST_F(Gateway, ReturnsOverloadToTheClient) {
   scripts[0].error = Error{ErrorCode::kOverloaded};
   const Error error = insert_body("a").get_error();

@@ -3,6 +3,7 @@
 A status may lag behind a fault, and an outage may fall between two samples. So only a contradiction that lasts counts.
 """
 
+import bisect
 import itertools
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -51,6 +52,16 @@ def _find_periods(samples: list[HealthSample], makes_claim: Callable[[HealthSamp
             for period in _merge_intervals(Interval(sample.time, sample.time) for sample in run)]
 
 
+def _split_periods(periods: list[Interval], events: list[Interval]) -> list[Interval]:
+    times = sorted(event.end_time for event in events)
+    return [Interval(*pair) for start_time, end_time in periods for pair in itertools.pairwise(
+        [start_time, *times[bisect.bisect(times, start_time):bisect.bisect(times, end_time)], end_time])]
+
+
+def _claims_all_inserts(sample: HealthSample) -> bool:
+    return sample.reaches_store and not sample.refusing_shards
+
+
 def _check_claim(claim: str, periods: list[Interval], contradictions: list[Interval], verdict: Verdict) -> None:
     contradictions = _merge_intervals(contradictions)
     for period in periods:
@@ -81,9 +92,14 @@ class HealthCheck:
         for url, samples in self._samples.items():
             samples.sort(key=lambda sample: sample.time)
             inserts, queries = self._inserts[url], self._queries[url]
-            _check_claim(f"{url} reports that it reaches the store and every shard accepts inserts",
-                         _find_periods(samples, lambda sample: sample.reaches_store and not sample.refusing_shards),
-                         inserts.failures, verdict)
+            claim = f"{url} reports that it reaches the store and every shard accepts inserts"
+            _check_claim(f"{claim}, without a recent failure", _find_periods(
+                samples, lambda sample: _claims_all_inserts(sample) and sample.recent_insert_failure_count == 0),
+                inserts.failures, verdict)
+            # A node that admits failures still claims that each shard acknowledges inserts between them.
+            periods = _find_periods(samples, _claims_all_inserts)
+            for successes in list(inserts.successes.values()) or [[]]:
+                _check_claim(claim, _split_periods(periods, successes), inserts.failures, verdict)
             _check_claim(f"{url} reports that every shard serves queries",
                          _find_periods(samples, lambda sample: not sample.unreadable_shards), queries.failures, verdict)
             _check_claim(f"{url} reports a healthy cluster",

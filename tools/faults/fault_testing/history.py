@@ -159,6 +159,7 @@ class HealthSample:
     reaches_store: bool  # Of the node at `url`, which refuses inserts otherwise.
     refusing_shards: list[str]
     unreadable_shards: list[str]
+    recent_insert_failure_count: int = 0
 
 
 @dataclass

@@ -91,7 +91,8 @@ class Observer:
             url, CLOCK_OFFSET + response.end_time, response.parse_json()["health"],
             all(node.get("store_quorum") for node in gateways),
             [str(shard["shard"]) for shard in shards if not shard["accepts_inserts"]],
-            [str(shard["shard"]) for shard in shards if not shard["serves_queries"]]))
+            [str(shard["shard"]) for shard in shards if not shard["serves_queries"]],
+            response.parse_json().get("recent_insert_failure_count", 0)))
 
     def record_convergence(self, timeout: float) -> Convergence:
         """Call it when the faults stop. Inserts may continue, because each shard is compared on its own."""
