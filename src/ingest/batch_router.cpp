@@ -72,7 +72,7 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
     if (replies) {
       add_replies(receipt, batch, *replies);
       std::vector<FormerGroup> holders = list_holders(batch, *replies);
-      if (!holders.empty()) status = co_await store_lost_rows(batch, std::move(holders), receipt, options.tenant_hash);
+      if (!holders.empty()) status = co_await check_omitted_rows(batch, std::move(holders));
       if (status) co_return receipt;
       may_have_stored = true;
       break;
@@ -134,9 +134,8 @@ Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<For
   co_return status;
 }
 
-// The lost rows are batches of their own, whose keys every retry derives alike.
-Task<Status> BatchRouter::store_lost_rows(const RoutedBatch& batch, std::vector<FormerGroup> holders,
-                                          BatchReceipt& receipt, uint64_t tenant_hash) {
+// Lost rows are not stored again: their piece's key is taken, and a later attempt might not find them under another.
+Task<Status> BatchRouter::check_omitted_rows(const RoutedBatch& batch, std::vector<FormerGroup> holders) {
   Runtime& runtime = environment_.runtime;
   const std::vector<DecodedPiece>& pieces = batch.stored_groups.empty() ? batch.pieces : batch.whole_pieces;
   auto omissions = co_await run_work(runtime, WorkClass::kDecode,
@@ -149,24 +148,10 @@ Task<Status> BatchRouter::store_lost_rows(const RoutedBatch& batch, std::vector<
   }
   const auto positions = co_await key_finder_.find_keys(lookups, runtime.get_time() + kRoutingTimeout);
   if (!positions) co_return positions.get_error();
-  std::vector<PossibleOmission> found;
-  for (size_t index = 0; index < lookups.size(); ++index) {
-    if ((*positions)[index]) found.push_back(std::move((*omissions)[index]));
-  }
-  for (const auto& [key, hashes] : group_lost_services(batch.key, found)) {
-    const ServicePredicate is_omitted = [hashes](uint64_t hash) { return !hashes.contains(hash); };
-    auto lost_pieces =
-        co_await run_work(runtime, WorkClass::kDecode, std::bind_front(select_rows, pieces, batch.router, is_omitted));
-    if (!lost_pieces) co_return lost_pieces.get_error();
-    const uint64_t row_count = count_rows(*lost_pieces);
-    RoutedBatch lost_batch{batch.router, key, std::move(*lost_pieces), batch.is_sender_waiting, batch.classify_piece};
-    const auto lost_receipt =
-        co_await send_batch(std::move(lost_batch), {.tenant_hash = tenant_hash, .is_resent = true});
-    if (!lost_receipt) co_return lost_receipt.get_error();
-    for (const auto& [shard, position] : lost_receipt->positions) add_position(receipt, shard, position);
-    receipt.duplicate_row_count -= row_count - lost_receipt->duplicate_row_count;
-  }
-  co_return Ok{};
+  if (std::ranges::none_of(*positions, &std::optional<Position>::has_value)) co_return Ok{};
+  co_return make_error(ErrorCode::kRetryIncomplete,
+                       "earlier attempts stored this batch, but a shard no longer knows some of its lines, which may "
+                       "have expired or been given up; under a new Idempotency-Key, every line is stored again");
 }
 
 Task<Status> BatchRouter::split_batch(RoutedBatch& batch, std::vector<FormerGroup> stored_groups) {

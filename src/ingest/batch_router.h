@@ -44,9 +44,8 @@ class BatchRouter {
   std::vector<FormerGroup> list_groups_to_check(const RoutedBatch& batch) const;
   Task<Status> remove_stored_rows(RoutedBatch& batch, std::vector<FormerGroup> groups, BatchReceipt& receipt,
                                   TimePoint deadline);
-  // `holders` are the groups whose stored pieces may omit rows.
-  Task<Status> store_lost_rows(const RoutedBatch& batch, std::vector<FormerGroup> holders, BatchReceipt& receipt,
-                               uint64_t tenant_hash);
+  // Fails with kRetryIncomplete if a stored piece of `holders` omits rows that no other group has any more.
+  Task<Status> check_omitted_rows(const RoutedBatch& batch, std::vector<FormerGroup> holders);
   Task<Status> split_batch(RoutedBatch& batch, std::vector<FormerGroup> stored_groups);
   std::vector<InsertPieceRequest> make_requests(const RoutedBatch& batch);
 

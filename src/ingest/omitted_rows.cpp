@@ -33,10 +33,8 @@ std::vector<PossibleOmission> list_possible_omissions(std::span<const DecodedPie
     const auto holder = std::ranges::find_first_of(history, holders);
     if (holder == history.end()) return;
     for (const FormerGroup& source : std::span(history.begin(), holder)) {
-      auto omission = std::ranges::find_if(
-          omissions, [&](const PossibleOmission& other) { return other.holder == *holder && other.source == source; });
-      if (omission == omissions.end()) omission = omissions.insert(omission, {*holder, source});
-      omission->service_hashes.insert(service_hash);
+      if (const PossibleOmission omission{*holder, source}; std::ranges::count(omissions, omission) == 0)
+        omissions.push_back(omission);
     }
   };
   columnar::BatchReader reader;
@@ -46,24 +44,7 @@ std::vector<PossibleOmission> list_possible_omissions(std::span<const DecodedPie
       if (!is_alias_key(service)) add_service(compute_checksum(service));
     }
   }
-  std::ranges::sort(omissions, {}, [](const PossibleOmission& omission) { return omission.source.end_version; });
   return omissions;
-}
-
-std::map<BatchKey, std::set<uint64_t>> group_lost_services(const BatchKey& batch_key,
-                                                           std::span<const PossibleOmission> found) {
-  std::map<BatchKey, std::set<uint64_t>> services_by_key;
-  std::set<uint64_t> listed_hashes;
-  for (const PossibleOmission& omission : found) {
-    const BatchKey omission_key = make_omission_key(omission.holder.group.make_piece_key(batch_key), omission.source);
-    BatchKey key = compute_batch_key("lost rows", encode_value(omission_key));
-    // Selects the shard of the holder's piece, so that a give-up which loses the omission key loses these rows too.
-    key.middle = batch_key.middle;
-    for (const uint64_t hash : omission.service_hashes) {
-      if (listed_hashes.insert(hash).second) services_by_key[key].insert(hash);
-    }
-  }
-  return services_by_key;
 }
 
 }  // namespace wintrail

@@ -2,20 +2,19 @@
 // thread. See docs/routing.md.
 #pragma once
 
-#include <map>
-#include <set>
 #include <span>
 
 #include "ingest/row_sink.h"
 
 namespace wintrail {
 
-// If `holder` has stored the omission key for `source`, its piece lacks the rows of `service_hashes`.
+// If `holder` has stored the omission key for `source`, its piece lacks some rows.
 struct PossibleOmission {
   // A current group ends with the next routing version.
   FormerGroup holder;
   FormerGroup source;
-  std::set<uint64_t> service_hashes;
+
+  bool operator==(const PossibleOmission&) const = default;
 };
 
 BatchKey make_omission_key(const BatchKey& piece_key, const FormerGroup& source);
@@ -25,13 +24,8 @@ std::vector<BatchKey> list_omission_keys(const BatchKey& piece_key, const ShardR
                                          std::span<const FormerGroup> stored_groups);
 
 // `holders` have a piece of the batch, whose rows are `pieces`. For each service, it pairs the first of them with every
-// group that held the service before. The result is in the order of the sources' versions. Throws Failure.
+// group that held the service before. Throws Failure.
 std::vector<PossibleOmission> list_possible_omissions(std::span<const DecodedPiece> pieces, const ShardRouter& router,
                                                       std::span<const FormerGroup> holders);
-
-// The services of each batch of lost rows, by its key. `found` have been confirmed for the batch with `batch_key`. A
-// holder has several end versions once a service has left it, and a retry's batches must not depend on that.
-std::map<BatchKey, std::set<uint64_t>> group_lost_services(const BatchKey& batch_key,
-                                                           std::span<const PossibleOmission> found);
 
 }  // namespace wintrail
