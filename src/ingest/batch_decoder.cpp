@@ -94,6 +94,7 @@ DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int
 
   DecodedBatch batch{.pieces = sink.finish_pieces(), .body_bytes = body.size()};
   batch.identifies_retry = request.idempotency_key || sink.has_retry_evidence(batch.pieces);
+  batch.is_dated = sink.is_every_row_dated();
   batch.content_hash = compute_batch_key(encode_key_context(request, context), body);
   batch.report = std::move(sink.get_report());
   batch.sampled_service_hashes = sink.take_sampled_service_hashes();

@@ -10,6 +10,7 @@ struct DecodedBatch {
   BatchKey content_hash;
   // Another request with this hash is a retry, so the hash is the batch key. Otherwise the gateway draws a random one.
   bool identifies_retry = false;
+  bool is_dated = false;             // Every line has its own date and time.
   std::vector<DecodedPiece> pieces;  // In group order. They depend only on the request and on the arrival time.
   DecodeReport report;
   uint64_t body_bytes = 0;                       // After decompression.

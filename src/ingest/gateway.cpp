@@ -22,9 +22,10 @@ constexpr Duration kMaxClassPause = 500ms;
 // The latest time after its arrival to which a refusal is delayed. Many clients time out after 5 s, and then reconnect.
 constexpr Duration kMaxRefusalDelay = 3500ms;
 
-// A refusal renews the keys of bodies with its checksum. The size of a larger body stands for its checksum, because it
-// may be refused unread. A false match keeps a key longer, and an equal event then has the first one's arrival time.
-constexpr size_t kMaxChecksumBytes = 4 << 10;
+// How long the key of a failed keyless batch waits for its retry. For lines without a date it is short, because an
+// equal event would have the first one's arrival time. It still covers the longest backoff of most shippers.
+constexpr Duration kDatedKeyDuration = 1h;
+constexpr Duration kUndatedKeyDuration = 60s;
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
   const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
@@ -90,7 +91,8 @@ class IngestGateway::Pipeline {
         directory_(environment.directory),
         link_(environment.flow_control.link),
         health_(health),
-        key_pool_(runtime_),
+        dated_keys_(runtime_, kDatedKeyDuration),
+        undated_keys_(runtime_, kUndatedKeyDuration),
         max_request_bytes_(options.max_request_bytes),
         body_budget_(options.buffer_bytes / 2),
         piece_budget_(options.buffer_bytes / 2),
@@ -136,7 +138,6 @@ class IngestGateway::Pipeline {
     }
     request.credit_wait_time += runtime_.get_time() - start_time;
     if (has_credit || !is_first_step) co_return Ok{};
-    record_unread_refusal(request.credentials_hash, upload_bytes);
     ++statistics_.failed_request_counts[ErrorCode::kOverloaded];
     co_return make_credit_error();
   }
@@ -149,24 +150,15 @@ class IngestGateway::Pipeline {
     };
     const uint64_t upload_bytes = request.body.size();
     const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
-    // A gzip header may hold the time of the attempt.
-    const bool has_checksum =
-        !request.idempotency_key && request.compression == Compression::kNone && upload_bytes <= kMaxChecksumBytes;
-    const BodyDigest body_digest{request.credentials_hash, upload_bytes,
-                                 has_checksum ? std::optional(compute_checksum(request.body)) : std::nullopt};
     bool is_admitted = false;
-    Result<InsertResult> result = co_await store_batch(std::move(request), body_digest, is_admitted);
+    Result<InsertResult> result = co_await store_batch(std::move(request), is_admitted);
     if (result) co_return result;
-    key_pool_.renew_keys(body_digest);
     ++statistics_.failed_request_counts[result.get_error().code];
     if (is_insert_outage(result.get_error())) sender_.get_outcomes().record_failed_request(runtime_.get_time());
     co_await delay_refusal(result.get_error().code, upload_bytes, is_admitted, start_time + kMaxRefusalDelay);
     co_return result;
   }
 
-  void record_unread_refusal(uint64_t credentials_hash, std::optional<uint64_t> body_bytes) {
-    key_pool_.renew_keys({credentials_hash, body_bytes});
-  }
   bool is_short_of_cpu() { return credits_.is_short_of_cpu(); }
   const InsertOutcomes& get_outcomes() { return sender_.get_outcomes(); }
 
@@ -185,7 +177,7 @@ class IngestGateway::Pipeline {
 
  private:
   // Sets `is_admitted` once the request has its credit.
-  Task<Result<InsertResult>> store_batch(InsertRequest request, BodyDigest body_digest, bool& is_admitted) {
+  Task<Result<InsertResult>> store_batch(InsertRequest request, bool& is_admitted) {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
 
     const uint64_t body_bytes = std::min(estimate_body_bytes(request), max_request_bytes_);
@@ -222,7 +214,8 @@ class IngestGateway::Pipeline {
 
     uint64_t row_bytes = 0;
     for (const DecodedPiece& piece : batch->pieces) row_bytes += piece.rows.size();
-    BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry, body_digest);
+    BatchKeyLease key_lease(batch->is_dated ? dated_keys_ : undated_keys_, batch->content_hash,
+                            batch->identifies_retry);
     const BatchKey key = key_lease.get_key();
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
@@ -313,7 +306,8 @@ class IngestGateway::Pipeline {
   ClusterDirectory& directory_;
   LinkWindow& link_;
   const GatewayHealth& health_;
-  BatchKeyPool key_pool_;
+  BatchKeyPool dated_keys_;
+  BatchKeyPool undated_keys_;
   uint64_t max_request_bytes_;
   // These outlive decoder_ and sender_, which hold reservations.
   FairBudget body_budget_;
@@ -341,10 +335,6 @@ Task<Result<InsertResult>> IngestGateway::insert_batch(InsertRequest request) {
 
 Task<Status> IngestGateway::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
   return pipeline_->wait_for_upload_credit(request, progress);
-}
-
-void IngestGateway::record_unread_refusal(uint64_t credentials_hash, std::optional<uint64_t> body_bytes) {
-  pipeline_->record_unread_refusal(credentials_hash, body_bytes);
 }
 
 bool IngestGateway::is_short_of_cpu() { return pipeline_->is_short_of_cpu(); }

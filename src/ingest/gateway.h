@@ -72,9 +72,6 @@ class IngestGateway {
   Task<Result<InsertResult>> insert_batch(InsertRequest request);
 
   const IngestOptions& get_options() const { return options_; }
-  // For an insert that was refused before it reached this gateway. It may be the retry of a keyless batch: without
-  // `body_bytes`, of any that had these credentials.
-  void record_unread_refusal(uint64_t credentials_hash, std::optional<uint64_t> body_bytes);
   // True while a CommitWindow holds back requests of some size.
   bool is_short_of_cpu();
   const GatewayHealth& get_health() const { return health_; }

@@ -70,8 +70,6 @@ struct InsertRequest {
   // The hash of a service in this sender's previous batch, or 0. It selects the flow of a request that is not decoded
   // yet, and the gateway updates it. May be null.
   std::shared_ptr<uint64_t> sender_service_hash;
-  // Of the token and the tenant header, valid or not. A refusal renews only the keys of batches with the same value.
-  uint64_t credentials_hash = 0;
   TimePoint connection_start_time = kNoDeadline;
   // How long the upload has waited for credit.
   Duration credit_wait_time{};

@@ -28,6 +28,7 @@ class RetryEvidence {
   // Adds each row's trace id, and the sub-second time at the start of its message, until the evidence is sufficient.
   void add_batch_text(const SharedBytes& row_batch);
 
+  bool is_every_row_dated() const { return is_every_row_dated_; }
   bool is_sufficient() const {
     return is_every_row_dated_ && (timestamps_.is_full() || message_times_.is_full() || trace_ids_.is_full());
   }

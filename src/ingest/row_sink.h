@@ -71,6 +71,7 @@ class RowSink {
   std::vector<DecodedPiece> finish_pieces();
   // True if nobody would send the same rows twice on purpose. `pieces` is the result of finish_pieces.
   bool has_retry_evidence(const std::vector<DecodedPiece>& pieces);
+  bool is_every_row_dated() const { return evidence_.is_every_row_dated(); }
 
  private:
   struct Group {

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
-#include "common/checksum.h"
 #include "common/utf8.h"
 #include "ingest/decompressor.h"
 #include "ingest/row_sink.h"
@@ -59,11 +58,6 @@ DecodeParameters parse_decode_parameters(const HttpRequest& request, std::string
           .default_index = check_name("the index", default_index)};
 }
 
-uint64_t hash_credentials(const HttpRequest& request) {
-  return compute_checksum(request.find_header("authorization").value_or("")) +
-         (3 * compute_checksum(request.find_header("x-scope-orgid").value_or("")));
-}
-
 InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::string_view default_index,
                                   std::optional<DocumentAction> document) {
   if (has_content_type(request, "multipart/")) {
@@ -78,7 +72,6 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag,
-                       .credentials_hash = hash_credentials(request),
                        .connection_start_time = request.connection_start_time};
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
   if (document) {
@@ -115,21 +108,10 @@ Task<Status> acquire_upload_credit(IngestGateway* gateway, HttpRequest& request,
         std::make_shared<InsertRequest>(InsertRequest{.parameters = std::move(*parameters),
                                                       .tenant = request.tenant,
                                                       .sender_service_hash = request.connection_tag,
-                                                      .credentials_hash = hash_credentials(request),
                                                       .connection_start_time = request.connection_start_time});
   }
   co_return co_await gateway->wait_for_upload_credit(*std::static_pointer_cast<InsertRequest>(request.body_credit),
                                                      progress);
-}
-
-void report_unread_refusal(IngestGateway& gateway, const HttpRequest& request, ErrorCode code) {
-  uint64_t body_bytes = 0;
-  if (absl::SimpleAtoi(std::string(request.find_header("content-length").value_or("")), &body_bytes)) {
-    gateway.record_unread_refusal(hash_credentials(request), body_bytes);
-  } else if (code == ErrorCode::kUnauthorized || code == ErrorCode::kForbidden) {
-    // The size of a chunked body is unknown, but every retry with these credentials is being refused.
-    gateway.record_unread_refusal(hash_credentials(request), std::nullopt);
-  }
 }
 
 Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,

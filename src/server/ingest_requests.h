@@ -24,9 +24,6 @@ Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest&
                                             std::string_view default_index = {},
                                             std::optional<DocumentAction> document = {});
 
-// For an insert that got `code` before its body was read.
-void report_unread_refusal(IngestGateway& gateway, const HttpRequest& request, ErrorCode code);
-
 // For HttpServerOptions::acquire_body_credit. `gateway` is null until the node has a cluster map.
 Task<Status> acquire_upload_credit(IngestGateway* gateway, HttpRequest& request, BodyProgress progress);
 

@@ -156,9 +156,6 @@ Task<Status> Node::serve_cluster() {
     options_.ingest.has_query_flood = [this] { return has_query_flood_; };
     services_.emplace(options_, *node, loop_, *file_system_, cluster_store_, *store_client_, directory_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());
-    dispatcher_.set_refusal_observer([this](const HttpRequest& request, ErrorCode code) {
-      if (services_) report_unread_refusal(services_->get_gateway(), request, code);
-    });
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),
                                    [this] { return check_format_version(*directory_.get_map()); });
   });

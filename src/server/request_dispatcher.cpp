@@ -171,7 +171,6 @@ HttpResponse RequestDispatcher::refuse_request(const HttpRequest& request, const
   const Route* route = select_route(request);
   const bool is_insert =
       route != nullptr ? route->right == Right::kInsert : service_routes_.empty() && request.method == "POST";
-  if (is_insert && refusal_observer_) refusal_observer_(request, error.code);
   HttpResponse response = format_error(is_insert, error);
   response.drops_connection = can_succeed_later(response) && is_rsyslog(request);
   return finish_response(route, std::move(response));

@@ -22,10 +22,6 @@ class RequestDispatcher {
 
   void add_service_routes(Routes routes, AvailabilityCheck check_availability);
   void set_access_control(AccessControl access_control) { access_control_ = std::move(access_control); }
-  // `observer` gets each insert that is refused before its handler.
-  void set_refusal_observer(std::function<void(const HttpRequest&, ErrorCode)> observer) {
-    refusal_observer_ = std::move(observer);
-  }
 
   // Returns the refusal of a request whose body need not be read, or else sets its tenant.
   std::optional<HttpResponse> inspect_headers(HttpRequest& request);
@@ -58,7 +54,6 @@ class RequestDispatcher {
   Routes startup_routes_;
   Routes service_routes_;
   AvailabilityCheck check_availability_;
-  std::function<void(const HttpRequest&, ErrorCode)> refusal_observer_;
   // Each request is routed twice, and most repeat the path of the one before.
   RouteMatch last_match_;
   // Keyed by route, never by path, so that clients cannot create series.

@@ -7,6 +7,8 @@
 namespace wintrail {
 namespace {
 
+constexpr Duration kGenerationDuration = 60s;
+
 class BatchKeyPoolTest : public testing::Test {
  protected:
   static constexpr BatchKey kContentHash{1, 2, 3};
@@ -16,7 +18,7 @@ class BatchKeyPoolTest : public testing::Test {
   }
 
   SimulatedRuntime runtime;
-  BatchKeyPool pool{runtime};
+  BatchKeyPool pool{runtime, kGenerationDuration};
 };
 
 TEST_F(BatchKeyPoolTest, ReusesAKeyForOneRequestAtATimeUntilItIsAcknowledged) {
@@ -39,7 +41,7 @@ TEST(PausedBatchKeyPoolTest, KeepsAKeyThroughAPauseOfTheProcess) {
     TimePoint get_time() const override { return SimulatedRuntime::get_time() + paused_time; }
     Duration paused_time{};
   } runtime;
-  BatchKeyPool pool(runtime);
+  BatchKeyPool pool(runtime, kGenerationDuration);
   const BatchKey key = BatchKeyLease(pool, {1, 2, 3}, false).get_key();
   runtime.paused_time = 10min;
   runtime.run_for(1s);
@@ -49,10 +51,10 @@ TEST(PausedBatchKeyPoolTest, KeepsAKeyThroughAPauseOfTheProcess) {
 TEST_F(BatchKeyPoolTest, ExpiresAKeyThatIsNotRetried) {
   const BatchKey key = run_failed_request();
   for (int retry_count = 0; retry_count < 5; ++retry_count) {
-    runtime.run_for(BatchKeyPool::kGenerationDuration);
+    runtime.run_for(kGenerationDuration);
     EXPECT_EQ(run_failed_request(), key);
   }
-  runtime.run_for(2 * BatchKeyPool::kGenerationDuration);
+  runtime.run_for(2 * kGenerationDuration);
   EXPECT_NE(run_failed_request(), key);
 }
 

@@ -142,9 +142,9 @@ class Gateway : public testing::Test {
     return acknowledged_count;
   }
 
-  static std::string make_mixed_body() {
+  static std::string make_mixed_body(std::string_view members = "") {
     std::string body;
-    for (int index = 0; index < 20; ++index) body += fmt::format("{{\"service\":\"s{}\"}}\n", index);
+    for (int index = 0; index < 20; ++index) body += fmt::format("{{\"service\":\"s{}\"{}}}\n", index, members);
     return body;
   }
 
@@ -306,87 +306,20 @@ TEST_F(Gateway, GivesUpAndThenRefusesAtOnceWithoutQuorum) {
   EXPECT_TRUE(attempts.empty());
 }
 
-TEST_F(Gateway, RetriesThatNeverReachTheGatewayKeepTheKeyOfASmallKeylessBatch) {
-  failing_shard = ShardId(1);
-  ASSERT_LT(make_mixed_body().size(), 4096U);
-  ASSERT_FALSE(insert_body(make_mixed_body()));
-  failing_shard.reset();
-  for (int attempt = 0; attempt < 10; ++attempt) {
-    runtime.run_for(30s);
-    gateway->record_unread_refusal(/*credentials_hash=*/0, make_mixed_body().size());
-  }
-  ASSERT_TRUE(insert_body(make_mixed_body()));
-  EXPECT_EQ(stored_keys.size(), 2);
-}
-
-TEST_F(Gateway, OnlyRefusalsWithItsCredentialsKeepTheKeyOfAKeylessBatch) {
-  const auto count_new_keys = [&](uint64_t credentials_hash, std::optional<uint64_t> body_bytes) {
-    stored_keys.clear();
+// Meanwhile its retries may be refused for any reason, or never arrive.
+TEST_F(Gateway, KeepsTheKeyOfAFailedKeylessBatchForAnHourOnlyIfItIsDated) {
+  const std::string dated_body = make_mixed_body(R"(,"timestamp":"2027-01-08T02:37:36Z")");
+  const auto count_deduplicated_lines = [&](const std::string& body, Duration pause) {
     failing_shard = ShardId(1);
-    EXPECT_FALSE(insert_body(make_mixed_body()));
+    EXPECT_FALSE(insert_body(body));
     failing_shard.reset();
-    for (int attempt = 0; attempt < 10; ++attempt) {
-      runtime.run_for(30s);
-      gateway->record_unread_refusal(credentials_hash, body_bytes);
-    }
-    EXPECT_TRUE(insert_body(make_mixed_body()));
-    return stored_keys.size() - 2;
+    runtime.run_for(pause);
+    return insert_body(body)->deduplicated_line_count;
   };
-  EXPECT_EQ(count_new_keys(0, std::nullopt), 0);
-  EXPECT_EQ(count_new_keys(1, std::nullopt), 1);
-  EXPECT_EQ(count_new_keys(1, make_mixed_body().size()), 1);
-}
-
-TEST_F(Gateway, RefusedRetriesWithANewTokenKeepTheKeyOfAKeylessBatch) {
-  constexpr uint64_t kNewCredentialsHash = 1;
-  failing_shard = ShardId(1);
-  ASSERT_FALSE(insert_body(make_mixed_body()));
-  failing_shard.reset();
-  for (int attempt = 0; attempt < 14; ++attempt) {
-    runtime.run_for(10s);
-    gateway->record_unread_refusal(kNewCredentialsHash, make_mixed_body().size());
-  }
-  ASSERT_TRUE(
-      runtime.run_task(gateway->insert_batch({.body = make_mixed_body(), .credentials_hash = kNewCredentialsHash})));
-  EXPECT_KNOWN_BUG(EXPECT_EQ(stored_keys.size(), 2), "stored_keys");
-}
-
-TEST_F(Gateway, RefusedRetriesKeepTheKeyOfAKeylessBatchThroughALongOutage) {
-  failing_shard = ShardId(1);
-  ASSERT_FALSE(insert_body(make_mixed_body()));
-  failing_shard.reset();
-  store.set_quorum(false);
-  for (int attempt = 0; attempt < 10; ++attempt) {
-    runtime.run_for(30s);
-    ASSERT_EQ(insert_body(make_mixed_body()).get_error().code, ErrorCode::kNoQuorum);
-  }
-  store.set_quorum(true);
-  runtime.run_for(10s);
-  ASSERT_TRUE(insert_body(make_mixed_body()));
-  EXPECT_EQ(stored_keys.size(), 2);
-}
-
-TEST_F(Gateway, RefusedRetriesThatAreCompressedDifferentlyKeepTheKeyToo) {
-  const auto insert_compressed = [&](char attempt) {
-    // A skippable zstd frame with `attempt`, and a frame with one raw block.
-    const std::string lines = make_mixed_body();
-    const size_t block_header = (lines.size() << 3) | 1;
-    std::string body = std::string("\x50\x2a\x4d\x18\x01\0\0\0", 8) + attempt + std::string("\x28\xb5\x2f\xfd\0\0", 6);
-    body += {static_cast<char>(block_header), static_cast<char>(block_header >> 8), '\0'};
-    return runtime.run_task(gateway->insert_batch({.compression = Compression::kZstd, .body = body + lines}));
-  };
-  failing_shard = ShardId(1);
-  ASSERT_FALSE(insert_compressed(0));
-  failing_shard.reset();
-  store.set_quorum(false);
-  for (char attempt = 1; attempt < 10; ++attempt) {
-    runtime.run_for(30s);
-    ASSERT_FALSE(insert_compressed(attempt));
-  }
-  store.set_quorum(true);
-  runtime.run_for(10s);
-  ASSERT_TRUE(insert_compressed(10));
-  EXPECT_EQ(stored_keys.size(), 2);
+  EXPECT_GT(count_deduplicated_lines(dated_body, 59min), 0U);
+  EXPECT_EQ(insert_body(dated_body)->deduplicated_line_count, 0U);
+  EXPECT_GT(count_deduplicated_lines(make_mixed_body(), 59s), 0U);
+  EXPECT_EQ(count_deduplicated_lines(dated_body + "undated\n", 121s), 0U);
 }
 
 TEST_F(Gateway, PiecesOfAllShardsOfANodeShareACallAndKeepTheirOwnOutcomes) {
@@ -511,24 +444,6 @@ TEST_F(LoadedGateway, RefusesALargeUploadWithinFiveSeconds) {
   const Duration wait_time = runtime.get_time() - start_time;
   ASSERT_FALSE(status);
   EXPECT_LE(wait_time, 5s);
-}
-
-TEST_F(LoadedGateway, RetriesThatAreRefusedUnreadKeepTheKeyOfAKeylessBatch) {
-  constexpr uint64_t kUploadBytes = 1 << 20;
-  const std::string body = make_mixed_body() + make_line("s0", kUploadBytes);
-  failing_shard = ShardId(1);
-  ASSERT_FALSE(insert_body(body));
-  failing_shard.reset();
-  for (WriterScript& script : scripts) script.offer_delay = 10s;
-  for (int attempt = 0; attempt < 6; ++attempt) {
-    for (int index = 0; index < 6; ++index) inserts.spawn_task(insert_and_count(kUploadBytes));
-    runtime.run_for(100ms);
-    InsertRequest request;
-    ASSERT_FALSE(runtime.run_task(gateway->wait_for_upload_credit(request, {body.size(), 0, kBodyStepBytes})));
-    runtime.run_for(30s);
-  }
-  for (WriterScript& script : scripts) script.offer_delay = 0s;
-  EXPECT_GT(insert_body(body)->deduplicated_line_count, 0);
 }
 
 TEST_F(LoadedGateway, StalledUploadsDoNotDelayAnother) {
