@@ -98,7 +98,6 @@ Task<> GatewayHealth::compare_with_peers(bool is_slow) {
   while (!calls.empty()) {
     const Result<GatewayHealthReply> reply = *co_await calls.wait_for_result();
     if (!reply) {
-      // A node of release 0.1.0 answers with another error.
       const ErrorCode code = reply.get_error().code;
       silent_count += code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable ? 1 : 0;
     } else if (reply->is_demoted) {

@@ -29,9 +29,7 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
   const bool is_large = piece.piece_class == PieceClass::kLarge;
   std::optional<Flow> offer_flow;
-  // At format version 1, a message carries one shard.
-  MessageKey key(writer, TransferMode::kPush, 0,
-                 environment_.directory.get_map()->format_version > 1 ? 0 : piece.shard.value);
+  MessageKey key(writer, TransferMode::kPush, 0, 0);
   const TransferMode mode = client_.select_transfer_mode(writer, piece, now);
   if (mode == TransferMode::kPush) {
     attempt.observer->record_transfer(attempt.piece_index, 0s);

@@ -226,9 +226,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     }
     piece.refusal_time = error.is_outcome_unknown ? kNoDeadline : runtime_.get_time();
     piece.may_be_stored |= error.is_outcome_unknown;
-    // Format version 1 has no routing changes, and writers of release 0.1.0 use the same code for other conflicts.
-    const ClusterMap& map = *sender_.environment_.directory.get_map();
-    if (is_stale_routing(error) && map.format_version > 1 && !final_error_) {
+    if (is_stale_routing(error) && !final_error_) {
       final_error_ = std::make_unique<Error>(error);
       deadline_ = runtime_.get_time();
     }
@@ -242,7 +240,8 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
                             !error.is_outcome_unknown && flow_control_.health.is_this_node_late();
     piece.may_return_to_writer = piece.attempt_count == 1 && (was_silent || was_unread);
     piece.next_attempt_time = runtime_.get_time() + (piece.may_return_to_writer ? kSilenceGracePeriod : 0s);
-    const size_t replica_count = get_placement(map, piece.request.shard).replicas.size();
+    const size_t replica_count =
+        get_placement(*sender_.environment_.directory.get_map(), piece.request.shard).replicas.size();
     const size_t round = replica_count == 0 ? 0 : piece.attempt_count / replica_count;
     if (round == 0) return;
     const Duration backoff = std::min(kMaxBackoff, kMinBackoff * static_cast<int64_t>(round * round));

@@ -20,7 +20,7 @@ Task<> TrafficReporter::send_reports() {
       report.service_bytes.try_emplace(report.service_bytes.end(), service_hash)->second += byte_count;
     }
     const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
-    if (report.service_bytes.empty() || map->format_version < 2) continue;
+    if (report.service_bytes.empty()) continue;
     const ReplicaSet& replicas = map->shards.front().replicas;
     const auto node =
         std::ranges::find_if(replicas, [this](NodeId replica) { return environment_.network.is_responsive(replica); });

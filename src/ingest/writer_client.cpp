@@ -26,13 +26,6 @@ Duration get_centered_remainder(Duration time, Duration period) {
 
 bool is_busy_offer(const PieceMessage& message) { return message.offer_flow && message.offer_flow->service_hash != 0; }
 
-Task<Result<InsertPiecesReply>> convert_shard_reply(Task<Result<std::vector<PieceOutcome>>> call, Runtime& runtime) {
-  const TimePoint start_time = runtime.get_time();
-  const auto outcomes = co_await call;
-  if (!outcomes) co_return outcomes.get_error();
-  co_return InsertPiecesReply{{outcomes->begin(), outcomes->end()}, runtime.get_time() - start_time};
-}
-
 }  // namespace
 
 WriterClient::WriterClient(NodeEnvironment environment, Duration part_interval)
@@ -59,10 +52,7 @@ TransferMode WriterClient::select_transfer_mode(NodeId writer, const InsertPiece
   const bool is_exempt = is_congested && is_guaranteed && piece.piece_class != PieceClass::kLarge;
   if (is_congested) rate.record_throttling(now);
   if (!is_guaranteed && is_congested) state.overload_end_time = state.congestion_end_time;
-  // Format version 1 has no offers.
-  if (!has_credit && !is_exempt && environment_.directory.get_map()->format_version > 1) {
-    return is_guaranteed ? TransferMode::kGuaranteedOffer : TransferMode::kOffer;
-  }
+  if (!has_credit && !is_exempt) return is_guaranteed ? TransferMode::kGuaranteedOffer : TransferMode::kOffer;
   state.pushed_bytes += byte_count;
   return TransferMode::kPush;
 }
@@ -154,12 +144,7 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceM
     options.reply_delay =
         SealSchedule(part_interval_).get_seal_delay(predict_arrival_time(message.writer), message.writer);
   }
-  if (environment_.directory.get_map()->format_version > 1) {
-    return call_node(environment_.network, message.writer, request, options);
-  }
-  const InsertShardRequest shard_request{request.pieces.front().shard, std::move(request.pieces), request.timeout,
-                                         request.is_resent};
-  return convert_shard_reply(call_node(environment_.network, message.writer, shard_request, options), runtime);
+  return call_node(environment_.network, message.writer, request, options);
 }
 
 bool WriterClient::report_outcomes(Call& call, const InsertPiecesReply& reply) {

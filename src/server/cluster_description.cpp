@@ -139,30 +139,6 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
           {"replicas", std::move(replicas)}};
 }
 
-// A replica of an earlier release stops at a ReplaceLostPart, and takes that for a damaged store.
-ClusterReport explain_outdated_replicas(ClusterReport report) {
-  std::set<ShardId> shards;
-  for (const std::optional<NodeStatus>& status : report.nodes) {
-    if (!status) continue;
-    for (const ReplicaStatus& replica : status->replicas) {
-      if (replica.has_lost_part.value_or(false) && !replica.needs_restore) shards.insert(replica.shard);
-    }
-  }
-  for (std::optional<NodeStatus>& status : report.nodes) {
-    if (!status) continue;
-    bool is_explained = false;
-    for (ReplicaStatus& replica : status->replicas) {
-      if (replica.has_lost_part.has_value() || !shards.contains(replica.shard)) continue;
-      is_explained |= std::exchange(replica.needs_restore, false);
-      replica.state = ReplicaState::kLost;
-      replica.accepts_inserts = replica.is_voting = false;
-      replica.problem = "the log has given up a part, which this release cannot follow; upgrade this node";
-    }
-    if (is_explained) status->is_store_behind = std::ranges::any_of(status->replicas, &ReplicaStatus::needs_restore);
-  }
-  return report;
-}
-
 // Each of the next three adds its fields to `body`, and returns the health of its part of the cluster.
 
 Health add_store(const ClusterReport& report, json::object& body) {
@@ -221,8 +197,7 @@ Health add_shards(const ClusterMap& map, const ClusterReport& report, json::obje
 
 }  // namespace
 
-json::object describe_cluster(const ClusterMap& map, const ClusterReport& node_report) {
-  const ClusterReport report = explain_outdated_replicas(node_report);
+json::object describe_cluster(const ClusterMap& map, const ClusterReport& report) {
   const ShardRouter router(map);
   json::object body = {{"cluster_id", fmt::format("{:016x}", map.cluster_id)},
                        {"health", nullptr},

@@ -48,7 +48,7 @@ struct ClusterReport {
 };
 
 // The body of /api/v1/status.
-boost::json::object describe_cluster(const ClusterMap& map, const ClusterReport& node_report);
+boost::json::object describe_cluster(const ClusterMap& map, const ClusterReport& report);
 
 // Answers NodeStatusRequest, and sends it to every node on demand. For the event loop thread.
 class StatusCollector {

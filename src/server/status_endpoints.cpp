@@ -24,7 +24,6 @@ json::object describe_part(const LoggedPart& part) {
                            {"checksum", fmt::format("{:016x}", part.summary.checksum)},
                            {"min_timestamp", format_rfc3339(part.summary.min_timestamp_ns)},
                            {"max_timestamp", format_rfc3339(part.summary.max_timestamp_ns)}};
-  // Absent otherwise, so that nodes of both releases describe a log entry alike during an upgrade.
   if (part.get_masked_row_count() > 0) description["masked_rows"] = part.get_masked_row_count();
   return description;
 }

@@ -32,11 +32,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
   check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                  ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
-                 AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, GatewayHealthRequest,
-                 ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest,
-                 NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest,
-                 ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest, ChangeRoutingRequest,
-                 ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest>(
-      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+                 AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, GatewayHealthRequest, ClusterMapRequest,
+                 ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest, NodeStatusRequest,
+                 ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest,
+                 ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest,
+                 ReadDeletionBoundRequest>(SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

@@ -34,7 +34,7 @@ struct InsertPieceRequest {
   PieceClass piece_class = PieceClass::kOrdinary;
   // ShardRouter::get_fence_version.
   RoutingVersion fence_version;
-  // ShardRouter::get_restore_count. Earlier releases send none, and pass every check.
+  // ShardRouter::get_restore_count. The default passes every check.
   uint32_t restore_count = UINT32_MAX;
 };
 
@@ -127,7 +127,7 @@ struct ReadRowsRequest {
   bool is_congested = false;
 };
 
-// The pieces of one shard. Gateways send it as a message only at format version 1.
+// The pieces of one shard. No gateway sends it; it lets a test address one writer.
 struct InsertShardRequest {
   static constexpr MessageType kType = MessageType::kInsertShard;
   using Reply = std::vector<PieceOutcome>;
@@ -138,14 +138,6 @@ struct InsertShardRequest {
   bool is_resent = false;
   // How long the oldest piece has waited for its flush and its transfer.
   Duration age{};
-};
-
-// Gateways of release 0.1.0 send this before a large piece. Any reply lets them continue.
-struct TransferGrantRequest {
-  static constexpr MessageType kType = MessageType::kTransferGrant;
-  using Reply = uint64_t;
-
-  ShardId shard;
 };
 
 }  // namespace wintrail

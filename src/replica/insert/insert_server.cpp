@@ -22,9 +22,6 @@ InsertServer::InsertServer(NodeContext& context, InserterSource find_inserter)
   serve_requests<InsertPiecesRequest>(context.network, std::bind_front(&InsertServer::serve_insert, this));
   serve_requests<AwaitOutcomesRequest>(
       context.network, [this](NodeId /*gateway*/, AwaitOutcomesRequest request) { return continue_call(request.id); });
-  serve_requests<TransferGrantRequest>(
-      context.network,
-      [](NodeId /*gateway*/, TransferGrantRequest /*request*/) -> Task<Result<uint64_t>> { co_return uint64_t{0}; });
 }
 
 InsertServer::PiecesByShard InsertServer::group_pieces(const std::vector<InsertPieceRequest>& pieces) {

@@ -45,16 +45,6 @@ TEST_F(StatusReportTest, HealthyClusterCountsEachLineOnceAndListsNoShard) {
   EXPECT_THAT(format_report(), Not(HasSubstr("SHARD")));
 }
 
-TEST_F(StatusReportTest, EarlierReleaseBesideALostPartNeedsAnUpgradeAndNoRestore) {
-  for (const size_t index : {0, 1}) statuses[index]->replicas[0].has_lost_part = true;
-  statuses[2]->is_store_behind = statuses[2]->replicas[0].needs_restore = true;
-  EXPECT_THAT(format_report(), StartsWith("DEGRADED"));
-  EXPECT_THAT(format_report(), HasSubstr("upgrade this node"));
-  EXPECT_THAT(format_report(), Not(HasSubstr("restore-log")));
-  statuses[2]->replicas[1].needs_restore = true;
-  EXPECT_THAT(format_report(), HasSubstr("store lost data"));
-}
-
 TEST_F(StatusReportTest, NamesTheUnreadablePartOfAReplacedReplica) {
   map.nodes.push_back({.name = "node-3"});
   statuses.emplace_back(NodeStatus{.has_store_quorum = true, .max_format_version = kClusterFormatVersion});

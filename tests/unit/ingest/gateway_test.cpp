@@ -35,13 +35,13 @@ struct Attempt {
 // Two groups of one shard, each on nodes 0, 1 and 2.
 class Gateway : public testing::Test {
  protected:
-  explicit Gateway(uint32_t format_version = kClusterFormatVersion, uint64_t buffer_bytes = 4 << 20) {
+  explicit Gateway(uint64_t buffer_bytes = 4 << 20) {
     const ShardPlacement placement{.replicas = {NodeId(0), NodeId(1), NodeId(2)}};
     const ClusterMap map{.cluster_id = ClusterId(1),
                          .shards_per_group = 1,
                          .nodes = {{"a", "a"}, {"b", "b"}, {"c", "c"}, {"d", "d"}},
                          .shards = {placement, placement},
-                         .format_version = format_version};
+                         .format_version = kClusterFormatVersion};
     runtime.run_task(initialize_cluster(store, map)).throw_if_error();
     disk.create_directories("/data");
     directory.start_polling();
@@ -356,7 +356,7 @@ TEST_F(Gateway, ResendsFewPiecesAndRefusesNoneWhileAllWritersAreSlow) {
 
 class LoadedGateway : public Gateway {
  protected:
-  LoadedGateway() : Gateway(kClusterFormatVersion, IngestOptions().buffer_bytes) {}
+  LoadedGateway() : Gateway(IngestOptions().buffer_bytes) {}
 
   // Sends 200 batches of 20 kB a second, and yields how many of them were acknowledged in that time.
   int run_load(Duration duration) {
@@ -466,37 +466,6 @@ TEST_F(Gateway, RetriesHaveABudget) {
   start_inserts(inserts, 250);
   while (const auto result = runtime.run_task(inserts.wait_for_result())) EXPECT_FALSE(*result);
   EXPECT_LT(gateway->get_statistics().resent_piece_count, 350U);
-}
-
-class Version1Gateway : public Gateway {
- protected:
-  Version1Gateway() : Gateway(1) {}
-};
-
-TEST_F(Version1Gateway, SendsOneShardPerMessageAndNoOffer) {
-  serve_requests<InsertShardRequest>(
-      *writers[0], [](NodeId, InsertShardRequest request) -> Task<Result<std::vector<PieceOutcome>>> {
-        EXPECT_THAT(request.pieces, testing::Each(testing::Field(&InsertPieceRequest::shard, request.shard)));
-        co_return std::vector<PieceOutcome>(request.pieces.size());
-      });
-  EXPECT_EQ(insert_body(make_mixed_body())->positions.size(), 2U);
-  EXPECT_TRUE(insert_body(make_line("s", 300'000)));
-  EXPECT_TRUE(attempts.empty());
-}
-
-TEST_F(Version1Gateway, ResendsAfterAConflictInsteadOfWaitingForANewRouting) {
-  int request_count = 0;
-  const auto reply = [](std::optional<Error> error) -> Task<Result<std::vector<PieceOutcome>>> {
-    co_return std::vector<PieceOutcome>{{.error = std::move(error)}};
-  };
-  const Error conflict{ErrorCode::kConflict, "another replica is storing the same rows"};
-  for (const auto& writer : writers) {
-    serve_requests<InsertShardRequest>(*writer, [&](NodeId /*sender*/, const InsertShardRequest& /*request*/) {
-      return reply(request_count++ == 0 ? std::optional(conflict) : std::nullopt);
-    });
-  }
-  EXPECT_TRUE(insert_body("line"));
-  EXPECT_LT(latency, 1s);
 }
 
 TEST_F(Gateway, PushWithANestedServiceNeedsOnlyTheShardOfThatService) {
