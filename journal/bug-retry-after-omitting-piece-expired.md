@@ -1,6 +1,6 @@
 # A retry duplicates the rows that an earlier retry stored again, once the omitting piece has expired
 
-**Found by** the simulator, in one of 100,000 seeds: 33128 reports "P6: piece 3 is in blocks 73 and 100" on `f4ea9ff4`. It was not run on real processes. **It is open.**
+**Found by** the simulator, in one of 100,000 seeds: 33128 reports "P6: piece 3 is in blocks 73 and 100" on `f4ea9ff4`. It was not run on real processes.
 
 **How it showed.** It takes no loss of data, but a retention of less than an hour (the default is 30 days), a routing change and four attempts:
 
@@ -26,3 +26,5 @@ omitting piece's keys in the shard's state would need the keys of every expiring
 **Test.** `Routing.RetryAfterTheOmittingPieceHasExpiredDuplicatesNoLine` in `tests/simulation/routing_test.cpp` is expected to fail: it finds 18 copies of 12 pieces.
 
 On `296567c`, seed 33128 passes and seed 90424 fails instead, with a retention of 16 s and a routed batch that is sent again after expiries. That fits this cause, but was not traced.
+
+**Later.** Batches of lost rows were removed, and this case with them: see [one key for each row](one-key-for-each-row.md).

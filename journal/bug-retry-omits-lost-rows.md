@@ -19,3 +19,5 @@ after every duplicate would add a round trip to each failover.
 group's window stores that group's rows again, as it would without a routing change. A piece that an earlier release sent or wrote has no omission keys.
 
 **Test.** `LostFirstAttempt.RetryStoresTheRowsThatAnEarlierRetryOmitted`, with and without a further routing change.
+
+**Later.** Batches of lost rows were removed, and this case with them: see [one key for each row](one-key-for-each-row.md).

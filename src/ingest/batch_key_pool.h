@@ -54,7 +54,8 @@ class BatchKeyLease {
   }
 
   BatchKey get_key() const { return key_; }
-  void mark_acknowledged() { pool_ = nullptr; }
+  // No later request gets the key. An acknowledgement requires this.
+  void discard_key() { pool_ = nullptr; }
 
  private:
   BatchKeyPool* pool_;

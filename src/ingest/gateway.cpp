@@ -224,9 +224,15 @@ class IngestGateway::Pipeline {
         {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); }},
         {flow.tenant_hash, std::move(reservation), redeem_credit});
+    if (!receipt && receipt.get_error().code == ErrorCode::kRetryIncomplete && !batch->identifies_retry) {
+      // This request may be a second event, so its retry stores it under a new key.
+      key_lease.discard_key();
+      co_return Error{ErrorCode::kDataUnavailable, "an equal batch has lost some of its lines; send this one again",
+                      /*is_outcome_unknown=*/true};
+    }
     if (!receipt) co_return receipt.get_error();
     if (CommitWindow* const window = commit.get()) window->record_acknowledgement(std::move(commit));
-    key_lease.mark_acknowledged();
+    key_lease.discard_key();
     InsertResult result = record_success(format, std::move(*batch), std::move(*receipt));
     result.report_reservation = std::move(report_reservation);
     co_return result;

@@ -53,6 +53,11 @@ std::vector<std::optional<uint32_t>> find_exclusive_groups(std::span<const Decod
 
 std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, const ShardRouter& router,
                                        std::span<const FormerGroup> stored_groups) {
+  return select_rows(pieces, router, [&](uint64_t hash) { return is_service_stored(router, hash, stored_groups); });
+}
+
+std::vector<DecodedPiece> select_rows(std::span<const DecodedPiece> pieces, const ShardRouter& router,
+                                      const ServicePredicate& is_omitted) {
   std::map<uint32_t, PieceBuilder> builders;
   // Null for a service whose rows are left out.
   absl::flat_hash_map<uint64_t, PieceBuilder*> service_builders;

@@ -1,10 +1,9 @@
-"""A retry stores the rows that an earlier retry omitted, after the shard that held them has lost its data."""
+"""A retry gets 409 if an earlier retry omitted rows, and the shard that held them has since lost its data."""
 
 import json
 import shutil
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import wait_until
 from operated_cluster import NODES, OperatedCluster
 
@@ -12,7 +11,6 @@ BASE_PORT = 17180
 NODE_FLAGS = ["--part-interval", "10ms", "--shutdown-delay", "0s", "--spread-threshold", "20kB"]
 SERVICES = [f"service-{index}" for index in range(24)]
 BATCH_COUNT = 16
-EXPECTED_MESSAGES = sorted(f"{batch} {service}" for batch in range(BATCH_COUNT) for service in SERVICES)
 
 
 def send_query(cluster, query):
@@ -24,21 +22,40 @@ def find_shards(cluster, service):
 
 
 def insert_batch(cluster, key, lines):
+    """Retries until the result is final, and returns whether the batch was acknowledged."""
     body = "\n".join(map(json.dumps, lines)).encode()
-    wait_until(lambda: cluster.send_request("POST", "/api/v1/insert", body, {"Idempotency-Key": key}).status == 200,
-               f"batch {key} is acknowledged")
+    responses = []
+
+    def send_attempt():
+        responses.append(cluster.send_request("POST", "/api/v1/insert", body, {"Idempotency-Key": key}))
+        return responses[-1].status != 503
+
+    wait_until(send_attempt, f"batch {key} has a final result")
+    if responses[-1].status != 200:
+        error = responses[-1].parse_json()["error"]
+        assert (responses[-1].status, error["code"], error["outcome"]) == (409, "retry_incomplete", "unknown")
+    return responses[-1].status == 200
 
 
 def send_batches(cluster):
-    """Each line's service_name makes an alias row."""
-    for batch in range(BATCH_COUNT):
-        insert_batch(cluster, str(batch), [
-            {"service": service, "service_name": "alias", "message": f"{batch} {service}"} for service in SERVICES])
+    """Returns the acknowledged batches. Each line's service_name makes an alias row."""
+    return [batch for batch in range(BATCH_COUNT) if insert_batch(cluster, str(batch), [
+        {"service": service, "service_name": "alias", "message": f"{batch} {service}"} for service in SERVICES])]
 
 
 def list_messages(cluster):
     output = cluster.run_text_command("query", '{} != "filler"', "--all", "--output", "raw").stdout
     return sorted(output.splitlines())
+
+
+def retry_and_check_batches(cluster):
+    """Exactly the complete batches are acknowledged, and no line is stored twice. Returns their count."""
+    acknowledged_batches = send_batches(cluster)
+    messages = list_messages(cluster)
+    assert len(messages) == len(set(messages))
+    assert acknowledged_batches == [batch for batch in range(BATCH_COUNT)
+                                    if all(f"{batch} {service}" in messages for service in SERVICES)]
+    return len(acknowledged_batches)
 
 
 def erase_shard(cluster, shard):
@@ -69,27 +86,16 @@ def cluster(tmp_path):
 
 
 def test_widening_of_a_lost_service_hides_no_line_of_another(cluster):
-    insert_batch(cluster, "busy", [{"service": cluster.lost_services[0], "message": f"filler {index:0200}"}
-                                   for index in range(20000)])
+    assert insert_batch(cluster, "busy", [{"service": cluster.lost_services[0], "message": f"filler {index:0200}"}
+                                          for index in range(20000)])
     wait_until(lambda: cluster.get_status()["widened_services"] > 0, "the busy service widens")
-    send_batches(cluster)
-    assert list_messages(cluster) == EXPECTED_MESSAGES
+    assert retry_and_check_batches(cluster) < BATCH_COUNT
 
 
-def test_loss_of_the_omitting_piece_duplicates_no_line(cluster):
-    send_batches(cluster)
+@pytest.mark.parametrize("changes_routing", [False, True])
+def test_loss_of_the_omitting_piece_duplicates_no_line(cluster, changes_routing):
+    if changes_routing:
+        cluster.run_text_command("admin", "add-shards", "--total", 6, "--shards-per-group", 6)
+    assert retry_and_check_batches(cluster) < BATCH_COUNT
     erase_shard(cluster, 2)
-    send_batches(cluster)
-    assert list_messages(cluster) == EXPECTED_MESSAGES
-
-
-@known_bug("only the piece that omitted rows leads a retry to the batch that stored them again")
-def test_loss_of_the_omitting_piece_duplicates_no_line_after_another_routing_change(cluster):
-    cluster.run_text_command("admin", "add-shards", "--total", 6, "--shards-per-group", 6)
-    send_batches(cluster)
-    erase_shard(cluster, 2)
-    send_batches(cluster)
-    messages = list_messages(cluster)
-    assert sorted(set(messages)) == EXPECTED_MESSAGES
-    with expect_known_bug():
-        assert len(messages) == len(EXPECTED_MESSAGES)
+    retry_and_check_batches(cluster)

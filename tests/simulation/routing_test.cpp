@@ -84,7 +84,7 @@ TEST_F(Routing, RetryStoresOnlyTheRowsThatTheFirstAttemptDidNot) {
 // The first attempt is stored only on C and D, the second omits those rows, and both nodes are then lost.
 class LostFirstAttempt : public Routing, public testing::WithParamInterface<bool> {};
 
-TEST_P(LostFirstAttempt, RetryStoresTheRowsThatAnEarlierRetryOmitted) {
+TEST_P(LostFirstAttempt, RetryIsRefusedIfAnEarlierRetryOmittedTheLostRows) {
   start_with_two_shards();
   std::vector<std::vector<TestPiece>> batches(4);
   for (auto& batch : batches) batch = client->make_batch(services);
@@ -103,12 +103,25 @@ TEST_P(LostFirstAttempt, RetryStoresTheRowsThatAnEarlierRetryOmitted) {
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeD}})));
   cluster->run_for(10s);
   if (GetParam()) ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, /*shards_per_group=*/1)));
+  // A batch whose second attempt went to the lost shard too is stored anew.
+  int refusal_count = 0;
   std::vector<TestPiece> pieces;
   for (const auto& batch : batches) {
-    EXPECT_LT(insert_batch(kNodeA, batch)->duplicate_row_count, 24);
-    EXPECT_EQ(insert_batch(kNodeB, batch)->duplicate_row_count, 24);
-    pieces.insert(pieces.end(), batch.begin(), batch.end());
+    const Result<BatchReceipt> receipt = insert_batch(kNodeA, batch);
+    if (receipt) {
+      EXPECT_EQ(insert_batch(kNodeB, batch)->duplicate_row_count, 24);
+      pieces.insert(pieces.end(), batch.begin(), batch.end());
+      continue;
+    }
+    ++refusal_count;
+    EXPECT_EQ(receipt.get_error().code, ErrorCode::kRetryIncomplete);
+    EXPECT_TRUE(receipt.get_error().is_outcome_unknown);
+    EXPECT_EQ(insert_batch(kNodeB, batch).get_error().code, ErrorCode::kRetryIncomplete);
+    std::ranges::copy_if(batch, std::back_inserter(pieces), [&](const TestPiece& piece) {
+      return cluster->get_checker().get_piece_blocks(piece.id).front()->shard == ShardId(0);
+    });
   }
+  EXPECT_GT(refusal_count, 0);
   cluster->replace_disk(kNodeD);
   cluster->start_node(kNodeD);
   expect_one_copy_of_each(pieces);
@@ -116,8 +129,7 @@ TEST_P(LostFirstAttempt, RetryStoresTheRowsThatAnEarlierRetryOmitted) {
 
 INSTANTIATE_TEST_SUITE_P(WithAnotherRoutingChange, LostFirstAttempt, testing::Bool());
 
-// The second attempt omits the rows of the first, and the third stores them again once they have expired. Only the
-// second's omission keys lead to that copy, and they expire before it.
+// The second attempt omits the rows of the first, and they expire before it does.
 TEST_F(Routing, RetryAfterTheOmittingPieceHasExpiredDuplicatesNoLine) {
   options.replica.retention = 60s;
   start_with_two_shards();
@@ -146,16 +158,12 @@ TEST_F(Routing, RetryAfterTheOmittingPieceHasExpiredDuplicatesNoLine) {
   ASSERT_TRUE(insert_batch(kNodeA, batch));
   wait_for_expiry();
   ASSERT_EQ(read_all_pieces().size(), batch.size() - first_piece_count);
-  ASSERT_TRUE(insert_batch(kNodeA, batch));
-  ASSERT_EQ(read_all_pieces().size(), batch.size());
+  ASSERT_EQ(insert_batch(kNodeA, batch).get_error().code, ErrorCode::kRetryIncomplete);
+  ASSERT_EQ(read_all_pieces().size(), batch.size() - first_piece_count);
   wait_for_expiry();
-  ASSERT_EQ(read_all_pieces().size(), first_piece_count);
-  // The PromiseChecker would report the duplicates too.
-  cluster->disable_checks();
+  ASSERT_THAT(read_all_pieces(), testing::IsEmpty());
   ASSERT_TRUE(insert_batch(kNodeA, batch));
-  const std::vector<PieceId> stored_pieces = read_all_pieces();
-  ASSERT_EQ(std::set(stored_pieces.begin(), stored_pieces.end()).size(), batch.size());
-  EXPECT_KNOWN_BUG(EXPECT_EQ(stored_pieces.size(), batch.size()), "stored_pieces.size()");
+  expect_one_copy_of_each(batch);
 }
 
 TEST_F(Routing, FirstAttemptThatArrivesAfterTheRetryIsFencedAndRerouted) {

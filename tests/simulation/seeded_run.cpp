@@ -202,9 +202,12 @@ class SeededRun {
 
   Task<> send_routed_batch(std::vector<TestPiece> pieces) {
     const bool is_persistent = random_.draw_bool(0.6);
-    for (Duration backoff = 200ms; !co_await routed_client_.insert_batch(draw_node(), pieces);
-         backoff = std::min<Duration>(2 * backoff, 4s)) {
-      if (!is_persistent) co_return;
+    for (Duration backoff = 200ms;; backoff = std::min<Duration>(2 * backoff, 4s)) {
+      const auto receipt = co_await routed_client_.insert_batch(draw_node(), pieces);
+      if (receipt) break;
+      const bool is_final = receipt.get_error().code == ErrorCode::kRetryIncomplete;
+      if (is_final) cluster_.count_event("incomplete retry");
+      if (is_final || !is_persistent) co_return;
       co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, backoff));
     }
     const NodeId node = draw_node();

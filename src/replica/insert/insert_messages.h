@@ -45,7 +45,7 @@ inline bool is_stale_routing(const Error& error) { return error.code == ErrorCod
 inline uint64_t get_charged_bytes(uint64_t row_bytes) { return row_bytes + 1024; }
 
 // A gateway omits the rows that a former group has stored. The piece then has one omission key for each such group, in
-// `source`, and one without a source. They tell a retry which rows it must store if that group has lost them.
+// `source`, and one without a source. They tell a retry that it is incomplete if that group has lost the rows.
 inline BatchKey make_omission_key(const BatchKey& piece_key, std::string_view source = "") {
   return compute_batch_key(encode_value(piece_key), source);
 }

@@ -30,8 +30,8 @@ TEST_F(BatchKeyPoolTest, ReusesAKeyForOneRequestAtATimeUntilItIsAcknowledged) {
     BatchKeyLease concurrent_request(pool, kContentHash, false);
     EXPECT_EQ(retry.get_key(), key);
     EXPECT_NE(concurrent_request.get_key(), key);
-    retry.mark_acknowledged();
-    concurrent_request.mark_acknowledged();
+    retry.discard_key();
+    concurrent_request.discard_key();
   }
   EXPECT_NE(run_failed_request(), key);
 }
