@@ -58,6 +58,7 @@ class Replica {
   PartFetcher fetcher_;
   Quorum quorum_;
   Deduplicator deduplicator_;
+  KeyRenewer key_renewer_;
   RoutingLog routing_log_;
   Inserter inserter_;
   Merger merger_;

@@ -51,6 +51,8 @@ json::object describe_entry(const EncodedEntry& encoded) {
   } else if (entry.type == EntryType::kMaskRows) {
     description.insert({{"mask_file", fmt::format("{:016x}", entry.part.id)},
                         {"checksum", fmt::format("{:016x}", entry.part.summary.checksum)}});
+  } else if (entry.key_renewal) {
+    description["key_count"] = entry.key_renewal->blocks.size();
   } else if (entry.deletion) {
     description["covered_position"] = entry.deletion->position.value;
   } else {

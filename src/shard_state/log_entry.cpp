@@ -45,6 +45,8 @@ std::string_view get_entry_type_name(EntryType type) {
       return "SetRetention";
     case EntryType::kReplaceLostPart:
       return "ReplaceLostPart";
+    case EntryType::kRenewKeys:
+      return "RenewKeys";
   }
   return "Unknown";
 }

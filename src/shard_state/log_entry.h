@@ -7,6 +7,7 @@
 
 #include "shard_state/deletion_log.h"
 #include "shard_state/expired_keys.h"
+#include "shard_state/renewed_keys.h"
 #include "shard_state/retention_setting.h"
 #include "shard_state/routing_state.h"
 
@@ -37,6 +38,7 @@ enum class EntryType : uint8_t {
   kConfirmRouting = 11,
   kSetRetention = 12,
   kReplaceLostPart = 13,
+  kRenewKeys = 14,
 };
 
 // Returns a name such as "CreatePart".
@@ -97,6 +99,8 @@ struct LogEntry {
   bool is_recovered = false;
   // Only kDropRange may have one.
   std::optional<ExpiredKeyChange> key_change;
+  // Only kRenewKeys has one.
+  std::optional<KeyRenewal> key_renewal;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

@@ -59,6 +59,8 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
       return entry.retention > state.retention;
     case EntryType::kReplaceLostPart:
       return is_valid_replacement(state, entry.part);
+    case EntryType::kRenewKeys:
+      return entry.key_renewal.has_value();
     default:
       return false;
   }
@@ -215,6 +217,9 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       break;
     case EntryType::kSetRetention:
       state.retention = *entry.retention;
+      break;
+    case EntryType::kRenewKeys:
+      apply_renewal(state.renewed_keys, *entry.key_renewal, state.blocks.last);
       break;
   }
   state.head = encoded.point;

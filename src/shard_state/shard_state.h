@@ -34,6 +34,7 @@ struct ShardState {
   // An earlier release drops these from its checkpoints.
   ExpiredAliases expired_aliases;
   ExpiredKeys expired_keys;
+  RenewedKeys renewed_keys;
 
   bool operator==(const ShardState&) const = default;
 };

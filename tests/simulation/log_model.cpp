@@ -37,6 +37,7 @@ const ModelEntry* LogModel::add_entry(const EncodedEntry& encoded) {
   ModelEntry& added = entries_[{encoded.point.position, encoded.point.hash}];
   added = {entry, encoded.point, previous, previous != nullptr ? previous->blocks : BlockRange{},
            previous != nullptr ? previous->last_block : nullptr};
+  added.last_renewal = entry.key_renewal ? &added : previous != nullptr ? previous->last_renewal : nullptr;
   const BlockRange range = entry.part.blocks;
   if (entry.type == EntryType::kCreatePart) {
     if (range != BlockRange{added.blocks.last + 1, added.blocks.last + 1}) {

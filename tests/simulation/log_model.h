@@ -47,6 +47,8 @@ struct ModelEntry {
   // The state after the entry.
   BlockRange blocks;
   ModelBlock* last_block = nullptr;
+  // The last RenewKeys up to this entry.
+  const ModelEntry* last_renewal = nullptr;
 };
 
 struct ModelPart {

@@ -116,6 +116,7 @@ bool PromiseChecker::check_entry(ShardId shard, const EncodedEntry& entry) {
     if (entry.entry.type == EntryType::kCreatePart) check_created_block(shard, *added);
     if (entry.entry.type == EntryType::kMergeParts) check_merged_part(shard, *added);
     if (entry.entry.type == EntryType::kDropRange) check_dropped_blocks(*added);
+    if (entry.entry.key_renewal) renewal_times_[added] = cluster_.get_time();
     update_part_holders(shard);
   });
   if (!status) report_violation("P2: shard {}: {}", shard, status.get_error().message);
@@ -131,7 +132,6 @@ std::vector<PieceId> PromiseChecker::read_logged_pieces(const LoggedPart& part) 
 }
 
 void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added) {
-  const ReplicaOptions& options = cluster_.get_options().replica;
   ModelBlock& block = *added.last_block;
   block.shard = shard;
   block.pieces = read_logged_pieces(added.entry.part);
@@ -140,16 +140,39 @@ void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added)
     PieceRecord& piece = pieces_[id];
     if (piece.unrefused_attempt_count == 0) report_violation("P5: refused piece {} is in block {}", id, block.number);
     for (const ModelBlock* const earlier : piece.blocks) {
-      const bool has_left_window = block.number > earlier->number + options.deduplication_blocks &&
-                                   cluster_.get_time() - earlier->write_time >= options.deduplication_time / 2;
       piece.is_stored_twice |= is_predecessor(earlier, &block);
-      if (is_predecessor(earlier, &block) && earlier->number >= added.blocks.first && !has_left_window) {
+      if (is_predecessor(earlier, &block) && earlier->number >= added.blocks.first &&
+          !has_left_window(earlier->number, earlier->write_time, block.number)) {
         report_violation("P6: piece {} is in blocks {} and {}", id, earlier->number, block.number);
       }
     }
     piece.blocks.push_back(&block);
   }
-  record_deleted_keys(block, inventory_.find_written_part(added.entry.part.summary.checksum)->contents);
+  const std::string_view file_contents = inventory_.find_written_part(added.entry.part.summary.checksum)->contents;
+  check_renewed_keys(added, file_contents);
+  record_deleted_keys(block, file_contents);
+}
+
+bool PromiseChecker::has_left_window(BlockNumber earlier_block, TimePoint earlier_time, BlockNumber block) const {
+  const ReplicaOptions& options = cluster_.get_options().replica;
+  return block > earlier_block + options.deduplication_blocks &&
+         cluster_.get_time() - earlier_time >= options.deduplication_time / 2;
+}
+
+// P6: the window of a renewed key starts again, whichever replica writes.
+void PromiseChecker::check_renewed_keys(const ModelEntry& added, std::string_view file_contents) {
+  for (const ModelEntry* renewal = added.last_renewal;
+       renewal != nullptr && !has_left_window(renewal->blocks.last, renewal_times_[renewal], added.blocks.last);
+       renewal = renewal->previous->last_renewal) {
+    const auto input = make_part_input(SharedBytes(std::string(file_contents)));
+    for (const BlockKeys& block : read_batch_keys(*input, 0, INT64_MAX)) {
+      for (const auto& [key, earlier_block] : renewal->entry.key_renewal->blocks) {
+        if (earlier_block < added.blocks.first || std::ranges::count(block.keys, key) == 0) continue;
+        report_violation("P6: block {} repeats a key of block {} that was renewed at position {}", added.blocks.last,
+                         earlier_block, renewal->point.position);
+      }
+    }
+  }
 }
 
 // A key without rows counts only if a deletion has named the piece, and a block of another fork held its rows.

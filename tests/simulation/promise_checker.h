@@ -100,6 +100,8 @@ class PromiseChecker {
 
   std::vector<PieceId> read_logged_pieces(const LoggedPart& part) const;
   void check_created_block(ShardId shard, const ModelEntry& added);
+  bool has_left_window(BlockNumber earlier_block, TimePoint earlier_time, BlockNumber block) const;
+  void check_renewed_keys(const ModelEntry& added, std::string_view file_contents);
   void record_deleted_keys(ModelBlock& block, std::string_view file_contents);
   void check_merged_part(ShardId shard, const ModelEntry& added);
   void check_dropped_blocks(const ModelEntry& added);
@@ -113,6 +115,7 @@ class PromiseChecker {
   DiskInventory inventory_;
   std::vector<ShardRecord> shards_;
   std::map<PieceId, PieceRecord> pieces_;
+  std::map<const ModelEntry*, TimePoint> renewal_times_;
   std::set<PieceId> deletable_pieces_;
   std::set<NodeId> damaged_nodes_;
   std::set<NodeId> given_up_nodes_;

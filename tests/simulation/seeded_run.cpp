@@ -64,7 +64,8 @@ class SeededRun {
       : random_(seed),
         cluster_(draw_cluster_options(random_), prints_trace),
         injector_(cluster_, random_.draw_bits()),
-        deletion_random_(~seed) {
+        deletion_random_(~seed),
+        retry_random_(seed + (uint64_t{1} << 63)) {
     const auto logger = spdlog::default_logger();
     logger->set_level(prints_trace ? spdlog::level::debug : spdlog::level::off);
     logger->sinks() = {std::make_shared<TraceSink>(cluster_)};
@@ -114,6 +115,7 @@ class SeededRun {
     }
     generators_.spawn_task(follow_tail(draw_shard()));
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
+    if (cluster_.get_options().replica.deduplication_time < 1min) generators_.spawn_task(generate_long_retries());
     cluster_.run_until([this] { return !injector_.is_replacing_replicas(); }, 40s);
     cluster_.run_for(random_.draw_duration(3s, 20s));
     injector_.stop_round();
@@ -182,6 +184,15 @@ class SeededRun {
       }
       if (replies || !is_persistent) co_return;
       co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, backoff));
+    }
+  }
+
+  // A client that never gets its acknowledgements repeats one batch for longer than the deduplication window.
+  Task<> generate_long_retries() {
+    while (true) {
+      co_await sleep_for(cluster_.get_clock(), retry_random_.draw_duration(0s, 3s));
+      if (sent_batches_.empty()) continue;
+      (void)co_await cluster_.insert_batch(retry_random_.draw_element(cluster_.get_nodes()), sent_batches_.front());
     }
   }
 
@@ -276,6 +287,7 @@ class SeededRun {
   RoutedClient routed_client_{cluster_};
   std::vector<std::vector<TestPiece>> routed_batches_;
   SeededRandom deletion_random_;
+  SeededRandom retry_random_;
   std::vector<std::vector<TestPiece>> sent_batches_;
   Positions acknowledged_positions_;
   std::map<ShardId, ReadRequirement> tail_cursors_;

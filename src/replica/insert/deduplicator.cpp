@@ -81,9 +81,11 @@ Task<Status> Deduplicator::complete_index() {
 }
 
 std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
-  const auto block = index_->keys.find_block(key);
-  // The rows of a dropped or lost block are gone, so a retry must store them again, unless some had been deleted.
   const ShardState& state = core_.log.get_state();
+  std::optional<BlockNumber> block = index_->keys.find_block(key);
+  if (const auto renewed = state.renewed_keys.find(key); !block && renewed != state.renewed_keys.end())
+    block = renewed->second.block;
+  // The rows of a dropped or lost block are gone, so a retry must store them again, unless some had been deleted.
   if (block && *block >= state.blocks.first && find_lost_part(state, *block) == nullptr) return block;
   const auto expired = state.expired_keys.find(key);
   return expired == state.expired_keys.end() ? std::nullopt : std::optional(expired->second.block);
@@ -92,6 +94,7 @@ std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
 BlockNumber Deduplicator::get_first_known_block() const {
   BlockNumber block = get_first_indexed_block();
   for (const auto& [key, expired] : core_.log.get_state().expired_keys) block = std::min(block, expired.block);
+  for (const auto& [key, renewed] : core_.log.get_state().renewed_keys) block = std::min(block, renewed.block);
   return block;
 }
 
@@ -99,12 +102,18 @@ KeyFilter Deduplicator::build_filter(size_t max_key_count) const {
   KeyFilter filter = index_->keys.build_filter(max_key_count);
   if (filter.bits.empty()) return filter;
   for (const auto& [key, expired] : core_.log.get_state().expired_keys) filter.add_key(key);
+  for (const auto& [key, renewed] : core_.log.get_state().renewed_keys) filter.add_key(key);
   return filter;
 }
 
 BlockNumber Deduplicator::get_first_indexed_block() const {
   const auto& times = index_->insert_times;
   return std::max(core_.log.get_state().blocks.first, times.empty() ? index_->last_block + 1 : times.front().first);
+}
+
+int64_t Deduplicator::get_insert_time_ns(BlockNumber block) const {
+  const auto entry = std::ranges::lower_bound(index_->insert_times, std::pair(block, INT64_MIN));
+  return entry != index_->insert_times.end() && entry->first == block ? entry->second : 0;
 }
 
 bool Deduplicator::covers_blocks_after(BlockNumber block) const {

@@ -19,6 +19,7 @@ class Deduplicator {
   Deduplicator& operator=(const Deduplicator&) = delete;
   ~Deduplicator() { reset_index(); }
 
+  KeyWindow get_window() const;
   // True if the index covers the window up to the log's head.
   bool is_complete() const;
   // Loads the keys in pages. After a failure, the next call continues with the page that failed.
@@ -27,6 +28,8 @@ class Deduplicator {
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
   void prefetch_key(const BatchKey& key) const { index_->keys.prefetch_key(key); }
   BlockNumber get_first_indexed_block() const;
+  // Returns 0 for a block that is not indexed.
+  int64_t get_insert_time_ns(BlockNumber block) const;
   // The first block that find_block may return.
   BlockNumber get_first_known_block() const;
   KeyFilter build_filter(size_t max_key_count) const;
@@ -53,7 +56,6 @@ class Deduplicator {
   };
 
   Task<Status> read_peer_clock();
-  KeyWindow get_window() const;
   std::vector<BlockRange> list_window_ranges(BlockRange range, const KeyWindow& window) const;
   Task<Result<HeldKeys>> read_held_keys(ReadKeysRequest request);
   // Yields the first page of the keys of `ranges`.

@@ -28,10 +28,12 @@ constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
 
-Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, RoutingLog& routing_log)
+Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, KeyRenewer& key_renewer,
+                   RoutingLog& routing_log)
     : core_(core),
       quorum_(quorum),
       deduplicator_(deduplicator),
+      key_renewer_(key_renewer),
       routing_log_(routing_log),
       shard_budget_(kShardBudgetBytes),
       seal_policy_(core.context.options.part_interval, core.context.options.insert_buffer_bytes),
@@ -348,6 +350,7 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
         keys.insert(keys.end(), piece.batch.omission_keys.begin(), piece.batch.omission_keys.end());
     }
     deduplicator_.add_own_block(part.blocks.first, part.max_insert_time_ns, keys);
+    key_renewer_.record_block();
     ++context.statistics.sealed_part_count;
     context.statistics.inserted_row_count += part.summary.get_line_count();
   }
@@ -372,10 +375,18 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
     __builtin_prefetch(piece.submission.get());
   }
   for (const Piece& piece : pieces) {
+    if (are_duplicates) renew_keys(piece);
     const bool is_duplicate = are_duplicates || piece.is_repeated;
     core_.context.statistics.duplicate_piece_count += is_duplicate ? 1 : 0;
     piece.call->set_reply(piece.outcome_index, {position, is_duplicate, piece.has_omitted_rows});
   }
+}
+
+void Inserter::renew_keys(const Piece& duplicate) {
+  key_renewer_.record_retry(duplicate.batch.key);
+  if (!duplicate.has_omitted_rows) return;
+  key_renewer_.record_retry(make_omission_key(duplicate.batch.key));
+  for (const BatchKey& key : duplicate.batch.omission_keys) key_renewer_.record_retry(key);
 }
 
 void Inserter::fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer) {

@@ -30,7 +30,8 @@ class Inserter {
     Duration age{};
   };
 
-  Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, RoutingLog& routing_log);
+  Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, KeyRenewer& key_renewer,
+           RoutingLog& routing_log);
 
   // Reserves memory for rows that have yet to be read. Yields kOverloaded at `deadline`.
   Task<Result<Reservations>> wait_for_buffer(uint64_t service_hash, uint64_t byte_count, TimePoint deadline);
@@ -89,6 +90,7 @@ class Inserter {
   // Yields false after a conflict, or if the proposal must be checked or staged again.
   Task<Result<bool>> append_proposal(Proposal& proposal, const Pieces& pieces, BlockNumber checked_block);
   Task<> confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates);
+  void renew_keys(const Piece& duplicate);
   void fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer = std::nullopt);
   // Redirects `pieces` and the buffered ones to the competitor.
   void yield_pieces(Pieces pieces);
@@ -98,6 +100,7 @@ class Inserter {
   ShardCore& core_;
   Quorum& quorum_;
   Deduplicator& deduplicator_;
+  KeyRenewer& key_renewer_;
   RoutingLog& routing_log_;
   FairBudget shard_budget_;
   SealPolicy seal_policy_;

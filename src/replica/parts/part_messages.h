@@ -55,12 +55,6 @@ struct FetchPartRequest {
   bool is_suspect = false;
 };
 
-// A block is in the deduplication window if it passes either bound.
-struct KeyWindow {
-  BlockNumber min_block;
-  int64_t min_insert_time_ns = 0;
-};
-
 struct HeldKeys {
   // Here BlockKeys::block_index is the block number.
   std::vector<BlockKeys> blocks;

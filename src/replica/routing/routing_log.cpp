@@ -28,8 +28,12 @@ RoutingEntry make_fence_entry(const ClusterMap& map, RoutingVersion previous_ver
 
 }  // namespace
 
-RoutingLog::RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
-    : core_(core), quorum_(quorum), deduplicator_(deduplicator), confirmation_lock_(core.context.runtime, 1) {
+RoutingLog::RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, KeyRenewer& key_renewer)
+    : core_(core),
+      quorum_(quorum),
+      deduplicator_(deduplicator),
+      key_renewer_(key_renewer),
+      confirmation_lock_(core.context.runtime, 1) {
   tasks_.spawn_task(follow_routing());
 }
 
@@ -72,6 +76,9 @@ Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<Key
     const Status status = co_await quorum_.confirm_blocks({block, block}, deadline);
     if (!status && !core_.parts.holds_blocks({block, block})) deduplicator_.reset_index();
     if (!status) co_return status.get_error();
+  }
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    if (results[index].position) key_renewer_.record_retry(lookups[index].key);
   }
   if (history == get_history(core_.log)) co_return results;
   co_return make_error(ErrorCode::kReplicaBehind, "the log of shard {} was replaced during a key lookup", core_.shard);

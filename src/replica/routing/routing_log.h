@@ -2,15 +2,14 @@
 // the changes themselves. See docs/routing.md.
 #pragma once
 
-#include "replica/insert/deduplicator.h"
-#include "replica/quorum.h"
+#include "replica/insert/key_renewer.h"
 #include "replica/routing/routing_messages.h"
 
 namespace wintrail {
 
 class RoutingLog {
  public:
-  RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
+  RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, KeyRenewer& key_renewer);
 
   // Succeeds once the log has a fence of `version` or later.
   Task<Status> append_fence(RoutingVersion version, TimePoint deadline);
@@ -40,6 +39,7 @@ class RoutingLog {
   ShardCore& core_;
   Quorum& quorum_;
   Deduplicator& deduplicator_;
+  KeyRenewer& key_renewer_;
   // Lets the lookups that arrive together share one attempt.
   Semaphore confirmation_lock_;
   RoutingProgress confirmed_progress_;

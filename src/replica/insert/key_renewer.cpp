@@ -1,0 +1,72 @@
+#include "replica/insert/key_renewer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace wintrail {
+namespace {
+
+// The retries of this fraction of the renewal period share an entry: 3.5 s by default.
+constexpr int kEntriesPerPeriod = 256;
+constexpr Duration kMinEntryDelay = 100ms;
+
+}  // namespace
+
+void KeyRenewer::record_retry(const BatchKey& key) {
+  if (!core_.context.directory.get_map()->has_newest_format() || retried_keys_.size() >= kMaxRenewedKeyCount) return;
+  retried_keys_.insert(key);
+  start_renewals();
+}
+
+void KeyRenewer::record_block() {
+  if (core_.log.get_state().renewed_keys.empty() || core_.context.get_time() < next_expiry_time_) return;
+  next_expiry_time_ = core_.context.get_time() + get_renewal_period();
+  start_renewals();
+}
+
+void KeyRenewer::start_renewals() {
+  if (tasks_.get_task_count() == 0) tasks_.spawn_task(renew_keys());
+}
+
+Task<> KeyRenewer::renew_keys() {
+  do {
+    co_await sleep_for(core_.context.runtime, std::max(get_renewal_period() / kEntriesPerPeriod, kMinEntryDelay));
+    while (co_await propose_renewal() && retried_keys_.size() >= kMaxRenewalKeyCount) {
+    }
+  } while (!retried_keys_.empty());
+}
+
+Task<bool> KeyRenewer::propose_renewal() {
+  if (!core_.check_proposal() || !co_await deduplicator_.complete_index()) co_return false;
+  const ShardState& state = core_.log.get_state();
+  const TimeBounds time = core_.log.get_time_bounds();
+  KeyRenewal renewal{deduplicator_.get_window(), time.max_time_ns};
+  size_t key_count = std::ranges::count_if(state.renewed_keys,
+                                           [&](const auto& pair) { return pair.second.is_in_window(renewal.window); });
+  const bool expires_keys = key_count < state.renewed_keys.size();
+  size_t dropped_count = 0;
+  while (!retried_keys_.empty() && renewal.blocks.size() < kMaxRenewalKeyCount) {
+    const BatchKey key = retried_keys_.extract(retried_keys_.begin()).value();
+    const std::optional<BlockNumber> block = deduplicator_.find_block(key);
+    if (!block || *block < state.blocks.first) continue;
+    const auto renewed = state.renewed_keys.find(key);
+    const bool is_renewed = renewed != state.renewed_keys.end() && renewed->second.block == *block;
+    const int64_t time_ns = is_renewed ? renewed->second.renewal_time_ns : deduplicator_.get_insert_time_ns(*block);
+    if (time_ns > time.max_time_ns - get_renewal_period().count()) continue;
+    if (is_renewed || ++key_count <= kMaxRenewedKeyCount) {
+      renewal.blocks[key] = *block;
+    } else {
+      ++dropped_count;
+    }
+  }
+  if (dropped_count > 0) {
+    spdlog::warn("shard {}: {} retried batch keys are not renewed, because the limit of {} is reached", core_.shard,
+                 dropped_count, kMaxRenewedKeyCount);
+  }
+  if (renewal.blocks.empty() && !expires_keys) co_return true;
+  LogEntry entry{.type = EntryType::kRenewKeys, .key_renewal = renewal};
+  if (co_await quorum_.propose_entry(state.head, std::move(entry))) co_return true;
+  for (const auto& [key, block] : renewal.blocks) retried_keys_.insert(key);
+  co_return false;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,124 @@
+// Retries that outlast the deduplication window.
+#include <gmock/gmock.h>
+
+#include "simulation/routed_client.h"
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kWindow = 8s;
+
+class LongRetries : public Scenario {
+ protected:
+  LongRetries() {
+    options.replica.deduplication_time = kWindow;
+    options.replica.deduplication_blocks = 4;
+    options.replica.log_retention_entries = 4;
+    options.replica.merge_policy.fan_in = 2;
+  }
+
+  // Other clients advance the window meanwhile.
+  void insert_for(NodeId writer, Duration duration) {
+    for (const TimePoint end_time = cluster->get_time() + duration; cluster->get_time() < end_time;) {
+      insert_pieces(writer, 1);
+      cluster->run_for(300ms);
+    }
+  }
+
+  void retry_for(NodeId writer, const TestPiece& piece, Duration duration) {
+    for (const TimePoint end_time = cluster->get_time() + duration; cluster->get_time() < end_time;) {
+      ASSERT_TRUE(try_insert(writer, piece)->front().is_duplicate);
+      insert_for(writer, 1s);
+    }
+  }
+};
+
+TEST_F(LongRetries, AreRecognisedByEveryWriterAndAfterRestartsAndARebuild) {
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  retry_for(kNodeA, piece, 3 * kWindow);
+  retry_for(kNodeB, piece, kWindow);
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC}) cluster->cut_power(node);
+  cluster->replace_disk(kNodeC);
+  heal_faults();
+  expect_convergence();
+  retry_for(kNodeC, piece, kWindow);
+  expect_convergence();
+}
+
+TEST_F(LongRetries, RenewAKeyOnceInAQuarterOfTheWindowAndUntilTheyEnd) {
+  options.replica.log_retention_entries = 1000;
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  insert_piece(kNodeA, piece);
+  insert_for(kNodeA, 1s);
+  EXPECT_EQ(count_entries(EntryType::kRenewKeys), 0U);
+  for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); cluster->get_time() < end_time;) {
+    insert_piece(kNodeA, piece);
+    cluster->run_for(100ms);
+  }
+  EXPECT_THAT(count_entries(EntryType::kRenewKeys), testing::AllOf(testing::Ge(4U), testing::Le(9U)));
+  insert_for(kNodeA, 2 * kWindow);
+  EXPECT_FALSE(try_insert(kNodeA, piece)->front().is_duplicate);
+}
+
+TEST_F(LongRetries, OfManyBatchesShareTheirEntries) {
+  options.replica.log_retention_entries = 1000;
+  start_cluster();
+  std::vector<TestPiece> pieces(600);
+  std::ranges::generate(pieces, [&] { return cluster->make_piece(); });
+  ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, pieces)));
+  for (int round = 0; round < 4; ++round) {
+    insert_for(kNodeA, kWindow / 2);
+    EXPECT_THAT(*cluster->run_call(cluster->insert_batch(kNodeA, pieces)),
+                testing::Each(testing::Field(&InsertPieceReply::is_duplicate, true)));
+  }
+  EXPECT_LE(count_entries(EntryType::kRenewKeys), 4U * 6);
+}
+
+TEST_F(LongRetries, AreNotLoggedBesideNodesOfThePreviousRelease) {
+  options.replica.log_retention_entries = 1000;
+  start_cluster();
+  ASSERT_TRUE(cluster->run_call(cluster->run_on_node<Ok>(kNodeA, [](NodeProcess& process) {
+    return process.directory->update_map([](ClusterMap& map) { map.format_version = 2; });
+  })));
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  retry_for(kNodeA, piece, kWindow / 2);
+  EXPECT_EQ(count_entries(EntryType::kRenewKeys), 0U);
+}
+
+// The service starts in shard 0.
+class LongRetriesAcrossARoutingChange : public LongRetries {
+ protected:
+  LongRetriesAcrossARoutingChange() {
+    options.shard_count = options.max_shard_count = 2;
+    options.shards_per_group = 1;
+    start_cluster();
+    client.emplace(*cluster);
+    move_service(ShardId(0));
+    batch = client->make_batch({"moved"});
+  }
+
+  void move_service(ShardId shard) {
+    EXPECT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, "moved", shard, 1)));
+  }
+
+  std::optional<RoutedClient> client;
+  std::vector<TestPiece> batch;
+};
+
+TEST_F(LongRetriesAcrossARoutingChange, KeepTheKeyInTheFormerShard) {
+  ASSERT_TRUE(cluster->run_call(client->insert_batch(kNodeA, batch)));
+  move_service(ShardId(1));
+  for (int round = 0; round < 12; ++round) {
+    insert_for(kNodeA, kWindow / 4);
+    ASSERT_GT(cluster->run_call(client->insert_batch(NodeId(round % 3), batch))->duplicate_row_count, 0U);
+  }
+}
+
+}  // namespace
+}  // namespace wintrail
