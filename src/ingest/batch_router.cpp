@@ -87,6 +87,8 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
     batch.router = get_router();
     status = co_await split_batch(batch, {});
   }
+  // An earlier attempt may have stored every row, so no client may take this one for a refusal.
+  may_have_stored |= status.get_error().code == ErrorCode::kRetryTooOld;
   co_return Error{status.get_error().code, status.get_error().message, may_have_stored};
 }
 
@@ -94,7 +96,8 @@ std::vector<FormerGroup> BatchRouter::list_groups_to_check(const RoutedBatch& ba
   std::vector<FormerGroup> groups;
   for (const DecodedPiece& piece : batch.pieces) {
     for (const FormerGroup& former : batch.router.get_former_groups(piece.group)) {
-      if (key_finder_.may_hold_key(make_lookup(batch, former))) groups.push_back(former);
+      // Only the shard itself can tell whether it has forgotten the key of an old retry.
+      if (batch.retry_age > 0s || key_finder_.may_hold_key(make_lookup(batch, former))) groups.push_back(former);
     }
   }
   std::ranges::sort(groups, {}, [](const FormerGroup& former) {
@@ -113,7 +116,7 @@ Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<For
   groups = std::move(*held_groups);
   std::vector<KeyLookup> lookups;
   lookups.reserve(groups.size());
-  for (const FormerGroup& former : groups) lookups.push_back(make_lookup(batch, former));
+  for (const FormerGroup& former : groups) lookups.emplace_back(make_lookup(batch, former)).retry_age = batch.retry_age;
   const auto positions = co_await key_finder_.find_keys(lookups, deadline);
   if (!positions) co_return positions.get_error();
   std::vector<FormerGroup> stored_groups;
@@ -176,7 +179,8 @@ std::vector<InsertPieceRequest> BatchRouter::make_requests(const RoutedBatch& ba
                         .is_sender_waiting = batch.is_sender_waiting,
                         .piece_class = batch.classify_piece(piece),
                         .fence_version = batch.router.get_fence_version(shard),
-                        .restore_count = batch.router.get_restore_count()});
+                        .restore_count = batch.router.get_restore_count(),
+                        .retry_age = batch.retry_age});
   }
   piece_count_ += requests.size();
   return requests;

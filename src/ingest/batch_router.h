@@ -15,6 +15,7 @@ struct RoutedBatch {
   std::vector<DecodedPiece> pieces;
   bool is_sender_waiting = false;
   std::function<PieceClass(const DecodedPiece&)> classify_piece;
+  Duration retry_age{};  // See InsertPieceRequest.
   // BatchRouter sets these two: the former groups that hold a piece, and `pieces` before their rows were removed.
   std::vector<FormerGroup> stored_groups;
   std::vector<DecodedPiece> whole_pieces;

@@ -94,6 +94,7 @@ class IngestGateway::Pipeline {
         dated_keys_(runtime_, kDatedKeyDuration),
         undated_keys_(runtime_, kUndatedKeyDuration),
         max_request_bytes_(options.max_request_bytes),
+        min_retry_age_(options.deduplication_time / 2),
         body_budget_(options.buffer_bytes / 2),
         piece_budget_(options.buffer_bytes / 2),
         report_budget_(std::make_shared<FairBudget>(options.buffer_bytes / 4)),
@@ -194,6 +195,7 @@ class IngestGateway::Pipeline {
 
     request.format_version = directory_.get_map()->format_version;
     const BodyFormat format = request.format;
+    const Duration retry_age = request.retry_age >= min_retry_age_ ? request.retry_age : 0s;
     const bool is_sender_waiting = request.is_sender_waiting;
     const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
     ShardRouter router = batch_router_.get_router();
@@ -222,7 +224,8 @@ class IngestGateway::Pipeline {
     traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
     auto receipt = co_await batch_router_.send_batch(
         {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
-         [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); }},
+         [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); },
+         batch->identifies_retry ? retry_age : 0s},
         {flow.tenant_hash, std::move(reservation), redeem_credit});
     if (!receipt && receipt.get_error().code == ErrorCode::kRetryIncomplete && !batch->identifies_retry) {
       // This request may be a second event, so its retry stores it under a new key.
@@ -315,6 +318,8 @@ class IngestGateway::Pipeline {
   BatchKeyPool dated_keys_;
   BatchKeyPool undated_keys_;
   uint64_t max_request_bytes_;
+  // Every shard knows the key of a younger retry, which therefore needs no further lookups.
+  Duration min_retry_age_;
   // These outlive decoder_ and sender_, which hold reservations.
   FairBudget body_budget_;
   FairBudget piece_budget_;

@@ -26,6 +26,8 @@ struct IngestOptions {
   Duration request_timeout = 5s;
   // Must equal ReplicaOptions::part_interval: it tells how long a healthy writer may take.
   Duration part_interval = kDefaultPartInterval;
+  // Must equal ReplicaOptions::deduplication_time.
+  Duration deduplication_time = 1h;
   // Reported to Elasticsearch clients. Filebeat refuses a server that is older than itself.
   std::string elasticsearch_version = "8.19.0";
   // True while queries, not inserts, are the likely cause of a late event loop.

@@ -58,7 +58,8 @@ struct InsertRequest {
   // The client has cut the body from its input after a line of text. See LineReader::read_irregular_object.
   bool follows_text = false;
   std::optional<std::string> idempotency_key;
-  std::string tenant;  // Empty for the default tenant.
+  Duration retry_age{};  // See kRetryAgeHeader.
+  std::string tenant;    // Empty for the default tenant.
   // The gateway sets it to ClusterMap::format_version. The key and the routing of lines must not depend on it.
   uint32_t format_version = 2;
   // With kElasticsearchBulk: the body is one document with this id, which may be empty, and has no action line.

@@ -51,6 +51,7 @@ Task<Status> KeyFinder::store_position(KeyLookup lookup, TimePoint deadline, std
         position = result->position;
         co_return Ok{};
       }
+      if (result && result->error->code == ErrorCode::kRetryTooOld) co_return *result->error;
       if (result) last_error = result->error->message;
       if (runtime.get_time() >= deadline) {
         co_return make_error(ErrorCode::kNotEnoughReplicas,

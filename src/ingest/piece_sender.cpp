@@ -230,6 +230,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       final_error_ = std::make_unique<Error>(error);
       deadline_ = runtime_.get_time();
     }
+    if (error.code == ErrorCode::kRetryTooOld && !final_error_) final_error_ = std::make_unique<Error>(error);
     // Another replica would only add to the overload. An earlier attempt may have succeeded, though.
     if (error.code == ErrorCode::kOverloaded && !piece.may_be_stored && !final_error_) {
       final_error_ = std::make_unique<Error>(make_shard_error(piece.request.shard, &error));

@@ -58,6 +58,14 @@ DecodeParameters parse_decode_parameters(const HttpRequest& request, std::string
           .default_index = check_name("the index", default_index)};
 }
 
+Duration parse_retry_age(const HttpRequest& request) {
+  const std::string text(request.find_header("wintrail-retry-age").value_or("0"));
+  uint32_t seconds = 0;
+  if (absl::SimpleAtoi(text, &seconds)) return std::chrono::seconds(seconds);
+  throw_failure(ErrorCode::kBadRequest, "{} must be a whole number of seconds from 0 to {}, not \"{}\"",
+                kRetryAgeHeader, UINT32_MAX, repair_utf8(text));
+}
+
 InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::string_view default_index,
                                   std::optional<DocumentAction> document) {
   if (has_content_type(request, "multipart/")) {
@@ -69,6 +77,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .parameters = parse_decode_parameters(request, default_index),
                        .may_be_array = !has_content_type(request, "arrays=split"),
                        .follows_text = has_content_type(request, "follows=text"),
+                       .retry_age = parse_retry_age(request),
                        .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag,

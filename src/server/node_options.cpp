@@ -56,6 +56,7 @@ NodeOptions complete_node_options(NodeOptions options) {
   options.peer_tls.advertised_hosts = {extract_host(record.peer_address)};
   options.data_directory = std::filesystem::absolute(options.data_directory).lexically_normal();
   options.ingest.part_interval = options.replica.part_interval;
+  options.ingest.deduplication_time = options.replica.deduplication_time;
   options.ingest.request_timeout = std::max(options.ingest.request_timeout, 2 * options.replica.part_interval + 3s);
   options.http.max_body_bytes = options.ingest.max_request_bytes;
   return options;

@@ -18,7 +18,8 @@ Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, Node
   const ShardRouter& router = process.batch_router->get_router();
   return process.batch_router->send_batch({router, make_insert_request(pieces.front()).batch.key,
                                            split_pieces(rows, router, {}), pieces.front().is_sender_waiting,
-                                           [](const DecodedPiece& /*piece*/) { return PieceClass::kOrdinary; }});
+                                           [](const DecodedPiece& /*piece*/) { return PieceClass::kOrdinary; },
+                                           pieces.front().retry_age});
 }
 
 Task<Result<ClusterMap>> wait_for_map(RoutingVersion version, NodeProcess& process) {

@@ -78,7 +78,8 @@ InsertPieceRequest make_insert_request(const TestPiece& piece) {
   return {.shard = piece.shard,
           .batch = {compute_piece_key(piece.id), builder.finish()},
           .service_hash = piece.service_hash,
-          .is_sender_waiting = piece.is_sender_waiting};
+          .is_sender_waiting = piece.is_sender_waiting,
+          .retry_age = piece.retry_age};
 }
 
 void add_piece_rows(RowMask& mask, std::unique_ptr<PartInput> input, const std::set<PieceId>& pieces) {

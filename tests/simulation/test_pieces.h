@@ -20,6 +20,7 @@ struct TestPiece {
   bool is_sender_waiting = false;
   // A service key. If it is empty, the piece's id selects one of several tenants.
   std::string service;
+  Duration retry_age{};
 };
 
 BatchKey compute_piece_key(PieceId id);

@@ -166,8 +166,16 @@ class InsertLoad {
     size_t gateway = context_.gateways.select_gateway(sender.plan.home_gateway);
     Series series = storm_ ? Series::kStormInsert : Series::kInsert;
     bool is_refused = true;
+    // Of the first attempt that may have stored lines.
+    TimePoint start_time;
     for (Duration backoff = kFirstBackoff;; backoff = std::min(backoff * 2, kMaxBackoff)) {
       HttpRequest request{.method = "POST", .path = "/api/v1/insert", .headers = headers, .body = batch.body};
+      if (is_refused) {
+        start_time = context_.runtime.get_time();
+      } else {
+        const auto age = std::chrono::ceil<std::chrono::seconds>(context_.runtime.get_time() - start_time);
+        request.headers.emplace_back("wintrail-retry-age", fmt::to_string(age.count()));
+      }
       const bool is_home = gateway == sender.plan.home_gateway % context_.gateways.get_gateway_count();
       const bool uses_own_client = is_home && !std::exchange(sender.is_client_busy, true);
       HttpClient& client = uses_own_client ? *sender.client : context_.gateways.get_shared_client();

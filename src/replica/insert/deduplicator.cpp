@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "shard_state/lost_parts.h"
 
@@ -120,6 +121,34 @@ bool Deduplicator::covers_blocks_after(BlockNumber block) const {
   // The replacement of a lost part has no key to index.
   while (const LoggedPart* const lost = find_lost_part(core_.log.get_state(), block + 1)) block = lost->blocks.last;
   return get_first_indexed_block() <= block + 1;
+}
+
+Duration Deduplicator::get_max_retry_age(BlockNumber last_block) const {
+  const ShardState& state = core_.log.get_state();
+  // The index has every block from `first_block` on. No earlier one was inserted after `forgotten_time_ns`.
+  BlockNumber first_block = state.blocks.last + 1;
+  int64_t forgotten_time_ns = INT64_MAX;
+  for (const auto& [block, insert_time_ns] : index_->insert_times | std::views::reverse) {
+    if (block + 1 != first_block) break;
+    first_block = block;
+    // A recovered block is older than its predecessors.
+    if (block > state.last_recovered_block) forgotten_time_ns = insert_time_ns;
+  }
+  // The rows of dropped blocks are gone, so storing them again makes no duplicate.
+  const auto parts = find_target_parts(state, {state.blocks.first, std::min(last_block, first_block - 1)});
+  if (parts.empty()) return Duration::max();
+  forgotten_time_ns =
+      std::min(forgotten_time_ns, std::ranges::max(parts | std::views::transform(&LoggedPart::max_insert_time_ns)));
+  const Duration window = core_.context.options.deduplication_time;
+  // The margin covers the retry's own upload and waits, and the drift of its client's clock.
+  return std::max(window, Duration(core_.log.get_time_bounds().min_time_ns - forgotten_time_ns)) - (window / 16);
+}
+
+Error Deduplicator::make_old_retry_error(Duration retry_age) const {
+  return make_error(ErrorCode::kRetryTooOld,
+                    "shard {} cannot tell whether an attempt of {} s ago stored this batch; without that retry age, "
+                    "the batch is stored, perhaps twice",
+                    core_.shard, retry_age / 1s);
 }
 
 void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys) {

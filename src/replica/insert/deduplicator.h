@@ -34,6 +34,9 @@ class Deduplicator {
   BlockNumber get_first_known_block() const;
   KeyFilter build_filter(size_t max_key_count) const;
   bool covers_blocks_after(BlockNumber block) const;
+  // find_block knows the key of every retry up to this age that a block up to `last_block` holds.
+  Duration get_max_retry_age(BlockNumber last_block) const;
+  Error make_old_retry_error(Duration retry_age) const;
   // Avoids reading back the keys of a block that this replica has just appended.
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
   // Frees the index; the next complete_index builds it again.

@@ -36,6 +36,8 @@ struct InsertPieceRequest {
   RoutingVersion fence_version;
   // ShardRouter::get_restore_count. The default passes every check.
   uint32_t restore_count = UINT32_MAX;
+  // An attempt this long ago may have stored the piece. A shard that cannot tell answers kRetryTooOld.
+  Duration retry_age{};
 };
 
 // True for the error of a piece whose shard has logged a later fence. No replica will take the piece.

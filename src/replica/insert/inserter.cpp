@@ -129,7 +129,7 @@ void Inserter::buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submi
     const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
     if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
       buffer_.push_back({std::move(piece.batch), submission, &call, call.get_deadline(), index, piece.fence_version,
-                         piece.restore_count});
+                         piece.restore_count, piece.retry_age});
       seal_policy_.record_piece(
           {now, regular_seal_time, byte_count, arrival.is_resent, piece.is_sender_waiting, arrival.age});
       continue;
@@ -262,7 +262,8 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
     } else if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
       checked = head;
       lost_round_count += has_built ? 1 : 0;
-      if (!remove_duplicates(pieces) || !proposal) continue;
+      const bool had_duplicates = remove_duplicates(pieces);
+      if ((!refuse_old_retries(pieces) && !had_duplicates) || !proposal) continue;
       core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
       if (lost_round_count >= kYieldRoundCount && competitor_) co_return yield_pieces(std::move(pieces));
     } else if (!proposal) {
@@ -309,6 +310,25 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
     tasks_.spawn_task(confirm_pieces(std::move(duplicates), {block, block}, true));
   }
   return !duplicates_by_block.empty();
+}
+
+bool Inserter::refuse_old_retries(Pieces& pieces) {
+  if (std::ranges::all_of(pieces, [](const Piece& piece) { return piece.retry_age == 0s; })) return false;
+  const Duration max_age = deduplicator_.get_max_retry_age(core_.log.get_state().blocks.last);
+  // By key, because a repeated piece is acknowledged with the first one's rows.
+  std::map<BatchKey, Duration> ages;
+  for (const Piece& piece : pieces) {
+    if (piece.retry_age > max_age) ages[piece.batch.key] = piece.retry_age;
+  }
+  std::erase_if(pieces, [&](const Piece& piece) {
+    const auto age = ages.find(piece.batch.key);
+    if (age == ages.end()) return false;
+    Error error = deduplicator_.make_old_retry_error(age->second);
+    error.is_outcome_unknown = true;
+    piece.call->set_failure(piece.outcome_index, error);
+    return true;
+  });
+  return !ages.empty();
 }
 
 Task<Result<Proposal>> Inserter::build_proposal(const Pieces& pieces) {

@@ -69,6 +69,7 @@ class Inserter {
     uint32_t outcome_index = 0;
     RoutingVersion fence_version;
     uint32_t restore_count = 0;
+    Duration retry_age{};
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
     bool has_omitted_rows = false;  // See InsertPieceReply.
@@ -86,6 +87,8 @@ class Inserter {
   Task<> commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count);
   // Answers the pieces that are stored already, and keeps the rest. Returns true if it removed any.
   bool remove_duplicates(Pieces& pieces);
+  // The same for the pieces whose keys may have been forgotten. Call it after remove_duplicates.
+  bool refuse_old_retries(Pieces& pieces);
   Task<Result<Proposal>> build_proposal(const Pieces& pieces);
   // Yields false after a conflict, or if the proposal must be checked or staged again.
   Task<Result<bool>> append_proposal(Proposal& proposal, const Pieces& pieces, BlockNumber checked_block);

@@ -66,7 +66,11 @@ Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<Key
   for (size_t index = 0; index < lookups.size(); ++index) {
     const auto block = deduplicator_.find_block(lookups[index].key);
     // A later piece with this key lacks the services that have left.
-    if (!block || find_block_version(get_routing().fences, *block) >= lookups[index].end_version) continue;
+    if (!block || find_block_version(get_routing().fences, *block) >= lookups[index].end_version) {
+      if (is_too_old(lookups[index]))
+        results[index].error = deduplicator_.make_old_retry_error(lookups[index].retry_age);
+      continue;
+    }
     results[index].position = core_.log.get_position();
     found_blocks.insert(*block);
   }
@@ -205,6 +209,15 @@ Task<Status> RoutingLog::confirm_fence(RoutingVersion version, TimePoint deadlin
 
 Task<Status> RoutingLog::finalize_keys(RoutingVersion version, TimePoint deadline) {
   return is_confirmed({version}) ? deduplicator_.complete_index() : confirm_fence(version, deadline);
+}
+
+bool RoutingLog::is_too_old(const KeyLookup& lookup) const {
+  if (lookup.retry_age == 0s) return false;
+  const auto& fences = get_routing().fences;
+  const auto fence =
+      std::ranges::find_if(fences, [&](const auto& other) { return other.version >= lookup.end_version; });
+  const BlockNumber last_block = fence != fences.end() ? fence->last_block : core_.log.get_state().blocks.last;
+  return lookup.retry_age > deduplicator_.get_max_retry_age(last_block);
 }
 
 RoutingVersion RoutingLog::find_expired_version() const {

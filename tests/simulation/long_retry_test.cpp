@@ -91,6 +91,53 @@ TEST_F(LongRetries, AreNotLoggedBesideNodesOfThePreviousRelease) {
   EXPECT_EQ(count_entries(EntryType::kRenewKeys), 0U);
 }
 
+TEST_F(LongRetries, WithTheirAgeAreRefusedOnceTheKeyMayBeForgotten) {
+  start_cluster();
+  TestPiece piece = cluster->make_piece();
+  const TimePoint start_time = cluster->get_time();
+  insert_piece(kNodeA, piece);
+  for (int round = 0; round < 6; ++round) {
+    insert_for(kNodeA, kWindow / 2);
+    piece.retry_age = cluster->get_time() - start_time;
+    ASSERT_TRUE(try_insert(kNodeA, piece)->front().is_duplicate);
+  }
+  insert_for(kNodeA, 2 * kWindow);
+  piece.retry_age = cluster->get_time() - start_time;
+  for (const NodeId node : {kNodeA, kNodeB}) {
+    EXPECT_EQ(cluster->run_call(cluster->insert_batch(node, {piece})).get_error().code, ErrorCode::kRetryTooOld);
+    EXPECT_EQ(try_insert(node, piece).get_error().code, ErrorCode::kRetryTooOld);
+  }
+  expect_convergence();
+}
+
+TEST_F(LongRetries, WithTheirAgeAreStoredAfterAnOutageOfAnyLength) {
+  start_cluster();
+  insert_for(kNodeA, 2 * kWindow);
+  for (const NodeId node : {kNodeA, kNodeB}) cluster->kill_node(node);
+  TestPiece piece = cluster->make_piece();
+  const TimePoint start_time = cluster->get_time();
+  ASSERT_FALSE(cluster->run_call(cluster->insert_batch(kNodeC, {piece})));
+  cluster->run_for(10 * kWindow);
+  heal_faults();
+  expect_convergence();
+  insert_pieces(kNodeA, 1);
+  piece.retry_age = cluster->get_time() - start_time;
+  insert_piece(kNodeB, piece);
+  expect_convergence();
+}
+
+TEST_F(LongRetries, RefusalOfOnePieceAcknowledgesNoCopyOfItInTheSameSeal) {
+  start_cluster();
+  insert_for(kNodeA, 2 * kWindow);
+  const TestPiece piece = cluster->make_piece();
+  TestPiece old_retry = piece;
+  old_retry.retry_age = 2 * kWindow;
+  const PendingInsert first = start_insert(cluster->insert_at_writer(kNodeA, old_retry));
+  const PendingInsert second = start_insert(cluster->insert_at_writer(kNodeA, piece));
+  EXPECT_EQ(wait_for_insert(first).get_error().code, ErrorCode::kRetryTooOld);
+  EXPECT_EQ(wait_for_insert(second).get_error().code, ErrorCode::kRetryTooOld);
+}
+
 // The service starts in shard 0.
 class LongRetriesAcrossARoutingChange : public LongRetries {
  protected:
@@ -118,6 +165,24 @@ TEST_F(LongRetriesAcrossARoutingChange, KeepTheKeyInTheFormerShard) {
     insert_for(kNodeA, kWindow / 4);
     ASSERT_GT(cluster->run_call(client->insert_batch(NodeId(round % 3), batch))->duplicate_row_count, 0U);
   }
+}
+
+TEST_F(LongRetriesAcrossARoutingChange, AreRefusedOnlyIfTheFormerShardMayHaveForgottenTheKey) {
+  set_merges_paused(true);
+  const TimePoint start_time = cluster->get_time();
+  ASSERT_TRUE(cluster->run_call(client->insert_batch(kNodeA, batch)));
+  move_service(ShardId(1));
+  insert_for(kNodeA, kWindow);
+  std::vector<TestPiece> later_batch = client->make_batch({"moved"});
+  insert_for(kNodeA, 2 * kWindow);
+  // This lookup tells the gateway that the former shard has no key left.
+  ASSERT_TRUE(cluster->run_call(client->insert_batch(kNodeA, client->make_batch({"moved"}))));
+  batch.front().retry_age = cluster->get_time() - start_time;
+  const Error error = cluster->run_call(client->insert_batch(kNodeA, batch)).get_error();
+  EXPECT_EQ(error.code, ErrorCode::kRetryTooOld);
+  EXPECT_TRUE(error.is_outcome_unknown);
+  later_batch.front().retry_age = batch.front().retry_age - kWindow;
+  EXPECT_TRUE(cluster->run_call(client->insert_batch(kNodeA, later_batch)));
 }
 
 }  // namespace
