@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kFlushDelay = 10ms;
 constexpr Duration kRetryDelay = 100ms;
+// How long the first replica has before the next one is asked.
+constexpr Duration kFirstReplicaTimeout = 700ms;
 // So that a gateway with few batches fetches no filters, and a failed fetch is not repeated at once.
 constexpr uint32_t kLookupsPerFilterRequest = 8;
 constexpr uint64_t kMaxFilterBytes = 64 << 20;
@@ -42,11 +44,20 @@ Task<Result<std::vector<std::optional<Position>>>> KeyFinder::find_keys(std::vec
 Task<Status> KeyFinder::store_position(KeyLookup lookup, TimePoint deadline, std::optional<Position>& position) {
   Runtime& runtime = environment_.runtime;
   std::string last_error = "no replica answered in time";
+  MachineHealth& health = environment_.flow_control.health;
+  bool is_first_attempt = true;
+  std::optional<NodeId> overdue_node;
   while (environment_.directory.has_quorum()) {
     // The writer and then the standby have the key index in memory.
-    for (const NodeId node : environment_.flow_control.health.rank_replicas(lookup.shard, ReplicaUse::kInsert)) {
-      const std::optional<KeyLookupResult> result = co_await queue_lookup(node, lookup).wait_until(deadline);
+    for (const NodeId node : health.rank_replicas(lookup.shard, ReplicaUse::kInsert)) {
+      const TimePoint due_time = std::min(deadline, runtime.get_time() + kFirstReplicaTimeout);
+      const std::optional<KeyLookupResult> result =
+          co_await queue_lookup(node, lookup).wait_until(is_first_attempt ? due_time : deadline);
+      if (std::exchange(is_first_attempt, false) && !result) overdue_node = node;
       if (result && !result->error) {
+        // Otherwise the delivery would wait for the same replica. A slow store delays every replica alike.
+        if (overdue_node && overdue_node != node && runtime.get_time() < due_time)
+          health.record_refusal(lookup.shard, *overdue_node, ReplicaUse::kInsert);
         record_result(node, lookup, *result);
         position = result->position;
         co_return Ok{};

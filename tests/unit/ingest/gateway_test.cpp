@@ -5,7 +5,6 @@
 #include "decoding.h"
 #include "replica/insert/insert_messages.h"
 #include "replica/routing/routing_messages.h"
-#include "support/known_bug.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -513,14 +512,18 @@ class GatewayAfterRoutingChange : public Gateway {
 TEST_F(GatewayAfterRoutingChange, WaitsOnlyOnceForAWriterWhoseLookupTimesOut) {
   scripts[0].lookup_error = Error{ErrorCode::kTimeout};
   ASSERT_TRUE(insert_body(make_mixed_body(), "key"));
-  ASSERT_LT(latency, 3300ms);
-  EXPECT_KNOWN_BUG(EXPECT_LT(latency, 2500ms), "latency");
+  EXPECT_LT(latency, 1s);
 }
 
 TEST_F(GatewayAfterRoutingChange, WaitsOnlyOnceForAWriterWhoseLookupSucceedsLate) {
   ASSERT_TRUE(insert_body(make_mixed_body(), "key"));
-  ASSERT_LT(latency, 3300ms);
-  EXPECT_KNOWN_BUG(EXPECT_LT(latency, 2500ms), "latency");
+  EXPECT_LT(latency, 1s);
+}
+
+TEST_F(GatewayAfterRoutingChange, KeepsTheWriterIfEveryLookupIsSlow) {
+  scripts.fill({.lookup_delay = 1200ms});
+  ASSERT_TRUE(insert_body(make_mixed_body(), "key"));
+  EXPECT_THAT(list_nodes_and_resends(), testing::Each(Pair(0, false)));
 }
 
 TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {
