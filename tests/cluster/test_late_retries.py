@@ -12,7 +12,7 @@ NODE_FLAGS = ["--deduplication-time", f"{WINDOW_SECONDS}s", "--deduplication-blo
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("late"), 17160, ["--shards", "1"], NODE_FLAGS) as running_cluster:
+    with LocalCluster(tmp_path_factory.mktemp("late"), 17460, ["--shards", "1"], NODE_FLAGS) as running_cluster:
         yield running_cluster
 
 
