@@ -1,6 +1,6 @@
 # Inserts pause for 3.2 s if a writer loses the store at a routing change
 
-**Open. Found by** an independent tester (a model) of the core, in 7 of 8 trials. The limit for one failed replica is 2.5 s.
+**Found by** an independent tester (a model) of the core, in 7 of 8 trials. The limit for one failed replica is 2.5 s.
 
 **How it shows.** `add-shards` returns, and one writer's link to the store stalls. Without the routing change, the pause is 1.5 s.
 
@@ -17,4 +17,7 @@ In the logs of one more trial, some deliveries reached the writer just before it
 explains the second row. The first change misses the limit, and can demote a healthy machine when an outage of the store ends between two lookups. Demoting after every slow lookup, which a slow store
 would cause too, was not tried.
 
-**Test.** The two tests of `GatewayAfterRoutingChange`, on virtual time with scripted writers, are expected to fail.
+**Fix.** A lookup asks the next replica after 0.7 s. If that one answers faster, the gateway avoids the first for this shard for 2 s, as it does after a refusal. No machine is demoted, and a slow store, which delays
+every replica alike, changes no writer.
+
+**Test.** `GatewayAfterRoutingChange`, on virtual time with scripted writers, takes under 1 s instead of over 2.5 s. The tester's case was not repeated on real processes.

@@ -1,6 +1,6 @@
 # A retry after the deduplication window is stored twice
 
-`insert --retry-timeout 24h` loses a response, and reaches the cluster again only after the batch's key has left the window. **It is not fixed.**
+`insert --retry-timeout 24h` loses a response, and reaches the cluster again only after the batch's key has left the window.
 
 **Why.** The window is an hour and 3,600 blocks, so the shard has taken other inserts all that time. It then has no record that tells a stored batch from one that never
 arrived. Its rows cannot tell either, because equal lines may be distinct events. So the client must risk either a duplicate or a loss, unless keys are kept as long as lines.
@@ -15,4 +15,13 @@ arrived. Its rows cannot tell either, because equal lines may be distinct events
 **So it was rejected.** Ending the retries an hour after an unknown outcome loses the batch in the usual case, in which a partition dropped the request, and it
 ends the pipe of a running application. It would do so even after an outage of the whole cluster, which adds no block and so keeps every key.
 
-**Test.** `test_retry_after_the_deduplication_window_is_stored_once` is expected to fail.
+**Fix.** The client sends the age of its first attempt that may have stored lines, and the shard decides, because only it knows what it has forgotten. It compares that age with the insert time of the oldest block in its
+index, by two machines' clocks and with a margin of a sixteenth of the window. A shard that was down has forgotten nothing since, and stores the batch. Otherwise the answer is 409, and the client keeps the batch.
+An age needs no agreement between the client's clock and the cluster's, which a timestamp would.
+
+A former group is asked too, even after it has reported that its old keys are gone. It needs only the blocks before its fence, whose time it takes from their merged parts. That can refuse a batch that was first sent
+soon after a routing change. [Renewal](renewed-keys.md) keeps a client that never pauses from being refused.
+
+**A trap.** A seal stores one of several pieces with the same key, and acknowledges all of them. Refusing only the piece with the age would have acknowledged its copy without rows, so a key's pieces are refused together.
+
+**Tests.** `tests/simulation/long_retry_test.cpp` and `tests/cluster/test_late_retries.py`.

@@ -49,7 +49,6 @@ TEST_F(LongRetries, AreRecognisedByEveryWriterAndAfterRestartsAndARebuild) {
 }
 
 TEST_F(LongRetries, RenewAKeyOnceInAQuarterOfTheWindowAndUntilTheyEnd) {
-  options.replica.log_retention_entries = 1000;
   start_cluster();
   const TestPiece piece = cluster->make_piece();
   insert_piece(kNodeA, piece);
@@ -66,7 +65,6 @@ TEST_F(LongRetries, RenewAKeyOnceInAQuarterOfTheWindowAndUntilTheyEnd) {
 }
 
 TEST_F(LongRetries, OfManyBatchesShareTheirEntries) {
-  options.replica.log_retention_entries = 1000;
   start_cluster();
   std::vector<TestPiece> pieces(600);
   std::ranges::generate(pieces, [&] { return cluster->make_piece(); });
@@ -80,11 +78,8 @@ TEST_F(LongRetries, OfManyBatchesShareTheirEntries) {
 }
 
 TEST_F(LongRetries, AreNotLoggedBesideNodesOfThePreviousRelease) {
-  options.replica.log_retention_entries = 1000;
+  options.format_version = 2;
   start_cluster();
-  ASSERT_TRUE(cluster->run_call(cluster->run_on_node<Ok>(kNodeA, [](NodeProcess& process) {
-    return process.directory->update_map([](ClusterMap& map) { map.format_version = 2; });
-  })));
   const TestPiece piece = cluster->make_piece();
   insert_piece(kNodeA, piece);
   retry_for(kNodeA, piece, kWindow / 2);

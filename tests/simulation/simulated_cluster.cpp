@@ -19,7 +19,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       store_(clock_, random_.draw_bits()),
       initial_map_{.cluster_id = ClusterId(1),
                    .shards_per_group = options.shards_per_group,
-                   .format_version = kClusterFormatVersion,
+                   .format_version = options.format_version,
                    .retention = options.replica.retention} {
   for (uint32_t index = 0; index < options.node_count; ++index) {
     nodes_.emplace_back(index);

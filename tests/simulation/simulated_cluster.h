@@ -32,6 +32,7 @@ struct ClusterOptions {
   uint32_t max_shard_count = 0;
   // The last node is not in the first map. It registers whenever it starts with a map that lacks it.
   bool has_joining_node = false;
+  uint32_t format_version = kClusterFormatVersion;
 
   uint32_t get_max_shard_count() const { return std::max(shard_count, max_shard_count); }
 };

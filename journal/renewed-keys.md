@@ -1,0 +1,29 @@
+# Retries that outlast the deduplication window
+
+## Problem
+
+A batch has a piece for each shard group. While one shard is down, its client retries the whole batch, and the healthy shards recognise their pieces only until the key leaves their window.
+So an outage of over an hour stored a further copy of every waiting batch each hour, although its client never paused. A retry that does pause is [another case](bug-retry-outlasts-window.md).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the key in the writer's memory | A failover or a restart loses it, and those are likely during an outage. |
+| Write the key again into the next block, without rows | It needs no new format, but a key's block says more than that it was stored. A fence would put it in the wrong routing version, and it would outlive the expiry or loss of its rows, so that a retry is acknowledged without them. |
+| Hold back the whole window while retries arrive | One client could make the index grow without bound, and merges would need that state to stay reproducible. |
+| Refuse a batch before sending any piece while one of its shards is down | It fails for every batch that was in flight, and withholds the healthy shards' lines. |
+| A `RenewKeys` entry, which maps keys to their original blocks in the shard's state | Chosen, and the only one built. |
+
+## Design
+
+A replica notes the key of each confirmed duplicate, and of each lookup that a former group answers. Every 3.5 s at most, it logs those that are a quarter of the window old. Checkpoints carry the
+state, so it survives trimming, restarts and rebuilds, and merges never see it. A renewed key expires by the rule of every other key, counted from its renewal. The entry names that window, so the fold reads no clock.
+
+No reply waits for the entry. The request is failing anyway, so its client would learn nothing from a failed renewal, and the next retry repeats it.
+
+**Cost.** A new piece makes one lookup in a map that is normally empty. A retried key takes about 20 bytes of log every 15 minutes. An entry has at most 256 keys, because `restore-log` writes over a hundred entries
+in one request to etcd. The first plan copied the limit of 4,096 from `DropRange`, which would have exceeded that request's size. The state holds 65,536 keys for each shard; further keys expire as before.
+
+**Limits.** Nothing is renewed before format version 4. A retry that never reaches a shard renews nothing there. The omission keys of a piece whose own group has since been replaced are not renewed,
+so after two routing changes, an hour of retries and a consented loss of data, such a retry is acknowledged instead of getting `retry_incomplete`.
