@@ -26,11 +26,6 @@ HttpRequest make_request(std::string method, std::string_view name,
   return request;
 }
 
-// Concurrent runs write manifests with one number, and each of them may yet withdraw its own.
-bool has_unique_number(const std::vector<BackupEntry>& entries, const BackupEntry& entry) {
-  return std::ranges::count(entries, entry.number, &BackupEntry::number) == 1;
-}
-
 // A piece that follows a routing change omits the rows that a former shard stored before its fence. So an image that
 // ends before a fence may lack rows that another image's batch keys count as stored.
 std::vector<ShardId> list_outdated_shards(const std::vector<ShardImage>& images, const ClusterMap& map) {
@@ -71,38 +66,56 @@ class BackupRun {
     Manifest manifest{.start_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns};
     manifest.cluster_map = read_cluster_map();
     manifest.cluster_id = map_.cluster_id;
-    const std::vector<BackupEntry> earlier_backups = repository_.list_backups();
-    if (!earlier_backups.empty() && earlier_backups.back().cluster_id != map_.cluster_id) {
-      throw_failure(ErrorCode::kConflict, "{} holds the backups of cluster {:016x}, not {:016x}; use another location",
-                    repository_.get_location(), earlier_backups.back().cluster_id, map_.cluster_id);
+    const bool is_exclusive = repository_.supports_exclusive_creation();
+    if (!is_exclusive && options_.is_followed_by_pruning) {
+      throw_failure(ErrorCode::kUnsupported,
+                    "--keep needs conditional writes (If-None-Match, or hard links in a directory), which {} lacks; "
+                    "omit --keep, or use another location",
+                    repository_.get_location());
     }
-    if (map_.bootstrap_id != 0) check_same_bootstrap(earlier_backups);
+    read_predecessor();
     stored_files_ = repository_.list_files();
-    if (!earlier_backups.empty() && has_unique_number(earlier_backups, earlier_backups.back())) {
-      manifest.previous_manifest = earlier_backups.back().object_name;
-    } else {
-      // No lasting manifest may name the colliding ones or their predecessor, so their runs may yet withdraw them.
-      for (const BackupEntry& entry : std::views::reverse(earlier_backups)) {
-        repository_.write_marker(entry);
-        if (has_unique_number(earlier_backups, entry)) break;
-      }
-    }
     copy_shards(manifest);
-    BackupEntry entry = commit_manifest(manifest, earlier_backups);
-    return {std::move(entry), std::move(manifest), pool_.get_progress(), std::move(stored_files_), earlier_backups};
+    for (const StoredFile& stored : manifest.list_files()) {
+      manifest.backup_numbers.push_back(locate_file(stored.shard, stored.file).backup_number);
+    }
+    BackupEntry entry = commit_manifest(manifest, is_exclusive);
+    return {std::move(entry), std::move(manifest), pool_.get_progress()};
   }
 
  private:
-  void check_same_bootstrap(const std::vector<BackupEntry>& entries) const {
+  // Sets number_ and inherited_numbers_, and checks that the location is this cluster's.
+  void read_predecessor() {
+    std::vector<BackupEntry> entries = repository_.list_backups();
+    number_ = entries.empty() ? 1 : entries.back().number + 1;
     for (const BackupEntry& entry : std::views::reverse(entries)) {
-      const auto manifest = capture_failure([&] { return repository_.find_manifest(entry); });
+      const auto manifest = capture_failure([&] { return repository_.read_manifest(entry); });
       // A damaged backup must not prevent its replacement.
-      if ((!manifest && manifest.get_error().code == ErrorCode::kNotFound) || !*manifest) continue;
-      if (decode_value<ClusterMap>((*manifest)->cluster_map).bootstrap_id == map_.bootstrap_id) return;
+      if (!manifest && manifest.get_error().code == ErrorCode::kNotFound) continue;
+      check_same_cluster(*manifest);
+      if (entry != entries.back()) return;
+      for (const StoredFile& stored : manifest->list_files()) {
+        inherited_numbers_[format_object_name({stored.shard, stored.file})] = stored.backup_number;
+      }
+      return;
+    }
+  }
+
+  void check_same_cluster(const Manifest& manifest) const {
+    if (manifest.cluster_id != map_.cluster_id) {
+      throw_failure(ErrorCode::kConflict, "{} holds the backups of cluster {:016x}, not {:016x}; use another location",
+                    repository_.get_location(), manifest.cluster_id, map_.cluster_id);
+    }
+    if (map_.bootstrap_id != 0 && decode_value<ClusterMap>(manifest.cluster_map).bootstrap_id != map_.bootstrap_id) {
       throw_failure(ErrorCode::kConflict,
                     "{} holds the backups of a cluster that `bootstrap --repeat` has replaced; use another location",
                     repository_.get_location());
     }
+  }
+
+  StoredFile locate_file(ShardId shard, const ShardFile& file) const {
+    const auto inherited = inherited_numbers_.find(format_object_name({shard, file}));
+    return {shard, file, inherited == inherited_numbers_.end() ? number_ : inherited->second};
   }
 
   // Repeats until the images agree with a map that was read after all of them. A repetition copies only new files.
@@ -183,7 +196,7 @@ class BackupRun {
     const std::jthread renewer([&](const std::stop_token& stop) { renew_lease(source, lease, stop); });
     for (const ShardFile& file : lease.image.files) {
       if (finished_files.contains(file.id)) continue;
-      const Status status = capture_failure([&] { store_file(shard, file, client, lease.id); });
+      const Status status = capture_failure([&] { store_file(locate_file(shard, file), client, lease.id); });
       if (!status && status.get_error().code == ErrorCode::kCorrupt) {
         release.parameters.emplace_back("suspect_file", fmt::to_string(file.id.value));
         throw Failure({ErrorCode::kUnreachable, status.get_error().message});
@@ -219,13 +232,14 @@ class BackupRun {
     };
   }
 
-  void store_file(ShardId shard, const ShardFile& file, const NodeClient& client, uint64_t lease_id) {
-    if (is_file_stored(shard, file)) return pool_.record_reused_bytes(file.byte_count);
+  void store_file(const StoredFile& stored, const NodeClient& client, uint64_t lease_id) {
+    const ShardFile& file = stored.file;
+    if (is_file_stored(stored)) return pool_.record_reused_bytes(file.byte_count);
     const TransferOptions& transfer = options_.transfer;
     const uint64_t throttled_bytes = (transfer.bytes_per_second / (transfer.concurrency * kMinChunksPerSecond)) + 1;
     const uint64_t length = transfer.bytes_per_second == 0 ? kMaxChunkBytes : std::min(throttled_bytes, kMaxChunkBytes);
     uint64_t offset = 0;
-    repository_.write_file(shard, file, [&] {
+    repository_.write_file(stored, [&] {
       std::string chunk = client(make_request(
           "GET", "file", {{"lease", lease_id}, {"file", file.id.value}, {"offset", offset}, {"length", length}}));
       offset += chunk.size();
@@ -233,18 +247,18 @@ class BackupRun {
       return chunk;
     });
     const std::scoped_lock lock(files_mutex_);
-    stored_files_[format_object_name(shard, file)] = file.byte_count;
+    stored_files_[format_object_name(stored)] = file.byte_count;
   }
 
-  bool is_file_stored(ShardId shard, const ShardFile& file) {
+  bool is_file_stored(const StoredFile& stored) {
     {
       const std::scoped_lock lock(files_mutex_);
-      const auto stored = stored_files_.find(format_object_name(shard, file));
-      if (stored == stored_files_.end() || stored->second != file.byte_count) return false;
+      const auto object = stored_files_.find(format_object_name(stored));
+      if (object == stored_files_.end() || object->second != stored.file.byte_count) return false;
     }
     if (!options_.verifies_reused_files) return true;
     const Status status = capture_failure([&] {
-      repository_.verify_file(shard, file, options_.transfer.retry_timeout,
+      repository_.verify_file(stored, options_.transfer.retry_timeout,
                               [this](std::string_view bytes) { pool_.throttle_bytes(bytes.size()); });
     });
     if (!status && status.get_error().code != ErrorCode::kNotFound) status.throw_if_error();
@@ -256,37 +270,15 @@ class BackupRun {
     return map_.cluster_id;
   }
 
-  // A backup that has completed since this one began may prune the files that this one relies on. One that completes
-  // after the second listing sees this manifest, and gives up in turn. One that began after this manifest was written
-  // counts it among those that it keeps, so the manifest must stay.
-  BackupEntry commit_manifest(const Manifest& manifest, const std::vector<BackupEntry>& earlier_backups) const {
-    const auto list_concurrent_backups = [&] {
-      std::vector<BackupEntry> entries = repository_.list_backups();
-      for (const BackupEntry& earlier : earlier_backups) std::erase(entries, earlier);
-      return entries;
-    };
-    if (list_concurrent_backups().empty()) {
-      repository_.check_presence(manifest);
-      BackupEntry entry =
-          repository_.write_manifest(earlier_backups.empty() ? 1 : earlier_backups.back().number + 1, manifest);
-      std::vector<BackupEntry> others = list_concurrent_backups();
-      std::erase(others, entry);
-      if (others.empty()) return entry;
-      // A later backup either sees the marker when it prunes, or has written its manifest before the next listing.
-      repository_.write_marker(entry);
-      const auto names_entry_as_previous = [&](const BackupEntry& other) {
-        const std::optional<Manifest> next = other == entry ? std::nullopt : repository_.find_manifest(other);
-        return next && next->previous_manifest == entry.object_name;
-      };
-      // A repeated upload may have brought the manifest back after the next backup pruned it.
-      const bool is_kept = std::ranges::any_of(list_concurrent_backups(), names_entry_as_previous) &&
-                           repository_.list_absent_files(manifest).empty();
-      if (!is_kept) repository_.remove_object(entry.object_name);
-      // A marker that stays only makes pruning keep more.
-      std::ignore = capture_failure([&] { repository_.remove_object(entry.get_marker_name()); });
-      if (is_kept) return entry;
+  BackupEntry commit_manifest(const Manifest& manifest, bool is_exclusive) const {
+    // The run that has taken the number may have pruned these files, which is no damage.
+    const std::vector<std::string> absent_files = repository_.list_absent_files(manifest);
+    const std::vector<BackupEntry> entries = repository_.list_backups();
+    if (entries.empty() || entries.back().number < number_) {
+      if (!absent_files.empty()) repository_.check_presence(manifest);
+      if (auto entry = repository_.commit_manifest(number_, manifest, is_exclusive)) return std::move(*entry);
     }
-    throw_failure(ErrorCode::kConflict, "another backup to {} has completed meanwhile, so this one is discarded",
+    throw_failure(ErrorCode::kConflict, "another backup to {} completed while this one ran, so this one is discarded",
                   repository_.get_location());
   }
 
@@ -295,6 +287,9 @@ class BackupRun {
   TransferPool pool_;
   std::mutex map_mutex_;
   ClusterMap map_;
+  uint32_t number_ = 0;
+  // StoredFile::backup_number of the previous backup's files, by their object names without a number.
+  std::map<std::string, uint32_t> inherited_numbers_;
   std::mutex files_mutex_;
   ObjectSizes stored_files_;
 };
@@ -305,40 +300,22 @@ BackupResult create_backup(const BackupRepository& repository, const BackupOptio
   return BackupRun(repository, options).run_backup();
 }
 
-// A known file that `newest` does not name has left its shard's state for good, so no later backup can need it.
 PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& newest, size_t kept_count) {
-  // A run removes its marker after its manifest, so the markers are listed first.
-  const std::vector<BackupEntry> marked_entries = repository.list_marked_backups();
+  PrunePlan plan{.files = repository.list_files(newest.entry.number)};
+  const auto keep_files = [&](const Manifest& manifest) {
+    for (const StoredFile& stored : manifest.list_files()) plan.files.erase(format_object_name(stored));
+  };
+  // A later backup may need these even if it has pruned their manifest.
+  keep_files(newest.manifest);
+  std::set<uint32_t> kept_numbers = {newest.entry.number};
   const std::vector<BackupEntry> entries = repository.list_backups();
-  // Only `newest` and the backups that it followed count as kept, since any other may yet be withdrawn.
-  uint32_t first_kept_number = newest.entry.number;
-  size_t count = 1;
-  // Empty after a collision, which markers cover, and in the manifests of earlier releases.
-  std::string expected_name = newest.manifest.previous_manifest;
-  for (const BackupEntry& entry : std::views::reverse(newest.earlier_backups)) {
-    if (count >= kept_count) break;
-    first_kept_number = entry.number;
-    if (!has_unique_number(newest.earlier_backups, entry) || std::ranges::count(marked_entries, entry) > 0 ||
-        std::ranges::count(entries, entry) == 0) {
-      continue;
-    }
-    const std::optional<Manifest> manifest = repository.find_manifest(entry);
-    if (!manifest) continue;
-    // A paused run withdraws its manifest if the one that named it has been withdrawn.
-    if (expected_name.empty() || expected_name == entry.object_name) ++count;
-    expected_name = manifest->previous_manifest;
-  }
-  PrunePlan plan{.files = newest.known_files};
-  for (const BackupEntry& entry : marked_entries) {
-    if (entry.number < first_kept_number) plan.files.emplace(entry.get_marker_name(), 0);
-  }
-  // A later backup, which is not in `entries`, may need these even if it has pruned their manifest.
-  for (const auto& [shard, file] : newest.manifest.list_files()) plan.files.erase(format_object_name(shard, file));
-  for (const BackupEntry& entry : entries) {
-    if (entry.number < first_kept_number) {
+  for (const BackupEntry& entry : std::views::reverse(entries)) {
+    if (entry.number > newest.entry.number || entry == newest.entry) continue;
+    if (kept_numbers.size() < kept_count) kept_numbers.insert(entry.number);
+    if (!kept_numbers.contains(entry.number)) {
       plan.backups.push_back(entry);
     } else if (const std::optional<Manifest> manifest = repository.find_manifest(entry)) {
-      for (const auto& [shard, file] : manifest->list_files()) plan.files.erase(format_object_name(shard, file));
+      keep_files(*manifest);
     }
   }
   return plan;
@@ -346,7 +323,7 @@ PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& n
 
 void apply_pruning(const BackupRepository& repository, const PrunePlan& plan) {
   // Manifests go first, so that an interruption leaves no backup without its files.
-  for (const BackupEntry& entry : plan.backups) repository.remove_object(entry.object_name);
+  for (const BackupEntry& entry : plan.backups) repository.prune_manifest(entry);
   for (const auto& [name, byte_count] : plan.files) repository.remove_object(name);
 }
 

@@ -13,6 +13,8 @@ struct BackupOptions {
   TransferOptions transfer;
   // Reads each file that the repository already has, and copies it again if it is damaged.
   bool verifies_reused_files = false;
+  // Refuses a location at which nothing may be pruned, before anything is copied.
+  bool is_followed_by_pruning = false;
   // Only for the progress.
   uint64_t expected_bytes = 0;
   // Reaches any node.
@@ -27,10 +29,6 @@ struct BackupResult {
   BackupEntry entry;
   Manifest manifest;
   TransferProgress progress;
-  // The stored files that are older than the manifest's images, or part of them.
-  ObjectSizes known_files;
-  // The backups at the location when this one began, oldest first.
-  std::vector<BackupEntry> earlier_backups;
 };
 
 BackupResult create_backup(const BackupRepository& repository, const BackupOptions& options);
@@ -40,7 +38,8 @@ struct PrunePlan {
   ObjectSizes files;
 };
 
-// Keeps the last `kept_count` backups up to `newest`, and their files.
+// Keeps the last `kept_count` backups up to `newest`, all later ones, and their files. A plan stays safe to apply at
+// any later time. `newest` needs BackupOptions::is_followed_by_pruning.
 PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& newest, size_t kept_count);
 void apply_pruning(const BackupRepository& repository, const PrunePlan& plan);
 

@@ -35,6 +35,35 @@ class DirectoryStore final : public ObjectStore {
 
   void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
                     Duration /*retry_timeout*/) override {
+    publish_file(name, byte_count, source, std::bind_front(&FileSystem::rename_file, file_system_.get()));
+  }
+
+  bool create_object(const std::string& name, std::string_view bytes, Duration /*retry_timeout*/) override {
+    std::error_code error;
+    publish_file(
+        name, bytes.size(), [&] { return std::string(bytes); },
+        [&](const std::string& from, const std::string& to) { fs::create_hard_link(from, to, error); });
+    if (!error || error == std::errc::file_exists) return !error;
+    const bool lacks_links = error == std::errc::operation_not_permitted || error == std::errc::not_supported ||
+                             error == std::errc::function_not_supported;
+    throw_failure(lacks_links ? ErrorCode::kUnsupported : ErrorCode::kDiskFailure, "cannot link {}: {}",
+                  (root_ / name).string(), error.message());
+  }
+
+  void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
+    const auto file = file_system_->open_file(root_ / name);
+    read_file_range(*file, offset, file->get_size(), sink);
+  }
+
+  void remove_object(const std::string& name) override {
+    file_system_->remove_path(root_ / name);
+    file_system_->sync_directory((root_ / name).parent_path());
+  }
+
+ private:
+  // Writes a temporary file, and calls `assign_name` with its path and the object's.
+  void publish_file(const std::string& name, uint64_t byte_count, const ChunkSource& source,
+                    const std::function<void(const std::string&, const std::string&)>& assign_name) {
     const fs::path path = root_ / name;
     create_directory(path.parent_path());
     const std::string temporary_path = fmt::format("{}.tmp{}", path.string(), std::random_device()());
@@ -50,21 +79,10 @@ class DirectoryStore final : public ObjectStore {
     }
     output->sync_data();
     output.reset();
-    file_system_->rename_file(temporary_path, path);
+    assign_name(temporary_path, path);
     file_system_->sync_directory(path.parent_path());
   }
 
-  void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
-    const auto file = file_system_->open_file(root_ / name);
-    read_file_range(*file, offset, file->get_size(), sink);
-  }
-
-  void remove_object(const std::string& name) override {
-    file_system_->remove_path(root_ / name);
-    file_system_->sync_directory((root_ / name).parent_path());
-  }
-
- private:
   // A backup holds every tenant's lines, so other users get no access.
   void create_directory(const fs::path& path) {
     const std::scoped_lock lock(mutex_);

@@ -6,14 +6,16 @@
 namespace wintrail {
 namespace {
 
-constexpr char kBackupFormatVersion = 1;
+constexpr char kBackupFormatVersion = 2;
 
 }  // namespace
 
-std::vector<std::pair<ShardId, ShardFile>> Manifest::list_files() const {
-  std::vector<std::pair<ShardId, ShardFile>> files;
+std::vector<StoredFile> Manifest::list_files() const {
+  std::vector<StoredFile> files;
   for (ShardId shard; shard.value < shards.size(); shard = shard + 1) {
-    for (const ShardFile& file : shards[shard.value].files) files.emplace_back(shard, file);
+    for (const ShardFile& file : shards[shard.value].files) {
+      files.push_back({shard, file, files.size() < backup_numbers.size() ? backup_numbers[files.size()] : 0});
+    }
   }
   return files;
 }
@@ -26,7 +28,7 @@ uint64_t Manifest::count_rows() const {
 
 uint64_t Manifest::count_bytes() const {
   uint64_t byte_count = 0;
-  for (const auto& [shard, file] : list_files()) byte_count += file.byte_count;
+  for (const StoredFile& stored : list_files()) byte_count += stored.file.byte_count;
   return byte_count;
 }
 
@@ -43,8 +45,8 @@ std::string make_versioned_record(std::string_view payload) {
 std::string_view parse_versioned_record(std::string_view bytes) {
   const auto payload = consume_record(bytes);
   if (!payload || !bytes.empty()) throw_failure(ErrorCode::kCorrupt, "it fails its checksum");
-  if (!payload->starts_with(kBackupFormatVersion)) {
-    throw_failure(ErrorCode::kUnsupported, "its format version is not {}, so it needs a newer release of wintrail",
+  if (payload->empty() || payload->front() < 1 || payload->front() > kBackupFormatVersion) {
+    throw_failure(ErrorCode::kUnsupported, "its format version is above {}, so it needs a newer release of wintrail",
                   int{kBackupFormatVersion});
   }
   return payload->substr(1);

@@ -8,6 +8,14 @@
 
 namespace wintrail {
 
+// A shard's file as one object of a repository.
+struct StoredFile {
+  ShardId shard;
+  ShardFile file;
+  // Of the backup that uploaded it; 0 for a release before 0.4.0.
+  uint32_t backup_number = 0;
+};
+
 struct Manifest {
   ClusterId cluster_id;
   // The backup holds every line that was acknowledged before this time.
@@ -15,10 +23,11 @@ struct Manifest {
   // An encoded ClusterMap that was read after every image, so it describes their routing and formats.
   std::string cluster_map;
   std::vector<ShardImage> shards;  // Indexed by ShardId.
-  // The object name of the newest manifest when the backup began. Empty unless it was the only one with its number.
-  std::string previous_manifest;
+  std::string reserved;
+  // StoredFile::backup_number of each file, in the order of `shards`. Empty before release 0.4.0.
+  std::vector<uint32_t> backup_numbers;
 
-  std::vector<std::pair<ShardId, ShardFile>> list_files() const;
+  std::vector<StoredFile> list_files() const;
   uint64_t count_rows() const;
   uint64_t count_bytes() const;
 };

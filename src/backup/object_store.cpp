@@ -11,9 +11,9 @@ std::unique_ptr<ObjectStore> open_object_store(const std::string& location) {
   std::string prefix;
   if (RE2::FullMatch(location, R"((?i)s3://([\w.-]+)(?:/+(.*?)/*)?)", &bucket, &prefix)) {
     // Clients, proxies and servers remove such segments from an object's URL, but not from the prefix of a listing.
-    if (RE2::PartialMatch(bucket + "/" + prefix, R"((^|/)\.\.?(/|$))")) {
+    if (RE2::PartialMatch(bucket + "/" + prefix, R"((^|/)\.\.?(/|$)|//)")) {
       throw_failure(ErrorCode::kBadRequest,
-                    R"(invalid backup location "{}": an S3 path must have no "." or ".." segment)", location);
+                    R"(invalid backup location "{}": an S3 path must have no empty, "." or ".." segment)", location);
     }
     return make_s3_store(bucket, prefix);
   }

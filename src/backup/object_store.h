@@ -33,6 +33,9 @@ class ObjectStore {
   // and then throws kTimeout.
   virtual void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
                             Duration retry_timeout) = 0;
+  // Like write_object, but it returns false and changes nothing if the object exists, even from an attempt whose
+  // response was lost. A store without conditional writes throws kUnsupported, or overwrites the object.
+  virtual bool create_object(const std::string& name, std::string_view bytes, Duration retry_timeout) = 0;
   // Passes the bytes from `offset` on, which must be 0 or below the size. It may end early without a failure, because
   // an HTTP response without a length that is cut looks complete.
   virtual void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) = 0;

@@ -9,23 +9,30 @@
 
 namespace wintrail {
 
-std::string format_object_name(ShardId shard, const ShardFile& file) {
-  return fmt::format("parts/{}-{:016x}-{:016x}", shard, file.id, file.checksum);
+namespace {
+
+// Replaces a pruned manifest, so that a paused run cannot commit its number again. No manifest is this short.
+constexpr std::string_view kTombstone = "pruned\n";
+constexpr const char* kProbeName = "probes/conditional-write";
+
+// Earlier releases take the zeros for another cluster's backup, and so prune nothing here.
+std::string format_manifest_name(uint32_t number, ClusterId cluster_id = {}, int64_t start_time_ns = 0) {
+  return fmt::format("manifests/{:08}-{:016x}-{}", number, cluster_id, start_time_ns);
 }
 
-std::vector<BackupEntry> BackupRepository::list_backups() const { return list_entries(""); }
+}  // namespace
 
-std::vector<BackupEntry> BackupRepository::list_marked_backups() const { return list_entries(kMarkerSuffix); }
+std::string format_object_name(const StoredFile& stored) {
+  const std::string name = fmt::format("parts/{}-{:016x}-{:016x}", stored.shard, stored.file.id, stored.file.checksum);
+  return stored.backup_number == 0 ? name : fmt::format("{}-{}", name, stored.backup_number);
+}
 
-std::vector<BackupEntry> BackupRepository::list_entries(std::string_view suffix) const {
-  static const RE2 pattern(R"(manifests/(\d{8})-([0-9a-f]{16})-\d+)");
+std::vector<BackupEntry> BackupRepository::list_backups() const {
+  static const RE2 pattern(R"(manifests/(\d{8})-[0-9a-f]{16}-\d+)");
   std::vector<BackupEntry> entries;
-  for (const auto& object : store_->list_objects("manifests", retry_timeout_)) {
-    if (!object.first.ends_with(suffix)) continue;
-    BackupEntry entry{.object_name = object.first.substr(0, object.first.size() - suffix.size())};
-    if (RE2::FullMatch(entry.object_name, pattern, &entry.number, RE2::Hex(&entry.cluster_id.value))) {
-      entries.push_back(std::move(entry));
-    }
+  for (const auto& [name, byte_count] : store_->list_objects("manifests", retry_timeout_)) {
+    BackupEntry entry{.object_name = name};
+    if (byte_count != kTombstone.size() && RE2::FullMatch(name, pattern, &entry.number)) entries.push_back(entry);
   }
   return entries;
 }
@@ -36,7 +43,7 @@ BackupEntry BackupRepository::find_backup(std::optional<uint32_t> number) const 
   std::erase_if(entries, [expected_number = number.value_or(entries.back().number)](const BackupEntry& entry) {
     return entry.number != expected_number;
   });
-  // The loser of two concurrent runs may have been killed before it withdrew a manifest whose files were pruned.
+  // Before release 0.4.0, the loser of two concurrent runs could leave a manifest whose files were pruned.
   for (; entries.size() > 1; entries.pop_back()) {
     const std::optional<Manifest> manifest = find_manifest(entries.back());
     if (manifest && list_absent_files(*manifest).empty()) break;
@@ -69,28 +76,46 @@ std::optional<Manifest> BackupRepository::find_manifest(const BackupEntry& entry
   return std::move(*manifest);
 }
 
-BackupEntry BackupRepository::write_manifest(uint32_t number, const Manifest& manifest) const {
-  BackupEntry entry{number, manifest.cluster_id,
-                    fmt::format("manifests/{:08}-{:016x}-{}", number, manifest.cluster_id, manifest.start_time_ns)};
-  std::string bytes = encode_manifest(manifest);
-  store_->write_object(entry.object_name, bytes.size(), [&] { return bytes; }, retry_timeout_);
-  return entry;
+bool BackupRepository::supports_exclusive_creation() const {
+  const auto create_probe = [&] { return store_->create_object(kProbeName, "probe\n", retry_timeout_); };
+  const auto is_refused = capture_failure([&] { return !create_probe() || !create_probe(); });
+  return (is_refused || is_refused.get_error().code != ErrorCode::kUnsupported) && *is_refused;
 }
 
-void BackupRepository::write_marker(const BackupEntry& entry) const {
-  store_->write_object(entry.get_marker_name(), 0, nullptr, retry_timeout_);
+std::optional<BackupEntry> BackupRepository::commit_manifest(uint32_t number, const Manifest& manifest,
+                                                             bool is_exclusive) const {
+  const std::string bytes = encode_manifest(manifest);
+  if (!is_exclusive) {
+    const std::string name = format_manifest_name(number, manifest.cluster_id, manifest.start_time_ns);
+    store_->write_object(name, bytes.size(), [&] { return std::string(bytes); }, retry_timeout_);
+    return BackupEntry{.number = number, .object_name = name};
+  }
+  const BackupEntry entry{.number = number, .object_name = format_manifest_name(number)};
+  if (store_->create_object(entry.object_name, bytes, retry_timeout_)) return entry;
+  // The object may be from an attempt of this run whose response was lost.
+  const std::optional<Manifest> stored_manifest = find_manifest(entry);
+  return stored_manifest && encode_manifest(*stored_manifest) == bytes ? std::optional(entry) : std::nullopt;
 }
 
-ObjectSizes BackupRepository::list_files() const {
-  static const RE2 pattern(R"(parts/\d+-[0-9a-f]{16}-[0-9a-f]{16}(\.tmp\d+)?)");
+void BackupRepository::prune_manifest(const BackupEntry& entry) const {
+  const std::string name = format_manifest_name(entry.number);
+  store_->write_object(name, kTombstone.size(), [] { return std::string(kTombstone); }, retry_timeout_);
+  if (entry.object_name != name) remove_object(entry.object_name);
+}
+
+ObjectSizes BackupRepository::list_files(uint32_t max_backup_number) const {
+  static const RE2 pattern(R"(parts/\d+-[0-9a-f]{16}-[0-9a-f]{16}(?:-(\d{1,8}))?(?:\.tmp\d+)?)");
   ObjectSizes objects = store_->list_objects("parts", retry_timeout_);
-  std::erase_if(objects, [](const auto& object) { return !RE2::FullMatch(object.first, pattern); });
+  std::erase_if(objects, [&](const auto& object) {
+    std::string number;
+    return !RE2::FullMatch(object.first, pattern, &number) || std::stoul("0" + number) > max_backup_number;
+  });
   return objects;
 }
 
-void BackupRepository::read_file(ShardId shard, const ShardFile& file, Duration retry_timeout,
-                                 const ChunkSink& sink) const {
-  const std::string name = format_object_name(shard, file);
+void BackupRepository::read_file(const StoredFile& stored, Duration retry_timeout, const ChunkSink& sink) const {
+  const ShardFile& file = stored.file;
+  const std::string name = format_object_name(stored);
   StreamingChecksum checksum;
   uint64_t byte_count = 0;
   bool is_in_sink = false;
@@ -129,21 +154,21 @@ void BackupRepository::read_file(ShardId shard, const ShardFile& file, Duration 
   }
 }
 
-void BackupRepository::verify_file(ShardId shard, const ShardFile& file, Duration retry_timeout,
-                                   const ChunkSink& sink) const {
-  const Status status = capture_failure([&] { read_file(shard, file, retry_timeout, sink); });
+void BackupRepository::verify_file(const StoredFile& stored, Duration retry_timeout, const ChunkSink& sink) const {
+  const Status status = capture_failure([&] { read_file(stored, retry_timeout, sink); });
   if (status || status.get_error().code != ErrorCode::kUnreachable) return status.throw_if_error();
   // This throws if the whole store is down, which is no damage.
   store_->list_objects("manifests", 0s);
-  throw_failure(ErrorCode::kNotFound, "{}/{} is unreadable: {}", get_location(), format_object_name(shard, file),
+  throw_failure(ErrorCode::kNotFound, "{}/{} is unreadable: {}", get_location(), format_object_name(stored),
                 status.get_error().message);
 }
 
-void BackupRepository::write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const {
+void BackupRepository::write_file(const StoredFile& stored, const ChunkSource& source) const {
+  const ShardFile& file = stored.file;
   StreamingChecksum checksum;
   uint64_t byte_count = 0;
   store_->write_object(
-      format_object_name(shard, file), file.byte_count,
+      format_object_name(stored), file.byte_count,
       [&] {
         std::string chunk = source();
         checksum.append(chunk);
@@ -164,13 +189,13 @@ void BackupRepository::remove_object(const std::string& name) const {
 std::vector<std::string> BackupRepository::list_absent_files(const Manifest& manifest) const {
   const ObjectSizes objects = list_files();
   std::vector<std::string> problems;
-  for (const auto& [shard, file] : manifest.list_files()) {
-    const std::string name = format_object_name(shard, file);
+  for (const StoredFile& stored : manifest.list_files()) {
+    const std::string name = format_object_name(stored);
     if (const auto object = objects.find(name); object == objects.end()) {
       problems.push_back(fmt::format("{}/{} is missing", get_location(), name));
-    } else if (object->second != file.byte_count) {
+    } else if (object->second != stored.file.byte_count) {
       problems.push_back(fmt::format("{}/{} is damaged: it has {} bytes; expected {}", get_location(), name,
-                                     object->second, file.byte_count));
+                                     object->second, stored.file.byte_count));
     }
   }
   return problems;
@@ -184,7 +209,7 @@ void BackupRepository::verify_contents(const Manifest& manifest, const TransferO
   TransferPool pool(options, manifest.count_bytes());
   pool.run_jobs(0, files.size(), [&](size_t index) {
     const Status status = capture_failure([&] {
-      verify_file(files[index].first, files[index].second, options.retry_timeout,
+      verify_file(files[index], options.retry_timeout,
                   [&](std::string_view bytes) { pool.record_copied_bytes(bytes.size()); });
     });
     if (status || status.get_error().code != ErrorCode::kNotFound) return status.throw_if_error();

@@ -1,9 +1,12 @@
 // The backups of one cluster at one location. Thread-safe and blocking. Every method throws Failure; a missing or
 // damaged object is kNotFound.
 //
-//   manifests/<number>-<cluster id>-<start time>   written last, so a backup exists only once it is complete
-//   manifests/<the same>.contested                 an empty marker: the manifest's run may yet withdraw it
-//   parts/<shard>-<file id>-<checksum>             shared by all the backups that name the file
+//   manifests/<number>-0000000000000000-0            created last and exclusively; a tombstone once it is pruned
+//   manifests/<number>-<cluster id>-<start time>     the same without conditional writes, and before release 0.4.0
+//   parts/<shard>-<file id>-<checksum>-<number>      a file that this backup uploaded; no number before release 0.4.0
+//
+// Backup N + 1 names only the files of backup N and those with its own number. So no later backup can need a file with
+// a number up to N that backup N does not name.
 #pragma once
 
 #include <optional>
@@ -14,18 +17,15 @@
 
 namespace wintrail {
 
-inline constexpr const char* kMarkerSuffix = ".contested";
-
 struct BackupEntry {
   uint32_t number = 0;
-  ClusterId cluster_id;
+  uint64_t reserved = 0;
   std::string object_name;
 
-  std::string get_marker_name() const { return object_name + kMarkerSuffix; }
   bool operator==(const BackupEntry&) const = default;
 };
 
-std::string format_object_name(ShardId shard, const ShardFile& file);
+std::string format_object_name(const StoredFile& stored);
 
 class BackupRepository {
  public:
@@ -35,26 +35,27 @@ class BackupRepository {
       : store_(std::move(store)), retry_timeout_(retry_timeout) {}
 
   std::string get_location() const { return store_->get_location(); }
-  // Oldest first.
+  // Oldest first, without the pruned ones. The newest is never pruned.
   std::vector<BackupEntry> list_backups() const;
   // The newest by default.
   BackupEntry find_backup(std::optional<uint32_t> number) const;
   Manifest read_manifest(const BackupEntry& entry) const;
-  // Returns std::nullopt if another run has removed the manifest since it was listed.
+  // Returns std::nullopt if another run has pruned the backup since it was listed.
   std::optional<Manifest> find_manifest(const BackupEntry& entry) const;
-  BackupEntry write_manifest(uint32_t number, const Manifest& manifest) const;
-  void write_marker(const BackupEntry& entry) const;
-  // The entries that have a marker, whether or not their manifest still exists.
-  std::vector<BackupEntry> list_marked_backups() const;
+  // Tries a conditional write. Without those, two runs can commit one number, and nothing may be pruned.
+  bool supports_exclusive_creation() const;
+  // Returns std::nullopt if another run has taken the number.
+  std::optional<BackupEntry> commit_manifest(uint32_t number, const Manifest& manifest, bool is_exclusive) const;
+  void prune_manifest(const BackupEntry& entry) const;
 
   // Includes the leftovers of interrupted writes, but no object that another program has stored.
-  ObjectSizes list_files() const;
+  ObjectSizes list_files(uint32_t max_backup_number = UINT32_MAX) const;
   // These two read each byte once. `sink` may have received damaged bytes by the time that read_file throws. write_file
-  // throws Failure(kCorrupt), and stores nothing, if the bytes of `source` do not match `file`.
-  void read_file(ShardId shard, const ShardFile& file, Duration retry_timeout, const ChunkSink& sink) const;
+  // throws Failure(kCorrupt), and stores nothing, if the bytes of `source` do not match `stored`.
+  void read_file(const StoredFile& stored, Duration retry_timeout, const ChunkSink& sink) const;
   // The same with retries, after which a file that a working store cannot serve counts as damaged.
-  void verify_file(ShardId shard, const ShardFile& file, Duration retry_timeout, const ChunkSink& sink) const;
-  void write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const;
+  void verify_file(const StoredFile& stored, Duration retry_timeout, const ChunkSink& sink) const;
+  void write_file(const StoredFile& stored, const ChunkSource& source) const;
   void remove_object(const std::string& name) const;
 
   // Returns a message for each file of `manifest` that is missing or of the wrong size.
@@ -65,7 +66,6 @@ class BackupRepository {
   void verify_contents(const Manifest& manifest, const TransferOptions& options) const;
 
  private:
-  std::vector<BackupEntry> list_entries(std::string_view suffix) const;
   // Tells a cut download from a short object: returns kUnreachable if the object has more than `byte_count` bytes.
   Status check_download_length(const std::string& name, uint64_t byte_count, Duration retry_timeout) const;
   static void report_damage(const std::vector<std::string>& problems);

@@ -129,17 +129,17 @@ TransferProgress seed_node(const RestoreSpecification& specification, NodeId nod
     if (!seeder.has_log()) seeders.emplace(shard, seeder);
   }
   auto files = manifest.list_files();
-  std::erase_if(files, [&](const auto& entry) { return !seeders.contains(entry.first); });
+  std::erase_if(files, [&](const StoredFile& stored) { return !seeders.contains(stored.shard); });
   uint64_t expected_bytes = 0;
-  for (const auto& [shard, file] : files) expected_bytes += file.byte_count;
+  for (const StoredFile& stored : files) expected_bytes += stored.file.byte_count;
 
   TransferPool pool(options, expected_bytes);
   pool.run_jobs(0, files.size(), [&](size_t index) {
-    const auto& [shard, file] = files[index];
-    const ReplicaSeeder& seeder = seeders.at(shard);
+    const ShardFile& file = files[index].file;
+    const ReplicaSeeder& seeder = seeders.at(files[index].shard);
     if (seeder.has_file(file)) return pool.record_reused_bytes(file.byte_count);
     const auto download_file = [&](WritableFile& output) {
-      repository.read_file(shard, file, options.retry_timeout, [&](std::string_view bytes) {
+      repository.read_file(files[index], options.retry_timeout, [&](std::string_view bytes) {
         output.append_bytes(bytes);
         pool.record_copied_bytes(bytes.size());
       });

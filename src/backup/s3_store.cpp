@@ -64,6 +64,8 @@ bool is_xml_prefix(std::string_view text, const std::string& root_name) {
 }
 
 ErrorCode classify_error(long status, const std::string& s3_code) {
+  if (status == 501) return ErrorCode::kUnsupported;
+  if (status == 412) return ErrorCode::kConflict;
   if (status >= 500 || status == 408 || status == 429 || s3_code.find("Throttl") != std::string::npos ||
       std::ranges::count(kTransientCodes, s3_code) > 0) {
     return ErrorCode::kUnreachable;
@@ -110,6 +112,8 @@ struct Exchange {
   uint64_t offset = 0;
   // The bytes of the request's body that have yet to be sent.
   std::optional<std::string_view> body;
+  // Fails the request with status 412 if the object exists.
+  bool is_exclusive = false;
   CURL* handle = nullptr;
   std::string error_body;
   std::exception_ptr exception;
@@ -199,6 +203,16 @@ class S3Store final : public ObjectStore {
       return upload_in_parts(make_object_url(name), byte_count, source, retry_timeout);
     const std::string body = read_chunks(source, byte_count);
     retry_upload_request(retry_timeout, [&] { return send_request("PUT", make_object_url(name), {.body = body}); });
+  }
+
+  bool create_object(const std::string& name, std::string_view bytes, Duration retry_timeout) override {
+    const Status status = capture_failure([&] {
+      retry_upload_request(retry_timeout, [&] {
+        return send_request("PUT", make_object_url(name), {.body = bytes, .is_exclusive = true});
+      });
+    });
+    if (!status && status.get_error().code != ErrorCode::kConflict) status.throw_if_error();
+    return static_cast<bool>(status);
   }
 
   void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
@@ -296,6 +310,7 @@ class S3Store final : public ObjectStore {
     curl_slist* headers = curl_slist_append(nullptr, "x-amz-content-sha256: UNSIGNED-PAYLOAD");
     if (exchange.body)
       headers = curl_slist_append(headers, ("content-md5: " + compute_content_md5(*exchange.body)).c_str());
+    if (exchange.is_exclusive) headers = curl_slist_append(headers, "if-none-match: *");
     if (!session_token_.empty())
       headers = curl_slist_append(headers, ("x-amz-security-token: " + session_token_).c_str());
     std::array<char, CURL_ERROR_SIZE> error_text{};

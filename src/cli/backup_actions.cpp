@@ -96,6 +96,7 @@ ExitCode run_backup(const ConnectionOptions& connection, const BackupCommandOpti
   const BackupRepository repository(open_object_store(options.location), options.transfer.retry_timeout);
   BackupOptions backup{.transfer = add_progress_report(options.transfer, "backing up"),
                        .verifies_reused_files = options.verifies_reused_files,
+                       .is_followed_by_pruning = options.kept_count.has_value(),
                        .cluster_client = make_node_client(
                            connection, {.attempt_timeout = 10s, .retry_timeout = options.transfer.retry_timeout}),
                        .connect_to_node = [&connection](const std::string& url) {

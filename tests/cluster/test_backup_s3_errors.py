@@ -57,6 +57,8 @@ class BucketHandler(BaseHTTPRequestHandler):
         parameters = dict(urllib.parse.parse_qsl(url.query, keep_blank_values=True))
         if "uploads" in parameters or "uploadId" in parameters:
             return 200, self.serve_multipart_request(key, parameters).encode()
+        if self.headers.get("If-None-Match") == "*" and key in self.server.objects:
+            return 412, b"<Error><Code>PreconditionFailed</Code></Error>"
         if self.command == "PUT":
             self.server.objects[key] = self.body
             return 200, b""
