@@ -11,6 +11,7 @@
 
 #include "coordination/etcd_membership.h"
 #include "coordination/etcd_store.h"
+#include "coordination/etcd_version.h"
 #include "coordination/etcd_wal.h"
 #include "coordination/leader_monitor.h"
 #include "coordination/member_certificates.h"
@@ -120,6 +121,7 @@ class Supervisor {
   Task<InitialCluster> prepare_start() {
     check_addresses();
     certificates_.write_etcd_files();
+    co_await check_etcd_version(loop_, *http_client_, options_, disk_.has_write_ahead_log());
     is_start_unchecked_ = false;
     if (!disk_.has_write_ahead_log()) co_return co_await wait_with_empty_disk();
     // An old disk can roll the store back, which no holder of a StoreLease may see.
@@ -264,7 +266,7 @@ class Supervisor {
     TaskScope tasks;
     tasks.spawn_task(unblock_segment_after_start());
     tasks.spawn_task(leader_monitor.monitor_leader());
-    tasks.spawn_task(lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, is_start_unchecked_));
+    tasks.spawn_task(lease.maintain_heartbeat(is_start_unchecked_));
     TaskGroup<StopReason> watch(loop_);
     watch.spawn_task(watcher.watch_member());
     watch.spawn_task(wait_for_exit());
