@@ -3,7 +3,7 @@
 PYTHON := /usr/bin/python3
 FUZZ_SECONDS ?= 60
 
-.PHONY: build deb demo test lint format fuzz test-sanitizers test-cluster-sanitizers acceptance clean test-dependencies
+.PHONY: build deb demo test test-quick lint format fuzz test-sanitizers test-cluster-sanitizers acceptance clean test-dependencies
 
 # build/release/bin/wintrail and wintrail-bench
 build:
@@ -21,6 +21,11 @@ demo: build
 test: test-dependencies
 	@scripts/build release
 	@$(PYTHON) scripts/run_tests.py --lint release
+
+# Only the unit tests and the simulator.
+test-quick: test-dependencies
+	@scripts/build release quick-tests
+	@$(PYTHON) scripts/run_tests.py --quick release
 
 lint: test-dependencies
 	@scripts/build release

@@ -69,13 +69,15 @@ def run_suite(totals: Totals, title: str, command: list[str], environment: dict[
         totals.failures.append(title)
 
 
-def run_ctest(totals: Totals, build_directory: Path, job_count: int) -> None:
+def run_ctest(totals: Totals, build_directory: Path, job_count: int, is_quick: bool) -> None:
     reports = build_directory / "reports" / "ctest"
     # Not *.xml, because most of its entries have reports of their own.
     entries_path = reports / "entries.junit"
     command = ["ctest", "--test-dir", str(build_directory), "--parallel", str(job_count), "--output-on-failure",
                "--no-tests=error", "--timeout", str(CTEST_TIMEOUT_SECONDS), "--output-junit", str(entries_path)]
-    run_suite(totals, f"ctest ({build_directory.name})", command, {"GTEST_OUTPUT": f"xml:{reports}/"}, reports)
+    if is_quick:
+        command += ["--exclude-regex", "^load_simulation"]
+    run_suite(totals, f"ctest ({build_directory.name})", command, {}, reports)
     if entries_path.exists():
         totals.add_known_bug_entries(entries_path)
 
@@ -108,6 +110,7 @@ def main() -> int:
     parser.add_argument("presets", nargs="+", metavar="PRESET")
     parser.add_argument("--lint", action="store_true", help="also run scripts/lint; a failed check counts as a failure")
     parser.add_argument("--no-pytest", action="store_true", help="run only the C++ tests")
+    parser.add_argument("--quick", action="store_true", help="run only the unit tests and the simulator")
     parser.add_argument("--cluster-only", action="store_true", help="run only the cluster and fault tests")
     arguments = parser.parse_args()
 
@@ -117,8 +120,8 @@ def main() -> int:
         run_lint(totals)
     for preset in arguments.presets:
         if not arguments.cluster_only:
-            run_ctest(totals, ROOT / "build" / preset, job_count)
-        if not arguments.no_pytest:
+            run_ctest(totals, ROOT / "build" / preset, job_count, arguments.quick)
+        if not arguments.no_pytest and not arguments.quick:
             run_pytest(totals, ROOT / "build" / preset, job_count,
                        CLUSTER_DIRECTORIES if arguments.cluster_only else PYTEST_DIRECTORIES)
 

@@ -5,12 +5,14 @@ target_link_libraries(wintrail_simulation PUBLIC wintrail_ingest wintrail_recove
 
 add_executable(wintrail-simulator simulator_main.cpp)
 target_link_libraries(wintrail-simulator wintrail_simulation ${WINTRAIL_ALLOCATOR})
-add_test(NAME simulator_seeds COMMAND wintrail-simulator --seeds 200 --jobs 2)
+add_dependencies(quick-tests wintrail-simulator)
+foreach(first_seed RANGE 1 2000 250)
+  add_test(NAME simulator_seeds_${first_seed} COMMAND wintrail-simulator --seed ${first_seed} --seeds 250 --jobs 1)
+endforeach()
 add_test(NAME simulator_replay COMMAND wintrail-simulator --seed 1000 --seeds 20 --jobs 2 --check-replay)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_tests scenario.cpp ${test_sources})
 target_link_libraries(simulation_tests wintrail_simulation wintrail_deletion gmock gtest_main gtest ${WINTRAIL_ALLOCATOR})
 target_compile_options(simulation_tests PRIVATE -O1)
-add_test(NAME simulation_tests COMMAND simulation_tests --gtest_filter=-Scale.*)
-add_test(NAME simulation_scale_tests COMMAND simulation_tests --gtest_filter=Scale.*)
+wintrail_add_sharded_tests(simulation_tests 8)
