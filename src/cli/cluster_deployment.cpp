@@ -21,7 +21,6 @@ namespace {
 
 constexpr Duration kStatusTimeout = 10s;
 constexpr Duration kHeartbeatTimeout = 3s;
-constexpr Duration kLeaseTransferTimeout = 8s;
 
 // Yields 0 if the coordinators write no heartbeat in time. The first start of a shard then needs all three replicas.
 Task<StoreIncarnation> wait_for_incarnation(Runtime& runtime, KeyValueStore& store) {
@@ -30,26 +29,12 @@ Task<StoreIncarnation> wait_for_incarnation(Runtime& runtime, KeyValueStore& sto
   for (TimePoint now = runtime.get_time(); now < deadline; now = runtime.get_time()) {
     const auto result = co_await store.execute_transaction({.reads = {{kHeartbeatKey}}}, deadline - now);
     if (result) lease.record_read(now, result->reads.at(0));
-    if (lease.is_written_by_coordinator()) co_return *lease.get_incarnation();
+    if (const auto incarnation = lease.get_incarnation().value_or(StoreIncarnation());
+        incarnation != StoreIncarnation())
+      co_return incarnation;
     co_await sleep_for(runtime, 20ms);
   }
   co_return StoreIncarnation();
-}
-
-// In an external etcd the nodes write the heartbeat, but only once they have a map. `tasks` does until then.
-Task<StoreIncarnation> start_heartbeat(Runtime& runtime, StoreLease& lease, TaskScope& tasks) {
-  tasks.spawn_task(lease.maintain_heartbeat(HeartbeatWriter::kNode, /*starts_incarnation=*/false));
-  const auto get_incarnation = [&] { return lease.get_incarnation().value_or(StoreIncarnation()); };
-  co_await lease.get_change_signal().wait_until(runtime.get_time() + kHeartbeatTimeout,
-                                                [&] { return get_incarnation() != StoreIncarnation(); });
-  co_return get_incarnation();
-}
-
-// Ends at the timeout if no node asks for the lease. The incarnation then ends with this process.
-Task<> wait_for_lease_transfer(Runtime& runtime, StoreLease& lease) {
-  const TimePoint deadline = runtime.get_time() + kLeaseTransferTimeout;
-  while (!lease.was_challenged() && runtime.get_time() < deadline) co_await sleep_for(runtime, 100ms);
-  if (lease.was_challenged()) co_await sleep_for(runtime, 1s);
 }
 
 // Returns the name in the one spelling that the cluster map and certificates use.
@@ -306,10 +291,8 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration, boo
   EtcdStore store(loop, *http_client, {endpoints, key_prefix});
   // Coordinators write the heartbeat only under the default prefix.
   const bool is_store_external = settings.coordinator_names.empty() || key_prefix != kDefaultKeyPrefix;
-  StoreLease lease(loop, store);
-  TaskScope heartbeat_tasks;
-  const StoreIncarnation incarnation = loop.run_task(is_store_external ? start_heartbeat(loop, lease, heartbeat_tasks)
-                                                                       : wait_for_incarnation(loop, store));
+  const StoreIncarnation incarnation =
+      is_store_external ? StoreIncarnation() : loop.run_task(wait_for_incarnation(loop, store));
   if (settings.is_bootstrapped) map.bootstrap_id = loop.draw_random() | 1;
   if (auto restore = read_recorded_restore(configuration.get_directory())) {
     restore->map.bootstrap_id = map.bootstrap_id;
@@ -319,7 +302,6 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration, boo
   }
   settings.is_bootstrapped = true;
   configuration.save_settings();
-  if (is_store_external) loop.run_task(wait_for_lease_transfer(loop, lease));
 }
 
 }  // namespace wintrail

@@ -124,12 +124,6 @@ Task<> ClusterDirectory::wait_for_tick() {
   return sleep_until(runtime_, now + kTickInterval - (now.time_since_epoch() + tick_phase_) % kTickInterval);
 }
 
-bool ClusterDirectory::has_map_lease(TimePoint confirmation_time) const {
-  TimePoint start_time = std::max(successful_poll_time_, confirmation_time);
-  if (resume_time_ < start_time + kMapLeaseTime) start_time = std::max(start_time, poll_time_);
-  return runtime_.get_time() < start_time + kMapLeaseTime;
-}
-
 void ClusterDirectory::adopt_map(ClusterMap map) {
   if (map.cluster_id != cluster_id_ || (map_ && !supersedes_map(map, *map_))) return;
   if (map.retention && (!map_ || map_->retention != map.retention)) {
@@ -222,11 +216,9 @@ Task<> ClusterDirectory::poll_store() {
   tasks_.spawn_task(save_maps());
   while (true) {
     const TimePoint send_time = runtime_.get_time();
-    if (send_time >= poll_time_ + kMapLeaseTime) resume_time_ = send_time;
     const Status status = co_await refresh_map();
     const bool had_lease = has_map_lease();
-    poll_time_ = send_time;
-    if (status) successful_poll_time_ = send_time;
+    if (status) map_lease_expiry_time_ = send_time + kMapLeaseTime;
     if (!had_lease && has_map_lease()) changed_.notify_all();
     const bool has_quorum = status || (status.get_error().code != ErrorCode::kNoQuorum && !is_store_foreign_);
     if (has_quorum != has_quorum_) {

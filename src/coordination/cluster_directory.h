@@ -63,13 +63,12 @@ class ClusterDirectory {
   static constexpr const char* kVersionKey = "map_version";
   bool is_own_version(std::string_view value) const { return value.starts_with(fmt::format("{} ", cluster_id_)); }
 
-  // A process that registers a new address may supersede one that still runs. Its replicas start only this long after
-  // the registration, and no replica relies on a peer or confirms an entry unless it has polled within this time.
+  // A process that registers a new address may supersede one that still runs, so its replicas start only this long
+  // after the registration.
   static constexpr Duration kMapLeaseTime = 5s;
-  // Failed polls count while they follow each other, so that queries outlast an outage of the store. After a pause of
-  // this process, only a successful one does, or a confirmation of the addresses by peers at `confirmation_time`.
-  // get_change_signal is notified when a successful poll makes this true.
-  bool has_map_lease(TimePoint confirmation_time = {}) const;
+  // True if a poll has succeeded within kMapLeaseTime, so that no process at an unknown address has started a replica.
+  // get_change_signal is notified when this becomes true.
+  bool has_map_lease() const { return runtime_.get_time() < map_lease_expiry_time_; }
   void set_replica_start_time(TimePoint time) { replica_start_time_ = time; }
   bool may_start_replicas() const { return runtime_.get_time() >= replica_start_time_; }
 
@@ -136,10 +135,7 @@ class ClusterDirectory {
   // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;
   StoreLease lease_;
-  // The send times of the last poll that has ended, the last successful one, and the first after the last pause.
-  TimePoint poll_time_ = runtime_.get_time();
-  TimePoint successful_poll_time_ = poll_time_;
-  TimePoint resume_time_ = poll_time_;
+  TimePoint map_lease_expiry_time_;
   TimePoint replica_start_time_;
   TimePoint confirmation_expiry_time_;
   bool has_quorum_ = true;

@@ -21,7 +21,6 @@ constexpr Duration kProbeTimeout = 3s;
 // Longer than etcd's own request timeout, whose error says more.
 constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kStatusTimeout = 1s;
-constexpr Duration kReconnectionInterval = 500ms;
 // A new leader is busy with the requests that waited for it.
 constexpr Duration kMemberCheckSpread = 5s;
 constexpr Duration kMemberCheckInterval = 45s;
@@ -106,7 +105,7 @@ Task<> MemberSet::wait_for_working_member(Exchange& exchange, Duration probe_int
 Task<Result<boost::json::object>> MemberSet::call_verified_member(size_t member_index, Call call, bool is_write,
                                                                   Duration timeout) {
   const TimePoint send_time = runtime_.get_time();
-  auto response = co_await contact_member(member_index, std::move(call), timeout);
+  auto response = co_await call_member(http_client_, members_[member_index].endpoint, std::move(call), timeout);
   if (!response) co_return response;
   const Result<uint64_t> term = get_applied_term(*response);
   if (!term) co_return term.get_error();
@@ -227,43 +226,6 @@ void MemberSet::record_response(size_t member_index, const boost::json::object& 
   end_stall(member_index);
 }
 
-TimePoint MemberSet::get_disconnection_time(const Member& member) {
-  if (!member.first_contact_time) return {};
-  if (!http_client_.has_open_connection(member.endpoint)) return runtime_.get_time();
-  const TimePoint time = http_client_.get_connection_time(member.endpoint);
-  // The first connection is no sign of a restart.
-  return time <= *member.first_contact_time ? TimePoint() : time;
-}
-
-TimePoint MemberSet::get_connection_time() {
-  std::vector<TimePoint> times;
-  times.reserve(members_.size());
-  for (const Member& member : members_) times.push_back(get_disconnection_time(member));
-  // Every quorum includes one of any half of the members. The answering member alone may have missed a write.
-  std::ranges::sort(times);
-  const TimePoint connection_time = times[(times.size() - 1) / 2];
-  if (!is_stalled_ && runtime_.get_time() >= next_reconnection_time_) {
-    next_reconnection_time_ = runtime_.get_time() + kReconnectionInterval;
-    for (size_t index = 0; index < members_.size(); ++index) {
-      if (!members_[index].first_contact_time || !http_client_.has_open_connection(members_[index].endpoint))
-        tasks_.spawn_task(reconnect_member(index));
-    }
-  }
-  return connection_time;
-}
-
-Task<> MemberSet::reconnect_member(size_t member_index) {
-  ++request_count_;
-  (void)co_await contact_member(member_index, {kStatusPath}, kStatusTimeout);
-}
-
-Task<Result<boost::json::object>> MemberSet::contact_member(size_t member_index, Call call, Duration timeout) {
-  Member& member = members_[member_index];
-  auto response = co_await call_member(http_client_, member.endpoint, std::move(call), timeout);
-  if (!member.first_contact_time) member.first_contact_time = runtime_.get_time();
-  co_return response;
-}
-
 void MemberSet::record_error(size_t member_index, const Error& error, uint64_t election_count_at_start) {
   members_[member_index].last_error = error.message;
   // The waiting requests may get the same error, or may not be subject to it.
@@ -314,7 +276,8 @@ Task<> MemberSet::check_members() {
 // Prefers the member if it leads. Yields true if it answered.
 Task<bool> MemberSet::check_member(size_t member_index) {
   ++request_count_;
-  const auto status = co_await contact_member(member_index, {kStatusPath}, kStatusTimeout);
+  const auto status =
+      co_await call_member(http_client_, members_[member_index].endpoint, {kStatusPath}, kStatusTimeout);
   const Result<bool> is_leader = capture_failure([&] {
     return get_integer(*status, "leader") == get_integer(get_object(*status, "header"), "member_id") &&
            get_integer(*status, "raftTerm") >= raft_term_;

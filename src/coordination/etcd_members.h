@@ -40,9 +40,6 @@ class MemberSet {
 
   // What each member last failed with.
   std::string describe_failures() const;
-  // See KeyValueStore::get_connection_time. It also reconnects to restarted members, so that a rolling restart leaves
-  // connections to a majority.
-  TimePoint get_connection_time();
   // See the functions of KeyValueStore with these names, and get_raft_term.
   bool verify_members();
   bool verify_members_since(uint64_t earlier_term);
@@ -59,8 +56,6 @@ class MemberSet {
     std::string last_error;
     // kNoDeadline while a probe is in flight.
     TimePoint next_probe_time = TimePoint::min();
-    // When the first request to it ended, even with an error.
-    std::optional<TimePoint> first_contact_time;
     // The last few terms in which it applied a write for this client, oldest first.
     std::vector<uint64_t> write_terms;
     bool is_being_verified = false;
@@ -69,7 +64,6 @@ class MemberSet {
   };
   struct Exchange;
 
-  Task<Result<boost::json::object>> contact_member(size_t member_index, Call call, Duration timeout);
   // The same, but it yields no response of a diverged member.
   Task<Result<boost::json::object>> call_verified_member(size_t member_index, Call call, bool is_write,
                                                          Duration timeout);
@@ -80,9 +74,6 @@ class MemberSet {
   void start_probe();
   Task<> run_probe(size_t member_index);
   void record_response(size_t member_index, const boost::json::object& response);
-  // The last time at which the member may have restarted.
-  TimePoint get_disconnection_time(const Member& member);
-  Task<> reconnect_member(size_t member_index);
   void record_error(size_t member_index, const Error& error, uint64_t election_count_at_start);
   void select_member_after_election(size_t responding_index);
   void end_stall(size_t member_index);
@@ -102,7 +93,6 @@ class MemberSet {
   uint64_t verified_term_ = 0;
   TimePoint verification_time_ = TimePoint::min();
   TimePoint answer_time_;
-  TimePoint next_reconnection_time_;
   uint64_t election_count_ = 0;
   // Set from a failed or overdue attempt until a member shows that it has a leader.
   bool is_stalled_ = false;

@@ -156,8 +156,6 @@ Task<Result<TransactionResult>> EtcdStore::execute_transaction(Transaction trans
   return implementation_->execute_transaction(std::move(transaction), timeout);
 }
 
-TimePoint EtcdStore::get_connection_time() { return implementation_->get_members().get_connection_time(); }
-
 uint64_t EtcdStore::get_raft_term() const { return implementation_->get_members().get_verified_term(); }
 
 bool EtcdStore::verify_members() { return implementation_->get_members().verify_members(); }

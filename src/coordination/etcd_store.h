@@ -44,7 +44,6 @@ class EtcdStore : public KeyValueStore {
   ~EtcdStore() override;
 
   Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) override;
-  TimePoint get_connection_time() override;
   uint64_t get_raft_term() const override;
   bool verify_members() override;
   bool verify_members_since(uint64_t earlier_term) override;

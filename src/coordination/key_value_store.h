@@ -57,8 +57,6 @@ class KeyValueStore {
   // any error, or cancellation, the transaction may still apply at any later time.
   virtual Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) = 0;
 
-  // Open connections show that no quorum of members has restarted since this time. The first call opens them.
-  virtual TimePoint get_connection_time() { return {}; }
   // The raft term of the latest answers, or 0 if there is none.
   virtual uint64_t get_raft_term() const { return 0; }
   // True if every member has applied a write in that term, so that none has diverged. Asks the others meanwhile.

@@ -27,15 +27,11 @@ std::optional<StoreIncarnation> StoreLease::get_incarnation() const {
   return heartbeat_ ? std::optional(heartbeat_->incarnation) : std::nullopt;
 }
 
-bool StoreLease::is_written_by_coordinator() const {
-  return heartbeat_ && heartbeat_->writer == HeartbeatWriter::kCoordinator;
-}
-
 void StoreLease::record_read(TimePoint send_time, const std::vector<KeyValue>& values) {
   // An unreadable value counts as no heartbeat, and is replaced like one.
   const auto decoded =
       capture_failure([&] { return values.empty() ? Heartbeat{} : decode_value<Heartbeat>(values[0].value); });
-  const Heartbeat heartbeat = decoded ? *decoded : Heartbeat{};
+  const Heartbeat heartbeat = decoded && !decoded->is_written_by_node ? *decoded : Heartbeat{};
   const TimePoint now = runtime_.get_time();
   if (heartbeat.incarnation != get_incarnation()) {
     // Reads overlap, and the incarnation must never move back.
@@ -56,7 +52,6 @@ void StoreLease::record_read(TimePoint send_time, const std::vector<KeyValue>& v
   is_challenged_ = heartbeat_ && heartbeat.incarnation == heartbeat_->incarnation &&
                    heartbeat.sequence == heartbeat_->sequence &&
                    (is_challenged_ || heartbeat.challenge != heartbeat_->challenge);
-  was_challenged_ |= is_challenged_;
   heartbeat_ = heartbeat;
   stored_value_ = values.empty() ? std::nullopt : std::optional(values[0].value);
   read_time_ = send_time;
@@ -75,14 +70,12 @@ Task<bool> StoreLease::prove_incarnation(StoreIncarnation incarnation) {
   co_return is_proven();
 }
 
-Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation) {
+Task<> StoreLease::maintain_heartbeat(bool starts_incarnation) {
   for (bool has_written = false;; co_await sleep_for(runtime_, kHeartbeatInterval)) {
     // The last writer's swap serves as its read. Two requests for each renewal would outlast the lease on a slow store.
     const bool is_writer = std::exchange(has_written, false) && is_held();
     while (!is_writer && !co_await read_heartbeat()) co_await sleep_for(runtime_, kRetryDelay);
-    if (writer == HeartbeatWriter::kNode && !is_written_by_coordinator()) co_await wait_for_connections();
-    if (writer == HeartbeatWriter::kNode && is_written_by_coordinator() && !is_stalled()) co_return;
-    if (writer == HeartbeatWriter::kCoordinator) co_await verify_election();
+    co_await verify_election();
     if (is_held()) {
       // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
       while (is_held() && (is_challenged_ || (heartbeat_->raft_term != 0 && store_.verify_members()) ||
@@ -95,10 +88,9 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
         has_written = co_await swap_heartbeat(next);
         if (!has_written) co_await sleep_for(runtime_, 10ms);
       }
-    } else if (starts_incarnation || heartbeat_->incarnation == StoreIncarnation(0) || heartbeat_->writer != writer ||
-               is_stalled()) {
+    } else if (starts_incarnation || heartbeat_->incarnation == StoreIncarnation(0) || is_stalled()) {
       starts_incarnation = false;
-      co_await start_incarnation(writer);
+      co_await start_incarnation();
       has_written = is_held();
       if (has_written && heartbeat_->raft_term != 0) store_.verify_members();
     } else {
@@ -147,18 +139,7 @@ bool StoreLease::has_term_ended() const {
   return heartbeat_ && heartbeat_->raft_term != 0 && heartbeat_->raft_term != store_.get_raft_term();
 }
 
-bool StoreLease::is_held_at(TimePoint time) const {
-  return time < expiry_time_ && !has_term_ended() &&
-         (is_written_by_coordinator() || store_.get_connection_time() <= expiry_time_ - kStoreLeaseTime);
-}
-
-// Only a connection that is open when the lease begins can show a restart.
-Task<> StoreLease::wait_for_connections() {
-  const TimePoint deadline = runtime_.get_time() + kStoreTimeout;
-  for (TimePoint now = runtime_.get_time(); now < deadline && store_.get_connection_time() >= now;
-       now = runtime_.get_time())
-    co_await sleep_for(runtime_, 10ms);
-}
+bool StoreLease::is_held_at(TimePoint time) const { return time < expiry_time_ && !has_term_ended(); }
 
 Task<bool> StoreLease::read_heartbeat() {
   const TimePoint send_time = runtime_.get_time();
@@ -181,7 +162,6 @@ Task<bool> StoreLease::swap_heartbeat(Heartbeat heartbeat) {
 // A holder that advances the heartbeat past the challenge held the lease after the challenge was sent.
 Task<> StoreLease::acquire_lease() {
   const StoreIncarnation incarnation = heartbeat_->incarnation;
-  if (!is_written_by_coordinator()) co_await wait_for_connections();
   const TimePoint start_time = runtime_.get_time();
   const auto may_continue = [&] {
     return get_incarnation() == incarnation && runtime_.get_time() < start_time + kAcquisitionTimeout;
@@ -202,11 +182,10 @@ Task<> StoreLease::acquire_lease() {
   }
 }
 
-Task<> StoreLease::start_incarnation(HeartbeatWriter writer) {
+Task<> StoreLease::start_incarnation() {
   const TimePoint send_time = runtime_.get_time();
-  if (co_await swap_heartbeat({.incarnation = StoreIncarnation(runtime_.draw_random() | 1),
-                               .writer = writer,
-                               .raft_term = writer == HeartbeatWriter::kCoordinator ? store_.get_raft_term() : 0})) {
+  if (co_await swap_heartbeat(
+          {.incarnation = StoreIncarnation(runtime_.draw_random() | 1), .raft_term = store_.get_raft_term()})) {
     expiry_time_ = send_time + kStoreLeaseTime;
   }
 }

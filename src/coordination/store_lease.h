@@ -4,7 +4,7 @@
 // The store can lose a committed write only through a member that starts without a quorum to check its disk, and such a
 // member first waits for kStoreLeaseTime. So every lease expires before a rollback becomes visible, and because leases
 // exist only in memory, that incarnation can never be held again. Nothing makes the members of an external etcd wait,
-// so there a lease also ends with the connection to the store.
+// so only coordinators write the heartbeat, and an external etcd has no incarnation.
 //
 // A member that has diverged in a rollback acknowledges entries without storing them, and still votes, so an election
 // can then lose a write. Until every member has applied one, a coordinators' incarnation therefore counts only in the
@@ -30,12 +30,6 @@ using StoreIncarnation = StrongInteger<struct StoreIncarnationTag, uint64_t>;
 inline constexpr Duration kStoreLeaseTime = 4s;
 inline constexpr const char* kHeartbeatKey = "heartbeat";
 
-enum class HeartbeatWriter : uint8_t {
-  kCoordinator,
-  // Writes only where no coordinator does, such as in an etcd that the user runs.
-  kNode,
-};
-
 class StoreLease {
  public:
   StoreLease(Runtime& runtime, KeyValueStore& store);
@@ -46,7 +40,6 @@ class StoreLease {
   TimePoint get_incarnation_time() const { return incarnation_time_; }
   // Notified when get_incarnation changes.
   Signal& get_change_signal() { return changed_; }
-  bool is_written_by_coordinator() const;
   // True if the last read showed that the heartbeat had not advanced for the lease time.
   bool is_stalled() const { return read_time_ - sequence_time_ >= kStoreLeaseTime; }
 
@@ -55,14 +48,12 @@ class StoreLease {
   // Yields true if the store has lost no write between the start of `incarnation` and the call.
   Task<bool> prove_incarnation(StoreIncarnation incarnation);
   // Advances the heartbeat, and starts an incarnation when nobody holds the lease. With `starts_incarnation`, it does
-  // not first wait for another holder. Returns only for kNode, once a coordinator writes the heartbeat.
-  Task<> maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation);
+  // not first wait for another holder. Only a coordinator may call it.
+  Task<> maintain_heartbeat(bool starts_incarnation);
   // Yields true if the store shows that no election awaits a holder's verification.
   Task<bool> confirm_raft_term();
   // Frees the incarnation from its raft term if every member applies a write soon. That needs no lease.
   Task<> clear_raft_term();
-  // True once another process has asked for the lease. maintain_heartbeat answers within a second.
-  bool was_challenged() const { return was_challenged_; }
 
  private:
   struct Heartbeat {
@@ -71,7 +62,8 @@ class StoreLease {
     uint64_t sequence = 0;
     // Random. A write that compares it was sent after it was drawn, and so is not a delayed copy of an old write.
     uint64_t challenge = 0;
-    HeartbeatWriter writer = HeartbeatWriter::kNode;
+    // The nodes of release 0.3.0 write a heartbeat where no coordinator does. It proves nothing.
+    bool is_written_by_node = false;
     // Unless it is 0, the incarnation counts only in this raft term.
     uint64_t raft_term = 0;
   };
@@ -79,13 +71,12 @@ class StoreLease {
   bool has_term_ended() const;
   bool is_held_at(TimePoint time) const;
   bool is_held() const { return is_held_at(runtime_.get_time()); }
-  Task<> wait_for_connections();
   Task<bool> read_heartbeat();
   // Replaces the value that was last read. Yields false if it has changed, or on an error.
   Task<bool> swap_heartbeat(Heartbeat heartbeat);
   Task<> acquire_lease();
   Task<> verify_election();
-  Task<> start_incarnation(HeartbeatWriter writer);
+  Task<> start_incarnation();
 
   Runtime& runtime_;
   KeyValueStore& store_;
@@ -99,7 +90,6 @@ class StoreLease {
   TimePoint expiry_time_;
   // The heartbeat was last changed by a challenge, whose writer waits for the next sequence number.
   bool is_challenged_ = false;
-  bool was_challenged_ = false;
   Semaphore acquisition_lock_;
   Signal changed_;
 };

@@ -119,10 +119,6 @@ class HttpClient {
   // `base_url` is http://host:port or https://host:port. Yields kUnreachable if the request was certainly not
   // delivered, or kTimeout (with is_outcome_unknown) if no response arrived. Never resends by itself.
   virtual Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) = 0;
-  // When a connection to `base_url` was last lost, or opened without an older one that answers. Only a persistent
-  // client tracks this.
-  virtual TimePoint get_connection_time(const std::string& /*base_url*/) const { return {}; }
-  virtual bool has_open_connection(const std::string& /*base_url*/) { return true; }
 };
 
 }  // namespace wintrail

@@ -190,19 +190,9 @@ class PersistentPool {
                     /*is_outcome_unknown=*/true};
   }
 
-  TimePoint get_connection_time() const { return std::max(connection_time_, last_unconfirmed_time_); }
-
-  bool has_open_connection() {
-    remove_closed_connections();
-    return !idle_connections_.empty() || busy_connection_count_ > 0;
-  }
-
  private:
   void remove_closed_connections() {
-    while (!idle_connections_.empty() && !is_usable(idle_connections_.back())) {
-      idle_connections_.pop_back();
-      connection_time_ = loop_.get_time();
-    }
+    while (!idle_connections_.empty() && !is_usable(idle_connections_.back())) idle_connections_.pop_back();
   }
 
   Duration draw_extra_connection_delay() {
@@ -213,12 +203,9 @@ class PersistentPool {
   Task<> run_exchange(HttpConnection connection, HttpRequest request, TimePoint deadline,
                       Future<Result<HttpResponse>> response) {
     ++busy_connection_count_;
-    const uint64_t exchange_index = exchange_count_++;
     HttpExchange exchange =
         co_await exchange_messages(connection, url_, base_url_, std::move(request), HttpClientOptions(), deadline);
     --busy_connection_count_;
-    if (!exchange.response) connection_time_ = loop_.get_time();
-    if (exchange_index < confirming_exchange_count_) last_unconfirmed_time_ = {};
     response.set_value(std::move(exchange.response));
     if (!exchange.is_connection_reusable) {
       // The server may have restarted without closing the others, and each would fail one more request.
@@ -238,11 +225,6 @@ class PersistentPool {
       auto stream =
           std::make_unique<Stream>(co_await connect_socket(loop_, url_.address, loop_.get_time() + kConnectTimeout));
       if (tls_) co_await stream->connect_tls(*tls_, url_.address.host, loop_.get_time() + kHandshakeTimeout);
-      if (!has_open_connection()) connection_time_ = loop_.get_time();
-      if (idle_connections_.empty() && busy_connection_count_ > 0) {
-        if (last_unconfirmed_time_ == TimePoint()) confirming_exchange_count_ = exchange_count_;
-        last_unconfirmed_time_ = loop_.get_time();
-      }
       idle_connections_.emplace_back(std::move(stream));
     } catch (const Failure& failure) {
       connect_error_ = failure.get_error();
@@ -271,12 +253,6 @@ class PersistentPool {
   const std::shared_ptr<const TlsContext> tls_;
   std::vector<HttpConnection> idle_connections_;
   size_t busy_connection_count_ = 0;
-  TimePoint connection_time_;
-  // When a connection was opened while all others awaited a response. Their server may be frozen, and the address may
-  // lead to another one. The end of any exchange that began earlier clears it.
-  TimePoint last_unconfirmed_time_;
-  uint64_t exchange_count_ = 0;
-  uint64_t confirming_exchange_count_ = 0;
   bool is_connecting_ = false;
   bool is_opening_spares_ = false;
   uint64_t connect_failure_count_ = 0;
@@ -297,16 +273,6 @@ class PersistentHttpClient final : public HttpClient {
     } catch (const Failure& failure) {
       co_return failure.get_error();
     }
-  }
-
-  TimePoint get_connection_time(const std::string& base_url) const override {
-    const auto pool = pools_.find(base_url);
-    return pool == pools_.end() ? TimePoint() : pool->second.get_connection_time();
-  }
-
-  bool has_open_connection(const std::string& base_url) override {
-    const auto pool = pools_.find(base_url);
-    return pool != pools_.end() && pool->second.has_open_connection();
   }
 
  private:

@@ -255,8 +255,8 @@ Task<Status> Quorum::confirm_locally(ChainPoint point, BlockRange blocks, TimePo
   if (is_durable && !log.is_stored(point.position)) {
     if (const Status status = co_await core_.follower.confirm_stored(point.position); !status) co_return status;
   }
-  if (!core_.follower.has_map_lease()) {
-    if (const Status status = co_await core_.follower.wait_for_map_lease(); !status) co_return status;
+  if (!core_.context.directory.has_map_lease()) {
+    if (const Status status = co_await core_.follower.verify_addresses(); !status) co_return status;
   }
   if (const Status status = log.check_participation(); !status) co_return status;
   if (!blocks.empty() && (find_lost_part(log.get_state(), blocks.first) != nullptr ||

@@ -10,35 +10,6 @@
 #include "replica/routing/spread_controller.h"
 
 namespace wintrail {
-namespace {
-
-// Each holder of the store's lease reads the heartbeat once a second.
-constexpr size_t kMaxFirstHolderCount = 9;
-// The coordinators and the usual holders come first, and the other nodes take turns.
-constexpr uint32_t kMinStalledTickCount = 5;
-constexpr uint32_t kStalledTickSpread = 16;
-
-// The nodes of shard 0 are on three machines. The cluster's first nodes keep the incarnation if those fail together.
-bool is_usual_lease_holder(const NodeContext& context) {
-  ReplicaSet nodes = list_present_nodes(*context.directory.get_map());
-  nodes.resize(std::min(nodes.size(), kMaxFirstHolderCount));
-  return contains_node(nodes, context.node) || context.is_placed_here(ShardId(0));
-}
-
-// Writes the store's heartbeat where no coordinator does.
-Task<> maintain_heartbeat(NodeContext& context) {
-  StoreLease& lease = context.directory.get_store_lease();
-  for (uint32_t stalled_tick_count = 0;;) {
-    stalled_tick_count = context.directory.has_quorum() && lease.is_stalled() ? stalled_tick_count + 1 : 0;
-    if ((!lease.is_written_by_coordinator() && is_usual_lease_holder(context)) ||
-        stalled_tick_count > kMinStalledTickCount + (context.node.value % kStalledTickSpread)) {
-      co_await lease.maintain_heartbeat(HeartbeatWriter::kNode, /*starts_incarnation=*/false);
-    }
-    co_await context.tick.wait_for_notification(kNoDeadline);
-  }
-}
-
-}  // namespace
 
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory,
                          RecoveryFactory create_recovery, std::function<void()> prevent_downgrade)
@@ -67,7 +38,6 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
   });
   tasks_.spawn_task(send_ticks());
   tasks_.spawn_task(gossip_cluster_map(environment));
-  tasks_.spawn_task(maintain_heartbeat(*context_));
   tasks_.spawn_task(delete_files());
   if (options.scrub_bytes_per_second > 0) tasks_.spawn_task(scrub_parts(*context_, *registry_));
 }

@@ -18,6 +18,8 @@ constexpr Duration kStoreTimeout = 2s;
 constexpr int kChallengeReadCount = 5;
 // Exists once another process has taken this node's name, and holds its peer address.
 constexpr const char* kSupersededFileName = "superseded_by";
+// Exists from before this node registers a new address until the old process's map lease has ended.
+constexpr const char* kMovedFileName = "address_changed";
 
 // A shard's acknowledgements count on its replicas being on different machines.
 Status check_machine(const ClusterMap& map, NodeId node, const std::string& machine) {
@@ -115,11 +117,18 @@ Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, 
     return std::tuple(value.peer_address, value.url, value.machine, value.site);
   };
   const auto has_other_address = [&] { return get_stored_record().peer_address != record.peer_address; };
+  const std::string moved_path = fmt::format("{}/{}", data_directory, kMovedFileName);
+  const bool has_moved = static_cast<bool>(capture_failure([&] { read_whole_file(file_system, moved_path); }));
+  if (has_moved) directory.set_replica_start_time(runtime.get_time() + ClusterDirectory::kMapLeaseTime);
   if (has_other_address()) directory.set_replica_start_time(kNoDeadline);
   // The saved map may predate another process's registration, which would then pass for one after this start.
   while (!is_removed() && !co_await directory.refresh_map()) co_await sleep_for(runtime, kRetryInterval);
   const bool may_supersede_process = !is_removed() && has_other_address();
-  if (may_supersede_process) directory.set_replica_start_time(kNoDeadline);
+  if (may_supersede_process) {
+    directory.set_replica_start_time(kNoDeadline);
+    const Status status = capture_failure([&] { replace_file(file_system, data_directory, kMovedFileName, ""); });
+    if (!status) co_return status;
+  }
   while (!is_removed() && get_location(get_stored_record()) != get_location(record)) {
     if (const Status status = check_machine(*directory.get_map(), node, record.machine); !status) co_return status;
     co_await try_map_update(runtime, directory, [&](ClusterMap& map) {
@@ -129,11 +138,17 @@ Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, 
           get_location(record);
     });
   }
-  directory.set_replica_start_time(runtime.get_time() + (may_supersede_process ? ClusterDirectory::kMapLeaseTime : 0s));
-  co_await directory.get_change_signal().wait_until(kNoDeadline, [&] {
+  const auto is_superseded = [&] {
     const NodeRecord& stored_record = directory.get_map()->nodes.at(node.value);
     return stored_record.name == record.name && (is_removed() || stored_record.peer_address != record.peer_address);
-  });
+  };
+  const bool awaits_lease = may_supersede_process || has_moved;
+  const TimePoint start_time = runtime.get_time() + (awaits_lease ? ClusterDirectory::kMapLeaseTime : 0s);
+  directory.set_replica_start_time(start_time);
+  if (awaits_lease && !co_await directory.get_change_signal().wait_until(start_time, is_superseded)) {
+    std::ignore = capture_failure([&] { file_system.remove_path(moved_path); });
+  }
+  co_await directory.get_change_signal().wait_until(kNoDeadline, is_superseded);
   if (is_removed()) co_return Ok{};
   const std::string address = get_stored_record().peer_address;
   // It blocks, so that the process serves nothing more. A disk failure must not delay the exit.

@@ -1,15 +1,11 @@
-"""An etcd that the operator runs, in which the nodes write the heartbeat."""
+"""An etcd that the operator runs, whose rollbacks nothing shows."""
 
-import math
 import shutil
 import signal
 import threading
-import time
 from contextlib import contextmanager
 
 from deployed_cluster import HOSTS, make_deployment
-from harness import poll_until
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import NODES
 from tcp_proxy import run_tcp_proxy
@@ -54,30 +50,22 @@ def insert_line(deployment, index):
                            stdin=make_lines("app", 1, index))
 
 
-def test_two_replicas_serve_after_the_bootstrap_without_the_third(tmp_path):
+def test_new_shard_waits_for_its_third_replica_until_that_is_given_up(tmp_path):
     with run_nodes(tmp_path, NODES[:2]) as deployment:
-        wait_until(lambda: run_query(deployment, "node-0").status == 200, "a query succeeds")
+        wait_until(lambda: "no answer from node-2" in deployment.run_text_command("status", check=False).stdout,
+                   "the status names the third node")
+        assert run_query(deployment, "node-0").status == 503
+        deployment.run_command("admin", "restore-log", "--give-up", deployment.get_status()["nodes"][2]["machine"])
         deployment.insert_lines(2)
         deployment.check_lines()
 
 
-@known_bug("the shards wait for the third node if no node ran during the bootstrap")
-def test_two_replicas_that_start_after_the_bootstrap_serve_without_the_third(tmp_path):
-    def is_serving():
-        return run_query(deployment, "node-0").status == 200
-
-    def is_waiting_for_third_node():
-        return "no answer from node-2" in deployment.run_text_command("status", check=False).stdout
-
-    with run_nodes(tmp_path, []) as deployment:
-        deployment.start_processes(*NODES[:2])
-        wait_until(lambda: all(is_listening(deployment, name) for name in NODES[:2]), "the nodes listen")
-        wait_until(lambda: is_serving() or is_waiting_for_third_node(), "the replicas have applied the start rule")
-        serves_without_third_node = poll_until(is_serving, 5) < math.inf
-        deployment.start_processes(NODES[2])
-        wait_until(is_serving, "a query succeeds")
-        with expect_known_bug():
-            assert serves_without_third_node
+def test_two_replicas_serve_after_the_death_of_the_third(tmp_path):
+    with run_nodes(tmp_path, NODES) as deployment:
+        deployment.wait_until_settled()
+        deployment.kill_processes("node-2")
+        deployment.insert_lines(2)
+        deployment.check_lines()
 
 
 def test_lone_replica_does_not_trust_a_store_that_was_restored_within_the_lease_time(tmp_path):
@@ -90,8 +78,6 @@ def test_lone_replica_does_not_trust_a_store_that_was_restored_within_the_lease_
             run_nodes(tmp_path, NODES, "--set", f"node-2.peer_advertise={url.removeprefix('http://')}") as deployment:
         deployment.wait_until_settled()
         insert_line(deployment, 0)
-        # By then node-2 holds the store's lease.
-        time.sleep(2)
         deployment.send_signal(signal.SIGSTOP, "node-2", "etcd")
         shutil.copytree(tmp_path / "etcd", tmp_path / "snapshot", ignore=shutil.ignore_patterns("*.tmp"))
         deployment.send_signal(signal.SIGCONT, "etcd")

@@ -6,7 +6,6 @@ import time
 from base64 import b64decode, b64encode
 from contextlib import suppress
 
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster, make_lines, wait_until
 from operated_cluster import COORDINATORS, call_etcd
 
@@ -36,20 +35,19 @@ def is_query_answered(cluster):
     return cluster.send_request("GET", "/api/v1/query", query="{}").status == 200
 
 
-@known_bug("two paused replicas that reach neither the store nor the third answer no fresh read")
-def test_queries_resume_after_a_pause_of_two_replicas_whose_third_is_down(tmp_path):
+def test_two_replicas_without_the_store_and_the_third_answer_only_stale_queries(tmp_path):
+    """To them, that equals a partition behind which the operator has replaced both."""
     with LocalCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1]) as cluster:
         cluster.run_command("insert", stdin=make_lines("api", 10))
         cluster.wait_until_healthy()
         cluster.kill_processes("coordinator-0", "coordinator-1", "node-2")
-        cluster.send_signal(signal.SIGSTOP, *NODES[:2])
-        time.sleep(7)
-        cluster.send_signal(signal.SIGCONT, *NODES[:2])
-        time.sleep(3)
+        time.sleep(6)
         response = cluster.send_request("GET", "/api/v1/query", query="{}")
-        assert response.status in (200, 503), response.body
-        with expect_known_bug():
-            assert response.status == 200, response.body
+        assert response.status == 503 and b"allow_stale" in response.body, response.body
+        response = cluster.send_request("GET", "/api/v1/query", query="{}", allow_stale="true")
+        assert len(response.parse_json()["lines"]) == 10
+        cluster.run_cluster_command("start", "coordinator-0")
+        wait_until(lambda: is_query_answered(cluster), "queries resume with the store")
 
 
 def read_store_value(url, key):

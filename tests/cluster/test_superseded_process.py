@@ -10,7 +10,6 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 from harness import poll_until
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, OperatedCluster
 from tcp_proxy import run_tcp_proxy
@@ -126,7 +125,6 @@ def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
         insert_line(cluster, 1)
 
 
-@known_bug("to two replicas, a partition in which they are replaced equals a dead store and a dead third replica")
 def test_partitioned_process_that_is_given_up_does_not_answer_without_later_lines(tmp_path):
     with run_partitioned_cluster(tmp_path) as (cluster, _):
         wait_until_node_1_is_awaited(cluster)
@@ -137,5 +135,4 @@ def test_partitioned_process_that_is_given_up_does_not_answer_without_later_line
             response = query_node_1(cluster)
             return response.status == 200 and len(response.parse_json()["lines"]) < 2
 
-        with expect_known_bug():
-            assert poll_until(is_stale, 10, 0.5) == math.inf
+        assert poll_until(is_stale, 10, 0.5) == math.inf

@@ -30,8 +30,8 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
   place_shards(map, options.shard_count);
   clock_.run_task(initialize_cluster(store_, map)).throw_if_error();
   for (int index = 0; index < kCoordinatorCount; ++index) {
-    coordinators_.spawn_task(coordinator_leases_.emplace_back(clock_, store_)
-                                 .maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/index == 0));
+    coordinators_.spawn_task(
+        coordinator_leases_.emplace_back(clock_, store_).maintain_heartbeat(/*starts_incarnation=*/index == 0));
     clock_.run_for(100ms);
   }
   store_.set_interceptor([this](NodeId node, const Transaction& /*transaction*/) {

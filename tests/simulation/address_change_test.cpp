@@ -1,6 +1,5 @@
 // Nodes that start at a new address, and paused replicas that must rule that out without the store.
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -72,13 +71,24 @@ TEST_F(AddressChange, PeerThatKnowsTheNewAddressDoesNotVouchForTheOldProcess) {
   EXPECT_FALSE(read_pieces(kNodeA));
 }
 
-TEST_F(AddressChange, PausedReplicasAnswerWithoutTheStoreOnceAllHaveMet) {
+TEST_F(AddressChange, PausedReplicasAnswerWithoutTheStoreWhileAllRun) {
   cluster->get_store().set_quorum(false);
   pause_nodes({kNodeA, kNodeB, kNodeC});
   for (const NodeId node : cluster->get_nodes()) EXPECT_TRUE(read_pieces(node));
-  cluster->kill_node(kNodeC);
   cluster->run_for(30s);
-  EXPECT_TRUE(read_pieces(kNodeA));
+  for (const NodeId node : cluster->get_nodes()) EXPECT_TRUE(read_pieces(node));
+}
+
+// To A and B, this equals a partition behind which the operator has replaced them.
+TEST_F(AddressChange, TwoReplicasDoNotAnswerWithoutTheStoreAndTheThird) {
+  cluster->get_store().set_quorum(false);
+  cluster->run_for(10s);
+  ASSERT_TRUE(read_pieces(kNodeA));
+  cluster->kill_node(kNodeC);
+  EXPECT_FALSE(read_pieces(kNodeA));
+  EXPECT_TRUE(read_pieces(kNodeA, {}, {.allows_stale = true}));
+  cluster->get_store().set_quorum(true);
+  wait_until([&] { return static_cast<bool>(read_pieces(kNodeA)); });
 }
 
 TEST_F(AddressChange, TwoPausedReplicasDoNotAnswerWithoutTheStoreAndTheThird) {
@@ -89,14 +99,17 @@ TEST_F(AddressChange, TwoPausedReplicasDoNotAnswerWithoutTheStoreAndTheThird) {
   EXPECT_FALSE(read_pieces(kNodeA));
 }
 
-// The old processes of A and B may still form a quorum.
-TEST_F(AddressChange, TwoReplicasAtNewAddressesDoNotAnswerForEachOthersOldProcess) {
-  for (const NodeId node : {kNodeA, kNodeB}) cluster->cut_power(node);
+// New processes of A and B could now acknowledge inserts, because C knows their addresses.
+TEST_F(AddressChange, TwoOldProcessesStopAnsweringOnceTheThirdReplicaKnowsTheirNewAddresses) {
+  for (const NodeId node : {kNodeA, kNodeB}) {
+    cluster->get_store().cut_off_node(node);
+    drop_requests(MessageType::kClusterMap, node);
+  }
+  cluster->run_for(10s);
+  ASSERT_TRUE(read_pieces(kNodeA));
+  isolate_node(kNodeC);
   for (const NodeId node : {kNodeA, kNodeB}) register_new_address(node);
-  heal_faults();
-  cluster->run_for(20s);
-  const bool is_acknowledged = static_cast<bool>(try_insert(kNodeC, cluster->make_piece()));
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_acknowledged), "is_acknowledged");
+  for (const NodeId node : {kNodeA, kNodeB}) EXPECT_FALSE(read_pieces(node));
 }
 
 // A new process under either name could now acknowledge inserts with C, which this answer would lack.
@@ -108,8 +121,7 @@ TEST_F(AddressChange, TwoGivenUpReplicasThatKeepRunningDoNotAnswer) {
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA, kNodeB}, /*allows_data_loss=*/true})));
   cluster->run_for(20s);
   ASSERT_EQ(get_status(kNodeC).epoch, Epoch(2));
-  const bool is_answered = static_cast<bool>(read_pieces(kNodeA));
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(is_answered), "is_answered");
+  EXPECT_FALSE(read_pieces(kNodeA));
 }
 
 }  // namespace

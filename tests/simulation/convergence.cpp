@@ -30,7 +30,8 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   if (status->state != ReplicaState::kActive || !status->accepts_inserts) return "is not active";
   if (!status->problem.empty()) return status->problem;
   if (status->epoch != head->epoch || status->position != head->point.position) return "is not at the store's head";
-  if (!cluster.has_store_evidence(node, shard)) return "has no evidence in the store";
+  if (cluster.get_options().has_coordinators && !cluster.has_store_evidence(node, shard))
+    return "has no evidence in the store";
   const ShardRouter& router = cluster.find_process(node)->batch_router->get_router();
   if (status->confirmed_routing.fence_version != router.get_fence_version(shard)) return "has not confirmed its fence";
   if (status->routing.change_version > router.get_version()) return "has a routing change that the map lacks";

@@ -144,7 +144,6 @@ TEST_F(DamagedStore, LoneReplicaDoesNotTrustAStaleRead) {
 }
 
 TEST_F(DamagedStore, LoneReplicaNoticesARestoreThatWasShorterThanTheLease) {
-  options.has_coordinators = false;
   start_cluster();
   insert_pieces(kNodeA, 1);
   expect_convergence();

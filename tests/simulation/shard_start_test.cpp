@@ -110,7 +110,7 @@ TEST_F(ShardStart, ReplicaRestartsBesideADeadOneJustAfterAColdStart) {
 Task<> start_late_coordinator(CheckedCluster& cluster, Duration delay) {
   co_await sleep_for(cluster.get_clock(), delay);
   StoreLease lease(cluster.get_clock(), cluster.get_store());
-  co_await lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/true);
+  co_await lease.maintain_heartbeat(/*starts_incarnation=*/true);
 }
 
 TEST_F(ShardStart, ShardIsAddedBesideADeadNodeWhileCoordinatorsStillStart) {

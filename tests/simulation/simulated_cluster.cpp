@@ -40,7 +40,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
 Task<> SimulatedCluster::run_coordinator(Duration start_delay, bool starts_incarnation) {
   co_await sleep_for(clock_, start_delay);
   StoreLease lease(clock_, store_);
-  co_await lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, starts_incarnation);
+  co_await lease.maintain_heartbeat(starts_incarnation);
 }
 
 void SimulatedCluster::roll_back_store(const StoreImage& image) {

@@ -35,8 +35,9 @@ LogFollower::LogFollower(NodeContext& context, ShardLog& log)
 void LogFollower::start_following() { tasks_.spawn_task(follow_log()); }
 
 Task<Result<LogExchange>> LogFollower::sync_with_peer(NodeId peer) {
-  if (!has_map_lease()) {
-    if (const Status status = co_await wait_for_map_lease(); !status) co_return status.get_error();
+  // A replica that is not current compares the addresses itself; see StartVerifier.
+  if (log_.is_current() && !context_.directory.has_map_lease()) {
+    if (const Status status = co_await verify_addresses(); !status) co_return status.get_error();
   }
   auto reply = co_await exchange_logs(peer);
   if (reply && log_.is_current()) {
@@ -131,32 +132,33 @@ Task<Status> LogFollower::sync_with_verified_store() {
                        log_.get_shard());
 }
 
-Task<Status> LogFollower::wait_for_map_lease() {
+Task<Status> LogFollower::verify_addresses() {
   ClusterDirectory& directory = context_.directory;
-  co_await directory.get_change_signal().wait_until(context_.get_time() + kPeerTimeout,
-                                                    [&] { return has_map_lease() || !directory.has_quorum(); });
-  if (!has_map_lease() && !directory.has_quorum()) co_await confirm_addresses();
-  if (has_map_lease()) co_return Ok{};
+  if (directory.has_map_lease() || co_await confirm_addresses_with_peers()) co_return Ok{};
+  co_await directory.get_change_signal().wait_until(
+      context_.get_time() + kPeerTimeout, [&] { return directory.has_map_lease() || !directory.has_quorum(); });
+  if (directory.has_map_lease()) co_return Ok{};
   co_return make_error(ErrorCode::kNoQuorum,
-                       "node {} has reached neither the store nor every replica of shard {} since a pause, so another "
-                       "process may have replaced it or a peer",
+                       "node {} reaches neither the store nor every replica of shard {}, so another process may have "
+                       "replaced it or a peer; allow_stale=true reads what this replica has",
                        context_.node, log_.get_shard());
 }
 
-// A process at a new address forms a quorum only with a replica that knows that address.
-Task<> LogFollower::confirm_addresses() {
-  const TimePoint start_time = context_.get_time();
+// A process at a new address starts only once every replica knows that address, or restore-log has fenced those that
+// answer. The answers grant no lease, because such a process would not know that it has to wait for one.
+Task<bool> LogFollower::confirm_addresses_with_peers() {
   const ReplicaSet nodes = list_logged_nodes(log_.get_state());
   TaskGroup<Result<LogExchange>> calls(context_.runtime);
   for (const NodeId node : nodes) {
     if (node != context_.node) calls.spawn_task(exchange_logs(node));
   }
   while (const auto reply = co_await calls.wait_for_result()) {
-    if (!*reply || has_other_address((*reply)->addresses, *context_.directory.get_map(), nodes)) co_return;
+    if (!*reply || (*reply)->fenced_epoch > log_.get_epoch() ||
+        has_other_address((*reply)->addresses, *context_.directory.get_map(), nodes)) {
+      co_return false;
+    }
   }
-  if (!nodes.empty() && nodes == list_logged_nodes(log_.get_state())) {
-    address_confirmation_time_ = std::max(address_confirmation_time_, start_time);
-  }
+  co_return !nodes.empty() && nodes == list_logged_nodes(log_.get_state());
 }
 
 Status LogFollower::check_store() const {

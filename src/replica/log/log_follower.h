@@ -38,9 +38,9 @@ class LogFollower {
   // only if the store cannot have been rolled back since two current replicas compared their logs with it.
   Task<Status> sync_with_verified_store();
 
-  bool has_map_lease() const { return context_.directory.has_map_lease(address_confirmation_time_); }
-  // Fails unless has_map_lease holds soon.
-  Task<Status> wait_for_map_lease();
+  // Succeeds if no process at an address that this node lacks had started a replica of the shard at the call. That
+  // takes the map lease, or an answer from every other replica.
+  Task<Status> verify_addresses();
   // Fails if an append is bound to fail: no quorum, or a store that disagrees with this log.
   Status check_store() const;
   StoreRelation get_store_relation() const;
@@ -61,9 +61,9 @@ class LogFollower {
     std::optional<StoreIncarnation> incarnation;
   };
 
-  // sync_with_peer without the map lease.
+  // sync_with_peer without verify_addresses.
   Task<Result<LogExchange>> exchange_logs(NodeId peer);
-  Task<> confirm_addresses();
+  Task<bool> confirm_addresses_with_peers();
   Task<Status> read_store(bool is_committed);
   bool is_epoch_confirmed(const StoreHead& head) const;
   Task<> read_peer_epochs();
@@ -78,8 +78,6 @@ class LogFollower {
   LogStore store_;
   Semaphore append_lock_;
   Epoch highest_peer_epoch_;
-  // When the last successful confirm_addresses began.
-  TimePoint address_confirmation_time_;
   // The last mismatch, or else the generation of the log that last matched the store.
   Result<std::optional<uint64_t>> store_comparison_{std::nullopt};
   // The WriterSession that the next block continues, if the log is still in that generation.

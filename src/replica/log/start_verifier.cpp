@@ -83,9 +83,12 @@ Task<> StartVerifier::verify_log() {
   // All logs of a new shard count as incomplete, whether they are empty or seeded from a backup.
   const bool needs_store = survey.incomplete_count + (log_.is_incomplete() ? 1 : 0) > 1 &&
                            (!has_store_matched || !is_initial_log(log_.get_chain(), *context_.directory.get_map()));
-  const bool has_peer_evidence = survey.silent_nodes.empty() && !survey.has_retired_node && !survey.conflict &&
-                                 !survey.has_other_address && survey.log_count > 0 && !needs_store &&
-                                 peers == list_possible_confirmers();
+  const bool have_all_answered =
+      survey.silent_nodes.empty() && !survey.has_retired_node && survey.log_count > 0 && !needs_store;
+  // One of any two current voters has each acknowledged entry. So a dead node can be replaced without the store's
+  // evidence, which an external etcd never has.
+  const bool has_peer_evidence = (have_all_answered || survey.current_voter_count >= 2) && !survey.conflict &&
+                                 !survey.has_other_address && peers == list_possible_confirmers();
   const bool has_evidence =
       has_peer_evidence || (has_store_matched && !is_peer_ahead && co_await find_store_evidence());
 

@@ -27,7 +27,6 @@ class ScriptedMembers : public HttpClient {
     write_counts[member] += is_write;
     live_request_count += is_frozen[member] ? 0 : 1;
     if (is_refusing[member]) co_return make_error(ErrorCode::kUnreachable, "connection refused");
-    if (!std::exchange(is_connected[member], true)) connection_times_[member] = runtime_.get_time();
     if (!is_frozen[member] && is_frozen[leader] && request.path == etcd::kRangePath &&
         co_await elected_.wait_for_notification(runtime_.get_time() + timeout)) {
       co_return HttpResponse{.status = 503, .body = R"({"code":14,"message":"etcdserver: leader changed"})"};
@@ -44,11 +43,6 @@ class ScriptedMembers : public HttpClient {
             member + 1, term_, leader + 1, term_)};
   }
 
-  TimePoint get_connection_time(const std::string& base_url) const override {
-    return connection_times_[std::stoul(base_url)];
-  }
-  bool has_open_connection(const std::string& base_url) override { return is_connected[std::stoul(base_url)]; }
-
   void elect_leader(size_t member) {
     leader = member;
     ++term_;
@@ -61,13 +55,11 @@ class ScriptedMembers : public HttpClient {
   std::optional<HttpResponse> write_error;
   std::array<bool, 3> is_frozen{};
   std::array<bool, 3> is_refusing{};
-  std::array<bool, 3> is_connected{};
   std::array<int, 3> write_counts{};
   int live_request_count = 0;
 
  private:
   Runtime& runtime_;
-  std::array<TimePoint, 3> connection_times_{};
   uint64_t term_ = 2;
   Signal elected_;
 };
@@ -174,40 +166,6 @@ TEST_F(EtcdResend, ContactsEveryMemberOnceAMinute) {
   members.live_request_count = 0;
   runtime.run_for(1min);
   EXPECT_EQ(members.live_request_count, 3);
-}
-
-TEST_F(EtcdResend, ConnectionTimeAdvancesOnlyIfAMajorityRestartsTogether) {
-  measure_write();
-  const TimePoint start_time = runtime.get_time();
-  for (const size_t member : {0, 2, 1}) {
-    members.is_connected[member] = false;
-    const TimePoint restart_time = runtime.get_time();
-    runtime.run_for(1s);
-    measure_write();
-    EXPECT_LT(store.get_connection_time(), restart_time);
-    runtime.run_for(1s);
-  }
-  members.is_connected = {true, false, false};
-  measure_write();
-  EXPECT_GT(store.get_connection_time(), start_time + 6s);
-}
-
-// The member that stays connected may have been frozen, and have missed the writes that the others have lost.
-TEST_F(EtcdResend, RestartOfAMajorityBesideTheAnsweringMemberAdvancesTheConnectionTime) {
-  measure_write();
-  const TimePoint restart_time = runtime.get_time();
-  ASSERT_LT(store.get_connection_time(), restart_time);
-  runtime.run_for(1s);
-  members.is_connected = {false, true, false};
-  measure_write();
-  EXPECT_GT(store.get_connection_time(), restart_time);
-}
-
-TEST_F(EtcdResend, FirstConnectionToTheLeaderKeepsTheConnectionTime) {
-  const TimePoint connection_time = store.get_connection_time();
-  measure_write();
-  ASSERT_THAT(members.write_counts, testing::ElementsAre(0, 1, 0));
-  EXPECT_EQ(store.get_connection_time(), connection_time);
 }
 
 TEST_F(EtcdResend, RemembersTheMemberThatWorks) {

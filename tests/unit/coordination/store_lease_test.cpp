@@ -10,7 +10,7 @@ namespace {
 class StoreLeaseTest : public testing::Test {
  protected:
   StoreLeaseTest() {
-    writers.spawn_task(coordinator.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
+    writers.spawn_task(coordinator.maintain_heartbeat(/*starts_incarnation=*/false));
     clock.run_for(1s);
     incarnation = *coordinator.get_incarnation();
   }
@@ -45,7 +45,7 @@ TEST_F(StoreLeaseTest, IncarnationSurvivesElections) {
 TEST_F(StoreLeaseTest, IncarnationSurvivesTheRestartOfEachWriterInTurn) {
   StoreLease successor(clock, store);
   TaskScope successors;
-  successors.spawn_task(successor.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
+  successors.spawn_task(successor.maintain_heartbeat(/*starts_incarnation=*/false));
   clock.run_for(1500ms);
   writers.cancel_tasks();
   interrupt_store(1500ms);
@@ -58,7 +58,7 @@ TEST_F(StoreLeaseTest, OnlyOneOfThreeHoldersWrites) {
   StoreLease third(clock, store);
   TaskScope holders;
   for (StoreLease* lease : {&second, &third})
-    holders.spawn_task(lease->maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
+    holders.spawn_task(lease->maintain_heartbeat(/*starts_incarnation=*/false));
   clock.run_for(2s);
   // All three try to write when the store returns.
   interrupt_store(1s);
@@ -150,7 +150,7 @@ class RaftStore : public KeyValueStore {
 class UnverifiedMember : public testing::Test {
  protected:
   UnverifiedMember() {
-    writers.spawn_task(coordinator.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/true));
+    writers.spawn_task(coordinator.maintain_heartbeat(/*starts_incarnation=*/true));
     clock.run_for(10s);
   }
 
@@ -179,7 +179,7 @@ TEST_F(UnverifiedMember, ElectionEndsTheIncarnationUntilEveryMemberHasAppliedAWr
 TEST_F(UnverifiedMember, IncarnationSurvivesElectionsAfterWhichTheOtherMembersApplyAWrite) {
   StoreLease second(clock, store);
   TaskScope holders;
-  holders.spawn_task(second.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
+  holders.spawn_task(second.maintain_heartbeat(/*starts_incarnation=*/false));
   clock.run_for(3s);
   store.are_other_members_verified = true;
   const StoreIncarnation incarnation = *coordinator.get_incarnation();
@@ -226,31 +226,6 @@ TEST_F(UnverifiedMember, WritesAfterTheLeaseTimeVerifyNoElection) {
   clock.run_for(5s);
   EXPECT_NE(coordinator.get_incarnation(), incarnation);
   EXPECT_TRUE(clock.run_task(restarted.confirm_raft_term()));
-}
-
-// Its connections to a majority open 50 ms after they are first asked for.
-class ConnectingStore : public RaftStore {
- public:
-  explicit ConnectingStore(SimulatedRuntime& clock) : RaftStore(clock), clock_(clock) {}
-
-  TimePoint get_connection_time() override {
-    open_time_ = std::min(open_time_, clock_.get_time() + 50ms);
-    return std::min(open_time_, clock_.get_time());
-  }
-
- private:
-  SimulatedRuntime& clock_;
-  TimePoint open_time_ = kNoDeadline;
-};
-
-TEST(NodeLease, BeginsOnlyOnceTheConnectionsAreOpen) {
-  SimulatedRuntime clock(1);
-  ConnectingStore store(clock);
-  StoreLease lease(clock, store);
-  TaskScope writers;
-  writers.spawn_task(lease.maintain_heartbeat(HeartbeatWriter::kNode, /*starts_incarnation=*/false));
-  clock.run_for(1s);
-  EXPECT_TRUE(clock.run_task(lease.prove_incarnation(*lease.get_incarnation())));
 }
 
 }  // namespace

@@ -155,21 +155,6 @@ TEST_F(HttpTest, PersistentClientKeepsTheConnectionOfAnAbandonedRequest) {
   EXPECT_EQ(post_body("/").get_error().code, ErrorCode::kUnreachable);
 }
 
-TEST_F(HttpTest, NewConnectionBesideASilentOneCountsAsAReconnectionUntilThatOneAnswers) {
-  start_server();
-  client = make_persistent_http_client(loop, nullptr, [] { return 1; });
-  ASSERT_TRUE(post_body("/", "first"));
-  const TimePoint first_time = client->get_connection_time(get_url());
-  ASSERT_FALSE(loop.run_task(start_request({.path = "/wait"}, 1ms)));
-  wait_for_waiting_count(1);
-  ASSERT_TRUE(post_body("/", "second"));
-  EXPECT_GT(client->get_connection_time(get_url()), first_time);
-  released.notify_all();
-  for (int count = 0; count < 1000 && client->get_connection_time(get_url()) != first_time; ++count)
-    loop.run_task(sleep_for(loop, 10ms));
-  EXPECT_EQ(client->get_connection_time(get_url()), first_time);
-}
-
 TEST_F(HttpTest, RoundTripsRequestsOnOneConnection) {
   start_server();
   host = "localhost";
