@@ -382,7 +382,9 @@ Task<> FaultInjector::repair_as_operator() {
     }
     // While the store has kept its data and its quorum, the loss of a machine must need no command but the move.
     // A round that loses no data must need no command at all, even after an outage of the store.
-    const bool has_lost_evidence = may_lose_machine() && find_incarnation() != verified_incarnation_;
+    // An external store is never evidence.
+    const bool has_lost_evidence =
+        may_lose_machine() && (!cluster_.get_options().has_coordinators || find_incarnation() != verified_incarnation_);
     // Damaged reads need no command either, but can end a restore-log after its fence, which must then be repeated.
     const bool must_repeat_restore = is_store_damaged_ && unfinished_restore_count_ > 0;
     if (needs_restore && (is_store_lost_ || must_repeat_restore || has_given_up_ || has_lost_evidence)) {
