@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster
 
 TRACE_ID = "7c1e55aa90d3b2f4"
@@ -57,7 +56,7 @@ def find_values(cluster, service, word):
      ['{"a":"b","c":"d\\nbob\\nali', ' {"a":{"b":"\\tbob \\', '{"a":"\\nbob \\u00', '["a\\nbob', '["a\\nbob","b',
       '{"a":["/b\\nbob", ', '["a","b\\nbob\n', '{"a":"wait... b=1\\nbob...', ['{"a":"b\\nbob'], '{"a":[17,"b\\nbob',
       '{"a":["b\\nbob",{"c":tr', json.dumps({"a": '{"b":"c\\nbob'}), json.dumps({"a": '{"b":"c\\nbob"}'})[:-5]],
-     ['{"a":"C:\\\\nbob', '{"a":"C:\\Users\\nbob', 'msg="expected [" user=CORP\\nbob', 'got "{" from CORP\\nbob',
+     ['{"a":"C:\\\\nbob', '{"a":"C:\\Users\\nbob',
       'expected ",", ":" from CORP\\nbob', '[1] "CORP\\nbob', '[1], "CORP\\nbob', '[2027-01-08 10:00 "CORP\\nbob',
       '{"a":"b\nC:\\nbob']),
     ("truncated-id", TRACE_ID, [f'{{"a":"b\\n{TRACE_ID} c'], [f'{{"a":"b n{TRACE_ID} c']),
@@ -101,32 +100,34 @@ def test_word_after_an_ambiguous_escape_is_found_but_deleted_only_on_request(clu
                  f'got {{"/path":"denied for\\n{word}"... (cut)', f'stdout P {{"a":{{"b":"\\t{word} \\',
                  f'got ["a","b\\n{word}\n', f'stdout P {{"/path":"denied for\\n{word}',
                  f'args=["/bin/sh","-c","id\\n{word}', f'args=["./run","id\\n{word}', f'got ["\\t{word}',
-                 f'<split sep="["/> body={{"user":"denied for\\n{word}', f'bad "a ["! args=["run","id\\n{word}']
-    others = [f'a="C:\\\\n{word}"', f'a="b" CORP\\n{word}', f'a="C:\\Users\\n{word}"', f'a="\\n{word}s"',
-              f'expected "[". Sent by CORP\\n{word}', f'(expected "[") by CORP\\n{word}']
+                 f'<split sep="["/> body={{"user":"denied for\\n{word}', f'bad "a ["! args=["run","id\\n{word}',
+                 f'expected "[". Sent by CORP\\n{word}', f'(expected "[") by CORP\\n{word}',
+                 f'msg="expected [" user=CORP\\n{word}', f'got "{{" from CORP\\n{word}']
+    others = [f'a="C:\\\\n{word}"', f'a="b" CORP\\n{word}', f'a="C:\\Users\\n{word}"', f'a="\\n{word}s"']
     # Without the certain line, only the index entries of the escapes lead to this part.
     insert_values(cluster, service, ambiguous + others)
     assert find_values(cluster, service, word) == ambiguous
     insert_values(cluster, service, certain)
     deletion = ["admin", "delete", f'{{service="{service}"}}', "--word", word, "--yes"]
-    assert b"18 more lines stay" in cluster.run_command(*deletion).stderr
+    assert b"22 more lines stay" in cluster.run_command(*deletion).stderr
     assert [line["value"] for line in cluster.export_lines(service)] == ambiguous + others
     assert cluster.run_command(*deletion, "--ambiguous-escapes").stderr == b""
     assert [line["value"] for line in cluster.export_lines(service)] == others
 
 
-@pytest.mark.parametrize(("service", "first_string"), [("cut-word", "run"), *(
-    pytest.param(*case, marks=known_bug("unclosed JSON after text counts as plain text if its first string is empty, "
-                                        "or starts like the text after a closing quote"))
-    for case in [("cut-empty", ""), ("cut-dots", "..."), ("cut-colon", ":8080"), ("cut-space", " run")])])
-def test_word_is_found_in_truncated_embedded_json_with_any_first_string(cluster, service, first_string):
-    truncated = f'exec args=["{first_string}","whoami\\nbob'
-    complete = truncated + '"]'
-    insert_values(cluster, service, [complete, truncated])
-    values = find_values(cluster, service, "bob")
-    assert complete in values
-    with expect_known_bug():
-        assert truncated in values
+@pytest.mark.parametrize("prefix", ["exec args=", 'sep="["/> ', 'msg="exec ', '{"a":1} '])
+def test_word_is_found_in_truncated_embedded_json_with_any_first_string(cluster, prefix):
+    service = f"cut-{prefix.encode().hex()}"
+    starts = [start.replace("@", first_string) for first_string in ["run", "", "...", ":8080", " run", ","]
+              for start in ['["@","id', '["@', '{"@":"id', '[null,["@"],"id', '{"@":["a]"],"":"id']]
+    values = [f"{prefix}{start}\\nbob" for start in starts]
+    insert_values(cluster, service, values)
+    assert find_values(cluster, service, "bob") == values
+    # Each has its own id, so that no line is found through another one in its granule.
+    values = [f"{prefix}{start}\\t{TRACE_ID}{index}" for index, start in enumerate(starts)]
+    insert_values(cluster, service, values)
+    assert [find_values(cluster, service, f"{TRACE_ID}{index}") for index in range(len(starts))] == \
+        [[value] for value in values]
 
 
 def test_deletion_finds_an_id_after_a_colour_code(cluster):

@@ -1,6 +1,5 @@
 #include "query/pipeline/embedded_escapes.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
 
@@ -70,15 +69,15 @@ class BracketTracker {
   bool is_in_json_ = true;
 };
 
-// `json_text` must begin outside a string.
-std::string decode_strings(std::string_view json_text, EscapeScope scope, int depth) {
+// `json_text` must begin outside a string, unless `ignores_brackets`.
+std::string decode_strings(std::string_view json_text, EscapeScope scope, int depth, bool ignores_brackets = false) {
   std::string text;
   BracketTracker brackets;
   bool is_string = false;
   for (const char* start = json_text.begin();; text += '"', is_string = !is_string) {
     bool has_escape = false;
     const char* const end = find_closing_quote(start, json_text.end(), has_escape);
-    if (!is_string) brackets.add_tokens({start, end});
+    if (!is_string && !ignores_brackets) brackets.add_tokens({start, end});
     if (has_escape && (brackets.is_in_json() || has_escape_evidence({start, end}))) {
       const std::string content = decode_string_content({start, end});
       text += decode_embedded_text(content, scope, depth + 1).value_or(content);
@@ -105,11 +104,20 @@ const RE2& get_escaped_text_regex(EscapeScope scope) {
   static const std::string kLoneMember = R"re(|[{{,]\s*"[^"\\]*"\s*:\s*"{content}")re";
   static const RE2 kCertainRegex(format_pattern(kCertain), RE2::Latin1);
   static const RE2 kAmbiguousRegex(format_pattern(kAmbiguous + kCertain + kLoneMember), RE2::Latin1);
-  static const std::string kWordStart =
-      absl::StrReplaceAll(kAmbiguous, {{"{first}[^", R"([\w@$\x80-\xff][^)"}, {"{first}{", R"(\w{)"}});
-  static const RE2 kWordStartRegex(format_pattern(kWordStart + kCertain + kLoneMember), RE2::Latin1);
-  if (scope == EscapeScope::kAmbiguousWithWordStart) return kWordStartRegex;
   return scope == EscapeScope::kCertain ? kCertainRegex : kAmbiguousRegex;
+}
+
+// `text` begins with a bracket. Returns its size up to and including the matching one, or npos.
+size_t find_container_end(std::string_view text) {
+  size_t depth = 0;
+  for (const char* position = text.begin(); position != text.end(); ++position) {
+    if (*position == '{' || *position == '[') ++depth;
+    if ((*position == '}' || *position == ']') && --depth == 0) return position + 1 - text.begin();
+    bool has_escape = false;
+    if (*position == '"') position = find_closing_quote(position + 1, text.end(), has_escape);
+    if (position == text.end()) break;
+  }
+  return std::string_view::npos;
 }
 
 // True if all of `text` is the beginning of an object or an array.
@@ -117,22 +125,45 @@ bool is_truncated_json(std::string_view text) {
   static const RE2 kTokens(
       format_pattern(R"re((?:[\[{{,:]\s*"{content}"|{token})*(?:[\[{{,:]\s*(?:"{truncated}|[a-z]+))?)re"), RE2::Latin1);
   text = text.substr(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
-  if (!(text.starts_with('{') || text.starts_with('[')) || !RE2::FullMatch(text, kTokens)) return false;
-  size_t depth = 0;
-  for (const char* position = text.begin(); position != text.end(); ++position) {
-    if (*position == '{' || *position == '[') ++depth;
-    if ((*position == '}' || *position == ']') && --depth == 0) return false;
-    bool has_escape = false;
-    if (*position == '"') position = find_closing_quote(position + 1, text.end(), has_escape);
-    if (position == text.end()) break;
+  return (text.starts_with('{') || text.starts_with('[')) && RE2::FullMatch(text, kTokens) &&
+         find_container_end(text) == std::string_view::npos;
+}
+
+// Returns the size of the start of `text` that has no invalid escape, and no line feed within a string.
+size_t measure_escaped_text(std::string_view text) {
+  bool is_string = false;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    if (text[offset] == '"') is_string = !is_string;
+    if (text[offset] == '\n' && is_string) return offset;
+    if (text[offset] == '\\' && text.substr(++offset, 1).find_first_of(R"("\/bfnrtu)") != 0) return offset - 1;
   }
-  return true;
+  return text.size();
+}
+
+// See EscapeScope::kAfterOpenBracket.
+std::string decode_after_open_brackets(std::string_view text, int depth) {
+  static const RE2 kStart(format_pattern(R"re([\[{{](?:(?:{token})*[,\[{{])?\s*")re"), RE2::Latin1);
+  static const RE2 kTokens(format_pattern(R"re((?:{token}|"{content}")*)re"), RE2::Latin1);
+  std::string decoded;
+  for (re2::StringPiece match; kStart.Match(text, 0, text.size(), RE2::UNANCHORED, &match, 1);) {
+    WorkGuard::count_work(text.size());
+    const auto start = static_cast<size_t>(match.data() - text.data());
+    decoded += text.substr(0, start);
+    text.remove_prefix(start);
+    const size_t end = find_container_end(text);
+    const bool is_closed = end != std::string_view::npos && RE2::FullMatch(text.substr(0, end), kTokens);
+    const size_t size = is_closed ? end : measure_escaped_text(text);
+    decoded += decode_strings(text.substr(0, size), EscapeScope::kAfterOpenBracket, depth, /*ignores_brackets=*/true);
+    text.remove_prefix(size);
+  }
+  return decoded.append(text);
 }
 
 std::optional<std::string> decode_embedded_text(std::string_view text, EscapeScope scope, int depth) {
   if (depth == kMaxDepth || text.find('\\') == std::string_view::npos) return std::nullopt;
   WorkGuard::count_work(text.size());
   if (is_truncated_json(text)) return decode_strings(text, scope, depth);
+  if (scope == EscapeScope::kAfterOpenBracket) return decode_after_open_brackets(text, depth);
   const RE2& regex = get_escaped_text_regex(scope);
   std::string decoded;
   size_t decoded_end = 0;

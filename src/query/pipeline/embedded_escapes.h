@@ -16,9 +16,9 @@ enum class EscapeScope : uint8_t {
   kCertain,
   // Also those of unclosed JSON text after other text, as in `got {"name":"Jo... from CORP\nsmith`.
   kAmbiguous,
-  // The same, but only if the first string begins like a word. After `sep="["/>`, kAmbiguous takes the closing quote
-  // for an opening one, and so misses JSON text that follows.
-  kAmbiguousWithWordStart,
+  // Those of all text after a `["` or `{"` that is not closed. Nothing tells `args=[" run\nbob` from
+  // `msg="expected [" user=CORP\nbob`, so this does not guess which quotes open strings.
+  kAfterOpenBracket,
 };
 
 // Decodes the escapes of `json_text`, and those of JSON text within its strings.

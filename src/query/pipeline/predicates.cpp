@@ -388,7 +388,7 @@ bool MessagePredicate::matches_line(const LogLine& line) const {
     }
     return matches_decoded(text, is_array, EscapeScope::kCertain) ||
            (accepts_ambiguous_escapes_ && (matches_decoded(text, is_array, EscapeScope::kAmbiguous) ||
-                                           matches_decoded(text, is_array, EscapeScope::kAmbiguousWithWordStart)));
+                                           matches_decoded(text, is_array, EscapeScope::kAfterOpenBracket)));
   };
   const auto matches_field = [&](const Field& field) {
     return matches_value(field.value, field.type == FieldType::kJson);
