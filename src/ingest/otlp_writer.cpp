@@ -123,6 +123,10 @@ void OtlpWriter::add_record(const OtlpRecord& record) {
   add_id_field(list, "trace_id", record.trace_id);
   add_id_field(list, "span_id", record.span_id);
   add_number_field(list, "trace_flags", record.flags);
+  // Queries for Loki use this name. An attribute keeps it.
+  const auto lacks_flags = [](const FieldList& other) { return other.find_field("flags") >= other.fields.size(); };
+  if (record.flags != 0 && lacks_flags(list) && lacks_flags(context_.shared_fields))
+    add_number_field(list, "flags", record.flags);
   add_text_field(list, "event_name", record.event_name);
   const bool has_body = record.body.type == FieldType::kString || record.body.text != "null";
   Row row{.service = service_, .level = convert_severity(record), .message = has_body ? record.body.text : ""};
