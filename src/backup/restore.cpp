@@ -3,7 +3,6 @@
 #include "common/encoding.h"
 #include "common/units.h"
 #include "coordination/placement.h"
-#include "part/service_alias.h"
 #include "replica/membership/replica_seeder.h"
 #include "shard_state/restore_plan.h"
 #include "shard_state/retention_policy.h"
@@ -19,14 +18,6 @@ constexpr uint64_t kReservedEpochCount = 100;
 Position select_first_position(const Manifest& manifest, Epoch epoch) {
   const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(manifest.start_time_ns);
   return Position(((epoch.value + kReservedEpochCount) * kPositionsPerEpoch) + (std::chrono::abs(age) / 1us));
-}
-
-bool has_alias_rows(const Manifest& manifest) {
-  return std::ranges::any_of(manifest.shards, [](const ShardImage& image) {
-    return std::ranges::any_of(decode_value<ShardState>(image.state).parts, [](const LoggedPart& part) {
-      return part.summary.min_timestamp_ns == kAliasTimestampNs;
-    });
-  });
 }
 
 void check_retention(const Manifest& manifest, Duration retention) {
@@ -78,8 +69,6 @@ RestoreSpecification select_backup(const RestoreOptions& options) {
     throw_failure(ErrorCode::kBadRequest,
                   "backup {} was taken before its cluster had a retention; pass --restore-retention", entry.number);
   }
-  // A line's own shard has its alias row too.
-  if (has_alias_rows(manifest)) map.restore_time_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   const Position first_position = select_first_position(manifest, map.epoch);
   return {repository.get_location(), entry, std::move(map), first_position};
 }

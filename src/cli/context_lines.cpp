@@ -15,12 +15,11 @@
 namespace wintrail {
 namespace {
 
-// A range that reaches back past the retention reads every shard, so a short one comes first.
+// A long range searches more parts and former shards, so a short one comes first.
 constexpr int64_t kFirstRangeNs = Duration(24h).count();
-constexpr std::array<std::string_view, 2> kServiceLabels = {"service", "service_name"};
 
-std::string make_selector(std::string_view label, std::string_view service) {
-  std::string selector = fmt::format("{{{}=", label);
+std::string make_selector(std::string_view service) {
+  std::string selector = "{service=";
   append_json_string(selector, service);
   return selector + '}';
 }
@@ -34,50 +33,11 @@ using LineId = std::pair<GroupKey, size_t>;
 // The text of each match, by its index within its group.
 using GroupMatches = std::map<size_t, std::string>;
 
-// Both lists are subsequences of one list, whose order the result keeps as far as they show it.
-std::vector<std::string> merge_lines(const std::vector<std::string>& first, const std::vector<std::string>& second) {
-  std::multiset<std::string_view> remaining_lines(first.begin(), first.end());
-  std::vector<std::string> merged;
-  auto next = first.begin();
-  for (const std::string& line : second) {
-    if (!remaining_lines.contains(line)) {
-      merged.push_back(line);
-      continue;
-    }
-    do {
-      remaining_lines.extract(*next);
-      merged.push_back(*next++);
-    } while (merged.back() != line);
-  }
-  merged.insert(merged.end(), next, first.end());
-  return merged;
-}
-
-// Yields, oldest first, at least search.limit lines of `service` that the query matches, or all of them.
+// Yields, oldest first, the lines of `service` within the range and the limit of `search`.
 Task<std::vector<std::string>> read_service_lines(ApiClient& client, LogSearch search, std::string service) {
-  for (const uint64_t min_line_count = search.limit;; search.limit *= 4) {
-    LineRange range = co_await read_lines(client, search);
-    std::erase_if(range.lines, [&](const std::string& line) { return parse_result_line(line).service != service; });
-    if (!range.has_more || range.lines.size() >= min_line_count) co_return std::move(range.lines);
-  }
-}
-
-// Yields, oldest first, the lines of `service` within the range and the limit of `search`. No single selector does:
-// a pushed label or field named "service" or "service_name" takes that name in a query.
-Task<std::vector<std::string>> read_union(ApiClient& client, LogSearch search, std::string service) {
-  std::vector<std::string> lines;
-  for (const std::string_view label : kServiceLabels) {
-    search.logql = make_selector(label, service);
-    lines = merge_lines(lines, co_await read_service_lines(client, search, service));
-  }
-  std::multimap<int64_t, std::string> lines_by_time;
-  for (const std::string& line : lines) lines_by_time.emplace(parse_line_time(parse_result_line(line)), line);
-  std::ranges::transform(lines_by_time, lines.begin(), [](const auto& entry) { return entry.second; });
-  if (lines.size() > search.limit) {
-    if (!search.is_forward) lines.erase(lines.begin(), lines.end() - static_cast<ptrdiff_t>(search.limit));
-    lines.resize(search.limit);
-  }
-  co_return lines;
+  search.logql = make_selector(service);
+  LineRange range = co_await read_lines(client, std::move(search));
+  co_return std::move(range.lines);
 }
 
 // Yields, oldest first, the lines of `service` at `time_ns` and those just before and after. Each group is whole.
@@ -92,16 +52,16 @@ Task<std::vector<std::string>> read_window(ApiClient& client, int64_t time_ns, s
                     false,
                     uint64_t{size.before_count} + 1,
                     parameters};
-  std::vector<std::string> before = co_await read_union(client, earlier, service);
+  std::vector<std::string> before = co_await read_service_lines(client, earlier, service);
   if (before.size() < earlier.limit) {
     earlier.start_ns = INT64_MIN;
-    before = co_await read_union(client, earlier, service);
+    before = co_await read_service_lines(client, earlier, service);
   }
   const std::vector<std::string> after =
-      co_await read_union(client, {"", window.end_ns, INT64_MAX, true, size.after_count, parameters}, service);
+      co_await read_service_lines(client, {"", window.end_ns, INT64_MAX, true, size.after_count, parameters}, service);
   if (!before.empty()) window.start_ns = parse_line_time(parse_result_line(before.front()));
   if (!after.empty()) window.end_ns = get_next_ns(parse_line_time(parse_result_line(after.back())));
-  co_return co_await read_union(client, window, service);
+  co_return co_await read_service_lines(client, window, service);
 }
 
 // Stages add and drop labels, so a match is the line with its message that shares the most with it.
@@ -163,7 +123,6 @@ class LabelChange {
   // A field may be an object, whose labels start with its name.
   bool may_change(const std::string& field_name) const {
     // A line shows a label that has the name of a core field with this suffix.
-    constexpr std::string_view kRawSuffix = "_raw";
     if (field_name.ends_with(kRawSuffix) && may_change(field_name.substr(0, field_name.size() - kRawSuffix.size())))
       return true;
     const std::string folded_name = logql::fold_label_name(field_name);

@@ -11,26 +11,15 @@ namespace wintrail {
 
 class ServiceLocator {
  public:
-  // Lines up to `alias_horizon_ns` may have outlived an alias row of `shard`.
-  void record_horizons(ShardId shard, std::span<const FenceHorizon> horizons,
-                       std::optional<int64_t> alias_horizon_ns = std::nullopt);
+  void record_horizons(ShardId shard, std::span<const FenceHorizon> horizons);
   // In ascending order. With the same arguments, a later call never returns further shards.
-  // Includes the former shards whose alias horizon reaches `min_aliased_timestamp_ns`, since only they report it.
-  std::vector<ShardId> list_shards(const ShardRouter& router, uint64_t service_hash, int64_t min_timestamp_ns,
-                                   int64_t min_aliased_timestamp_ns = INT64_MAX) const;
+  std::vector<ShardId> list_shards(const ShardRouter& router, uint64_t service_hash, int64_t min_timestamp_ns) const;
 
  private:
-  struct KnownHorizon {
-    std::optional<int64_t> max_timestamp_ns = INT64_MAX;  // See FenceHorizon.
-    // Also bounds the lines of other shards whose alias row from before the fence has expired or is lost.
-    std::optional<int64_t> max_aliased_timestamp_ns = INT64_MAX;
-  };
+  bool may_hold_lines(ShardId shard, RoutingVersion end_version, int64_t min_timestamp_ns) const;
 
-  bool may_hold_lines(ShardId shard, RoutingVersion end_version, int64_t min_timestamp_ns,
-                      int64_t min_aliased_timestamp_ns) const;
-
-  // By FenceHorizon::version.
-  std::map<std::pair<ShardId, RoutingVersion>, KnownHorizon> horizons_;
+  // FenceHorizon::max_timestamp_ns, by FenceHorizon::version.
+  std::map<std::pair<ShardId, RoutingVersion>, std::optional<int64_t>> horizons_;
 };
 
 // Starts afresh in each epoch, because a restore-log that gives up two replicas can remove a confirmed fence or drop.

@@ -119,6 +119,7 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
                          "scope has {} shards, but this node's cluster map has only {}, so nothing was deleted",
                          scope->bounds.size(), shard_count);
   }
+  request.label_rules = scope->label_rules;
   // A shard that was added since the dry run holds only later lines.
   scope->bounds.resize(deletion.shard_count);
   auto requests = make_shard_requests(DeleteBoundedLinesRequest{.request = request}, deletion.shard_count);
@@ -158,7 +159,7 @@ Task<Result<DeletionScope>> DeletionService::read_scope(std::shared_ptr<const Cl
     if (environment_.directory.get_map()->shards.size() > map->shards.size())
       co_return co_await read_scope(environment_.directory.get_map());
   }
-  co_return DeletionScope{map->cluster_id, std::move(*bounds)};
+  co_return DeletionScope{map->cluster_id, std::move(*bounds), select_label_rules(*map)};
 }
 
 Task<Result<std::vector<DeletionReport>>> DeletionService::list_deletions(std::string tenant) {

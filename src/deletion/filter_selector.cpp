@@ -33,8 +33,12 @@ class FilterScan {
         scan_{.query = request.filter,
               .time_range = {request.deletion.min_time_ns, request.deletion.max_time_ns},
               .dialect = request.dialect},
-        context_{nullptr, std::make_shared<ScanCaches>(kScanOptions, file_system), 0,
-                 QueryMemory(kScanOptions, std::make_shared<std::atomic<uint64_t>>(0)), request.deletion.tenant} {}
+        context_{nullptr,
+                 std::make_shared<ScanCaches>(kScanOptions, file_system),
+                 0,
+                 QueryMemory(kScanOptions, std::make_shared<std::atomic<uint64_t>>(0)),
+                 request.deletion.tenant,
+                 request.label_rules} {}
 
   Runtime& get_runtime() const { return runtime_; }
   const TimeRange& get_time_range() const { return scan_.time_range; }

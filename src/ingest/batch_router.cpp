@@ -173,7 +173,7 @@ std::vector<InsertPieceRequest> BatchRouter::make_requests(const RoutedBatch& ba
     const ShardId shard = group.select_shard(batch.key);
     const BatchKey key = group.make_piece_key(batch.key);
     requests.push_back({.shard = shard,
-                        .batch = {key, piece.rows, piece.max_aliased_timestamp_ns,
+                        .batch = {key, piece.rows, std::nullopt,
                                   list_omission_keys(key, batch.router, piece.group, batch.stored_groups)},
                         .service_hash = piece.service_hash,
                         .is_sender_waiting = batch.is_sender_waiting,

@@ -90,15 +90,15 @@ std::vector<DecodedPiece> select_rows(std::span<const DecodedPiece> pieces, cons
   // A repeated alias row does no harm, so these are never left out.
   for (const std::string& key : alias_keys) {
     const auto [alias_key, stored_key] = split_alias_key(key);
-    for (const uint32_t group : std::set{router.select_group(alias_key), router.select_group(stored_key)}) {
+    std::set groups{router.select_group(stored_key)};
+    if (router.needs_remote_alias_rows()) groups.insert(router.select_group(alias_key));
+    for (const uint32_t group : groups)
       builders[group].rows.add_row({.timestamp_ns = kAliasTimestampNs, .service = key});
-    }
   }
   std::vector<DecodedPiece> new_pieces;
   new_pieces.reserve(builders.size());
   for (auto& [group, builder] : builders) {
     builder.piece.group = group;
-    builder.piece.max_aliased_timestamp_ns = pieces.front().max_aliased_timestamp_ns;
     if (builder.piece.rows.empty()) builder.piece.rows = builder.rows.finish();
     new_pieces.push_back(std::move(builder.piece));
   }
@@ -113,6 +113,7 @@ std::vector<FormerGroup> filter_former_groups(std::span<const DecodedPiece> piec
     reader.open_batch(piece.rows.get_view());
     for (const std::string_view service : reader.get_services()) {
       if (held_groups.size() == groups.size()) return held_groups;
+      if (is_alias_key(service) && !router.needs_remote_alias_rows()) continue;
       // The lookup also fences the group, which alone tells a gateway with an old map that the alias has moved.
       const uint64_t service_hash =
           is_alias_key(service) ? compute_checksum(split_alias_key(service).first) : compute_checksum(service);

@@ -25,7 +25,7 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
   std::ranges::copy(tenant_prefix, service_key_.begin());
   alias_keys_.clear();
   last_alias_service_.clear();
-  arrival_time_ns_ = next_assigned_time_ns_ = max_own_timestamp_ns_ = arrival_time_ns;
+  arrival_time_ns_ = next_assigned_time_ns_ = arrival_time_ns;
   max_encoded_bytes_ = max_encoded_bytes;
   encoded_bytes_ = path_bytes_ = 0;
   // A pseudo-random start, so that small batches are sampled in proportion too.
@@ -44,7 +44,6 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
     return next_assigned_time_ns_++;
   }
   evidence_.add_timestamp(*own_timestamp_ns);
-  max_own_timestamp_ns_ = std::max(max_own_timestamp_ns_, *own_timestamp_ns);
   return *own_timestamp_ns;
 }
 
@@ -105,10 +104,12 @@ void RowSink::add_alias_rows(std::string_view label_value, std::string_view serv
     builder_.add_row(row);
     row_groups_.push_back(group);
   };
-  const uint32_t label_group = router_->select_group(write_service_key(label_value));
   const uint32_t service_group = router_->select_group(write_service_key(service));
-  add_to_group(label_group);
-  if (service_group != label_group) add_to_group(service_group);
+  add_to_group(service_group);
+  if (router_->needs_remote_alias_rows()) {
+    const uint32_t label_group = router_->select_group(write_service_key(label_value));
+    if (label_group != service_group) add_to_group(label_group);
+  }
   check_expansion(builder_.get_byte_count());
 }
 
@@ -161,8 +162,6 @@ std::vector<DecodedPiece> RowSink::finish_pieces() {
     const bool is_single_service = group.row_count > 0 && 8 * group.lead_bytes >= 7 * group.byte_count;
     pieces.push_back(
         {index, std::move(batches[index]), group.row_count, group.leading_service_hash, is_single_service});
-    if (!alias_keys_.empty())
-      pieces.back().max_aliased_timestamp_ns = std::max(max_own_timestamp_ns_, next_assigned_time_ns_);
   }
   return pieces;
 }

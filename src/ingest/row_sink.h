@@ -31,10 +31,9 @@ inline bool is_valid_service(std::string_view name) { return !name.empty() && na
 struct DecodedPiece {
   uint32_t group = 0;
   SharedBytes rows;
-  uint64_t row_count = 0;                           // Without alias rows.
-  uint64_t service_hash = 0;                        // Of the service with most of the piece's bytes, if there is one.
-  bool is_single_service = false;                   // That service has nearly all of them.
-  std::optional<int64_t> max_aliased_timestamp_ns;  // See KeyedRows.
+  uint64_t row_count = 0;          // Without alias rows.
+  uint64_t service_hash = 0;       // Of the service with most of the piece's bytes, if there is one.
+  bool is_single_service = false;  // That service has nearly all of them.
 };
 
 // The builder's buffers are reused from batch to batch. After a Failure, discard the sink.
@@ -118,8 +117,6 @@ class RowSink {
   SharedFields stream_fields_;
   int64_t arrival_time_ns_ = 0;
   int64_t next_assigned_time_ns_ = 0;
-  // Without the rows of add_encoded_row, which have no alias.
-  int64_t max_own_timestamp_ns_ = 0;
   uint64_t max_encoded_bytes_ = 0;
   uint64_t encoded_bytes_ = 0;
   uint64_t path_bytes_ = 0;

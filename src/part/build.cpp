@@ -4,7 +4,6 @@
 #include "part/part.h"
 #include "part/part_writer.h"
 #include "part/row_batch_format.h"
-#include "part/service_alias.h"
 #include "part/time_segments.h"
 
 namespace wintrail {
@@ -317,22 +316,6 @@ WINTRAIL_KERNEL void write_rows(std::span<const SortedRows::Entry> entries, RowP
   }
 }
 
-std::map<uint32_t, int64_t> find_future_alias_times(std::span<const KeyedRows> batches, int64_t insert_time_ns) {
-  std::map<uint32_t, int64_t> times;
-  BatchReader reader;
-  for (const KeyedRows& batch : batches) {
-    const int64_t time_ns = batch.max_aliased_timestamp_ns.value_or(INT64_MIN);
-    if (time_ns <= __int128_t{insert_time_ns} + kClockSkewAllowance.count()) continue;
-    reader.open_batch(batch.rows.get_view());
-    for (const std::string_view key : reader.get_services()) {
-      if (!is_alias_key(key)) continue;
-      int64_t& max_ns = times[get_alias_slot(split_alias_key(key).first)];
-      max_ns = std::max(max_ns, time_ns);
-    }
-  }
-  return times;
-}
-
 // The pieces of one batch share its key, so their sizes and the time count too.
 uint64_t derive_salt(std::span<const KeyedRows> batches, int64_t insert_time_ns) {
   ByteBuffer identity;
@@ -370,7 +353,6 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
   }
   writer.begin_batch_keys().add_block(block);
   PartSummary summary = writer.finish(1, window_end_ns.value_or(insert_time_ns));
-  summary.future_alias_times = find_future_alias_times(batches, window_end_ns.value_or(insert_time_ns));
   summary.may_have_id_after_escape =
       std::ranges::any_of(batches, [](const KeyedRows& batch) { return has_id_after_escape(batch.rows.get_view()); });
   return {summary, share_bytes(writer.take_bytes())};

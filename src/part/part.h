@@ -46,8 +46,7 @@ struct PartSummary {
   // An earlier release drops the remaining fields, so they do not affect equality.
   // False only if no row has_id_after_escape.
   bool may_have_id_after_escape = true;
-  // By get_alias_slot: a bound on the timestamps of the lines of its alias rows, if that is ahead of their insert.
-  std::map<uint32_t, int64_t> future_alias_times;
+  std::map<uint32_t, int64_t> reserved_alias_times;  // Only release 0.3.0 uses it.
   // Included in `row_count`. No deletion masks an alias row.
   uint64_t alias_row_count = 0;
 
@@ -70,8 +69,7 @@ inline std::vector<TimeSegment> list_time_segments(const PartSummary& part) {
 struct KeyedRows {
   BatchKey key;
   SharedBytes rows;
-  // If the batch has alias rows: no line that they stand for is later.
-  std::optional<int64_t> max_aliased_timestamp_ns;
+  std::optional<int64_t> reserved_timestamp_ns;  // Only release 0.3.0 uses it.
   // Further keys of the block, which stand for no rows. See make_omission_key.
   std::vector<BatchKey> omission_keys;
 };

@@ -1,7 +1,8 @@
-// A row is stored under one service, but its `service` or `service_name` label may name another: its alias. A query for
-// the alias asks only the alias's shards, so a batch with such rows also stores an alias row in the shards of both.
+// A row is stored under one service, but a field or stream label named `service` or `service_name` may have another
+// value: its alias. The row's block then has an alias row, by which a shard finds the services that it must scan for an
+// alias. A value of over kMaxServiceBytes gets none, so a query for it scans every service.
 //
-// A label of over kMaxServiceBytes gets no alias row, so a query for it asks every shard.
+// Until the cluster has format version 4, the alias's own shards get a remote copy. See logql::LabelRules::kPrevious.
 //
 // An alias row has only a key. The key belongs to a tenant that no client can name, so no scan returns it. Its
 // timestamp is the smallest one, so a part's time range tells whether it has any.
@@ -10,7 +11,6 @@
 #include <cstdint>
 #include <utility>
 
-#include "common/checksum.h"
 #include "part/service_key.h"
 
 namespace wintrail {
@@ -25,9 +25,6 @@ inline std::string make_alias_prefix(std::string_view tenant, std::string_view a
 inline std::string make_alias_key(std::string_view tenant, std::string_view alias, std::string_view stored_service) {
   return make_alias_prefix(tenant, alias).append(stored_service);
 }
-
-// Bounds what a log keeps about aliases. Takes the service key of one.
-inline uint32_t get_alias_slot(std::string_view service_key) { return compute_checksum(service_key) % 256; }
 
 inline bool is_alias_key(std::string_view key) { return key.starts_with("\xff\xfe"); }
 

@@ -8,11 +8,16 @@
 #include <string>
 #include <vector>
 
+#include "coordination/cluster_map.h"
 #include "query/logql/ast.h"
 #include "replica/read/snapshot.h"
 #include "rpc/network.h"
 
 namespace wintrail {
+
+inline logql::LabelRules select_label_rules(const ClusterMap& map) {
+  return map.has_newest_format() ? logql::LabelRules::kCurrent : logql::LabelRules::kPrevious;
+}
 
 // Inclusive at both ends.
 struct TimeRange {
@@ -204,12 +209,12 @@ struct ShardQueryReply {
   // One encoded LogScanResult or CountScanResult for each scan, so that worker threads encode and decode them.
   std::vector<SharedBytes> results;
   ScanStatistics statistics;
-  // Other services that hold rows of the ones that the request names. See part/service_alias.h.
+  // Set only by release 0.3.0. If it is not empty, it means an unbounded alias_horizon_ns.
   std::vector<std::string> aliased_services;
   std::optional<ChainHash> unconfirmed_hash;  // See Snapshot.
   RoutingVersion fence_version;               // See Snapshot.
   std::vector<FenceHorizon> fence_horizons;
-  // For lines up to this timestamp, aliased_services may be incomplete, so any shard can hold a match.
+  // Under LabelRules::kPrevious, any shard can hold a match up to this timestamp.
   std::optional<int64_t> alias_horizon_ns;
   // For a log scan, whose later rounds may read newer snapshots. See removed_lines.h.
   BlockNumber first_block;
@@ -218,8 +223,7 @@ struct ShardQueryReply {
   bool reserved_has_requested_rules = true;          // Release 0.3.0 requires it.
   std::optional<WriterSession> unconfirmed_session;  // See Snapshot.
   uint32_t fence_restore_count = 0;                  // See Snapshot.
-  // As alias_horizon_ns, but for every alias, because fence_horizons apply to the queries of all services.
-  std::optional<int64_t> shard_alias_horizon_ns;
+  std::optional<int64_t> reserved_timestamp_ns;      // Only release 0.3.0 uses it.
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.
@@ -240,6 +244,7 @@ struct ShardQueryRequest {
   bool reserved_has_rules = true;  // Release 0.3.0 requires it.
   // Unless it is 0, the replica keeps its snapshot, and uses it for later requests with this id.
   uint64_t lease_id = 0;
+  logql::LabelRules label_rules = logql::LabelRules::kPrevious;  // Absent from the requests of release 0.3.0.
 
   // A gateway of release 0.3.0 asks for the results of an older release while its map has format version 1.
   bool needs_older_rules() const {

@@ -104,7 +104,7 @@ bool has_covered_row(const SharedBytes& rows, const std::vector<DeletionRequest>
   return is_covered;
 }
 
-// True if a routing change after `version` has given another group to a service or an alias in `rows`.
+// True if a routing change after `version` has given another group to a service in `rows`.
 bool has_moved_row(const SharedBytes& rows, const ShardRouter& router, RoutingVersion version) {
   const auto has_moved = [&](std::string_view service) {
     return std::ranges::any_of(router.list_former_groups_of_service(compute_checksum(service)),
@@ -112,12 +112,7 @@ bool has_moved_row(const SharedBytes& rows, const ShardRouter& router, RoutingVe
   };
   bool is_found = false;
   visit_batch_rows_while(rows, [&](const Row& row) {
-    if (is_alias_key(row.service)) {
-      const auto [alias_key, stored_key] = split_alias_key(row.service);
-      is_found = has_moved(alias_key) || has_moved(stored_key);
-    } else {
-      is_found = has_moved(row.service);
-    }
+    is_found = !is_alias_key(row.service) && has_moved(row.service);
     return !is_found;
   });
   return is_found;

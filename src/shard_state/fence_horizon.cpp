@@ -15,10 +15,8 @@ std::vector<FenceHorizon> list_fence_horizons(const ShardState& state) {
   const BlockNumber last_block =
       std::ranges::lower_bound(fences, confirmed_version, {}, &RoutingFence::version)->last_block;
   int64_t max_timestamp_ns = INT64_MIN;
-  for (const LoggedPart& part : find_target_parts(state, {state.blocks.first, last_block})) {
-    // An alias row stands for lines of any time on other shards.
-    max_timestamp_ns = std::max(max_timestamp_ns, has_alias_rows(part) ? INT64_MAX : part.summary.max_timestamp_ns);
-  }
+  for (const LoggedPart& part : find_target_parts(state, {state.blocks.first, last_block}))
+    max_timestamp_ns = std::max(max_timestamp_ns, part.summary.max_timestamp_ns);
   horizons.push_back({confirmed_version, max_timestamp_ns});
   return horizons;
 }

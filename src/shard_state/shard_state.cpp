@@ -129,6 +129,14 @@ LoggedPart describe_empty_replacement(const LoggedPart& lost, PartId id, const P
   return part;
 }
 
+std::optional<int64_t> find_loss_time(const ShardState& state) {
+  std::optional<int64_t> time_ns;
+  for (const LoggedPart& part : state.lost_parts) time_ns = std::max(time_ns, std::optional(part.max_insert_time_ns));
+  for (const EpochStart& start : state.epoch_starts)
+    time_ns = std::max(time_ns, std::optional(Duration(std::chrono::milliseconds(start.unix_time_ms)).count()));
+  return time_ns;
+}
+
 LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, const PartSummary& summary) {
   LoggedPart merged = sources.front();
   merged.id = id;
@@ -140,10 +148,6 @@ LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, 
   merged.mask.reset();
   for (const LoggedPart& source : sources) {
     merged.omitted_row_count += source.get_deleted_row_count();
-    for (const auto& [slot, time_ns] : source.summary.future_alias_times) {
-      int64_t& max_ns = merged.summary.future_alias_times[slot];
-      max_ns = std::max(max_ns, time_ns);
-    }
     if (sources.size() > 1) merged.level = std::max(merged.level, source.level + 1);
     merged.min_insert_time_ns = std::min(merged.min_insert_time_ns, source.min_insert_time_ns);
     merged.max_insert_time_ns = std::max(merged.max_insert_time_ns, source.max_insert_time_ns);
@@ -181,7 +185,8 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       state.parts.insert(erase_target_parts(state, entry.part.blocks), entry.part);
       break;
     case EntryType::kDropRange:
-      record_dropped_aliases(state, entry.part.blocks);
+      // Release 0.3.0 would trust outdated records in a checkpoint, but tolerates their absence.
+      state.reserved_alias_records.clear();
       if (!entry.part.blocks.empty()) erase_target_parts(state, entry.part.blocks);
       state.blocks.first = entry.part.blocks.last + 1;
       if (entry.key_change) apply_key_change(state.expired_keys, *entry.key_change);

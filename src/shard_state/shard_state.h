@@ -1,15 +1,23 @@
 // The fold of a shard's log. Every replica that has applied the same entries has the same ShardState.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
 #include "common/result.h"
-#include "shard_state/expired_aliases.h"
 #include "shard_state/log_entry.h"
 #include "shard_state/writer_session.h"
 
 namespace wintrail {
+
+// Only release 0.3.0 uses it.
+struct ReservedAliasRecord {
+  int64_t timestamp_ns = 0;
+  BlockNumber block;
+
+  bool operator==(const ReservedAliasRecord&) const = default;
+};
 
 struct ShardState {
   ChainPoint head;
@@ -31,8 +39,7 @@ struct ShardState {
   std::vector<LoggedPart> lost_parts;
   // The last block whose entry has is_recovered.
   BlockNumber last_recovered_block;
-  // An earlier release drops these from its checkpoints.
-  ExpiredAliases expired_aliases;
+  std::map<uint32_t, ReservedAliasRecord> reserved_alias_records;
   ExpiredKeys expired_keys;
   RenewedKeys renewed_keys;
 
@@ -50,6 +57,9 @@ ReplicaSet list_logged_nodes(const ShardState& state);
 
 // Returns the first restore that made `position` invalid, or null.
 const EpochStart* find_invalidating_restore(const ShardState& state, Position position);
+
+// Returns the latest insert time of the rows that a restore or a lost part may have removed.
+std::optional<int64_t> find_loss_time(const ShardState& state);
 
 // Logs that start with different `replicas` are forks of each other. The cluster's first shards pass none.
 ChainPoint make_genesis_point(ClusterId cluster, ShardId shard, const ReplicaSet& replicas = {});

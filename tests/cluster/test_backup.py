@@ -436,7 +436,7 @@ def test_s3_listing_has_several_pages_and_errors_name_their_cause(cluster, s3_se
     assert "s3://BUCKET" in run_failing_command(cluster, "admin", "backup", "ftp://logs")
 
 
-def test_selector_asks_only_its_shards_after_a_restore_without_aliases(cluster, tmp_path):
+def test_selector_asks_only_its_shards_after_a_restore(cluster, tmp_path):
     def list_read_shards(queried_cluster, query):
         response = queried_cluster.send_request("GET", "/api/v1/query", query=query)
         return set(response.require_success().parse_json()["positions"])

@@ -5,17 +5,16 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import wait_until
 from operated_cluster import NODES, OperatedCluster
 
 BASE_PORT = 17160
 
 
-def test_selector_finds_a_line_whose_alias_row_was_given_up(tmp_path):
+def test_selector_finds_a_line_after_the_shards_of_its_alias_were_given_up(tmp_path):
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 4], ["--part-interval", "10ms"]) as cluster:
-        def send_query(service):
-            return cluster.send_request("GET", "/api/v1/query", query=f'{{service_name="{service}"}}')
+        def send_query(service, label="service"):
+            return cluster.send_request("GET", "/api/v1/query", query=f'{{{label}="{service}"}}')
 
         alias_shards = set(send_query("alias").parse_json()["positions"])
         service = next(name for name in "abcdefghij"
@@ -28,11 +27,11 @@ def test_selector_finds_a_line_whose_alias_row_was_given_up(tmp_path):
         cluster.start_processes(*NODES)
         wait_until(lambda: cluster.run_command("admin", "restore-log", "--allow-data-loss", expected_exit_code=None) and
                    send_query("alias").status == 200, "the shard answers again")
-        assert len(send_query("alias").parse_json()["lines"]) == 1
+        assert len(send_query("alias", "service_name").parse_json()["lines"]) == 1
+        assert set(send_query("alias").parse_json()["positions"]) == alias_shards
 
 
-@known_bug("a failed insert can store a line without the alias row that leads a selector to its shard")
-def test_selector_finds_every_stored_line_of_an_unacknowledged_batch(tmp_path):
+def test_selector_finds_the_lines_that_arrived_while_the_shard_of_their_alias_was_down(tmp_path):
     options = ["--nodes", 6, "--shards", 6, "--shards-per-group", 1]
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, options, ["--part-interval", "10ms"]) as cluster:
         cluster.wait_until_settled()
@@ -61,12 +60,11 @@ def test_selector_finds_every_stored_line_of_an_unacknowledged_batch(tmp_path):
         cluster.kill_processes(*stopped_nodes)
         with ThreadPoolExecutor() as executor:
             responses = executor.map(insert_line, [known_service, new_service], ["known alias", "new alias"])
-            assert [response.status for response in responses] == [503, 503]
+            # A batch does not need the shard of its alias.
+            assert [response.status for response in responses] == [200, 200]
         # No buffered piece survives at the third replica of the alias's shard.
         cluster.kill_processes(last_node)
         cluster.start_processes(*stopped_nodes, last_node)
         cluster.wait_until_settled()
         selected_messages, all_messages = list_messages('{service_name="alias"}'), list_messages("{}")
-        assert selected_messages >= {"acknowledged", "known alias"}
-        with expect_known_bug():
-            assert selected_messages == all_messages
+        assert selected_messages == all_messages == {"acknowledged", "known alias", "new alias"}

@@ -44,16 +44,12 @@ def test_only_a_confirmed_command_shortens_the_retention(tmp_path):
                    "the expiry is logged")
 
 
-def test_selector_asks_every_shard_for_a_future_line_whose_alias_row_has_expired(tmp_path):
-    options = ["--shards", 12, "--set", "node.retention=1s"]
-    start = int(time.time()) + DAY_SECONDS
-    with OperatedCluster(tmp_path / "cluster", BASE_PORT, options) as cluster:
-        def count_read_shards(alias):
-            response = cluster.send_request("GET", "/api/v1/query", query=f'{{service_name="{alias}"}}', start=start,
-                                            end=start + 2)
-            return len(response.require_success().parse_json()["positions"])
+def test_selector_asks_only_its_group_after_lines_have_expired(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 12, "--set", "node.retention=1s"]) as cluster:
+        def send_query(service):
+            return cluster.send_request("GET", "/api/v1/query", query=f'{{service="{service}"}}', start=1).parse_json()
 
-        line = json.dumps({"service": "stored", "service_name": "alias", "timestamp": start + 1})
+        line = json.dumps({"service": "stored", "service_name": "alias"})
         cluster.send_request("POST", "/api/v1/insert", line).require_success()
-        wait_until(lambda: count_read_shards("alias") == 12, "the selector reads every shard")
-        assert count_read_shards("other") < 12
+        wait_until(lambda: not send_query("stored")["lines"], "the line expires")
+        assert [len(send_query(service)["positions"]) for service in ["stored", "alias"]] == [2, 2]

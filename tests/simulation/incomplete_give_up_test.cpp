@@ -3,10 +3,8 @@
 
 #include "coordination/placement.h"
 #include "replica/log/log_messages.h"
-#include "shard_state/expired_aliases.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -160,59 +158,6 @@ TEST_F(GiveUp, ShardZeroRecordsAChangeThatOnlyTheMapHasKept) {
   cluster->run_for(10s);
   ASSERT_EQ(cluster->get_newest_map().get_routing_version(), RoutingVersion(1));
   EXPECT_EQ(get_status(kNodeC).routing.change_version, RoutingVersion(1));
-}
-
-TEST_F(GiveUp, MayHaveLostAliasRows) {
-  insert_piece_and_lose_disks();
-  const int64_t loss_time_ns = cluster->get_clock().get_unix_time_ns();
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
-  cluster->run_for(10s);
-  const auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
-      kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
-  EXPECT_GE(find_lost_alias_horizon(checkpoint->state), loss_time_ns);
-}
-
-// The node returns with a prefix of the log, as in the next test, but an acknowledged entry is lost.
-TEST_F(GiveUp, KeepsTheAliasHorizonIfTheNodeReturnsWithAnOldDisk) {
-  insert_pieces(kNodeA, 1);
-  expect_convergence();
-  cluster->cut_power(kNodeC);
-  const DiskImage image_a = cluster->get_disk(kNodeA).take_image();
-  const DiskImage image_b = cluster->get_disk(kNodeB).take_image();
-  const StoreImage store_image = cluster->get_store().get_image();
-  ASSERT_TRUE(try_insert(kNodeA, cluster->make_piece()));
-  const int64_t loss_time_ns = cluster->get_clock().get_unix_time_ns();
-  cluster->replace_disk(kNodeA, image_a);
-  cluster->replace_disk(kNodeB, image_b);
-  cluster->roll_back_store(store_image);
-  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
-  cluster->run_for(15s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
-  cluster->start_node(kNodeA);
-  cluster->run_for(60s);
-  ASSERT_EQ(read_pieces(kNodeA)->size(), 1);
-  const auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
-      kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
-  EXPECT_GE(find_lost_alias_horizon(checkpoint->state), loss_time_ns);
-}
-
-// A service selector whose range starts before the horizon needs every shard.
-TEST_F(GiveUp, LeavesNoAliasHorizonOnceTheNodeHasReturnedWithoutLostEntries) {
-  insert_pieces(kNodeA, 1);
-  expect_convergence();
-  for (const NodeId node : cluster->get_nodes()) cluster->cut_power(node);
-  cluster->roll_back_store(cluster->get_store().get_image());
-  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
-  cluster->run_for(15s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
-  cluster->start_node(kNodeA);
-  cluster->run_for(60s);
-  expect_convergence();
-  const auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
-      kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
-  ASSERT_TRUE(checkpoint);
-  const bool has_horizon = find_lost_alias_horizon(checkpoint->state).has_value();
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_horizon), "has_horizon");
 }
 
 }  // namespace

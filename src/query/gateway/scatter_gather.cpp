@@ -13,12 +13,8 @@ namespace {
 // Beside one for each shard request: parsing, merging and the response cost the gateway as much for any shard count.
 constexpr size_t kCreditsPerQuery = 6;
 
-// More services than this reach nearly every shard, and locating each would hold the event loop.
-constexpr size_t kMaxLocatedAliasCount = 2048;
-
 constexpr Duration kUnknownShardTimeout = 1s;
 constexpr Duration kRoutingTimeout = 3s;
-constexpr Duration kAliasProbeTimeout = 1s;
 
 using ShardResult = std::pair<ShardId, Result<ShardQueryReply>>;
 
@@ -27,12 +23,13 @@ Task<ShardResult> attach_shard(ShardId shard, Task<Result<ShardQueryReply>> call
 }
 
 // Returns std::nullopt if any service can match.
-std::optional<std::vector<std::string>> list_query_services(const std::vector<std::string>& queries) {
+std::optional<std::vector<std::string>> list_query_services(const std::vector<std::string>& queries,
+                                                            logql::Dialect dialect) {
   std::optional<std::vector<std::string>> services(std::in_place);
   for (const std::string& text : queries) {
-    const logql::LogQuery query = logql::parse_log_query(text);
+    const logql::LogQuery query = logql::parse_log_query(text, dialect);
     const ScanPlan plan = make_scan_plan(query);
-    if (!plan.services) services.reset();
+    if (!plan.selects_routing_label) services.reset();
     if (services) services->insert(services->end(), plan.services->begin(), plan.services->end());
   }
   return services;
@@ -86,16 +83,19 @@ Task<bool> ScatterGather::keep_snapshots() {
 Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tail) {
   request_ = std::move(request);
   request_.tenant = options_.tenant;
-  is_tail_ = is_tail;
+  request_.label_rules = select_label_rules(*get_map_());
   // A tail would later read a shard that its cursor does not name from the first block.
   min_timestamp_ns_ = is_tail ? INT64_MIN : find_min_timestamp(request_);
   std::vector<std::string> queries;
   if (request_.log_scan) queries.push_back(request_.log_scan->query);
   for (const CountScan& scan : request_.count_scans) queries.push_back(scan.query);
+  // The scans of one request have one dialect.
+  logql::Dialect dialect = request_.log_scan ? request_.log_scan->dialect : logql::Dialect::kNative;
+  if (!request_.count_scans.empty()) dialect = request_.count_scans.front().dialect;
   size_t work_bytes = 0;
   for (const std::string& query : queries) work_bytes = std::max(work_bytes, estimate_planning_bytes(query));
-  const auto services =
-      co_await run_sized_work(context_.runtime, work_bytes, [queries] { return list_query_services(queries); });
+  const auto services = co_await run_sized_work(context_.runtime, work_bytes,
+                                                [queries, dialect] { return list_query_services(queries, dialect); });
   if (!services) co_return services.get_error();
   co_return co_await select_first_shards(*services);
 }
@@ -156,10 +156,8 @@ void ScatterGather::select_service_shards() {
     for (ShardId shard; shard.value < router_.get_shard_count(); shard = shard + 1) select_shard(shard);
     return;
   }
-  const int64_t min_aliased_ns = find_min_aliased_timestamp();
   for (const uint64_t service_hash : *service_hashes_) {
-    for (const ShardId shard : locator_->list_shards(router_, service_hash, min_timestamp_ns_, min_aliased_ns))
-      select_shard(shard);
+    for (const ShardId shard : locator_->list_shards(router_, service_hash, min_timestamp_ns_)) select_shard(shard);
   }
 }
 
@@ -167,56 +165,10 @@ void ScatterGather::select_all_shards() {
   if (std::exchange(service_hashes_, std::nullopt)) select_service_shards();
 }
 
-// Only its history gives a tail a time range. Its later polls need no line that has outlived the retention.
-int64_t ScatterGather::find_min_aliased_timestamp() const {
-  const bool has_time_range = !is_tail_ || (!request_.log_scan->is_forward && request_.log_scan->limit > 0);
-  return has_time_range ? find_min_timestamp(request_) : INT64_MAX;
-}
-
-void ScatterGather::follow_aliases(const ShardQueryReply& reply) {
-  if (!service_hashes_) return;
-  const int64_t min_ns = find_min_aliased_timestamp();
-  const std::optional<int64_t> restore_time_ns = get_map_()->restore_time_ns;
-  if (reply.aliased_services.size() > kMaxLocatedAliasCount || reply.alias_horizon_ns >= min_ns ||
-      (restore_time_ns && *restore_time_ns + kClockSkewAllowance.count() >= min_ns)) {
-    select_all_shards();
-  } else if (!reply.aliased_services.empty()) {
-    add_services(reply.aliased_services);
-    select_service_shards();
-  }
-}
-
-bool ScatterGather::may_lack_alias_rows(const ShardReplies& replies) const {
-  const auto has_horizon = [](const auto& reply) { return reply.second.alias_horizon_ns.has_value(); };
-  const auto has_skipped_horizon = [this](uint64_t service_hash) {
-    return std::ranges::any_of(locator_->list_shards(router_, service_hash, INT64_MIN, INT64_MIN),
-                               [this](ShardId shard) { return !selected_shards_.contains(shard); });
-  };
-  return service_hashes_ && (get_map_()->restore_time_ns || std::ranges::any_of(replies, has_horizon) ||
-                             std::ranges::any_of(*service_hashes_, has_skipped_horizon));
-}
-
-// A line's own shard has a copy of its alias row, which expires with the line. A failure is ignored, so that a tail
-// does not need every shard.
-Task<> ScatterGather::probe_unselected_shards() {
-  const TimePoint start_time = context_.runtime.get_time();
-  const Duration timeout = std::min<Duration>(kAliasProbeTimeout, (deadline_ - start_time) / 4);
-  ShardQueryRequest request = request_;
-  request.log_scan->limit = 0;
-  request.requirement = {.allows_stale = true};
-  request.rank = rank_;
-  request.timeout = timeout;
-  TaskGroup<ShardResult> calls(context_.runtime);
-  for (request.shard = ShardId(0); request.shard.value < router_.get_shard_count(); request.shard = request.shard + 1) {
-    if (selected_shards_.contains(request.shard)) continue;
-    calls.spawn_task(attach_shard(request.shard, client_.query_shard(request, options_, router_.get_shard_count(),
-                                                                     /*is_continuation=*/false, std::nullopt)));
-  }
-  while (!calls.empty()) {
-    const std::optional<ShardResult> result = co_await calls.wait_for_result(start_time + timeout);
-    if (!result) break;
-    if (const auto& [shard, reply] = *result; reply && !reply->aliased_services.empty()) select_shard(shard);
-  }
+bool ScatterGather::may_have_remote_aliases(const ShardQueryReply& reply) const {
+  return request_.label_rules == logql::LabelRules::kPrevious &&
+         (!reply.aliased_services.empty() ||
+          std::max(reply.alias_horizon_ns, get_map_()->restore_time_ns) >= min_timestamp_ns_);
 }
 
 // No line is stored under a new routing before a shard that the service has left shows the fence.
@@ -292,7 +244,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (!reply) {
       if (!may_omit_shard(shard, reply.get_error())) co_return reply.get_error();
       coverage_.missing_shards.push_back(shard);
-      // Its aliases and its routing fence could have led to any other shard.
+      // Its routing fence could have led to any other shard.
       select_all_shards();
       continue;
     }
@@ -300,13 +252,12 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (!charge) co_return charge.get_error();
     const bool is_first_reply = coverage_.positions.emplace(shard, reply->position).second;
     coverage_.statistics += reply->statistics;
-    locator_->record_horizons(shard, reply->fence_horizons, reply->shard_alias_horizon_ns);
+    if (request_.label_rules == logql::LabelRules::kCurrent) locator_->record_horizons(shard, reply->fence_horizons);
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
                                reply->unconfirmed_hash, reply->unconfirmed_session);
     if (request_.log_scan) removed_lines_.add_reply(shard, min_unread_times[shard], *reply);
     // A later page of a log query reads the snapshots of the first.
-    if (is_first_reply) follow_aliases(*reply);
-    reply->aliased_services = {};
+    if (is_first_reply && may_have_remote_aliases(*reply)) select_all_shards();
     if (is_first_reply && reply->fence_restore_count > router_.get_restore_count() && !options_.shard) {
       if (const Status status = co_await follow_restore(reply->fence_restore_count); !status)
         co_return status.get_error();
@@ -315,11 +266,6 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
       if (const Status status = co_await follow_fence(reply->fence_version); !status) co_return status.get_error();
     }
     replies.emplace_back(shard, std::move(*reply));
-  }
-  // A tail's first cursor must name each shard with an old match, or a new alias row makes it deliver that match.
-  if (is_tail_ && !request_.log_scan->is_forward && !has_probed_shards_ && may_lack_alias_rows(replies)) {
-    has_probed_shards_ = true;
-    co_await probe_unselected_shards();
   }
   std::ranges::sort(coverage_.missing_shards);
   co_return replies;

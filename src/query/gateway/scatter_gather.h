@@ -57,14 +57,8 @@ class ScatterGather {
   void add_services(const std::vector<std::string>& services);
   void select_service_shards();
   void select_all_shards();
-  // The request needs every shard if an alias horizon reaches this timestamp.
-  int64_t find_min_aliased_timestamp() const;
-  // Selects the shards that can hold lines of the aliases in a shard's first `reply`.
-  void follow_aliases(const ShardQueryReply& reply);
-  // Whether a shard of the selected services may have lacked an alias row. Takes the first `replies` of some.
-  bool may_lack_alias_rows(const ShardReplies& replies) const;
-  // Selects the other shards that report lines of the request's aliases in time.
-  Task<> probe_unselected_shards();
+  // Takes a shard's first `reply`.
+  bool may_have_remote_aliases(const ShardQueryReply& reply) const;
   // Selects the shards that `fence_version` adds.
   Task<Status> follow_fence(RoutingVersion fence_version);
   // The same for the routing of a map with `restore_count`.
@@ -83,8 +77,6 @@ class ScatterGather {
   // std::nullopt stands for all services.
   std::optional<std::set<uint64_t>> service_hashes_;
   int64_t min_timestamp_ns_ = INT64_MIN;
-  bool is_tail_ = false;
-  bool has_probed_shards_ = false;
   // Changes only for a fence, so that no shard joins a log query after its first page.
   ShardRouter router_;
   std::shared_ptr<ServiceLocator> locator_ = context_.locators.get_locator(*get_map_());

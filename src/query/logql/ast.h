@@ -14,6 +14,16 @@ namespace wintrail::logql {
 // The API that a query came through. See docs/logql.md for the differences. The values are part of the wire format.
 enum class Dialect : uint8_t { kNative, kLoki };
 
+// Which label a stored value gets if it conflicts with a built-in one. All shards of an answer must agree, so the
+// gateway chooses by the cluster's format version. The values are part of the wire format.
+enum class LabelRules : uint8_t {
+  // Those of release 0.3.0: it takes the built-in label's name. A selector then reads every shard if one of its
+  // service's has a remote alias row, or may have lost one.
+  kPrevious,
+  // It gets a suffix, so that the dialect's routing label always equals the service.
+  kCurrent,
+};
+
 enum class Comparison : uint8_t {
   kEqual,
   kNotEqual,
@@ -118,6 +128,7 @@ struct LogQuery {
   Dialect dialect = Dialect::kNative;
   // If set, nothing reads another label after the last stage, so parsers skip those that no stage reads either.
   std::optional<std::vector<std::string>> output_labels;
+  LabelRules label_rules = LabelRules::kCurrent;
   // A stage that exceeds a limit on a line sets __error__ instead of failing the query.
   bool keeps_oversized_lines = false;
   // The labels that the enclosing metric query names with non-ASCII characters, which parsers must then not fold.

@@ -25,6 +25,16 @@ std::string_view get_level_label_value(std::string_view name, std::string_view l
   return level.empty() && name == kDetectedLevelLabel ? "unknown" : level;
 }
 
+bool may_be_renamed_label(std::string_view name) {
+  // The members of a renamed object.
+  const size_t raw_offset = name.find("_raw_");
+  if (raw_offset != std::string_view::npos && get_label_source(name.substr(0, raw_offset)) != LabelSource::kField)
+    return true;
+  if (const size_t offset = name.find_last_not_of("0123456789"); offset < name.size() && name[offset] == '_')
+    name = name.substr(0, offset);
+  return name.ends_with(kRawSuffix) || name.ends_with(kConflictSuffix);
+}
+
 std::string_view get_field_label_name(std::string_view path, std::string& buffer) {
   if (is_stream_label(path)) path.remove_prefix(kStreamLabelPrefix.size());
   const bool is_clean = !path.empty() && !absl::ascii_isdigit(path[0]) && std::ranges::all_of(path, [](char character) {

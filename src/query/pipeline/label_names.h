@@ -4,8 +4,9 @@
 //   2. The last field with that name. One that is named like a stream label of its row gets kConflictSuffix.
 //   3. A built-in label, if it is visible. It also replaces an empty value of 1 or 2.
 //
-// In the native dialect, `level` is always the row's normalised level, and no field replaces `service`. On a row with
-// stream labels, no field replaces `service_name`, unless that is only the built-in kPlaceholderService.
+// No stored label replaces the dialect's routing label, or the native `message` and `timestamp`: it gets a suffix. The
+// native `level` is always the row's normalised level. On a row with stream labels, no field replaces `service_name`,
+// unless that is only the built-in kPlaceholderService.
 #pragma once
 
 #include <string>
@@ -18,7 +19,6 @@ namespace wintrail {
 
 inline constexpr std::string_view kServiceLabel = "service";
 inline constexpr std::string_view kServiceAliasLabel = "service_name";
-inline constexpr std::string_view kRawServiceLabel = "service_raw";
 inline constexpr std::string_view kLevelLabel = "level";
 // The level, or "unknown" for a line without one, as Grafana expects.
 inline constexpr std::string_view kDetectedLevelLabel = "detected_level";
@@ -30,6 +30,8 @@ inline constexpr std::string_view kErrorDetailsLabel = "__error_details__";
 inline constexpr std::string_view kPlaceholderService = "unknown_service";
 // Appended to a name that is already taken.
 inline constexpr std::string_view kConflictSuffix = "_extracted";
+// The same for a stored name, in the native dialect.
+inline constexpr std::string_view kRawSuffix = "_raw";
 
 // Where the value of a built-in label comes from. Every other name has kField.
 enum class LabelSource : uint8_t { kService, kLevel, kField, kMessage, kTimestamp };
@@ -49,8 +51,13 @@ inline bool is_built_in_visible(std::string_view name, bool has_stream_labels, l
          name == kDetectedLevelLabel;
 }
 
-// True if a field `service` that differs from its row's service is kRawServiceLabel, as a native line shows it.
-inline bool has_raw_service_label(logql::Dialect dialect) { return dialect == logql::Dialect::kNative; }
+// The only label by which a query may skip shards.
+inline std::string_view get_routing_label(logql::Dialect dialect) {
+  return dialect == logql::Dialect::kNative ? kServiceLabel : kServiceAliasLabel;
+}
+
+// False if a native line shows no renamed member under the label name `name`. See shown_fields.h.
+bool may_be_renamed_label(std::string_view name);
 
 // Returns the label name of a stored field or stream label. The result refers to `path` or to `buffer`.
 std::string_view get_field_label_name(std::string_view path, std::string& buffer);

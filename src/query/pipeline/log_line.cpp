@@ -13,6 +13,7 @@
 #include "query/logql/literals.h"
 #include "query/pipeline/field_json.h"
 #include "query/pipeline/json_scanner.h"
+#include "query/pipeline/shown_fields.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
@@ -43,7 +44,7 @@ bool has_derived_text(const Row& row) {
          });
 }
 
-void LogLine::load_row(const Row& row, Dialect dialect) {
+void LogLine::load_row(const Row& row, Dialect dialect, logql::LabelRules rules) {
   dialect_ = dialect;
   timestamp_ns_ = row.timestamp_ns;
   service_ = stored_service_ = get_key_service(row.service);
@@ -60,12 +61,7 @@ void LogLine::load_row(const Row& row, Dialect dialect) {
   text_bytes_ = row.message.size();
   for (const Field& field : row.fields) load_label(field);
   if (has_stream_labels_) rename_conflicting_fields();
-  if (has_raw_service_label(dialect)) {
-    for (Label& label : labels_) {
-      if (label.origin == Origin::kField && label.name == kServiceLabel && label.value != service_)
-        label.name = kRawServiceLabel;
-    }
-  }
+  rename_reserved_labels(rules);
   WorkGuard::add_input_bytes(text_bytes_);
   remaining_bytes_ = kBaseGrowthBytes + kGrowthFactor * (is_message_derived_ ? text_bytes_ : row.message.size());
 }
@@ -118,6 +114,20 @@ void LogLine::rename_conflicting_fields() {
   if (!new_names.empty() && dialect_ == Dialect::kLoki) std::erase_if(labels_, is_conflicting);
 }
 
+void LogLine::rename_reserved_labels(logql::LabelRules rules) {
+  const bool is_native = dialect_ == Dialect::kNative;
+  const std::string_view routing_label = get_routing_label(dialect_);
+  for (Label& label : labels_) {
+    const bool is_other_service = label.name == routing_label && label.value != service_;
+    const bool is_renamed =
+        rules == logql::LabelRules::kPrevious
+            ? is_other_service && is_native && label.origin == Origin::kField
+            : is_other_service || (is_native && (label.name == kMessageLabel || label.name == kTimestampLabel));
+    if (is_renamed)
+      label.name = copy_text(name_buffer_.assign(label.name).append(is_native ? kRawSuffix : kConflictSuffix));
+  }
+}
+
 std::string_view LogLine::get_derived_text() const {
   if (!derived_text_.empty()) return derived_text_;
   absl::InlinedVector<Field, 32> fields(fields_.begin(), fields_.end());
@@ -134,15 +144,13 @@ Label* LogLine::find_label(std::string_view name) {
   return label == labels_.rend() ? nullptr : &*label;
 }
 
-const Label* LogLine::find_label_beside_object(std::string_view name) {
-  if (dialect_ != Dialect::kNative) return nullptr;
-  const Label* const label = find_label(name);
-  if (label == nullptr || label->origin != Origin::kStage) return nullptr;
-  const auto is_member = [&](const Label& other) {
-    return other.origin == Origin::kField && other.field->path.starts_with(name) &&
-           other.field->path.substr(name.size()).starts_with(kPathSeparator);
-  };
-  return std::ranges::any_of(labels_, is_member) ? label : nullptr;
+std::optional<std::string_view> LogLine::find_renamed_value(std::string_view name) const {
+  if (dialect_ != Dialect::kNative || !may_be_renamed_label(name) ||
+      std::ranges::count(labels_, name, &Label::name) == 1)
+    return std::nullopt;
+  WorkGuard::count_work(text_bytes_);
+  const std::optional<std::string_view> value = ShownFields(*this, /*reserves_provenance_keys=*/true).find_value(name);
+  return value == "" ? std::nullopt : value;
 }
 
 bool LogLine::is_shown_as(std::string_view label_name, std::string_view queried_name) const {
@@ -150,14 +158,8 @@ bool LogLine::is_shown_as(std::string_view label_name, std::string_view queried_
 }
 
 std::optional<std::string_view> LogLine::find_label_value(std::string_view name) {
+  if (const std::optional<std::string_view> value = find_renamed_value(name)) return value;
   if (const Label* label = find_label(name)) return label->find_value();
-  if (name.ends_with(kConflictSuffix)) {
-    for (const Label& label : labels_) {
-      if (label.origin == Origin::kStage && is_shown_as(label.name, name)) return label.find_value();
-    }
-    if (const Label* label = find_label_beside_object(name.substr(0, name.size() - kConflictSuffix.size())))
-      return label->find_value();
-  }
   const LabelSource source = get_label_source(name);
   if (source == LabelSource::kField || !is_built_in_visible(name, has_stream_labels_, dialect_)) return std::nullopt;
   std::string_view value;

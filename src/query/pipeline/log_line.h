@@ -40,7 +40,8 @@ using LabelIndexes = std::unordered_map<std::string_view, size_t>;
 class LogLine {
  public:
   // The line refers to the text and fields of `row`. Its service may be a service key.
-  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative);
+  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative,
+                logql::LabelRules rules = logql::LabelRules::kCurrent);
 
   logql::Dialect get_dialect() const { return dialect_; }
   int64_t get_timestamp_ns() const { return timestamp_ns_; }
@@ -140,9 +141,10 @@ class LogLine {
   std::string_view accept_value(std::string_view value);
   void load_label(const Field& field);
   void rename_conflicting_fields();
+  void rename_reserved_labels(logql::LabelRules rules);
   Label* find_label(std::string_view name);
-  // Returns a stage's label `name` if a native line shows it with kConflictSuffix, because an object has that key.
-  const Label* find_label_beside_object(std::string_view name);
+  // Returns the value that a native line shows under `name`, unless exactly one label has that name.
+  std::optional<std::string_view> find_renamed_value(std::string_view name) const;
   // True if `name`, which is service or level, is another name of service_name or detected_level on this line.
   bool is_alias_of_built_in(std::string_view name) const {
     return is_built_in_visible(name, has_stream_labels_, dialect_);

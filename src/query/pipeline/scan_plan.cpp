@@ -34,6 +34,7 @@ class PlanBuilder {
  public:
   ScanPlan build_plan(const logql::LogQuery& query) {
     plan_.dialect = query.dialect;
+    plan_.label_rules = query.label_rules;
     plan_.keeps_oversized_lines = query.keeps_oversized_lines;
     hints_ = make_parser_hints(query);
     plan_.reads_clock = hints_.reads_clock;
@@ -182,9 +183,13 @@ class PlanBuilder {
           is_built_in_visible(filter.label.name, true, filter.label.dialect))
         return;
       const std::vector<std::string>* services = predicate.find_accepted_values();
+      const bool is_routing_label = filter.label.name == get_routing_label(plan_.dialect);
       if (services != nullptr && std::ranges::all_of(*services, has_alias_rows) &&
-          (!plan_.services || services->size() < plan_.services->size())) {
+          (!plan_.services ||
+           (is_routing_label == plan_.selects_routing_label ? services->size() < plan_.services->size()
+                                                            : is_routing_label))) {
         plan_.services = *services;
+        plan_.selects_routing_label = is_routing_label;
       }
       plan_.service_filters.push_back(std::move(filter));
     } else if (!needs_columns && predicate.reads_only(LabelSource::kLevel, LabelSource::kLevel)) {
@@ -227,14 +232,19 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   const auto changes_label = [&](const PlannedStage& stage) {
     return stage.role == Role::kLinesOnly && stage.may_change_label(name);
   };
-  const bool has_raw_service = has_raw_service_label(dialect);
-  if (get_label_source(name) > LabelSource::kField || (has_raw_service && name == kRawServiceLabel) ||
-      name.ends_with(kConflictSuffix) || (name == kErrorDetailsLabel && !parsers.empty()) ||
-      std::ranges::any_of(stages, changes_label)) {
+  if (get_label_source(name) > LabelSource::kField || name.ends_with(kConflictSuffix) ||
+      (name == kErrorDetailsLabel && !parsers.empty()) || std::ranges::any_of(stages, changes_label)) {
     return std::nullopt;
   }
   LabelReference label{.name = name, .dialect = name_dialect};
-  label.ignores_other_services = has_raw_service && name == kServiceLabel;
+  if (dialect == logql::Dialect::kNative && may_be_renamed_label(name)) {
+    const std::string_view source = std::string_view(name).substr(0, name.size() - kRawSuffix.size());
+    if (!name.ends_with(kRawSuffix) || may_be_renamed_label(source)) return std::nullopt;
+    label.raw_source_code = compute_name_code(source);
+  }
+  const bool has_routing_name = name == get_routing_label(dialect);
+  label.is_routing_label = has_routing_name && label_rules == logql::LabelRules::kCurrent;
+  label.ignores_other_services = label.is_routing_label || (has_routing_name && dialect == logql::Dialect::kNative);
   label.ignores_stream_fields = name == kServiceAliasLabel;
   std::ranges::copy_if(parsers, std::back_inserter(label.parsers), [&](const auto& parser) {
     return parser->paths.empty() || parser->paths.contains(name) || name == kErrorLabel;

@@ -34,8 +34,11 @@ struct LabelReference {
   ColumnParsers parsers;  // Those before that point that may set the label, in order.
   LabelSource source = get_label_source(name);
   NameCode name_code = compute_name_code(name);
-  bool ignores_other_services = false;  // A field that differs from the row's service is kRawServiceLabel.
+  bool is_routing_label = false;        // No stored label with another value replaces the row's service.
+  bool ignores_other_services = false;  // No field with another value does.
   bool ignores_stream_fields = false;   // A field of a row with stream labels and a service gets kConflictSuffix.
+  // Of the stored name that a native line may show as `name`, which ends with kRawSuffix.
+  std::optional<NameCode> raw_source_code;
 };
 
 // A label filter, or an unwrap stage, which discards the rows without its label.
@@ -76,6 +79,9 @@ struct ScanPlan {
   logql::Dialect dialect = logql::Dialect::kNative;
   // If set, only rows with these services, or with these aliases, can match. Sorted.
   std::optional<std::vector<std::string>> services;
+  // `services` is set, and comes from the routing label.
+  bool selects_routing_label = false;
+  logql::LabelRules label_rules = logql::LabelRules::kCurrent;
   IdTokenSets id_token_sets;
   // For parts of format version 1, whose index lacks the keys that the line of a row without a message has.
   IdTokenSets value_id_token_sets;

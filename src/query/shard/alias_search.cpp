@@ -59,7 +59,7 @@ CachedAliases read_alias_pairs(Slice& slice, const std::vector<std::string>& key
   size_t read_count = 0;
   for (const VisiblePart& visible :
        std::span(std::ranges::partition_point(snapshot.parts, is_known), snapshot.parts.end())) {
-    const bool is_read = has_alias_rows(visible.part) && !known.is_truncated;
+    const bool is_read = visible.part.summary.min_timestamp_ns == kAliasTimestampNs && !known.is_truncated;
     if (is_read) add_part_aliases(slice, visible, key_prefixes, known);
     known.blocks.last = visible.part.blocks.last;
     if (&visible == &snapshot.parts.back() || (is_read && ++read_count % kPartsPerCacheUpdate == 0)) {
@@ -67,27 +67,6 @@ CachedAliases read_alias_pairs(Slice& slice, const std::vector<std::string>& key
     }
   }
   return known;
-}
-
-// Returns a time after which no expired block was inserted.
-int64_t find_expired_insert_time(const Snapshot& snapshot, int64_t now_ns) {
-  if (!snapshot.parts.empty()) return std::min(now_ns, snapshot.parts.front().part.min_insert_time_ns);
-  const auto inserts = snapshot.expired_aliases.find(kInsertTimeSlot);
-  const bool is_recorded =
-      inserts != snapshot.expired_aliases.end() && inserts->second.next_block < snapshot.blocks.first;
-  return is_recorded ? std::min(now_ns, inserts->second.max_timestamp_ns) : now_ns;
-}
-
-// Returns a time after which no retry counted as a duplicate of expired alias rows. Those were inserted before
-// `insert_time_ns`, and expired before `next_block`.
-int64_t find_last_retry_time(const Snapshot& snapshot, BlockNumber next_block, int64_t insert_time_ns, int64_t now_ns) {
-  for (const VisiblePart& visible : snapshot.parts) {
-    const LoggedPart& part = visible.part;
-    const bool ends_key_window = part.blocks.last >= snapshot.blocks.first + kKeyWindowBlocks &&
-                                 part.max_insert_time_ns > insert_time_ns + kKeyWindowTime.count();
-    if (ends_key_window || part.blocks.last >= next_block) return std::min(now_ns, part.max_insert_time_ns);
-  }
-  return now_ns;
 }
 
 }  // namespace
@@ -102,13 +81,7 @@ AliasedServices find_aliased_services(Slice& slice, std::span<const std::string>
     known = read_alias_pairs(slice, key_prefixes);
   }
   AliasedServices found{.is_truncated = known.is_truncated};
-  found.horizon_ns = known.is_truncated ? INT64_MAX : slice.context.snapshot->lost_alias_horizon_ns;
-  const ExpiredAliases& expired = slice.context.snapshot->expired_aliases;
   for (const std::string& alias : aliases) {
-    if (const auto entry = expired.find(get_alias_slot(make_service_key(slice.context.tenant, alias)));
-        entry != expired.end()) {
-      found.horizon_ns = std::max(found.horizon_ns, std::optional(entry->second.max_timestamp_ns));
-    }
     const std::string prefix = alias + kTenantSeparator;
     for (auto pair = known.pairs->lower_bound(prefix); pair != known.pairs->end() && pair->starts_with(prefix);
          ++pair) {
@@ -119,22 +92,14 @@ AliasedServices find_aliased_services(Slice& slice, std::span<const std::string>
 }
 
 std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_ns) {
-  if (snapshot.blocks.first <= BlockNumber(1)) return std::nullopt;
-  const int64_t insert_time_ns = find_expired_insert_time(snapshot, now_ns);
-  const auto expired = snapshot.expired_aliases.find(kAnyAliasSlot);
-  const int64_t arrival_time_ns =
-      expired == snapshot.expired_aliases.end()
-          ? insert_time_ns
-          : find_last_retry_time(snapshot, expired->second.next_block, insert_time_ns, now_ns);
-  return std::max(insert_time_ns + ((now_ns - insert_time_ns) / kClockErrorDivisor),
-                  std::max(insert_time_ns, arrival_time_ns) + kClockSkewAllowance.count());
-}
-
-std::optional<int64_t> find_shard_alias_horizon(const Snapshot& snapshot, int64_t now_ns) {
-  std::optional<int64_t> horizon_ns = std::max(snapshot.lost_alias_horizon_ns, find_alias_horizon(snapshot, now_ns));
-  for (const auto& [slot, expired] : snapshot.expired_aliases)
-    horizon_ns = std::max(horizon_ns, std::optional(expired.max_timestamp_ns));
-  return horizon_ns;
+  std::optional<int64_t> insert_time_ns = snapshot.loss_time_ns;
+  if (snapshot.blocks.first > BlockNumber(1)) {
+    const int64_t expiry_ns = snapshot.parts.empty() ? now_ns : snapshot.parts.front().part.min_insert_time_ns;
+    insert_time_ns = std::max(insert_time_ns, std::optional(expiry_ns));
+  }
+  if (!insert_time_ns) return std::nullopt;
+  // A retry can store a line later than its remote alias row.
+  return *insert_time_ns + std::max(kKeyWindowTime.count(), (now_ns - *insert_time_ns) / kClockErrorDivisor);
 }
 
 }  // namespace wintrail

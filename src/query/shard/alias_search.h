@@ -34,20 +34,15 @@ struct CachedAliases {
 
 struct AliasedServices {
   std::set<std::string> services;
-  // There are too many to list. `services` then has thousands, for which an older gateway asks every shard too.
+  // There are too many to list, so any service may hold such rows.
   bool is_truncated = false;
-  // Up to this timestamp, any other service may have such rows too. See also find_alias_horizon.
-  std::optional<int64_t> horizon_ns;
 };
 
 // Throws Failure.
 AliasedServices find_aliased_services(Slice& slice, std::span<const std::string> aliases);
 
-// Shards expire independently, so a line can outlive the alias row that another shard has for it. Returns the latest
-// timestamp that such a line of `snapshot`'s aliases has if it was not ahead of its insert, unless nothing has expired.
+// For LabelRules::kPrevious. A line on another shard can outlive its remote alias row. Returns the latest timestamp of
+// such a line, unless `snapshot` has neither expired nor lost a row.
 std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_ns);
-
-// The latest horizon of any alias, for the alias rows that `snapshot` no longer has.
-std::optional<int64_t> find_shard_alias_horizon(const Snapshot& snapshot, int64_t now_ns);
 
 }  // namespace wintrail

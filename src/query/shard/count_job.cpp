@@ -322,7 +322,7 @@ class CountJob : public ScanJob {
 BatchKey hash_count_query(const ScanContext& context, const PlanPool& plans, CountScan scan) {
   scan.time_range = {};
   scan.step = scan.range = {};
-  return compute_batch_key(encode_value(std::pair(context.tenant, plans.get_services())), encode_value(scan));
+  return compute_batch_key(plans.encode_scope(context.tenant), encode_value(scan));
 }
 
 BatchKey make_window_key(const ScanContext& context, BatchKey query_hash, const CountScan& scan) {

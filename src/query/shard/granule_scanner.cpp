@@ -96,7 +96,8 @@ bool are_in_index(const std::vector<ColumnFilter>& filters, const ScannedPart& p
 GranuleScanner::GranuleScanner(const ScanPlan& plan, Slice& slice) : plan_(plan), slice_(slice) {
   for (const ColumnFilter& filter : plan.column_filters) {
     if (!filter.operands.empty() || filter.reads_error || !filter.label.parsers.empty() ||
-        filter.label.source != LabelSource::kField || (filter.predicate && filter.predicate->matches_value(""))) {
+        filter.label.raw_source_code || filter.label.source != LabelSource::kField ||
+        (filter.predicate && filter.predicate->matches_value(""))) {
       continue;
     }
     required_fields_.push_back({filter.label.name_code});
@@ -441,7 +442,7 @@ void GranuleScanner::apply_text_filter(const MessagePredicate& predicate) {
 
 LogLine& GranuleScanner::load_line(uint32_t row) {
   const Row stored = granule_.read_row(row);
-  line_.load_row(stored, plan_.dialect);
+  line_.load_row(stored, plan_.dialect, plan_.label_rules);
   if (!line_.has_stream_labels()) {
     line_.displace_alias_fields([&](std::string_view value) {
       const BlockNumber first_block = granule_.find_first_alias_block(stored.service, value);

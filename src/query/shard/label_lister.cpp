@@ -42,33 +42,44 @@ void LabelLister::add_row_names(const RowList& rows) {
     if (is_stream_label(key.path)) stream_names.insert(compute_name_code(key.path));
   }
   if (!stream_names.empty()) stream_names.insert(compute_name_code(kServiceAliasLabel));
-  enum class KeyState : uint8_t { kNew, kListed, kDependsOnRecord };
+  // A field is renamed on the rows that have a stream label of its name. With a built-in name, it is a label only if it
+  // is not empty, and it may be renamed.
+  const auto depends_on_row = [&](std::string_view path, std::string_view name) {
+    const LabelSource source = get_label_source(name);
+    if (is_stream_label(path)) {
+      return source > LabelSource::kField ||
+             (source == LabelSource::kService &&
+              !granule.get_part().is_label_in_index({std::string(name)}, &granule.get_match()));
+    }
+    return (source != LabelSource::kField && (source != LabelSource::kLevel || !table_.contains_series(name))) ||
+           (!stream_names.empty() && stream_names.contains(compute_name_code(path)));
+  };
+  enum class KeyState : uint8_t { kNew, kListed, kDependsOnRow };
   std::vector<KeyState> key_states(keys.size());
   // For each record that has been listed: whether it has a stream label.
   std::vector<std::optional<bool>> stream_flags(granule.get_index().row_count);
+  // For each record: the first row at which it may have other names, because that row has another service.
+  std::vector<uint32_t> listed_ends(granule.get_index().row_count);
   const std::span<const uint32_t> records = reader.read_row_entries(EntryKind::kRecord);
+  const ServiceRun* run = granule.get_runs().data();
   for (const uint32_t row : rows) {
+    if (row < listed_ends[records[row]]) continue;
     std::optional<bool>& has_stream_labels = stream_flags[records[row]];
-    if (has_stream_labels) continue;
     has_stream_labels = false;
     bool needs_line = false;
     for (const uint32_t key : reader.read_record_keys(records[row])) {
       const std::string_view path = keys[key].path;
       if (key_states[key] == KeyState::kNew) {
         const std::string_view name = get_field_label_name(path, buffer);
-        // A field is renamed on the rows that have a stream label of its name, and with a built-in name it is a label
-        // only if it is not empty. The name of `service` depends on its value.
-        const bool depends_on_record =
-            !is_stream_label(path) && ((get_label_source(name) != LabelSource::kField &&
-                                        (name == kServiceLabel || !table_.contains_series(name))) ||
-                                       (!stream_names.empty() && stream_names.contains(compute_name_code(path))));
-        key_states[key] = depends_on_record ? KeyState::kDependsOnRecord : KeyState::kListed;
-        if (!depends_on_record) add_name(name);
+        key_states[key] = depends_on_row(path, name) ? KeyState::kDependsOnRow : KeyState::kListed;
+        if (key_states[key] == KeyState::kListed) add_name(name);
       }
-      needs_line |= key_states[key] == KeyState::kDependsOnRecord;
+      needs_line |= key_states[key] == KeyState::kDependsOnRow;
       if (is_stream_label(path)) has_stream_labels = true;
     }
     if (needs_line) add_line_names(scanner_.read_accepted_line(row));
+    while (row >= run->first_row + run->row_count) ++run;
+    listed_ends[records[row]] = needs_line ? run->first_row + run->row_count : UINT32_MAX;
   }
 
   for (const bool has_stream_labels : {false, true}) {

@@ -75,6 +75,11 @@ EntryValues<bool> read_stream_presence(OpenGranule& granule) {
 LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : granule_(granule), label_(label) {
   if (granule.get_part().is_label_in_index(label, &granule.get_match())) return;
   granule.get_slice().add_cost(kColumnCostNs);
+  if (label.raw_source_code &&
+      !granule.get_reader().find_columns(ColumnSource::kFields, *label.raw_source_code).empty()) {
+    add_rank({.unparsed_rows = kUndecidedColumn});
+    return;
+  }
   std::string buffer;
   bool has_folded_name = false;
   Rank stream_labels{.has_stream_labels = true};
@@ -143,15 +148,19 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
       column.codes = granule_.map_entries(
           column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
     }
-    if (rank.parser == nullptr && label_.name == kServiceAliasLabel && !is_stream_label(key.path)) {
-      column =
-          remove_displaced_fields(granule_, column, std::bind_front(&OpenGranule::find_first_alias_block, &granule_));
-    } else if (rank.parser == nullptr && label_.ignores_other_services && !is_stream_label(key.path)) {
+    const bool is_field = rank.parser == nullptr && !is_stream_label(key.path);
+    if (is_field ? label_.ignores_other_services : rank.parser == nullptr && label_.is_routing_label) {
+      const uint32_t* const stored_codes = column.codes.values.data();
       column = remove_displaced_fields(granule_, column, [](std::string_view service_key, std::string_view value) {
         return BlockNumber(value.empty() || value == get_key_service(service_key) ? 0 : UINT64_MAX);
       });
+      // A renamed stream label still displaces the fields of its stored name.
+      if (!is_field && column.codes.values.data() != stored_codes) return kUndecidedColumn;
+    } else if (is_field && label_.name == kServiceAliasLabel) {
+      column =
+          remove_displaced_fields(granule_, column, std::bind_front(&OpenGranule::find_first_alias_block, &granule_));
     }
-    if (rank.parser == nullptr && label_.ignores_stream_fields && !is_stream_label(key.path)) {
+    if (is_field && label_.ignores_stream_fields) {
       const LabelColumn services = read_built_in_column(/*is_stream_role=*/false);
       const uint32_t placeholder_code =
           std::ranges::find(services.values, kPlaceholderService) - services.values.begin();

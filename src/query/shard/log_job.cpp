@@ -107,8 +107,7 @@ class LogJob : public ScanJob {
                             .dialect = scan_.dialect,
                             .keeps_oversized_lines = scan_.keeps_oversized_lines,
                             .max_text_bytes = scan_.max_text_bytes};
-    return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())),
-                             encode_value(std::pair(snapshot.shard, rendering)));
+    return compute_batch_key(plans_.encode_scope(context_.tenant), encode_value(std::pair(snapshot.shard, rendering)));
   }
 
   std::optional<KnownLines> find_known_lines() const {

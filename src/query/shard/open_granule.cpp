@@ -73,6 +73,7 @@ bool has_service_alias(const PartReader& part, const std::shared_ptr<const Granu
 
 bool ScannedPart::is_label_in_index(const LabelReference& label, const GranuleMatch* match) const {
   if (label.source == LabelSource::kField || !label.parsers.empty()) return false;
+  if (label.is_routing_label) return true;
   const RowTraits traits = get_traits(match);
   if (!is_built_in_visible(label.name, traits.has_stream_label, label.dialect)) return false;
   if (label.source == LabelSource::kService) {

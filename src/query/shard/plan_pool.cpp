@@ -1,21 +1,23 @@
 #include "query/shard/plan_pool.h"
 
+#include "common/encoding.h"
 #include "query/shard/alias_search.h"
 
 namespace wintrail {
 
 PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query)), charge_(slice.context.memory) {
+  query_.label_rules = slice.context.label_rules;
   auto plan = std::make_unique<ScanPlan>(make_scan_plan(query_));
   plan_bytes_ = plan->regex_bytes;
   charge_.add_bytes(plan_bytes_);
-  if (plan->services) {
-    auto [services, is_truncated, horizon_ns] = find_aliased_services(slice, *plan->services);
-    slice.context.alias_horizon_ns = std::max(slice.context.alias_horizon_ns, horizon_ns);
-    slice.context.aliased_services.insert(services.begin(), services.end());
+  if (plan->services && !(plan->selects_routing_label && plan->label_rules == logql::LabelRules::kCurrent)) {
+    auto [services, is_truncated] = find_aliased_services(slice, *plan->services);
+    slice.context.needs_all_shards |= !services.empty() || is_truncated || !plan->selects_routing_label;
     services.insert(plan->services->begin(), plan->services->end());
-    if (!is_truncated) services_.emplace(services.begin(), services.end());
-    plan->services = services_;
+    plan->services.emplace(services.begin(), services.end());
+    if (is_truncated) plan->services.reset();
   }
+  services_ = plan->services;
   idle_plans_.push_back(std::move(plan));
 }
 
@@ -30,6 +32,10 @@ PlanPool::Lease PlanPool::lease_plan() {
             const std::scoped_lock lock(mutex_);
             idle_plans_.emplace_back(returned);
           }};
+}
+
+std::string PlanPool::encode_scope(const std::string& tenant) const {
+  return encode_value(std::pair(tenant, services_)) + encode_value(query_.label_rules);
 }
 
 std::unique_ptr<const ScanPlan> PlanPool::take_idle_plan() {

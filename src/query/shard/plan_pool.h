@@ -23,7 +23,8 @@ class PlanPool {
   PlanPool(Slice& slice, logql::LogQuery query);
 
   Lease lease_plan();
-  const std::optional<std::vector<std::string>>& get_services() const { return services_; }
+  // For cache keys: what determines the result beside the scan itself.
+  std::string encode_scope(const std::string& tenant) const;
 
  private:
   // If there is none, charges the query for a new plan and returns null.

@@ -119,6 +119,8 @@ void SeriesGrouper::read_key_columns() {
   GranuleReader& reader = granule_.get_reader();
   absl::flat_hash_set<NameCode> names;
   for (const std::string& name : selection.names) {
+    if (scan_.dialect == logql::Dialect::kNative && may_be_renamed_label(name))
+      return columns_.push_back(get_undecided_column());
     std::string_view stored_name = name;
     names.insert(compute_name_code(stored_name));
     while (stored_name.ends_with(kConflictSuffix)) {
@@ -140,7 +142,7 @@ void SeriesGrouper::read_key_columns() {
     for (const ColumnKey& key : keys) {
       if (columns_.size() == kMaxKeyColumnCount) return columns_.assign(1, get_undecided_column());
       // It may have the name that a conflict gives to another key.
-      depends_on_order |= key.path.ends_with(kConflictSuffix.substr(1));
+      depends_on_order |= key.path.ends_with(kConflictSuffix.substr(1)) || key.path.ends_with(kRawSuffix.substr(1));
       columns_.push_back(read_stored_column(granule_, key));
     }
   }

@@ -47,8 +47,12 @@ class ShardServer::Execution {
  public:
   Execution(const QueryContext& node, std::shared_ptr<ScanCaches> caches, std::shared_ptr<const Snapshot> snapshot,
             ShardQueryRequest request, TimePoint deadline)
-      : context{std::move(snapshot), std::move(caches), node.options.max_series_count,
-                QueryMemory(node.options, node.memory_total), request.tenant},
+      : context{std::move(snapshot),
+                std::move(caches),
+                node.options.max_series_count,
+                QueryMemory(node.options, node.memory_total),
+                request.tenant,
+                request.label_rules},
         runtime_(node.runtime),
         request_(std::move(request)),
         deadline_(deadline),
@@ -171,19 +175,21 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
   execution->context.may_restart = may_restart;
   const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
   if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
-  const auto& aliased_services = execution->context.aliased_services;
   ShardQueryReply reply{.position = snapshot->position,
                         .last_block = snapshot->blocks.last,
                         .results = std::move(execution->results),
                         .statistics = execution->context.statistics,
-                        .aliased_services = {aliased_services.begin(), aliased_services.end()},
                         .unconfirmed_hash = snapshot->unconfirmed_hash,
                         .fence_version = snapshot->fence_version,
-                        .fence_horizons = snapshot->fence_horizons,
                         .unconfirmed_session = snapshot->unconfirmed_session};
-  const int64_t now_ns = context_.runtime.get_unix_time_ns();
-  reply.alias_horizon_ns = std::max(execution->context.alias_horizon_ns, find_alias_horizon(*snapshot, now_ns));
-  if (!reply.fence_horizons.empty()) reply.shard_alias_horizon_ns = find_shard_alias_horizon(*snapshot, now_ns);
+  if (request.label_rules == logql::LabelRules::kCurrent) {
+    // Under the previous rules, a former shard's remote alias rows stand for lines of any time.
+    reply.fence_horizons = snapshot->fence_horizons;
+  } else {
+    reply.alias_horizon_ns = execution->context.needs_all_shards
+                                 ? INT64_MAX
+                                 : find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns());
+  }
   reply.fence_restore_count = snapshot->fence_restore_count;
   if (request.log_scan) describe_removable_lines(*snapshot, request.tenant, reply);
   co_return reply;

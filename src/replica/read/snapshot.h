@@ -8,9 +8,9 @@
 
 #include "common/result.h"
 #include "common/time.h"
-#include "shard_state/expired_aliases.h"
 #include "shard_state/fence_horizon.h"
 #include "shard_state/log_entry.h"
+#include "shard_state/logged_part.h"
 #include "shard_state/writer_session.h"
 
 namespace wintrail {
@@ -55,8 +55,8 @@ struct Snapshot {
   std::vector<FenceHorizon> fence_horizons;
   // Set with unconfirmed_hash. It identifies the blocks up to blocks.last after that entry has been trimmed.
   std::optional<WriterSession> unconfirmed_session;
-  ExpiredAliases expired_aliases;
-  std::optional<int64_t> lost_alias_horizon_ns;  // See find_lost_alias_horizon.
+  // The log may have lost acknowledged rows that were inserted up to this time.
+  std::optional<int64_t> loss_time_ns;
 
   // Leaves out leading parts whose rows all precede `min_timestamp_ns`, which are most of a long retention's.
   std::span<const VisiblePart> find_parts_since(int64_t min_timestamp_ns) const {

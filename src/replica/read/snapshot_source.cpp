@@ -97,8 +97,7 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
       snapshot->fence_horizons = list_fence_horizons(core_.log.get_state());
     }
     snapshot->tenant_mask_positions = core_.log.get_state().deletion_log.tenant_mask_positions;
-    snapshot->lost_alias_horizon_ns = find_lost_alias_horizon(core_.log.get_state());
-    snapshot->expired_aliases = core_.log.get_state().expired_aliases;
+    snapshot->loss_time_ns = find_loss_time(core_.log.get_state());
     snapshot->fence_restore_count = core_.log.get_state().routing.fence_restore_count;
     snapshot->mask_horizons = core_.log.get_state().deletion_log.horizons;
     snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();

@@ -264,7 +264,26 @@ TEST(Routing, AnAliasRowNeedsTheFormerGroupOfItsAlias) {
   EXPECT_EQ(filter_former_groups(batch.pieces, router, former_groups).size(), 1);
 }
 
-TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceName) {
+TEST(Routing, AliasRowStaysWithItsLinesOnceTheFormatIsRaised) {
+  ClusterMap map{.shards_per_group = 2, .shards = std::vector<ShardPlacement>(4096)};
+  RouterCache routers;
+  InsertRequest request{.body = R"({"service":"a","service_name":"b"})"};
+  const DecodedBatch earlier = decode_batch(request, routers.get_router(map), kArrivalTimeNs, kMaxTestBodyBytes);
+  ASSERT_EQ(earlier.pieces.size(), 2);
+  map.format_version = kClusterFormatVersion;
+  const ShardRouter router = routers.get_router(map);
+  request = {.body = R"({"service":"a","service_name":"b"})"};
+  for (const std::vector<DecodedPiece>& pieces :
+       {decode_batch(request, router, kArrivalTimeNs, kMaxTestBodyBytes).pieces,
+        split_pieces(earlier.pieces, router, {})}) {
+    ASSERT_EQ(pieces.size(), 1);
+    std::vector<std::string> services;
+    visit_batch_rows(pieces[0].rows, [&](const Row& row) { services.emplace_back(row.service); });
+    EXPECT_THAT(services, testing::UnorderedElementsAre("a", make_alias_key("", "b", "a")));
+  }
+}
+
+TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceNameBeforeTheRaise) {
   const ShardRouter router = make_router(4096);
   const std::string line =
       R"({"timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"m","service_name":"b"})";

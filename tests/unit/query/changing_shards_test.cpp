@@ -2,10 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "part/key_window.h"
 #include "part/service_alias.h"
-#include "query/shard/alias_search.h"
-#include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -31,7 +28,6 @@ class ChangingShardsTest : public testing::Test {
 
   void insert_aliased_line(int64_t timestamp_ns) {
     cluster.insert_rows({{timestamp_ns, "stored", "", "aliased", {{"service_name", "alias"}}},
-                         make_alias_row("alias", "stored", "alias"),
                          make_alias_row("alias", "stored", "stored")});
   }
 
@@ -51,54 +47,10 @@ class ChangingShardsTest : public testing::Test {
   void expire_first_part() {
     for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
       Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
-      record_expired_aliases(snapshot.expired_aliases, {&snapshot.parts.front().part, 1}, snapshot.blocks.last);
       snapshot.blocks.first = snapshot.parts.front().part.blocks.last + 1;
       snapshot.parts.erase(snapshot.parts.begin());
       snapshot.position = snapshot.position + 1;
     }
-  }
-
-  // Appends a part with `block_count` blocks that were inserted now.
-  void insert_timed_part(uint64_t block_count) {
-    insert_lines(2000);
-    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
-      Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
-      LoggedPart& part = snapshot.parts.back().part;
-      part.min_insert_time_ns = part.max_insert_time_ns = cluster.clock.get_unix_time_ns();
-      snapshot.blocks.last = part.blocks.last = part.blocks.first + (block_count - 1);
-    }
-  }
-
-  // Stores a line without a timestamp `delay` after its alias row, and returns its arrival time.
-  int64_t insert_retried_line(Duration delay, uint64_t block_count) {
-    cluster.insert_rows({make_alias_row("alias", "stored", "alias")});
-    insert_timed_part(block_count);
-    cluster.clock.run_for(delay / 2);
-    insert_timed_part(1);
-    cluster.clock.run_for(delay / 2);
-    const int64_t time_ns = cluster.clock.get_unix_time_ns();
-    cluster.insert_rows(
-        {{time_ns, "stored", "", "aliased", {{"service_name", "alias"}}}, make_alias_row("alias", "stored", "stored")});
-    return time_ns;
-  }
-
-  // Returns after the gateway has recorded the horizon of kAliasShard.
-  void move_alias() {
-    cluster.change_routing({.spreads = {{compute_checksum("alias"), ShardId(1), 1}}});
-    ASSERT_TRUE(query_logs({.query = "{}", .limit = 1}));
-    ASSERT_TRUE(query_logs(scan));
-  }
-
-  // As a checkpoint of an earlier release does.
-  void forget_expired_aliases() {
-    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
-      cluster.get_node(index).snapshots[kAliasShard.value].expired_aliases.clear();
-  }
-
-  // Leaves a line at timestamp 1000 whose alias row has expired.
-  void expire_alias_row() {
-    insert_aliased_line(1000);
-    expire_first_part();
   }
 
   TailResult start_tail() { return *cluster.run_query(cluster.get_gateway().tail_logs({.query = scan.query})); }
@@ -145,195 +97,36 @@ class ChangingShardsTest : public testing::Test {
   }
 
   TestCluster cluster{1, {.page_bytes = 8192}};
-  LogScan scan{.query = R"({service_name="alias"})", .time_range = {.min_ns = 0}, .limit = 1000};
+  LogScan scan{.query = R"({service="alias"})", .time_range = {.min_ns = 0}, .limit = 1000};
 };
 
-TEST_F(ChangingShardsTest, NewAliasDoesNotJoinAnAnswerThatHasBegun) {
+// Selects by the dialect's other name of the service.
+class OtherServiceLabelTest : public ChangingShardsTest {
+ protected:
+  OtherServiceLabelTest() { scan.query = R"({service_name="alias"})"; }
+};
+
+TEST_F(OtherServiceLabelTest, NewAliasDoesNotJoinAnAnswerThatHasBegun) {
   insert_lines(1000);
   const std::vector<int64_t> timestamps = *stream_timestamps(scan, [this] { insert_aliased_line(5000); });
   EXPECT_EQ(timestamps.size(), 100);
   EXPECT_TRUE(std::ranges::is_sorted(timestamps, std::greater()));
 }
 
-TEST_F(ChangingShardsTest, LineIsFoundAfterItsAliasRowHasExpired) {
-  insert_aliased_line(1000);
+TEST_F(OtherServiceLabelTest, LineOfAnyTimeIsFoundWhateverTheShardOfItsAliasHasLost) {
   insert_lines(2000);
+  for (const Duration age : {1000h, 0h, -1000h}) insert_aliased_line(cluster.clock.get_unix_time_ns() - age.count());
   expire_first_part();
-  EXPECT_EQ(query_logs(scan)->lines.size(), 101);
-  const TailRequest tail{.query = scan.query, .history_limit = 1000};
-  EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->lines.size(), 101);
-  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1min).count();
-  EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
-}
-
-TEST_F(ChangingShardsTest, LineFarAheadOfItsInsertIsFoundAfterItsAliasRowHasExpired) {
-  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1h).count();
-  insert_aliased_line(scan.time_range.min_ns);
-  ASSERT_EQ(query_logs(scan)->lines.size(), 1);
-  expire_first_part();
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  // A whole retention later, the selector needs only its own shard again.
-  insert_lines(2000);
-  expire_first_part();
-  EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
-}
-
-TEST_F(ChangingShardsTest, LineIsFoundAfterItsAliasRowHasExpiredOnAFormerShard) {
-  insert_aliased_line(1000);
-  move_alias();
-  expire_first_part();
-  TailRequest tail{.query = scan.query, .history_limit = 1000};
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-    EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->lines.size(), 1);
+  for (const ShardId shard : {kAliasShard, ShardId(1)}) {
+    cluster.change_routing({.spreads = {{compute_checksum("alias"), shard, 1}}});
+    EXPECT_EQ(query_logs(scan)->lines.size(), 3);
+    const TailRequest tail{.query = scan.query, .history_limit = 1000};
+    EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->lines.size(), 3);
   }
-  // A later range needs only the present shard, although the former shard's own horizon follows the clock.
-  cluster.clock.run_for(2min);
-  ASSERT_TRUE(query_logs(scan));
-  scan.time_range.min_ns = tail.history_start_ns = cluster.clock.get_unix_time_ns() - Duration(1min).count();
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-  // A tail's cursor must also name the shard with the old match.
-  const TailCursor cursor = cluster.run_query(cluster.get_gateway().tail_logs(tail))->cursor;
-  ASSERT_EQ(cursor.shards.size(), 2);
-  EXPECT_EQ(cursor.shards[0].shard, ShardId(1));
-  EXPECT_EQ(cursor.shards[1].shard, kStoredShard);
 }
 
-TEST_F(ChangingShardsTest, FutureLineIsFoundAfterItsAliasRowHasExpiredOnAFormerShard) {
-  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1h).count();
-  insert_aliased_line(scan.time_range.min_ns);
-  insert_lines(2000);
-  expire_first_part();
-  move_alias();
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-}
-
-TEST_F(ChangingShardsTest, LineIsFoundAfterAFormerShardHasLostItsAliasRow) {
-  cluster.insert_rows(
-      {{1000, "stored", "", "aliased", {{"service_name", "alias"}}}, make_alias_row("alias", "stored", "stored")});
-  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
-    cluster.get_node(index).snapshots[kAliasShard.value].lost_alias_horizon_ns = 1000;
-  move_alias();
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  scan.time_range.min_ns = 1001;
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-}
-
-TEST_F(ChangingShardsTest, RetriedLineIsFoundAfterItsAliasRowHasExpired) {
-  scan.time_range.min_ns = insert_retried_line(50min, kKeyWindowBlocks);
-  expire_first_part();
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  move_alias();
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-}
-
-TEST_F(ChangingShardsTest, LateRetryOnAQuietShardIsFoundAfterItsAliasRowHasExpired) {
-  scan.time_range.min_ns = insert_retried_line(3h, 1);
-  expire_first_part();
-  insert_timed_part(1);
-  cluster.clock.run_for(2min);
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  scan.time_range.min_ns += Duration(1min).count();
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-}
-
-TEST_F(ChangingShardsTest, RangeAfterTheDeduplicationWindowOfExpiredAliasRowsNeedsOneShard) {
-  scan.time_range.min_ns = insert_retried_line(3h, kKeyWindowBlocks) + 1;
-  expire_first_part();
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-}
-
-TEST_F(ChangingShardsTest, RecentRangeNeedsOneShardIfNoAliasRowHasExpired) {
-  for (int index = 0; index < 2; ++index) insert_timed_part(1);
-  cluster.clock.run_for(10min);
-  expire_first_part();
-  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() - Duration(5min).count();
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-}
-
-TEST_F(ChangingShardsTest, RecentRangeNeedsOneShardIfAnEmptyShardHadNoAliasRows) {
-  insert_timed_part(1);
-  cluster.clock.run_for(10min);
-  expire_first_part();
-  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() - Duration(5min).count();
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-  move_alias();
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-}
-
-constexpr int64_t kTrueTimeNs = Duration(1000h).count();
-
-Snapshot make_expired_snapshot(int64_t insert_time_ns) {
-  Snapshot snapshot;
-  snapshot.blocks = {BlockNumber(2), BlockNumber(1)};
-  snapshot.expired_aliases[kInsertTimeSlot] = {insert_time_ns, BlockNumber(1)};
-  return snapshot;
-}
-
-TEST(ShardAliasHorizon, IgnoresAnInsertTimeOfAFastClock) {
-  const auto horizon_ns = find_shard_alias_horizon(make_expired_snapshot(2 * kTrueTimeNs), kTrueTimeNs);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(horizon_ns, kTrueTimeNs + kClockSkewAllowance.count()), "horizon_ns");
-}
-
-TEST(ShardAliasHorizon, CoversExpiredInsertsUnderASlowClock) {
-  const Snapshot snapshot = make_expired_snapshot(kTrueTimeNs);
-  const int64_t slow_time_ns = kTrueTimeNs - Duration(1h).count();
-  // Gateways keep the lowest of these.
-  EXPECT_GE(find_shard_alias_horizon(snapshot, slow_time_ns), kTrueTimeNs);
-  const auto horizon_ns = find_alias_horizon(snapshot, slow_time_ns);
-  EXPECT_KNOWN_BUG(EXPECT_GE(horizon_ns, kTrueTimeNs), "horizon_ns");
-}
-
-TEST_F(ChangingShardsTest, RetriedLineIsFoundIfAnEmptyShardHasAnIncompleteRecord) {
-  scan.time_range.min_ns = insert_retried_line(50min, 1);
-  expire_first_part();
-  forget_expired_aliases();
-  for (int index = 0; index < 2; ++index) expire_first_part();
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  // The record is complete once a block from after its start has expired.
-  insert_timed_part(1);
-  cluster.clock.run_for(10min);
-  expire_first_part();
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  scan.time_range.min_ns += Duration(5min).count();
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-}
-
-TEST_F(ChangingShardsTest, RangeAfterTheExpiryOfAliasRowsOnAnIdleShardNeedsOneShard) {
-  insert_retried_line(50min, 1);
-  expire_first_part();
-  cluster.clock.run_for(3h);
-  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() - Duration(1min).count();
-  const size_t shard_count = query_logs(scan)->coverage.positions.size();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(shard_count, 1), "shard_count");
-}
-
-TEST_F(ChangingShardsTest, RetriedLineIsFoundAfterADowngrade) {
-  scan.time_range.min_ns = insert_retried_line(50min, 1);
-  expire_first_part();
-  ASSERT_EQ(query_logs(scan)->lines.size(), 1);
-  forget_expired_aliases();
-  const size_t line_count = query_logs(scan)->lines.size();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(line_count, 1), "line_count");
-}
-
-TEST_F(ChangingShardsTest, TailDoesNotReplayALineThatHasOutlivedItsAliasRow) {
-  // The gateway learns that the former shards of "stored" are empty.
-  ASSERT_TRUE(query_logs({.query = "{}", .limit = 1}));
-  expire_alias_row();
-  const TailCursor cursor = start_tail().cursor;
-  EXPECT_EQ(cursor.shards.size(), 2);
-  EXPECT_EQ(poll_after_insert(cursor), std::vector<int64_t>{500});
-}
-
-TEST_F(ChangingShardsTest, TailDoesNotReplayALineThatHasOutlivedItsAliasRowOnAFormerShard) {
-  expire_alias_row();
-  move_alias();
-  EXPECT_EQ(poll_after_insert(start_tail().cursor), std::vector<int64_t>{500});
-}
-
-TEST_F(ChangingShardsTest, TailDoesNotReplayALineWhoseShardWasUnavailableAtItsStart) {
-  expire_alias_row();
+TEST_F(OtherServiceLabelTest, TailStartsOnlyWithEveryShardAndReplaysNoLine) {
+  insert_aliased_line(1000);
   const auto set_path_suffix = [&](std::string_view old_suffix, std::string_view new_suffix) {
     for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
       TestNode& node = cluster.get_node(index);
@@ -342,14 +135,73 @@ TEST_F(ChangingShardsTest, TailDoesNotReplayALineWhoseShardWasUnavailableAtItsSt
     }
   };
   set_path_suffix("", ".absent");
-  const TailCursor cursor = start_tail().cursor;
+  EXPECT_FALSE(cluster.run_query(cluster.get_gateway().tail_logs({.query = scan.query})));
   set_path_suffix(".absent", "");
-  const std::vector<int64_t> timestamps = poll_after_insert(cursor);
-  EXPECT_EQ(std::ranges::count(timestamps, 500), 1);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(timestamps.size(), 1), "timestamps.size()");
+  EXPECT_EQ(poll_after_insert(start_tail().cursor), std::vector<int64_t>{500});
 }
 
-TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
+TEST_F(ChangingShardsTest, RoutingLabelNeedsOneShardAfterExpiryAndLoss) {
+  cluster.insert_rows({make_alias_row("alias", "stored", "alias")});
+  insert_aliased_line(1000);
+  insert_lines(2000);
+  expire_first_part();
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+    cluster.get_node(index).snapshots[kAliasShard.value].loss_time_ns = cluster.clock.get_unix_time_ns();
+  for (const LogScan& routed_scan :
+       {scan, LogScan{.query = R"({service_name="alias"})", .limit = 1000, .dialect = logql::Dialect::kLoki}}) {
+    const LogResult result = *query_logs(routed_scan);
+    EXPECT_EQ(result.lines.size(), 100);
+    EXPECT_EQ(result.coverage.positions.size(), 1);
+  }
+}
+
+// The gateway's map has the format version of release 0.3.0.
+class PreviousLabelRulesTest : public ChangingShardsTest {
+ protected:
+  PreviousLabelRulesTest() { set_format_version(2); }
+
+  void set_format_version(uint32_t version) {
+    ClusterMap map = *cluster.get_node(2).map;
+    map.format_version = version;
+    cluster.get_node(2).map = std::make_shared<const ClusterMap>(std::move(map));
+  }
+
+  void insert_conflicting_stream() {
+    cluster.insert_rows({{1000, "stored", "", "conflict", {{std::string(kStreamLabelPrefix) + "service", "alias"}}},
+                         make_alias_row("alias", "stored", "alias"),
+                         make_alias_row("alias", "stored", "stored")});
+  }
+};
+
+TEST_F(PreviousLabelRulesTest, SelectorNeedsOneShardWithoutAConflict) {
+  insert_lines(2000);
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
+}
+
+TEST_F(PreviousLabelRulesTest, SelectorChangesItsMeaningAtTheRaise) {
+  insert_conflicting_stream();
+  const LogScan stored_scan{.query = R"({service="stored"})", .limit = 1000};
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  EXPECT_EQ(query_logs(stored_scan)->lines.size(), 0);
+  set_format_version(kClusterFormatVersion);
+  EXPECT_EQ(query_logs(scan)->lines.size(), 0);
+  EXPECT_EQ(query_logs(stored_scan)->lines.size(), 1);
+}
+
+TEST_F(PreviousLabelRulesTest, LineIsFoundAfterItsRemoteAliasRowHasExpired) {
+  insert_conflicting_stream();
+  expire_first_part();
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+}
+
+TEST_F(PreviousLabelRulesTest, AnswerKeepsItsRulesAcrossTheRaise) {
+  insert_conflicting_stream();
+  insert_lines(2000);
+  EXPECT_EQ(stream_timestamps(scan, [this] { set_format_version(kClusterFormatVersion); })->size(), 101);
+}
+
+TEST_F(OtherServiceLabelTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
+  insert_lines(2000);
   insert_aliased_line(1000);
   for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
     TestNode& node = cluster.get_node(index);
@@ -360,7 +212,7 @@ TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
   EXPECT_EQ(result.lines.size(), 1);
 }
 
-TEST_F(ChangingShardsTest, OtherAliasesAreNotLoaded) {
+TEST_F(OtherServiceLabelTest, OtherAliasesAreNotLoaded) {
   std::vector<TestRow> rows;
   rows.reserve(600'000);
   for (int index = 0; index < 600'000; ++index)
@@ -372,13 +224,12 @@ TEST_F(ChangingShardsTest, OtherAliasesAreNotLoaded) {
     EXPECT_LT(cluster.get_node(index).server.get_cache_bytes(), 16 << 20);
 }
 
-TEST_F(ChangingShardsTest, AliasOfTooManyServicesToListIsFound) {
+TEST_F(OtherServiceLabelTest, AliasOfTooManyServicesToListIsFound) {
   constexpr size_t kServiceCount = 60'000;
   std::vector<TestRow> rows;
   for (size_t index = 0; index < kServiceCount; ++index) {
     const std::string service = fmt::format("job-{}", index);
     rows.push_back({1000, service, "", "aliased", {{"service_name", "alias"}}});
-    rows.push_back(make_alias_row("alias", service, "alias"));
     rows.push_back(make_alias_row("alias", service, service));
   }
   cluster.insert_rows(std::move(rows));
@@ -387,7 +238,7 @@ TEST_F(ChangingShardsTest, AliasOfTooManyServicesToListIsFound) {
   EXPECT_EQ(result.counts.at(0).line_count, kServiceCount);
 }
 
-TEST_F(ChangingShardsTest, SelectorOfManyServicesFindsAliases) {
+TEST_F(OtherServiceLabelTest, SelectorOfManyServicesFindsAliases) {
   insert_aliased_line(1000);
   insert_lines(2000);
   scan.query = R"({service_name=~"alias)";

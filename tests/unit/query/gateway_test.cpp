@@ -244,28 +244,12 @@ TEST_F(GatewayTest, QueryButNoTailSkipsFormerShardsWhoseLinesPrecedeItsRange) {
   EXPECT_TRUE(cluster.run_query(cluster.get_gateway().tail_logs(request))->lines.empty());
 }
 
-TEST_F(GatewayTest, FormerShardWithAnAliasRowIsAskedForAnyRange) {
-  cluster.change_routing(
-      {.spreads = {{compute_checksum("alias"), ShardId(0), 1}, {compute_checksum("stored"), ShardId(3), 1}}});
-  const std::string alias_key = make_alias_key("", "alias", "stored");
-  cluster.insert_rows({{9000, "stored", "", "m", {{"service", "alias"}}},
-                       {.timestamp_ns = kAliasTimestampNs, .service = alias_key, .routing_key = "alias"},
-                       {.timestamp_ns = kAliasTimestampNs, .service = alias_key, .routing_key = "stored"}});
-  cluster.change_routing({.spreads = {{compute_checksum("alias"), ShardId(1), 1}}});
-  const LogScan scan{
-      .query = R"({service="alias"})", .time_range = {.min_ns = 8000}, .limit = 100, .dialect = logql::Dialect::kLoki};
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_TRUE(cluster.run_query(cluster.get_gateway().query_logs(scan, {}))->coverage.positions.contains(ShardId(3)));
-  }
-}
-
 TEST_F(GatewayTest, RepeatedQueryFindsTheAliasesOfOldAndNewParts) {
-  const LogScan scan{.query = R"({service_name="alias"})", .limit = 100, .dialect = logql::Dialect::kLoki};
+  const LogScan scan{.query = R"({service="alias"})", .limit = 100, .dialect = logql::Dialect::kLoki};
   for (size_t count = 1; count <= 10; ++count) {
     const std::string service = fmt::format("stored-{}", count);
     const std::string alias_key = make_alias_key("", "alias", service);
-    cluster.insert_rows({{9000, service, "", "m", {{std::string(kStreamLabelPrefix) + "service_name", "alias"}}},
-                         {.timestamp_ns = kAliasTimestampNs, .service = alias_key, .routing_key = "alias"},
+    cluster.insert_rows({{9000, service, "", "m", {{std::string(kStreamLabelPrefix) + "service", "alias"}}},
                          {.timestamp_ns = kAliasTimestampNs, .service = alias_key, .routing_key = service}});
     if (count % 3 == 0) cluster.merge_random_parts();
     EXPECT_EQ(cluster.run_query(cluster.get_gateway().query_logs(scan, {}))->lines.size(), count);

@@ -163,14 +163,16 @@ TEST(ServiceShortcutTest, AFieldThatFoldsToABuiltInNameDoesNotReplaceIt) {
 TEST(ServiceShortcutTest, ALabelThatIsTooLongForAnAliasRowCounts) {
   const std::string value(1025, 'w');
   for (const std::string name : {"service", "service_name"}) {
+    const logql::Dialect dialect = name == "service" ? logql::Dialect::kLoki : logql::Dialect::kNative;
     TestShard shard;
     shard.insert_rows({{1, "billing", "", "long", {{std::string(kStreamLabelPrefix) + name, value}}}});
     shard.insert_rows({{2, "billing", "", "short", {{std::string(kStreamLabelPrefix) + name, "billing"}}}});
     for (int round = 0; round < 2; ++round, shard.merge_all_parts()) {
       for (const std::string& matcher : {"=`" + value + "`", std::string("=~`w+`"), std::string("=`billing`")}) {
-        expect_line_count(shard, fmt::format("{{{}{}}}", name, matcher), 1);
+        expect_line_count(shard, fmt::format("{{{}{}}}", name, matcher), 1, dialect);
       }
       CountScan scan{"{}", {0, 999}, 1000ns, 1000ns, {.names = {name}}};
+      scan.dialect = dialect;
       EXPECT_EQ(shard.run_scan(scan).size(), 2);
     }
   }
@@ -219,7 +221,8 @@ TEST(ServiceShortcutTest, AFieldOfFormatVersion1IsNoAliasBesideANewerOne) {
   const auto expect_line = [&](const std::string& query, std::string_view message) {
     const std::vector<std::string> lines = shard.read_all_pages({.query = query, .is_forward = true, .limit = 9});
     ASSERT_EQ(lines.size(), 1) << query;
-    EXPECT_TRUE(lines[0].ends_with(fmt::format(R"("message":"{}","service_name":"payments"}})", message))) << lines[0];
+    const std::string_view key = message == "old" ? "service_name_extracted" : "service_name";
+    EXPECT_TRUE(lines[0].ends_with(fmt::format(R"("message":"{}","{}":"payments"}})", message, key))) << lines[0];
   };
   for (const bool is_merged : {false, true}) {
     if (is_merged) shard.merge_all_parts();

@@ -8,7 +8,6 @@
 #include "query/pipeline/regex_analysis.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/shard/line_renderer.h"
-#include "support/known_bug.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -65,14 +64,25 @@ TEST(LineRendererTest, RenamedFieldsHaveUniqueKeys) {
   }
 }
 
-// An OTLP resource and its record give these fields if both have the attribute `host`.
-TEST(LineRendererTest, ScalarAndObjectOfOneNameHaveUniqueKeys) {
-  TestRow row{0, "shop", "", "text", {{"host", "1"}, {"host\xffname", "2"}}};
-  row.fields.insert(row.fields.begin(), {std::string(kStreamLabelPrefix) + "pod", "p"});
-  const std::string line = render_line("", row);
-  ASSERT_THAT(line, testing::AllOf(HasSubstr(R"(:"1")"), HasSubstr(R"({"name":"2"})")));
-  const bool has_duplicate_key = line.find(R"("host":)") != line.rfind(R"("host":)");
-  EXPECT_KNOWN_BUG(EXPECT_FALSE(has_duplicate_key), "has_duplicate_key");
+// An OTLP resource and its record give such fields if both have the attribute `host`.
+TEST(LineRendererTest, HiddenScalarHasAUniqueKeyThatFiltersFind) {
+  const std::tuple<std::vector<TestField>, std::string, std::string> cases[] = {
+      {{{"host", "1"}, {"host\xffname", "2"}}, "host_raw", R"("host_raw":"1","host":{"name":"2"})"},
+      {{{"host\xffname", "2"}, {"host", "1"}}, "host_raw", R"("host":{"name":"2"},"host_raw":"1")"},
+      {{{"a\xffz", "1"}, {"a\xffz\xffy", "2"}}, "a_z_raw", R"("a":{"z_raw":"1","z":{"y":"2"}})"},
+      {{{"a", "1"}, {"a", "2"}, {"a", "2"}}, "a_raw", R"("a_raw":"1","a":"2")"},
+      {{{"a", "1"}, {"a", "2"}, {"a.raw", "3"}}, "a_raw_raw", R"("a_raw_raw":"1","a":"2","a.raw":"3")"},
+      {{{"a", "1"}, {"a", "2"}, {"a", "3"}, {"a", "4"}},
+       "a_raw_1",
+       R"("a_raw_1":"1","a_raw_raw":"2","a_raw":"3","a":"4")"},
+      {{{"level", "1"}}, "level_raw", R"("level_raw":"1")"},
+      {{{"service_raw", "2"}, {"service", "1"}}, "service_raw_raw", R"("service_raw":"2","service_raw_raw":"1")"}};
+  for (const auto& [fields, name, expected] : cases) {
+    TestRow row{0, "shop", "", "text", fields};
+    row.fields.insert(row.fields.begin(), {std::string(kStreamLabelPrefix) + "pod", "p"});
+    EXPECT_EQ(render_line(fmt::format("| {}=`1`", name), row),
+              R"("service":"shop","message":"text","pod":"p",)" + expected);
+  }
 }
 
 TEST(ParserTest, RefusalsNameTheCause) {

@@ -128,7 +128,7 @@ TEST(LokiStageTest, BuiltInNamesHideNoPushedOrParsedName) {
                     {make_stream_label("level", "ERROR"), make_stream_label("service", "billing"), {"service", "x"}}};
   const std::string stages = "| line_format `{{.level}} {{.service}} {{.service_extracted}} {{.message}}`";
   EXPECT_EQ(run_stages(stages, row), "ERROR billing x ");
-  EXPECT_EQ(run_stages(stages, row, Dialect::kNative), "error billing x m");
+  EXPECT_EQ(run_stages(stages, row, Dialect::kNative), "error worker x m");
 }
 
 TEST(LokiStageTest, RowWithoutStreamLabelsHasItsServiceAndLevelInstead) {

@@ -269,6 +269,9 @@ ModelLine::ModelLine(const ModelRow& stored_row, const ModelQuery& running_query
     const std::string name = field.get_label_name();
     fields[stream.contains(name) ? name + "_extracted" : name] = field.value;
   }
+  if (!query.is_loki && stream.contains("service") && stream["service"] != row.service)
+    stream["service_raw"] = stream.extract("service").mapped();
+  if (!query.is_loki && fields.contains("message")) fields["message_raw"] = fields.extract("message").mapped();
   for (Labels* labels : {&stream, &fields}) {
     if (!query.is_loki && labels->contains("level")) (*labels)["level"] = row.level;
   }

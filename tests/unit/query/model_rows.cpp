@@ -162,10 +162,8 @@ void ModelStore::insert_batch(uint64_t row_count) {
           (start_ns + random.draw_index(kTimeSpanNs / (random.draw_bool(0.03) ? 1 : 10))) % kTimeSpanNs);
     } while (rows_.contains(row.timestamp_ns));
     if (row.stream.contains("service") && row.stream["service"] != row.service) {
-      for (const std::string& service : {row.stream["service"], row.service}) {
-        aliases.emplace(make_alias_key(row.tenant, row.stream["service"], row.service),
-                        make_service_key(row.tenant, service));
-      }
+      aliases.emplace(make_alias_key(row.tenant, row.stream["service"], row.service),
+                      make_service_key(row.tenant, row.service));
     }
     stored_rows.push_back(make_stored_row(row));
     rows_.emplace(row.timestamp_ns, row);

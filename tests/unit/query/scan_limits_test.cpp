@@ -172,9 +172,12 @@ TEST(ScanTenantTest, AliasesAreResolvedWithinTheTenant) {
   const std::string label = std::string(kStreamLabelPrefix) + "service";
   shard.insert_rows({{1, "worker", "", "own", {{label, "billing"}}},
                      {1, make_service_key("other", "secret"), "", "foreign", {{label, "billing"}}}});
-  EXPECT_THAT(shard.read_all_pages({.query = R"({service="billing"})", .limit = 10}),
-              testing::ElementsAre(testing::HasSubstr("own")));
-  EXPECT_THAT(shard.aliased_services, testing::ElementsAre("worker"));
+  shard.label_rules = logql::LabelRules::kPrevious;
+  const LogScan scan{.query = R"({service="billing"})", .limit = 10};
+  EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(testing::HasSubstr("own")));
+  EXPECT_TRUE(shard.needs_all_shards);
+  EXPECT_THAT(shard.read_all_pages(scan, "third"), testing::IsEmpty());
+  EXPECT_FALSE(shard.needs_all_shards);
 }
 
 }  // namespace

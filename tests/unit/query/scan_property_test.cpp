@@ -46,6 +46,7 @@ class ScanGenerator {
       if (random.draw_bool(stream_rate)) add_stream_labels(row);
       add_fields(row);
       if (draw_edge_case(edge_rate_)) add_edge_case(row);
+      if (has_name_conflicts && draw_irregular()) add_name_conflicts(row);
     }
     return rows;
   }
@@ -97,8 +98,25 @@ class ScanGenerator {
   }
 
   SeededRandom random;
+  // Adds fields that a line shows under another name, and queries for those names.
+  bool has_name_conflicts = false;
 
  private:
+  void add_name_conflicts(TestRow& row) {
+    if (random.draw_bool(0.5)) {
+      const std::string name = draw_text({"service", "service_name", "service.name", "message", "level"});
+      row.fields.insert(row.fields.begin(), {std::string(kStreamLabelPrefix) + name, draw_text({"api", "db"})});
+    }
+    const bool has_stream_labels = std::ranges::any_of(row.fields, is_stream_label, &TestField::path);
+    for (size_t count = random.draw_index(3); count > 0; --count) {
+      const std::string path = has_stream_labels && random.draw_bool(0.5)
+                                   ? draw_text({"service", "message", "level", "service\377name"})
+                                   : draw_text({"service_name", "service_raw", "host", "host_raw", "host\377name",
+                                                "service_name_extracted"});
+      row.fields.push_back({path, draw_text({"api", "db", "a"})});
+    }
+  }
+
   std::string draw_text(Texts texts) { return std::string(random.draw_element(texts)); }
   bool draw_irregular() { return random.draw_bool(irregular_rate_); }
   bool draw_edge_case(double rate) { return has_edge_cases_ && random.draw_bool(rate); }
@@ -266,6 +284,10 @@ class ScanGenerator {
   }
 
   std::string draw_name() {
+    if (has_name_conflicts && random.draw_bool(0.6)) {
+      return draw_text({"service", "service", "service_name", "service_name", "service_raw", "service_raw_raw",
+                        "service_raw_name", "service_name_extracted", "host_raw", "level_raw", "message_raw"});
+    }
     if (random.draw_bool(0.1))
       return draw_text({"__error__", "host_extracted", "__", "absent", "trace_id", "detected_level", "message"});
     return draw_text(
@@ -273,6 +295,7 @@ class ScanGenerator {
   }
 
   std::string draw_matcher() {
+    if (has_name_conflicts && random.draw_bool(0.6)) return draw_name() + draw_text({"=`api`", "=`db`", "!=`a`"});
     if (draw_edge_case(0.1)) {
       return draw_text({"service", "service_name"}) + "=`" +
              std::string(random.draw_element({kMaxServiceBytes, kMaxServiceBytes + 1}), 'w') + "`";
@@ -374,10 +397,11 @@ void check_log_scan(TestShard& shard, const LogScan& scan, const std::string& te
 }
 
 // Some scans repeat over sliding windows, as those of a dashboard do, while blocks arrive, merge and expire.
-void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions = false,
-                bool has_word_searches = false) {
+void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions = false, bool has_word_searches = false,
+                bool has_name_conflicts = false) {
   SCOPED_TRACE(fmt::format("seed {}, has_edge_cases {}, has_deletions {}", seed, has_edge_cases, has_deletions));
   ScanGenerator generator(seed, has_edge_cases, has_word_searches);
+  generator.has_name_conflicts = has_name_conflicts;
   SeededRandom& random = generator.random;
   TestShard shard(random.draw_bool(0.2)
                       ? QueryOptions{.count_cache_bytes = 0, .template_cache_bytes = 0}
@@ -388,6 +412,8 @@ void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions =
   std::ranges::generate(repeated_scans, [&] { return generator.draw_count_scan(); });
   const int64_t shift_ns = random.draw_element<int64_t>({1, 15, 60}) * kSecondNs;
   for (int64_t block = 0; block < 8 && !testing::Test::HasFailure(); ++block) {
+    if (has_name_conflicts && random.draw_bool(0.3))
+      shard.label_rules = random.draw_element({logql::LabelRules::kCurrent, logql::LabelRules::kPrevious});
     shard.insert_rows(generator.draw_block(kStartNs + (block * kBlockNs)));
     if (const size_t count = shard.get_part_count(); count >= 2 && random.draw_bool(0.5)) {
       const size_t first = random.draw_index(count - 1);
@@ -433,6 +459,13 @@ TEST(ScanPropertyTest, WordSearchesAgreeWithTheStages) {
     check_seed(seed, /*has_edge_cases=*/true, /*has_deletions=*/false, /*has_word_searches=*/true);
 }
 
+TEST(ScanPropertyTest, ScansOfConflictingNamesAgreeWithTheStages) {
+  for (uint64_t seed = 65; seed <= 90 && !HasFailure(); ++seed) {
+    check_seed(seed, /*has_edge_cases=*/false, /*has_deletions=*/false, /*has_word_searches=*/false,
+               /*has_name_conflicts=*/true);
+  }
+}
+
 TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
   TestShard shard;
   const std::string path = fmt::format("{}service_name", kStreamLabelPrefix);
@@ -449,7 +482,7 @@ TEST(ScanPropertyTest, DISABLED_Soak) {
   const uint64_t first_seed = uint64_t{1000} * testing::UnitTest::GetInstance()->random_seed();
   for (uint64_t seed = first_seed; seed < first_seed + 200 && !HasFailure(); ++seed)
     check_seed(seed, /*has_edge_cases=*/seed % 4 != 0, /*has_deletions=*/seed % 3 == 0,
-               /*has_word_searches=*/seed % 4 == 1);
+               /*has_word_searches=*/seed % 4 == 1, /*has_name_conflicts=*/seed % 2 == 0);
 }
 
 }  // namespace

@@ -65,14 +65,14 @@ TestShard::Cells decode_cells(const SharedBytes& result, const CountScan& scan) 
 
 template <class Scan>
 void visit_matching_lines(const std::vector<TestRow>& rows, const Scan& scan, std::string_view tenant,
-                          const std::function<void(const TestRow&, LogLine&)>& visit) {
+                          logql::LabelRules rules, const std::function<void(const TestRow&, LogLine&)>& visit) {
   const ScanPlan plan = make_scan_plan(parse_scan_query(scan));
   LogLine line;
   for (const TestRow& row : rows) {
     if (get_key_tenant(row.service) != tenant || !scan.time_range.contains(row.timestamp_ns, row.timestamp_ns))
       continue;
     visit_as_row(row, [&](const Row& view) {
-      line.load_row(view, scan.dialect);
+      line.load_row(view, scan.dialect, rules);
       if (plan.run_all_stages(line)) visit(row, line);
     });
   }
@@ -165,7 +165,7 @@ void TestShard::drop_first_part() {
 SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slice&)>& make_job,
                                const std::string& tenant) {
   ScanContext context{std::make_shared<const Snapshot>(snapshot_), caches_, options_.max_series_count,
-                      QueryMemory(options_, memory_total), tenant};
+                      QueryMemory(options_, memory_total),         tenant,  label_rules};
   statistics = {};
   max_slice_cost = {};
   std::unique_ptr<ScanJob> job;
@@ -181,7 +181,7 @@ SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slic
     cost += Duration(budget_ns - slice.remaining_ns);
     max_slice_cost = std::max(max_slice_cost, Duration(budget_ns - slice.remaining_ns));
   }
-  aliased_services = context.aliased_services;
+  needs_all_shards = context.needs_all_shards;
   return *result;
 }
 
@@ -207,7 +207,7 @@ std::vector<std::string> TestShard::read_all_pages(LogScan scan, const std::stri
 std::vector<std::string> TestShard::compute_expected(const LogScan& scan, const std::string& tenant) const {
   const LineRenderer renderer(scan.format, /*defers_escapes=*/false);
   std::map<std::tuple<int64_t, BlockNumber, std::string_view, size_t>, std::string> lines;
-  visit_matching_lines(rows_, scan, tenant, [&](const TestRow& row, LogLine& line) {
+  visit_matching_lines(rows_, scan, tenant, label_rules, [&](const TestRow& row, LogLine& line) {
     std::string& text = lines[{row.timestamp_ns, row.block, row.service, row.input_index}];
     renderer.append_text(text, line, {.block = row.block});
     renderer.append_stream(text, line);
@@ -230,7 +230,7 @@ TestShard::Cells TestShard::compute_expected(const CountScan& scan, const std::s
     });
   }
   visit_matching_lines(
-      ordered_rows.empty() ? rows_ : ordered_rows, scan, tenant, [&](const TestRow& row, LogLine& line) {
+      ordered_rows.empty() ? rows_ : ordered_rows, scan, tenant, label_rules, [&](const TestRow& row, LogLine& line) {
         std::vector<double>& values =
             cells[{key_builder.make_key(line), WindowBuckets(scan).find_bucket(row.timestamp_ns).index}];
         if (scan.accumulation != Accumulation::kCount) return values.push_back(line.get_sample());

@@ -40,9 +40,10 @@ class TestShard {
   Duration cost_limit = Duration::max();
   // What all queries of the node hold.
   QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
+  logql::LabelRules label_rules = logql::LabelRules::kCurrent;
   // Of the last scan.
+  bool needs_all_shards = false;
   ScanStatistics statistics;
-  std::set<std::string> aliased_services;
   Duration max_slice_cost{};
   // Of all scans.
   uint64_t decoded_row_count = 0;
