@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <ctime>
 #include <fstream>
 
 #include "cli/terminal.h"
 #include "http/http_client.h"
+#include "ingest/insert_request.h"
 #include "server/addresses.h"
 #include "server/responses.h"
 
@@ -29,6 +31,37 @@ TimePoint get_stall_time(const HttpProgress& progress, Duration timeout) {
   if (progress.start_time == kNoDeadline) return kNoDeadline;
   return std::max(progress.last_send_time + get_send_time(progress), progress.last_receive_time) + timeout;
 }
+
+// Tells a node how long ago the first attempt started that may have stored lines.
+class RetryAge {
+ public:
+  explicit RetryAge(const RetryPolicy& policy) : is_sent_(policy.sends_retry_age) {
+    if (policy.earlier_attempt_age) first_attempt_time_ = get_boot_time() - *policy.earlier_attempt_age;
+  }
+
+  HttpRequest start_attempt(HttpRequest request) {
+    attempt_time_ = get_boot_time();
+    if (!is_sent_ || !first_attempt_time_) return request;
+    const auto age = std::chrono::ceil<std::chrono::seconds>(attempt_time_ - *first_attempt_time_);
+    request.headers.emplace_back(absl::AsciiStrToLower(std::string(kRetryAgeHeader)), fmt::to_string(age.count()));
+    return request;
+  }
+  void record_failure(const Error& error) {
+    if (error.is_outcome_unknown && !first_attempt_time_) first_attempt_time_ = attempt_time_;
+  }
+
+ private:
+  // Unlike the event loop's clock, it runs while the machine is suspended.
+  static Duration get_boot_time() {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+
+  bool is_sent_;
+  Duration attempt_time_{};
+  std::optional<Duration> first_attempt_time_;
+};
 
 std::string get_environment_variable(const char* name, std::string_view default_value = "") {
   const char* value = std::getenv(name);
@@ -93,6 +126,7 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
   bool has_stalled = false;
   // A node's refusal names the cause, so another URL's connection error in the same round must not replace it.
   std::optional<Error> refusal;
+  RetryAge retry_age(policy);
   for (size_t attempt = 0;; ++attempt) {
     Semaphore::Permit permit;
     if (is_link_slow_) {
@@ -106,7 +140,8 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
     const auto round = static_cast<int64_t>(attempt / urls_.size());
     request.progress = std::make_shared<HttpProgress>();
     const TimePoint attempt_start_time = loop_.get_time();
-    Result<HttpResponse> response = co_await send_attempt(url, request, policy.attempt_timeout, (round + 1) * 1s);
+    Result<HttpResponse> response =
+        co_await send_attempt(url, retry_age.start_attempt(request), policy.attempt_timeout, (round + 1) * 1s);
     permit.reset();
     has_reached_node_ |= static_cast<bool>(response);
     const Duration send_time = get_send_time(*request.progress);
@@ -122,6 +157,7 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
     }
 
     Error error = response ? parse_error_response(*response) : response.get_error();
+    retry_age.record_failure(error);
     is_link_slow_ |= send_time >= kMinSlowSendTime;
     // A proxy turns a stalled or broken connection into a late 502 or 504.
     const bool is_broken = response ? response->status == 502 || response->status == 504 : error.is_outcome_unknown;

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,10 @@ struct RetryPolicy {
   Duration retry_timeout = 3s;
   // Limits retry_timeout until a node has answered, because a wrong URL is then more likely than an outage.
   Duration first_contact_timeout = 2s;
+  // For an insert: sends kRetryAgeHeader once an attempt may have stored lines.
+  bool sends_retry_age = false;
+  // Set if another process has made such an attempt, this long ago.
+  std::optional<Duration> earlier_attempt_age;
 };
 
 class ApiClient {

@@ -9,13 +9,18 @@
 #include "cli/commands.h"
 #include "cli/line_printer.h"
 #include "ingest/insert_request.h"
+#include "ingest/record_framer.h"
 
 namespace wintrail {
 
 struct InsertCommandOptions {
   std::vector<std::string> paths;
   DecodeParameters decoding;
+  InputFormat format = InputFormat::kAuto;
   std::string idempotency_key;  // Random if empty.
+  // If not 0: an earlier run under the key has started this long ago.
+  Duration retry_age{};
+  std::string save_directory;  // get_default_save_directory() if empty.
   uint64_t batch_bytes = uint64_t{8} << 20;
   uint32_t concurrency = 8;
   Duration flush_interval = 250ms;

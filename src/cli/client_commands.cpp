@@ -79,8 +79,14 @@ void register_insert_command(CLI::App& parent, const SharedConnection& connectio
   command.add_option("--service-field", decoding.service_field, "Field that holds the service");
   command.add_option("--level-field", decoding.level_field, "Field that holds the level");
   command.add_option("--message-field", decoding.message_field, "Field that holds the message");
+  add_enum_option(command, "--format", options->format, {"auto", "text", "json"},
+                  "text: each line is a record; json: a leading array is never text");
   command.add_option("--idempotency-key", options->idempotency_key,
                      "Repeating a command with the same key and files within an hour stores nothing twice");
+  add_duration_option(command, "--retry-age", options->retry_age, "How long ago an earlier run with this key started")
+      ->needs("--idempotency-key");
+  command.add_option("--save-directory", options->save_directory,
+                     "For batches that cannot be retried safely (default: ~/.local/state/wintrail)");
   add_size_option(command, "--batch-size", options->batch_bytes, "Size of each request");
   command.add_option("--concurrency", options->concurrency, "Requests in flight")
       ->check(CLI::Range(1, 256))

@@ -31,10 +31,11 @@ struct TransferOptions;
 enum class ExitCode : uint8_t {
   kSuccess = 0,
   kFailure = 1,
-  kUsage = 2,        // Invalid flags, configuration, query or input.
-  kUnavailable = 3,  // A transient failure: retrying may succeed.
-  kDenied = 4,       // Missing or insufficient credentials.
-  kDegraded = 5,     // `status` only: the cluster needs attention.
+  kUsage = 2,         // Invalid flags, configuration, query or input.
+  kUnavailable = 3,   // A transient failure: retrying may succeed.
+  kDenied = 4,        // Missing or insufficient credentials.
+  kDegraded = 5,      // `status` only: the cluster needs attention.
+  kBatchesSaved = 6,  // `insert` only: some batches were saved to files, and all others are stored.
 };
 
 // A Failure that escapes `action` is printed as "wintrail: <message>", and its ErrorCode selects the exit code.

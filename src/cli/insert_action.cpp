@@ -1,4 +1,3 @@
-#include <re2/re2.h>
 #include <zstd.h>
 
 #include <boost/json/parse.hpp>
@@ -8,11 +7,12 @@
 
 #include "cli/batch_reader.h"
 #include "cli/client_actions.h"
-#include "cli/resume_key.h"
+#include "cli/input_progress.h"
+#include "cli/state_files.h"
 #include "common/encoding.h"
 #include "common/units.h"
-#include "common/utf8.h"
 #include "ingest/batch_decoder.h"
+#include "ingest/binary_format.h"
 #include "runtime/async.h"
 #include "server/positions.h"
 #include "server/responses.h"
@@ -23,35 +23,29 @@ namespace {
 namespace json = boost::json;
 
 constexpr uint64_t kMaxPrintedWarnings = 10;
-// A pipe may never end. After this many cuts and this time, when its first keys expire, they are no longer recorded.
-constexpr uint64_t kMaxResumableTimedCuts = 100;
-constexpr Duration kResumeTime = 1h;
+// How long lines wait in a pipe before the user is told why.
+constexpr Duration kWaitNoticeTime = 3s;
+
+// A node refuses a request whose rows exceed 192 MiB. The row of a text line has its service twice, and the tenant.
+size_t get_max_line_count(const DecodeParameters& parameters) {
+  return (size_t{128} << 20) / ((2 * parameters.default_service.size()) + 128);
+}
 
 bool contains_json_line(std::string_view body) {
   const size_t first = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
   return (first != std::string_view::npos && body[first] == '{') || body.find("\n{") != std::string_view::npos;
 }
 
-// Returns the index of the first line with which a gzip, zstd, xz or bzip2 file starts, as after `cat app.log*`.
-std::optional<uint64_t> find_compressed_line(std::string_view body) {
-  static const RE2 kHeader(
-      R"((?m)^(\x1f\x8b\x08[\x00-\x1f]|\x28\xb5\x2f\xfd|\xfd7zXZ\x00|BZh[1-9]1AY&SY(?s:.{4})[\x00-\x06]))",
-      RE2::Latin1);
-  re2::StringPiece header;
-  if (is_valid_utf8(body) || !RE2::PartialMatch({body.data(), body.size()}, kHeader, &header)) return std::nullopt;
-  return std::ranges::count(body.substr(0, header.data() - body.data()), '\n');
-}
-
 // Decodes `body` as a node will. A body that a node will refuse counts as having no timestamps.
-bool has_timestamp_on_every_line(const std::string& body, bool follows_text, const DecodeParameters& parameters) try {
+bool has_timestamp_on_every_line(const std::string& body, const DecodeParameters& parameters) try {
   const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(1)});
   const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   InsertRequest request{.body = body,
                         .parameters = {.timestamp_field = parameters.timestamp_field},
                         .may_be_array = false,
-                        .follows_text = follows_text};
+                        .is_framed_by_lines = true};
   bool has_arrival_time = false;
-  for (const DecodedPiece& piece : decode_batch(request, router, now_ns, BatchReader::kMaxLineBytes).pieces) {
+  for (const DecodedPiece& piece : decode_batch(request, router, now_ns, RecordFramer::kMaxRecordBytes).pieces) {
     visit_batch_rows(piece.rows, [&](const Row& row) { has_arrival_time |= row.timestamp_ns == now_ns; });
   }
   return !has_arrival_time;
@@ -70,12 +64,13 @@ class Uploader {
   Uploader(EventLoop& loop, const ConnectionOptions& connection, const InsertCommandOptions& options)
       : loop_(loop), client_(loop, connection), options_(options), start_time_(loop.get_time()), uploads_(loop) {
     if (options_.paths.empty()) options_.paths = {"-"};
-    key_ = parse_resume_key(options_.idempotency_key);
+    if (options_.save_directory.empty()) options_.save_directory = get_default_save_directory();
+    key_ = parse_resume_key(options_.idempotency_key, options_.save_directory);
     if (key_.base.empty()) key_.base = fmt::format("{:016x}{:016x}", loop.draw_random(), loop.draw_random());
     for (const std::string& path : options_.paths) measure_input(path);
   }
 
-  Task<> upload_inputs() {
+  Task<ExitCode> upload_inputs() {
     for (size_t index = 0; index < options_.paths.size() && !error_; ++index) {
       if (is_interrupted_) {
         record_error(make_error(ErrorCode::kInternal, "interrupted before {} was read", options_.paths[index]));
@@ -88,6 +83,7 @@ class Uploader {
     if (error_) throw Failure(explain_error(*error_));
     print_summary();
     if (binary_input_error_) throw Failure(*binary_input_error_);
+    co_return has_saved_batch_ ? ExitCode::kBatchesSaved : ExitCode::kSuccess;
   }
 
   // The first signal ends the input, so that `tail -f FILE | wintrail insert` loses nothing that it has read. A
@@ -112,19 +108,21 @@ class Uploader {
   }
 
   Task<> upload_input(size_t input_index) {
-    const auto opened = capture_failure(
-        [&] { return std::make_shared<BatchReader>(options_.paths[input_index], options_.batch_bytes); });
+    const auto earlier_point = key_.points.find(input_index);
+    const BatchOptions batch_options{
+        .max_bytes = options_.batch_bytes,
+        .max_line_count = get_max_line_count(options_.decoding),
+        .format = options_.format,
+        .is_cut_by_size = !options_.idempotency_key.empty(),
+        .resume_point = earlier_point != key_.points.end() ? earlier_point->second : ResumePoint{},
+        .checksum_context = encode_value(options_.decoding)};
+    const auto opened =
+        capture_failure([&] { return std::make_shared<BatchReader>(options_.paths[input_index], batch_options); });
     if (!opened) co_return record_error(opened.get_error());
     const std::shared_ptr<BatchReader> reader = reader_ = *opened;
-    if (!options_.idempotency_key.empty()) {
-      reader->make_cuts_repeatable(key_.end_offsets[input_index]);
-      // Without the URL and the tenant, because other spellings of them name the same destination.
-      BatchLog batch_log(
-          fmt::format("{}/{}/{}/{}", key_.base, input_index, options_.batch_bytes, encode_value(options_.decoding)),
-          loop_.draw_random());
-      reader->set_batch_log(batch_log);
-      if (!reader->get_input().is_regular_file()) batch_logs_.emplace(input_index, std::move(batch_log));
-    }
+    const std::string input_name = reader->get_input().get_name();
+    progress_.emplace(input_index, batch_options.resume_point);
+    wait_start_time_ = loop_.get_time();
     const uint64_t earlier_input_bytes = read_input_bytes_;
     const auto read_batch = [reader, timeout = options_.flush_interval] { return reader->read_batch(timeout); };
     while (!error_) {
@@ -133,78 +131,74 @@ class Uploader {
       }
       Result<std::optional<LineBatch>> batch = co_await run_work(loop_, WorkClass::kDecode, read_batch);
       if (!batch) co_return record_error(batch.get_error());
-      if (!*batch) co_return co_await check_input_end(reader->get_input());
+      if (!*batch) co_return co_await finish_input(*reader);
       read_input_bytes_ = earlier_input_bytes + reader->get_input().get_read_byte_count();
+      explain_wait(*reader, **batch);
       if ((*batch)->body.empty()) continue;
-      check_for_compressed_data(reader->get_input().get_name(), **batch);
+      if ((*batch)->is_cut_by_stop) co_return save_interrupted_batch(input_name, **batch);
+      check_for_compressed_data(input_name, **batch);
 
       // Lines without a timestamp are ordered by their arrival time, so their batches must not overtake each other.
       const bool is_json = contains_json_line((*batch)->body);
       bool is_concurrent = false;
       if (is_json && upload_count_ > 0) {
-        const auto check_timestamps =
-            std::bind_front(has_timestamp_on_every_line, (*batch)->body, (*batch)->follows_text, options_.decoding);
+        const auto check_timestamps = std::bind_front(has_timestamp_on_every_line, (*batch)->body, options_.decoding);
         is_concurrent = *co_await run_work(loop_, WorkClass::kDecode, check_timestamps);
       }
       co_await limit_uploads(is_concurrent ? options_.concurrency - 1 : 0);
-      if (error_) co_return cancel_logged_batch(input_index, **batch);
-      record_cut(input_index, **batch);
-      uploads_.spawn_task(upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), is_json));
+      if (error_) co_return;
+      uploads_.spawn_task(upload_batch(input_index, input_name, std::move(**batch), is_json));
     }
+  }
+
+  // Tells once why the lines of a pipe are not being stored.
+  void explain_wait(const BatchReader& reader, const LineBatch& batch) {
+    if (!batch.body.empty() || !(reader.has_unsent_records() || reader.has_undecided_line())) {
+      wait_start_time_ = loop_.get_time();
+    }
+    if (loop_.get_time() - wait_start_time_ < kWaitNoticeTime || std::exchange(has_explained_wait_, true)) return;
+    print_diagnostic(
+        reader.has_unsent_records()
+            ? "waiting for a full batch: with --idempotency-key, lines are sent only by --batch-size or at the end of "
+              "the input; omit the key for a live pipe"
+            : "waiting for more input, which tells whether the last lines are text or a part of some JSON; --format "
+              "text sends each line at once, and --format json each element of an array");
+  }
+
+  // Returns the path.
+  std::string save_batch(const std::string& body) const {
+    const std::filesystem::path path =
+        std::filesystem::path(options_.save_directory) / fmt::format("unconfirmed-{:016x}.log", compute_checksum(body));
+    save_file(path, body);
+    return path;
+  }
+
+  // The lines may exist nowhere else.
+  void save_interrupted_batch(const std::string& input_name, const LineBatch& batch) {
+    const Result<std::string> path = capture_failure([&] { return save_batch(batch.body); });
+    record_error(make_error(ErrorCode::kInternal,
+                            "interrupted: the lines from {}:{} on were not stored, because a repeated run with this "
+                            "key would store them again; {}",
+                            input_name, batch.first_line_number,
+                            path ? "those that were read are saved in " + *path : path.get_error().message));
   }
 
   // The run fails only at its end, because a log may quote such bytes, and its later lines must still be stored.
   void check_for_compressed_data(const std::string& input_name, const LineBatch& batch) {
-    const std::optional<uint64_t> line_index = binary_input_error_ ? std::nullopt : find_compressed_line(batch.body);
-    if (!line_index) return;
+    const std::optional<size_t> offset = binary_input_error_ ? std::nullopt : find_compressed_data(batch.body);
+    if (!offset) return;
     binary_input_error_ = make_error(
         ErrorCode::kBadRequest,
-        "{}:{}: compressed data follows text, and was stored as text; pass each compressed file as an argument",
-        input_name, batch.first_line_number + *line_index);
+        "{}:{}: compressed data that is damaged, or neither gzip nor zstd, follows text, and was stored as text",
+        input_name, batch.first_line_number + std::count(batch.body.data(), &batch.body[*offset], '\n'));
   }
 
-  // A pipe that is still open after --stop-timeout may have more lines.
-  Task<> check_input_end(const InputStream& input) {
-    if (input.has_ended()) co_return;
+  Task<> finish_input(const BatchReader& reader) {
+    skipped_line_count_ += reader.get_skipped_line_count();
+    // A pipe that is still open after --stop-timeout may have more lines.
+    if (reader.get_input().has_ended()) co_return;
     co_await limit_uploads(0);
-    record_error(make_error(ErrorCode::kInternal, "interrupted before the end of {}", input.get_name()));
-  }
-
-  // For a batch that was not stored. Only the last one can end within a line, and a stored batch may follow another.
-  void cancel_logged_batch(size_t input_index, const LineBatch& batch) {
-    if (batch.is_last && batch.logged_batch) batch_logs_.at(input_index).append_refusal(*batch.logged_batch);
-  }
-
-  bool is_resumable() const {
-    return timed_cut_count_ <= kMaxResumableTimedCuts || loop_.get_time() - start_time_ < kResumeTime;
-  }
-
-  void record_cut(size_t input_index, const LineBatch& batch) {
-    if (const auto batch_log = batch_logs_.find(input_index); batch_log != batch_logs_.end() && !batch.logged_batch) {
-      print_diagnostic(
-          fmt::format("warning: cannot write to {}, so only the key that a failure prints can resume this run",
-                      batch_log->second.get_directory().string()));
-      batch_logs_.erase(batch_log);
-    }
-    if (batch.is_cut_by_time) ++timed_cut_count_;
-    if (batch.has_split_array) key_.end_offsets[input_index].insert(BatchReader::kArrayMarker);
-    if (!is_resumable()) return;
-    last_offsets_[input_index] = batch.end_offset;
-    if (batch.is_cut_by_time) key_.end_offsets[input_index].insert(batch.end_offset);
-    // A cut by size can retreat to the start of a block in braces. A run that resumes up to the end of this batch would
-    // then join it with the previous one.
-    const uint64_t previous_start_offset = std::exchange(last_start_offset_, batch.start_offset);
-    if (batch.start_offset > 0 && batch.end_offset - previous_start_offset <= options_.batch_bytes &&
-        key_.end_offsets[input_index].insert(batch.start_offset).second) {
-      ++timed_cut_count_;
-    }
-  }
-
-  // A resumed run need not repeat a batch that was refused, and that may end inside a line of a growing input.
-  void forget_last_cut(size_t input_index, const LineBatch& batch) {
-    cancel_logged_batch(input_index, batch);
-    last_offsets_[input_index] = batch.start_offset;
-    if (batch.start_offset == 0) last_offsets_.erase(input_index);
+    record_error(make_error(ErrorCode::kInternal, "interrupted before the end of {}", reader.get_input().get_name()));
   }
 
   Task<> limit_uploads(size_t max_count) {
@@ -220,43 +214,81 @@ class Uploader {
                           {"level_field", decoding.level_field},
                           {"message_field", decoding.message_field}};
     std::erase_if(request.parameters, [](const auto& parameter) { return parameter.second.empty(); });
-    request.headers = {
-        {"content-type", fmt::format("{}; arrays=split{}", is_json ? "application/x-ndjson" : "text/plain",
-                                     batch.follows_text ? "; follows=text" : "")},
-        {"idempotency-key",
-         fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index, batch.first_line_number)}};
+    request.parameters.emplace_back("framing", "lines");
+    // Release 0.3.0 ignores `framing`, but reads the same rows from a body whose content type mentions text/plain.
+    const bool has_warnings = is_json && options_.format != InputFormat::kText;
+    request.headers = {{"content-type", has_warnings ? R"(application/x-ndjson; fallback="text/plain"; arrays=split)"
+                                                     : "text/plain; arrays=split"},
+                       {"idempotency-key", fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index,
+                                                       batch.first_line_number)}};
     return request;
+  }
+
+  RetryPolicy make_retry_policy(std::optional<int64_t> earlier_attempt_seconds) const {
+    RetryPolicy policy = options_.retry_policy;
+    policy.sends_retry_age = true;
+    if (options_.retry_age > 0s) policy.earlier_attempt_age = options_.retry_age + (loop_.get_time() - start_time_);
+    if (earlier_attempt_seconds) {
+      const Duration age = Duration(loop_.get_unix_time_ns()) - std::chrono::seconds(*earlier_attempt_seconds);
+      policy.earlier_attempt_age = std::max(age, policy.earlier_attempt_age.value_or(0s));
+    }
+    return policy;
   }
 
   Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, bool is_json) {
     ++upload_count_;
-    HttpRequest request = make_request(input_index, batch, is_json);
-    const size_t byte_count = batch.body.size();
+    InputProgress& progress = progress_.at(input_index);
+    const auto earlier_attempt_seconds = progress.record_attempt(batch, Duration(loop_.get_unix_time_ns()) / 1s);
+    const Status status =
+        co_await send_batch(make_request(input_index, batch, is_json), input_name, batch, earlier_attempt_seconds);
+    Error error = status ? Error{} : status.get_error();
+    const std::string location = fmt::format("the batch at {}:{}", input_name, batch.first_line_number);
+    if (status || save_unconfirmed_batch(batch, location, error)) {
+      progress.record_acknowledgement(batch.end_offset);
+      co_return Ok{};
+    }
+    if (!error.is_outcome_unknown) progress.record_refusal(batch.end_offset);
+    error.message = fmt::format("{} {}: {}", location,
+                                error.is_outcome_unknown ? "may not be stored" : "was not stored", error.message);
+    record_error(error);
+    co_return Ok{};
+  }
+
+  Task<Status> send_batch(HttpRequest request, const std::string& input_name, const LineBatch& batch,
+                          std::optional<int64_t> earlier_attempt_seconds) {
+    request.body = batch.body;
     if (client_.has_remote_url()) {
       request.headers.emplace_back("content-encoding", "zstd");
-      const auto compress = [body = std::move(batch.body)] { return compress_body(body); };
+      const auto compress = [body = std::move(request.body)] { return compress_body(body); };
       request.body = *co_await run_work(loop_, WorkClass::kSeal, compress);
-    } else {
-      request.body = std::move(batch.body);
     }
     try {
       json::object response;
-      co_await client_.send_request(std::move(request), options_.retry_policy,
+      co_await client_.send_request(std::move(request), make_retry_policy(earlier_attempt_seconds),
                                     [&response](const std::string& body) { response = json::parse(body).as_object(); });
       record_response(response, input_name, batch.first_line_number);
-      stored_byte_count_ += byte_count;
-      report_progress();
     } catch (const Failure& failure) {
-      Error error = failure.get_error();
-      if (batch.is_last && !error.is_outcome_unknown) forget_last_cut(input_index, batch);
-      error.message = fmt::format("the batch at {}:{} {}: {}", input_name, batch.first_line_number,
-                                  error.is_outcome_unknown ? "may not be stored" : "was not stored", error.message);
-      record_error(error);
+      co_return failure.get_error();
     } catch (const std::exception& exception) {
-      record_error({ErrorCode::kInternal, fmt::format("unexpected response to an insert: {}", exception.what()),
-                    /*is_outcome_unknown=*/true});
+      co_return Error{ErrorCode::kInternal, fmt::format("unexpected response to an insert: {}", exception.what()),
+                      /*is_outcome_unknown=*/true};
     }
+    stored_byte_count_ += batch.body.size();
+    report_progress();
     co_return Ok{};
+  }
+
+  // After a 409, only the user can choose between missing lines and duplicates. Returns false for any other `error`,
+  // and adds the cause to it if the batch cannot be saved.
+  bool save_unconfirmed_batch(const LineBatch& batch, const std::string& location, Error& error) {
+    if (error.code != ErrorCode::kRetryTooOld && error.code != ErrorCode::kRetryIncomplete) return false;
+    const Result<std::string> path = capture_failure([&] { return save_batch(batch.body); });
+    if (!path) return error.message += "; " + path.get_error().message, false;
+    print_diagnostic(
+        fmt::format("{} may be stored in part: {}\nIt is saved in {}. Inserting that file with --format text "
+                    "and no --idempotency-key stores all its lines, some of them perhaps twice.",
+                    location, error.message, *path));
+    return has_saved_batch_ = true;
   }
 
   void record_error(const Error& error) {
@@ -306,20 +338,21 @@ class Uploader {
     } else if (!options_.is_quiet) {
       std::string summary = "Inserted " + describe_throughput();
       if (deduplicated_count_ > 0) summary += fmt::format("; {} already stored", format_count(deduplicated_count_));
+      if (skipped_line_count_ > 0)
+        summary += fmt::format("; skipped {} that an earlier run stored", format_count(skipped_line_count_));
       if (warning_count_ > 0) summary += fmt::format("; {} with warnings", format_count(warning_count_));
       write_output(summary + '\n');
     }
   }
 
   Error explain_error(Error error) const {
-    if (accepted_count_ == 0 && !error.is_outcome_unknown) return error;
-    error.message += fmt::format("\n{} lines were acknowledged.", format_count(accepted_count_));
-    if (!is_resumable()) return error;
     ResumeKey key = key_;
-    for (const auto& [input_index, offset] : last_offsets_) key.end_offsets[input_index].insert(offset);
+    for (const auto& [input_index, progress] : progress_) key.points[input_index] = progress.get_resume_point();
+    std::erase_if(key.points, [](const auto& entry) { return entry.second.get_sent_offset() == 0; });
+    if (key.points.empty()) return error;
     error.message += fmt::format(
-        " To resume without duplicates, repeat the command within an hour of its start with --idempotency-key {}",
-        format_resume_key(key));
+        "\n{} lines were acknowledged. To resume without duplicates, repeat the command with --idempotency-key {}",
+        format_count(accepted_count_), format_resume_key(key, options_.save_directory));
     return error;
   }
 
@@ -328,8 +361,8 @@ class Uploader {
   InsertCommandOptions options_;
   ResumeKey key_;
   TimePoint start_time_;
-  std::shared_ptr<BatchReader> reader_;    // Of the current input.
-  std::map<size_t, BatchLog> batch_logs_;  // By the index of each pipe, if the user has given a key.
+  std::shared_ptr<BatchReader> reader_;       // Of the current input.
+  std::map<size_t, InputProgress> progress_;  // By the index of each input that has been opened.
   uint64_t total_input_bytes_ = 0;
   uint64_t read_input_bytes_ = 0;
   uint64_t stored_byte_count_ = 0;
@@ -337,10 +370,11 @@ class Uploader {
   uint64_t deduplicated_count_ = 0;
   uint64_t warning_count_ = 0;
   Positions positions_;
-  uint64_t timed_cut_count_ = 0;  // Also counts the cuts by size that key_ lists.
-  uint64_t last_start_offset_ = 0;
-  // For each input, the end of the last batch that was sent. A resumed run must not cut by time before it.
-  std::map<size_t, uint64_t> last_offsets_;
+  uint64_t skipped_line_count_ = 0;
+  // Since when lines have waited in the reader.
+  TimePoint wait_start_time_;
+  bool has_explained_wait_ = false;
+  bool has_saved_batch_ = false;
   bool is_interrupted_ = false;
   std::optional<Error> error_;
   std::optional<Error> binary_input_error_;
@@ -352,7 +386,8 @@ class Uploader {
 }  // namespace
 
 ExitCode run_insert(const ConnectionOptions& connection, const InsertCommandOptions& options) {
-  if (options.batch_bytes == 0 || options.batch_bytes > BatchReader::kMaxLineBytes || options.flush_interval < 10ms) {
+  if (options.batch_bytes == 0 || options.batch_bytes > RecordFramer::kMaxRecordBytes ||
+      options.flush_interval < 10ms) {
     throw_failure(ErrorCode::kBadRequest, "--batch-size must be from 1 to 64MiB, and --flush-interval at least 10ms");
   }
   EventLoop loop;
@@ -362,8 +397,7 @@ ExitCode run_insert(const ConnectionOptions& connection, const InsertCommandOpti
   }
   if (options.paths.empty() && isatty(STDIN_FILENO) != 0)
     print_diagnostic("reading standard input; end it with Ctrl-D");
-  loop.run_task(uploader.upload_inputs());
-  return ExitCode::kSuccess;
+  return loop.run_task(uploader.upload_inputs());
 }
 
 }  // namespace wintrail

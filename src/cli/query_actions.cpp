@@ -1,4 +1,5 @@
 // `wintrail query` and `wintrail tail`.
+#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,6 +19,16 @@ void print_lines(const LinePrinter& printer, const std::vector<std::string>& lin
   std::string text;
   for (const std::string& line : lines) text += printer.format_line(line);
   write_output(text);
+}
+
+// Text without a selector is most likely what the user searches for. A number is valid LogQL, so it gets only a note.
+void check_for_bare_text(const std::string& text) {
+  if (text.empty() || text.find('{') != std::string::npos) return;
+  const std::string advice =
+      fmt::format("To search all lines for this text, use --word '{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
+  const Status status = capture_failure([&] { logql::parse_query(text); });
+  if (!status) throw_failure(ErrorCode::kBadRequest, "{}\n{}", status.get_error().message, advice);
+  if (text.find_first_of("( ") == std::string::npos) print_diagnostic("the query is a number in LogQL. " + advice);
 }
 
 LogSearch make_search(const QueryCommandOptions& options, int64_t now_ns) {
@@ -112,6 +123,7 @@ Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch sea
 }  // namespace
 
 ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOptions& options) {
+  check_for_bare_text(options.search.logql);
   EventLoop loop;
   ApiClient client(loop, connection);
   const LinePrinter printer(options.search.format, options.search.color, options.search.words);
@@ -134,6 +146,7 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
 }
 
 ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions& options) {
+  check_for_bare_text(options.search.logql);
   if (!logql::is_log_query(options.search.logql)) {
     throw_failure(ErrorCode::kBadRequest, "tail needs a log query, such as '{{service=\"api\"}} |= \"timeout\"'");
   }

@@ -1,64 +1,73 @@
 #include "cli/resume_key.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <re2/re2.h>
 
 #include <fstream>
 
-#include "cli/batch_log.h"
+#include "cli/state_files.h"
 #include "common/checksum.h"
+#include "common/encoding.h"
 #include "common/result.h"
 
 namespace wintrail {
 namespace {
 
-constexpr size_t kMaxPrintedPairBytes = 2000;
+// Raise it with any change of RecordFramer's output, because the offsets of a key count that. Release 0.3.0 and earlier
+// ones print BASE__ends_OFFSETS.
+constexpr std::string_view kFramingVersion = "2";
+constexpr size_t kMaxPrintedBytes = 2000;
 
-std::string make_file_name(std::string_view pairs) { return fmt::format("file_{:016x}", compute_checksum(pairs)); }
+std::string make_file_name(std::string_view digits) { return fmt::format("file_{:016x}", compute_checksum(digits)); }
 
-std::string read_pairs(const std::string& file_name) {
-  const std::filesystem::path path = get_batch_directory() / file_name;
-  std::string pairs;
-  std::getline(std::ifstream(path), pairs);
-  if (make_file_name(pairs) != file_name) {
+std::string read_digits(const std::filesystem::path& path) {
+  std::string digits;
+  std::getline(std::ifstream(path), digits);
+  if (make_file_name(digits) != path.filename()) {
     throw_failure(ErrorCode::kBadRequest, "cannot read {}, which the run that printed this key has written",
                   path.string());
   }
-  return pairs;
+  return digits;
 }
 
-bool write_pairs(const std::string& pairs) {
-  create_batch_directory();
-  remove_expired_files();
-  return (std::ofstream(get_batch_directory() / make_file_name(pairs)) << pairs).flush().good();
+std::string make_check_digits(std::string_view digits) {
+  return fmt::format("{:04x}", compute_checksum(digits) & 0xffff);
 }
 
 }  // namespace
 
-ResumeKey parse_resume_key(const std::string& text) {
+ResumeKey parse_resume_key(const std::string& text, const std::filesystem::path& directory) {
   ResumeKey key;
-  std::string pairs;
-  if (std::string name; RE2::FullMatch(text, R"((.+)__ends_(file_[0-9a-f]{16}))", &key.base, &name)) {
-    pairs = read_pairs(name);
-  } else if (!RE2::FullMatch(text, R"((.+)__ends((?:_\d{1,18}_\d{1,18})+))", &key.base, &pairs)) {
+  std::string version;
+  std::string digits;
+  if (!RE2::FullMatch(text, R"((.+)__resume(\d+)_(\w*))", &key.base, &version, &digits) &&
+      !RE2::FullMatch(text, R"(.+__ends(?:_file_[0-9a-f]{16}|(?:_\d+_\d+)+))")) {
     return {.base = text};
   }
-  size_t input_index = 0;
-  uint64_t offset = 0;
-  const RE2 pair_pattern(R"(_(\d+)_(\d+))");
-  for (re2::StringPiece rest = pairs; RE2::Consume(&rest, pair_pattern, &input_index, &offset);) {
-    key.end_offsets[input_index].insert(offset);
+  if (version != kFramingVersion) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "another release printed this --idempotency-key, and this one divides the input differently, so it "
+                  "would store lines twice; resume the run with that release's wintrail");
+  }
+  if (digits.starts_with("file_")) digits = read_digits(directory / digits);
+  const std::string content = digits.substr(std::min<size_t>(4, digits.size()));
+  const Status status = capture_failure(
+      [&] { key.points = decode_value<decltype(key.points)>(std::string_view(absl::HexStringToBytes(content))); });
+  if (!status || !digits.starts_with(make_check_digits(content))) {
+    throw_failure(ErrorCode::kBadRequest, "this --idempotency-key is not the whole key that a run has printed");
   }
   return key;
 }
 
-std::string format_resume_key(const ResumeKey& key) {
-  std::string pairs;
-  for (const auto& [input_index, offsets] : key.end_offsets) {
-    for (const uint64_t offset : offsets) pairs += fmt::format("_{}_{}", input_index, offset);
+std::string format_resume_key(const ResumeKey& key, const std::filesystem::path& directory) {
+  std::string digits = absl::BytesToHexString(encode_value(key.points));
+  digits.insert(0, make_check_digits(digits));
+  if (digits.size() > kMaxPrintedBytes &&
+      capture_failure([&] { save_file(directory / make_file_name(digits), digits); })) {
+    digits = make_file_name(digits);
   }
-  if (pairs.size() > kMaxPrintedPairBytes && write_pairs(pairs)) pairs = "_" + make_file_name(pairs);
-  return pairs.empty() ? key.base : key.base + "__ends" + pairs;
+  return fmt::format("{}__resume{}_{}", key.base, kFramingVersion, digits);
 }
 
 }  // namespace wintrail

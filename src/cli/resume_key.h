@@ -1,22 +1,40 @@
-// The --idempotency-key of `insert`. The text that a failed run prints also lists the cuts that the batch size does not
-// determine, so that the next run repeats them: BASE, or BASE__ends_INPUT_OFFSET_INPUT_OFFSET and so on. A long
-// list is kept in the directory of BatchLog instead, and the text is BASE__ends_file_CHECKSUM.
+// The --idempotency-key of `insert`. The key that a failed run prints also tells how far that run got, as
+// BASE__resumeVERSION_HEX. A long one is kept in a file instead, and is printed as BASE__resumeVERSION_file_CHECKSUM.
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <set>
 #include <string>
 
 namespace wintrail {
 
-struct ResumeKey {
-  std::string base;
-  std::map<size_t, std::set<uint64_t>> end_offsets;  // By the index of the input. See LineBatch::end_offset.
+// What earlier runs have done with one input. Offsets count the bytes of its records, unless noted.
+struct ResumePoint {
+  bool operator==(const ResumePoint&) const = default;
+  uint64_t get_sent_offset() const { return batch_ends.empty() ? stored_offset : *batch_ends.rbegin(); }
+
+  // The records before this offset were acknowledged, so they are skipped if they have this checksum.
+  uint64_t stored_offset = 0;
+  uint32_t stored_checksum = 0;
+  // The ends of the later batches, which may be stored. A batch's key covers its body, so they are repeated exactly.
+  std::set<uint64_t> batch_ends;
+  // The Unix time of the earliest attempt of one of those batches.
+  int64_t first_attempt_seconds = 0;
+  // The end of an input decides its last records, which a longer input may not have. For each size of the decompressed
+  // input at which a run has sent such records: the offset after them.
+  std::map<uint64_t, uint64_t> final_record_ends;
 };
 
-// Throws Failure(kBadRequest) if the key's file is missing.
-ResumeKey parse_resume_key(const std::string& text);
-std::string format_resume_key(const ResumeKey& key);
+struct ResumeKey {
+  std::string base;
+  std::map<uint64_t, ResumePoint> points;  // By the index of the input.
+};
+
+// Throws Failure(kBadRequest) if the key is damaged, is of a release that frames records differently, or names a file
+// that `directory` lacks.
+ResumeKey parse_resume_key(const std::string& text, const std::filesystem::path& directory);
+std::string format_resume_key(const ResumeKey& key, const std::filesystem::path& directory);
 
 }  // namespace wintrail

@@ -1,8 +1,8 @@
 // Elasticsearch's bulk format: each action line is followed by a document, except for a delete.
 #include "common/utf8.h"
 #include "http/http.h"
+#include "ingest/binary_format.h"
 #include "ingest/decoders.h"
-#include "ingest/decompressor.h"
 #include "ingest/event_mapper.h"
 #include "ingest/line_reader.h"
 
@@ -98,7 +98,7 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
   std::string action_line;
   uint64_t rejected_count = 0;
   DecodeReport& report = context.sink.get_report();
-  for (LineReader reader(body, context.cursor, context.sink); reader.advance_line();) {
+  for (LineReader reader(body, context.cursor, &context.sink); reader.advance_line();) {
     // Shippers repeat one action line throughout a request.
     if (reader.get_line() != action_line) {
       action = read_action(reader, parameters.default_index, context.shared_fields);
@@ -124,7 +124,7 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
 void decode_elasticsearch_document(std::string_view body, const InsertRequest& request, DecodeContext& context) {
   refuse_binary_body(body);
   const std::string line = join_lines(body);
-  LineReader reader(line, context.cursor, context.sink);
+  LineReader reader(line, context.cursor, &context.sink);
   if (!reader.advance_line()) throw_failure(ErrorCode::kBadRequest, "the request body has no document");
   EventMapper mapper(request.parameters, context.sink);
   if (body.starts_with(kByteOrderMark)) body.remove_prefix(kByteOrderMark.size());

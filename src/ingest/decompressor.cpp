@@ -1,7 +1,6 @@
 #include "ingest/decompressor.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/ascii.h>
 #include <libdeflate.h>
 #include <lz4frame.h>
 #include <snappy.h>
@@ -12,7 +11,6 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/result.h"
-#include "common/utf8.h"
 #include "http/http.h"
 
 namespace wintrail {
@@ -59,49 +57,6 @@ Compression detect_compression(std::string_view body) {
   }
   if (body.starts_with("\x04\x22\x4d\x18")) return Compression::kLz4;
   return has_skippable_frame || body.starts_with("\x28\xb5\x2f\xfd") ? Compression::kZstd : Compression::kNone;
-}
-
-std::string_view find_binary_format(std::string_view bytes) {
-  using namespace std::string_view_literals;
-  struct Signature {
-    std::string_view name;
-    std::string_view magic;
-    size_t offset = 0;
-  };
-  static constexpr auto kSignatures = std::to_array<Signature>({{"xz", "\xfd\x37zXZ"},
-                                                                {"lzma", "\x5d\0\0"sv},
-                                                                {"lzip", "LZIP\x01"},
-                                                                {"lzop", "\x89LZO"},
-                                                                {"zip", "PK\x03\x04"},
-                                                                {"7z", "7z\xbc\xaf"},
-                                                                {"compress", "\x1f\x9d"},
-                                                                {"zlib", "\x78\x01"},
-                                                                {"zlib", "\x78\x9c"},
-                                                                {"legacy lz4", "\x02\x21\x4c\x18"},
-                                                                {"tar", "\0ustar"sv, 256},
-                                                                {"systemd journal", "LPKSHHRH"},
-                                                                {"UTF-16", "\xff\xfe"},
-                                                                {"UTF-16", "\xfe\xff"},
-                                                                {"UTF-32", "\0\0\xfe\xff"sv}});
-  // Indexed by Compression.
-  static constexpr auto kCompressionNames =
-      std::to_array<std::string_view>({"", "gzip", "deflate", "zstd", "snappy", "lz4"});
-  const Compression compression = detect_compression(bytes);
-  if (compression != Compression::kNone) return kCompressionNames[static_cast<size_t>(compression)];
-  if (bytes.starts_with("BZh") && bytes.size() > 4 && bytes.substr(4).starts_with("1AY&SY")) return "bzip2";
-  for (const auto& [name, magic, offset] : kSignatures) {
-    if (bytes.size() > offset && bytes.substr(offset).starts_with(magic)) return name;
-  }
-  // The headers of zlib's other levels can also start a text, whose last character may be incomplete.
-  if (!bytes.starts_with("\x78\x5e") && !bytes.starts_with("\x78\xda")) return {};
-  while (!absl::ascii_isascii(bytes.back())) bytes.remove_suffix(1);
-  return is_valid_utf8(bytes) && bytes.find('\0') == std::string_view::npos ? "" : "zlib";
-}
-
-void refuse_binary_body(std::string_view body) {
-  if (const std::string_view format = find_binary_format(body); !format.empty()) {
-    throw_failure(ErrorCode::kBadRequest, "the request body holds {} data; convert it to UTF-8 text first", format);
-  }
 }
 
 uint64_t estimate_decompressed_size(std::string_view body, Compression compression) {

@@ -14,11 +14,6 @@ namespace wintrail {
 // Recognises gzip, zstd, framed snappy and lz4 by their magic numbers, with which no text starts.
 Compression detect_compression(std::string_view body);
 
-// Names the compressed or other binary format with which `bytes` start, or returns an empty string.
-std::string_view find_binary_format(std::string_view bytes);
-// Throws Failure(kBadRequest) if find_binary_format names one.
-void refuse_binary_body(std::string_view body);
-
 // Returns the size that the body declares, or else a typical one. Nothing may rely on it being right.
 uint64_t estimate_decompressed_size(std::string_view body, Compression compression);
 

@@ -212,6 +212,9 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
   Row row;
   row.level = take_level(event);
   row.message = take_message(event);
+  if (row.level.empty() && candidates_[kLevelRole].field == nullptr && is_collected_line(event)) {
+    row.level = normalize_level(detect_line_level(row.message));
+  }
   row.service = take_service(fallback_service);
   const std::optional<int64_t> timestamp_ns = take_timestamp(event, line_number);
   std::erase_if(event.fields, [](const Field& field) { return field.path.data() == nullptr; });
@@ -357,6 +360,19 @@ std::string_view EventMapper::take_level(FieldList& event) {
   // Serilog omits its default level.
   const FieldAlias* time_alias = candidates_[kTimestampRole].alias;
   return time_alias != nullptr && time_alias->name == "@t" ? "info" : "";
+}
+
+// True if the message is a line of text that a collector has read from a container or a file, and wrapped in `event`.
+bool EventMapper::is_collected_line(const FieldList& event) const {
+  const FieldAlias* alias = candidates_[kMessageRole].alias;
+  if (alias == nullptr) return false;
+  return alias->name == "log" || custom_names_[kMessageRole] == "log" ||
+         std::ranges::any_of(event.fields, [](const Field& field) {
+           // Those of Vector, Fluentd and Filebeat.
+           return has_first_key(field.path, "kubernetes") || field.path == "source_type" ||
+                  field.path == "log\xffoffset" ||
+                  (field.path == "stream" && (field.value == "stdout" || field.value == "stderr"));
+         });
 }
 
 std::string_view EventMapper::take_message(FieldList& event) {

@@ -50,6 +50,7 @@ class EventMapper {
   std::string_view take_service(std::string_view fallback_service);
   std::string_view take_level(FieldList& event);
   std::string_view take_message(FieldList& event);
+  bool is_collected_line(const FieldList& event) const;
 
   RowSink& sink_;
   TimestampParser timestamp_parser_;

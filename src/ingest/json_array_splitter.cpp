@@ -35,18 +35,10 @@ bool has_late_element(const std::string& text) {
   return RE2::PartialMatch(text.substr(kMaxHeldBytes / 2), R"(\}\s*,\s*\{\s*")");
 }
 
-// Tells by the last non-blank line of `text` whether more elements of an array may follow.
-bool may_continue_array(std::string_view text, bool starts_on_own_line) {
-  text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
-  const std::string_view line = text.substr(text.rfind('\n') + 1);
-  static const RE2 kJsonLine(R"(^\s*(?:[\[\]{}",]|(?:-?\d[-+.\deE]*|true|false|null),?$))");
-  return line.ends_with("},") || (starts_on_own_line && RE2::PartialMatch({line.data(), line.size()}, kJsonLine));
-}
-
 }  // namespace
 
 void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool is_at_end) {
-  if (state_ == State::kPassing && !is_confirmed_) return;
+  if (is_passing_input()) return;
   const std::string input = buffer.substr(offset);
   buffer.resize(offset);
   const std::string_view rest = rewrite_arrays(input, is_at_end, buffer);
@@ -61,6 +53,7 @@ void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool 
 void JsonArraySplitter::rewrite_lines(std::string_view input, bool is_at_end, std::string& output) {
   const auto release_line = [&] {
     JsonArraySplitter splitter;
+    splitter.keeps_trailing_whitespace_ = false;
     std::string lines;
     const auto rest = capture_failure([&] { return splitter.rewrite_arrays(held_text_, /*is_at_end=*/true, lines); });
     if (!held_text_.ends_with('\n')) refuse_truncated_page(held_text_, /*has_failed=*/!rest);
@@ -154,6 +147,7 @@ void JsonArraySplitter::finish_input(std::string& output) {
     const bool has_fault = is_malformed_ || state_ == State::kAfterFault;
     if (has_fault && (is_confirmed_ || ends_like_array(held_text_))) throw_syntax_error();
     if (!has_fault && (is_confirmed_ || !has_bare_text_)) {
+      output += held_lines_;
       throw_failure(ErrorCode::kBadRequest, "the JSON array is truncated on line {}", line_number_);
     }
   }
@@ -163,7 +157,8 @@ void JsonArraySplitter::finish_input(std::string& output) {
   // Only empty arrays and whitespace can be left then.
   const bool is_between_arrays = state_ == State::kBeforeArray && !is_opened_;
   if (is_between_arrays && (is_confirmed_ || held_text_.find(']') != std::string::npos)) confirm_array(output);
-  if (is_between_arrays && trailing_whitespace_) release_trailing_whitespace(/*is_at_end=*/true, output);
+  if (is_between_arrays && trailing_whitespace_)
+    output.append(*trailing_whitespace_, 0, trailing_whitespace_->rfind('\n') + 1);
   pass_held_text(output);
 }
 
@@ -172,27 +167,6 @@ void JsonArraySplitter::throw_syntax_error() const {
                 "the JSON array has a syntax error on line {}: an element has unbalanced quotes or brackets, a line "
                 "break in a string, or no comma after it",
                 fault_line_number_);
-}
-
-bool JsonArraySplitter::holds_shortened_array() const {
-  static const RE2 kOneLine(R"(\s*[^\n]*\s*)", RE2::Latin1);
-  static const RE2 kEllipsisElement(R"(\n *(?:\.\.\.|\xe2\x80\xa6))", RE2::Latin1);
-  return state_ == State::kBeforeArray && !is_confirmed_ && RE2::FullMatch(held_text_, kOneLine) &&
-         RE2::PartialMatch(held_lines_, kEllipsisElement);
-}
-
-void JsonArraySplitter::flush_held_input(std::string& buffer) {
-  if (state_ == State::kBeforeArray) return flush_closed_array(buffer);
-  if (state_ == State::kPassing || state_ == State::kInNullPage || is_confirmed_ || !has_object_) return;
-  // Text pauses between its lines.
-  const bool is_between_lines = held_text_.ends_with('\n');
-  if (state_ == State::kAfterFault || (is_malformed_ && !starts_on_own_line_)) {
-    if (is_between_lines && !ends_like_array(held_text_) && !may_continue_array(held_text_, starts_on_own_line_)) {
-      pass_held_text(buffer);
-    }
-  } else if (!is_between_lines && !has_bare_text_ && held_lines_.find('\n') != std::string::npos) {
-    confirm_array(buffer);
-  }
 }
 
 void JsonArraySplitter::flush_closed_array(std::string& buffer) {
@@ -216,26 +190,14 @@ void JsonArraySplitter::pass_held_text(std::string& output) {
   state_ = State::kPassing;
 }
 
-void JsonArraySplitter::track_trailing_whitespace(char character, std::string& output) {
+void JsonArraySplitter::track_trailing_whitespace(char character) {
   if (!trailing_whitespace_) return;
-  std::string& whitespace = *trailing_whitespace_;
-  if (absl::ascii_isspace(character) && whitespace.size() < kMaxTrailingBytes) return whitespace.push_back(character);
-  release_trailing_whitespace(/*is_at_end=*/false, output);
-}
-
-void JsonArraySplitter::release_trailing_whitespace(bool is_at_end, std::string& output) {
-  std::string& whitespace = *trailing_whitespace_;
-  // Up to a newline, so that the input does not seem to end within a line.
-  while (!whitespace.empty() && !(whitespace.ends_with('\n') && keeps_whitespace_(output.size() + held_lines_.size(),
-                                                                                  whitespace.size(), is_at_end))) {
-    whitespace.pop_back();
-  }
-  (held_lines_.empty() ? output : held_lines_) += whitespace;
-  trailing_whitespace_.reset();
+  trailing_whitespace_->push_back(character);
+  if (!absl::ascii_isspace(character) || trailing_whitespace_->size() > kMaxTrailingBytes) trailing_whitespace_.reset();
 }
 
 void JsonArraySplitter::match_array_start(char character, std::string& output) {
-  track_trailing_whitespace(character, output);
+  track_trailing_whitespace(character);
   starts_on_own_line_ |= character == '\n' && is_opened_;
   // One line with an array may start a text. A second line of JSON shows that it is a page.
   if (are_elements_regular_ && !is_opened_ && !held_lines_.empty()) {
@@ -269,7 +231,7 @@ void JsonArraySplitter::end_element(char separator) {
   is_after_value_ = is_malformed_ = false;
   outer_bracket_ = 0;
   depth_ = outer_depth_ = string_outer_depth_ = 0;
-  if (separator == ']' && keeps_whitespace_) trailing_whitespace_.emplace();
+  if (separator == ']' && keeps_trailing_whitespace_) trailing_whitespace_.emplace();
   state_ = separator == ']' ? State::kBeforeArray : State::kInArray;
 }
 

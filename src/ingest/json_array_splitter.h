@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <string>
 
@@ -15,23 +14,17 @@ class JsonArraySplitter {
   // may still be text. Throws Failure(kBadRequest) for a truncated array, and for a syntax error that hides the end of
   // an element, unless the input is text. The complete lines of `buffer` are then elements before the fault.
   void rewrite_suffix(std::string& buffer, size_t offset, bool is_at_end);
-  // For a pause of the input: decides between an array and text as far as the held input allows, and appends it.
-  void flush_held_input(std::string& buffer);
-  // Repeats the decision of an earlier reader of this input, which may have depended on its pauses.
-  void set_is_array(bool is_array) {
-    is_confirmed_ = is_array;
-    if (!is_array) state_ = State::kPassing;
-  }
-  // Earlier releases output the whitespace after the last array, and batch keys cover it. `filter` decides whether to
-  // output the `byte_count` bytes after an array at `offset` of `buffer`. Without one, they are dropped.
-  using WhitespaceFilter = std::function<bool(size_t offset, size_t byte_count, bool is_at_end)>;
-  void set_whitespace_filter(WhitespaceFilter filter) { keeps_whitespace_ = std::move(filter); }
-  // The input that is still undecided, as text and as elements.
-  std::string_view get_held_text() const { return held_text_; }
-  std::string_view get_held_lines() const { return held_lines_; }
+  // Declares that an array at the start of the input is no line of text.
+  void expect_array() { is_confirmed_ = true; }
+  // If the input so far ends with an array, takes it for one, and appends its elements.
+  void flush_closed_array(std::string& buffer);
   bool has_split_array() const { return is_confirmed_; }
-  // True if the input so far is one line such as [{"a":1},...], which is text if another line of text follows.
-  bool holds_shortened_array() const;
+  // True once rewrite_suffix changes nothing.
+  bool is_passing_input() const { return state_ == State::kPassing && !is_confirmed_; }
+  bool has_held_line() const {
+    return state_ != State::kPassing && has_object_ && !is_confirmed_ &&
+           (held_lines_.find('\n') != std::string::npos || held_text_.find('\n') != std::string::npos);
+  }
 
  private:
   // kAfterFault follows a syntax error. The rest of the input tells whether it is text or a broken array.
@@ -53,15 +46,13 @@ class JsonArraySplitter {
   void continue_array(char character, std::string& output);
   void continue_after_fault(std::string& output);
   void continue_null_page(std::string& output, bool is_at_end = false);
-  void flush_closed_array(std::string& buffer);
   void finish_input(std::string& output);
   [[noreturn]] void throw_syntax_error() const;
   void match_array_start(char character, std::string& output);
   // Both return false if the array cannot continue with `character`. A malformed element becomes a line of its own.
   bool rewrite_character(char character);
   bool copy_malformed_character(char character);
-  void track_trailing_whitespace(char character, std::string& output);
-  void release_trailing_whitespace(bool is_at_end, std::string& output);
+  void track_trailing_whitespace(char character);
   void end_element(char separator);
   int64_t get_outer_depth_change(char character) const;
   void confirm_array(std::string& output);
@@ -71,9 +62,10 @@ class JsonArraySplitter {
   // The input that has produced no output yet, and its rewritten form.
   std::string held_text_;
   std::string held_lines_;
-  // Set while only whitespace has followed an array of events.
+  // Set while only whitespace has followed an array of events. At the end of the input it is output, because the batch
+  // keys of `insert` cover it.
   std::optional<std::string> trailing_whitespace_;
-  WhitespaceFilter keeps_whitespace_;
+  bool keeps_trailing_whitespace_ = true;
   // The size of held_text_ after the last character of an array of events.
   size_t held_array_size_ = 0;
   // The input is taken for JSON, so it can no longer pass as text from within an array.

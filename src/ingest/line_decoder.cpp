@@ -1,9 +1,7 @@
-#include "http/http.h"
+#include "ingest/binary_format.h"
 #include "ingest/decoders.h"
-#include "ingest/decompressor.h"
 #include "ingest/event_mapper.h"
-#include "ingest/json_array_splitter.h"
-#include "ingest/line_reader.h"
+#include "ingest/record_framer.h"
 #include "ingest/text.h"
 
 namespace wintrail {
@@ -42,19 +40,6 @@ void decode_event_array(EventMapper& mapper, JsonCursor& cursor, FieldList& even
   });
 }
 
-// Returns padded lines, or std::nullopt if `body` is not an array of objects.
-std::optional<std::string> split_array(std::string_view body) {
-  const size_t start =
-      body.find_first_not_of(kWhitespace, body.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  if (start == std::string_view::npos || body[start] != '[') return std::nullopt;
-  std::string lines(body);
-  JsonArraySplitter splitter;
-  splitter.rewrite_suffix(lines, 0, /*is_at_end=*/true);
-  if (!splitter.has_split_array()) return std::nullopt;
-  lines.reserve(lines.size() + kBodyPadding);
-  return lines;
-}
-
 }  // namespace
 
 void decode_lines(std::string_view body, const InsertRequest& request, DecodeContext& context) {
@@ -62,39 +47,35 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
     throw_failure(ErrorCode::kBadRequest, "line 1 starts with a UTF-16 byte-order mark; convert the text to UTF-8");
   }
   if (request.may_be_array) refuse_binary_body(body);
-  const bool expects_json = request.format == BodyFormat::kLines;
+  const bool detects_json = request.format == BodyFormat::kLines && !request.is_framed_by_lines;
   EventMapper mapper(request.parameters, context.sink);
   if (index_event_array(body, context)) {
-    if (expects_json) return decode_event_array(mapper, context.cursor, context.row_fields);
+    if (detects_json) return decode_event_array(mapper, context.cursor, context.row_fields);
     context.has_json_as_text = true;
   }
   // Only a number that becomes a field may change the key.
-  if (!expects_json) context.cursor.reset_non_finite_numbers(/*are_accepted=*/true);
+  if (!detects_json) context.cursor.reset_non_finite_numbers(/*are_accepted=*/true);
+  RecordFramer framer(detects_json ? InputFormat::kAuto : InputFormat::kText);
+  if (request.follows_text) framer.mark_preceding_text();
   // An array with an irregular element is read as NDJSON, so that the other elements are not affected.
-  const std::optional<std::string> array_lines =
-      expects_json && request.may_be_array ? split_array(body) : std::nullopt;
-  if (array_lines) body = *array_lines;
-  context.has_repaired = array_lines.has_value();
-  FieldList& event = context.row_fields;
-  LineReader reader(body, context.cursor, context.sink);
-  if (request.follows_text) reader.mark_text_line();
-  // The elements of an array are on one line each.
-  const bool reads_irregular_objects = expects_json && !array_lines;
+  LineReader reader(request.may_be_array ? framer.split_body(body) : body, context.cursor, &context.sink);
   CanonicalLineEncoder encoder(reader, context.sink, context.canonical_buffers);
+  FieldList& event = context.row_fields;
   for (;;) {
     if (!mapper.has_custom_names()) encoder.encode_lines();
-    if (!reader.advance_line()) break;
-    if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event)) ||
-        (reads_irregular_objects && reader.read_irregular_object(event))) {
+    const RecordType type = framer.read_record(reader, event);
+    if (type == RecordType::kNone) break;
+    if (type == RecordType::kEvent) {
       mapper.add_event(event, reader.get_line_number());
       continue;
     }
     mapper.add_text(reader.get_line());
-    reader.mark_text_line();
-    context.has_json_as_text |= !expects_json && !reader.peek_multiline_object(event, /*may_repair=*/false).empty();
-    if (expects_json) reader.warn_about_text_line();
+    if (request.format == BodyFormat::kLines) reader.warn_about_text_line();
+    context.has_json_as_text |= !detects_json && framer.starts_indented_object(reader, event);
   }
-  context.has_repaired |= reader.has_repaired_object();
+  context.has_repaired = framer.has_repaired();
+  // Every compressed format has bytes that are invalid in UTF-8, so valid text needs no search.
+  if (reader.has_read_invalid_utf8()) refuse_embedded_stream(body, /*is_whole_input=*/request.may_be_array);
 }
 
 }  // namespace wintrail

@@ -1,7 +1,6 @@
 #include "ingest/line_reader.h"
 
 #include "http/http.h"
-#include "ingest/multiline_object.h"
 #include "ingest/text.h"
 #include "part/codec/simd.h"
 
@@ -28,15 +27,14 @@ std::string_view strip_leading_whitespace(std::string_view text) {
 
 }  // namespace
 
-LineReader::LineReader(std::string_view body, JsonCursor& cursor, RowSink& sink)
+LineReader::LineReader(std::string_view body, JsonCursor& cursor, RowSink* sink)
     : cursor_(cursor),
       sink_(sink),
+      begin_(body.begin()),
       next_(body.begin()),
       end_(body.end()),
       terminator_(body.find('\n') == std::string_view::npos ? '\r' : '\n'),
-      chunk_end_(body.begin()),
-      multiline_search_end_(body.begin()),
-      irregular_search_end_(body.begin()) {}
+      chunk_end_(body.begin()) {}
 
 void LineReader::start_chunk() {
   chunk_end_ = find_character(next_ + std::min<size_t>(kChunkBytes, end_ - next_), end_, terminator_);
@@ -63,19 +61,17 @@ bool LineReader::advance_line() {
   line_start_ = line_.data();
   if (!is_chunk_valid_utf8_ && !is_valid_utf8(line_)) {
     repaired_line_ = repair_utf8(line_, kBodyPadding);
-    use_repaired_line();
+    line_ = repaired_line_;
+    content_ = strip_leading_whitespace(line_);
+    warn_about_invalid_utf8();
   }
   return true;
 }
 
-void LineReader::use_repaired_line() {
-  line_ = repaired_line_;
-  content_ = strip_leading_whitespace(line_);
-  warn_about_invalid_utf8();
-}
-
-void LineReader::warn_about_invalid_utf8() const {
-  sink_.add_warning(line_number_, [] { return "invalid UTF-8: each invalid byte is stored as U+FFFD"; });
+void LineReader::warn_about_invalid_utf8() {
+  has_read_invalid_utf8_ = true;
+  if (sink_ == nullptr) return;
+  sink_->add_warning(line_number_, [] { return "invalid UTF-8: each invalid byte is stored as U+FFFD"; });
 }
 
 bool LineReader::read_object(FieldList& event) {
@@ -91,66 +87,28 @@ bool LineReader::read_indexed_object(FieldList& event, std::string_view text) {
   return cursor_.get_error() == JsonError::kNone && cursor_.is_at_end();
 }
 
-std::string_view LineReader::peek_multiline_object(FieldList& event, bool may_repair) {
-  if (line_ != "{") return {};
-  // Of the objects that a failed search has passed, only the last can end where that search did.
-  const bool follows_truncated_object = line_.data() < multiline_search_end_;
-  if (follows_truncated_object && (!may_repair || line_.data() != last_searched_brace_)) {
-    return {};
-  }
-  const std::string_view remainder(line_.begin(), end_);
-  const size_t closing_offset = remainder.find("\n}");
-  multiline_search_end_ = closing_offset == std::string_view::npos
-                              ? end_
-                              : find_character(remainder.data() + closing_offset + 1, end_, '\n');
-  if (closing_offset == std::string_view::npos) return {};
-  const std::string_view text(line_.begin(), multiline_search_end_);
-  const bool is_valid = is_valid_utf8(text);
-  if (!is_valid && !may_repair) return {};
-  if (!is_valid) repaired_line_ = repair_utf8(text, kBodyPadding);
-  if (!read_indexed_object(event, is_valid ? text : repaired_line_)) {
-    last_searched_brace_ = text.data() + (text.rfind("\n{") + 1);
-    return {};
-  }
-  has_repaired_object_ |= !is_valid || follows_truncated_object;
-  return text;
+bool LineReader::read_object_text(FieldList& event, std::string_view text) {
+  if (is_valid_utf8(text)) return read_indexed_object(event, text);
+  repaired_object_ = repair_utf8(text, kBodyPadding);
+  return read_indexed_object(event, repaired_object_);
 }
 
-bool LineReader::read_multiline_object(FieldList& event) {
-  const std::string_view text = peek_multiline_object(event, /*may_repair=*/true);
-  if (text.empty()) return false;
-  next_line_number_ += std::ranges::count(text, '\n');
-  next_ = text.end() == end_ ? end_ : text.end() + 1;
-  line_ = content_ = text;
-  if (!is_valid_utf8(text)) use_repaired_line();
-  return true;
+bool LineReader::is_object_text(std::string_view text) const {
+  JsonCursor cursor;
+  cursor.reset_non_finite_numbers(/*are_accepted=*/true);
+  FieldList event;
+  return LineReader({end_, end_}, cursor, /*sink=*/nullptr).read_object_text(event, text);
 }
 
-bool LineReader::follows_text_line() const {
-  return text_end_ != nullptr &&
-         std::string_view(text_end_, line_start_).find_last_not_of(" \t\r\n\xef\xbb\xbf") == std::string_view::npos;
-}
-
-bool LineReader::read_irregular_object(FieldList& event) {
-  const char* const brace = line_start_ + (line_.size() - content_.size());
-  if (*brace != '{' || brace < irregular_search_end_ || (brace != line_start_ && follows_text_line())) return false;
-  const ObjectExtent extent = scan_multiline_object({brace, end_});
-  irregular_search_end_ = brace + extent.size;
-  if (extent.state != ObjectExtent::State::kComplete) return false;
-  const bool is_valid = is_valid_utf8(extent.object);
-  if (!is_valid) repaired_object_ = repair_utf8(extent.object, kBodyPadding);
-  if (!read_indexed_object(event, is_valid ? extent.object : repaired_object_)) return false;
+void LineReader::extend_line(std::string_view object, const char* next) {
   // advance_line has warned about a repair of the first line.
-  if (!is_valid && line_.data() == line_start_) warn_about_invalid_utf8();
-  line_ = content_ = is_valid ? extent.object : repaired_object_;
-  next_ = irregular_search_end_;
-  next_line_number_ = line_number_ + std::count(brace, next_, '\n');
-  has_repaired_object_ = true;
-  return true;
+  if (line_.data() == line_start_ && !is_valid_utf8(object)) warn_about_invalid_utf8();
+  next_ = next;
+  next_line_number_ = line_number_ + std::count(object.data(), next, '\n');
 }
 
 void LineReader::warn_about_text_line() const {
-  sink_.add_warning(line_number_, [this] {
+  sink_->add_warning(line_number_, [this] {
     return (content_[0] == '{' ? cursor_.describe_error() : "not a JSON object") + ": the line is stored as a message";
   });
 }

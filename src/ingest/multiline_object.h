@@ -1,5 +1,4 @@
-// Finds the end of a JSON object that spans several lines. A node reads such objects with it, and `insert` avoids
-// cutting them.
+// Finds the end of a JSON object that spans several lines.
 #pragma once
 
 #include <cstdint>

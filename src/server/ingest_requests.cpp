@@ -66,6 +66,18 @@ Duration parse_retry_age(const HttpRequest& request) {
                 kRetryAgeHeader, UINT32_MAX, repair_utf8(text));
 }
 
+void apply_framing(const HttpRequest& request, InsertRequest& insert) {
+  const std::optional<std::string_view> framing = request.find_parameter("framing");
+  if (!framing || (insert.format != BodyFormat::kLines && insert.format != BodyFormat::kText)) return;
+  if (framing != "lines" && framing != "auto") {
+    throw_failure(ErrorCode::kBadRequest, "framing must be lines or auto, not \"{}\"", repair_utf8(*framing));
+  }
+  insert.is_framed_by_lines = framing == "lines";
+  // `insert` also names text/plain in a parameter of the type, which makes release 0.3.0 read each line as a record.
+  const bool is_text = get_lower_case_header(request, "content-type").starts_with("text/plain");
+  if (insert.is_framed_by_lines && !is_text) insert.format = BodyFormat::kLines;
+}
+
 InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::string_view default_index,
                                   std::optional<DocumentAction> document) {
   if (has_content_type(request, "multipart/")) {
@@ -82,6 +94,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag,
                        .connection_start_time = request.connection_start_time};
+  apply_framing(request, insert);
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
   if (document) {
     insert.document_id = check_name("the document id", document->id);

@@ -217,3 +217,8 @@ def test_commands_for_all_tenants_refuse_a_tenant(cluster, tmp_path):
         assert b"all tenants" in cluster.run_command(*arguments, expected_exit_code=2).stderr
     result = cluster.run_command("admin", "set-retention", "7d", expected_exit_code=None, WINTRAIL_TENANT="staging")
     assert result.returncode != 0 and b"all tenants" in result.stdout
+
+
+@pytest.mark.parametrize("command", ["query", "tail"])
+def test_bare_text_suggests_the_word_flag(cluster, command):
+    assert b"--word 'db down'" in cluster.run_command(command, "db down", expected_exit_code=2).stderr

@@ -3,6 +3,7 @@
 import base64
 import bz2
 import gzip
+import itertools
 import json
 import lzma
 import re
@@ -33,6 +34,10 @@ def list_values(cluster, service, name="message"):
     return [line.get(name) for line in cluster.export_lines(service)]
 
 
+def find_key(diagnostic):
+    return re.search(r"with --idempotency-key (.+)", diagnostic.decode())[1]
+
+
 def test_zstd_may_start_with_a_skippable_frame(cluster):
     raw_block = ((5 << 3) | 1).to_bytes(3, "little") + b"hello"
     content = struct.pack("<II", 0x184D2A5E, 0) + b"\x28\xb5\x2f\xfd\x20\x05" + raw_block
@@ -43,7 +48,7 @@ def test_zstd_may_start_with_a_skippable_frame(cluster):
 
 @pytest.mark.parametrize(("name", "compress"), [
     (b"xz", lzma.compress), (b"bzip2", bz2.compress), (b"gzip", lambda text: gzip.compress(gzip.compress(text))),
-    (b"UTF-16", lambda text: text.decode().encode("utf-16")),
+    (b"UTF-16", lambda text: text.decode().encode("utf-16")), (b"MessagePack", lambda text: b"\x81\xa3log\xa5" + text),
     *((b"zlib", lambda text, level=level: zlib.compress(text, level)) for level in (0, 1, 3, 6, 9))])
 def test_other_binary_formats_are_refused_by_name(cluster, name, compress):
     assert name in cluster.run_command("insert", stdin=compress(b"line\n"), expected_exit_code=2).stderr
@@ -61,27 +66,53 @@ def test_padded_gzip_and_long_zstd_windows_are_read(cluster, service, content):
     assert list_values(cluster, service) == ["x^2", "x^2"]
 
 
-@pytest.mark.parametrize("module", [gzip, lzma, bz2])
-def test_compressed_data_after_text_fails_the_command(cluster, module):
+@pytest.mark.parametrize("module", [lzma, bz2])
+def test_other_compressed_data_after_text_fails_the_command_and_the_request(cluster, module):
     content = b"first\n" + module.compress(b"rotated\n") + b"\nlast\n"
+    response = cluster.send_request("POST", "/api/v1/insert", content, service=module.__name__)
+    assert response.status == 400 and b"line 2 holds" in response.body
     result = cluster.run_command("insert", "--service", module.__name__, stdin=content, expected_exit_code=2)
     assert b"standard input:2: compressed data" in result.stderr
     assert {"first", "last"} < set(list_values(cluster, module.__name__))
 
 
-@known_bug("compressed data after text is stored as lines of text, with U+FFFD for its invalid bytes")
-@pytest.mark.parametrize("source", ["command", "unterminated", "request"])
-def test_compressed_data_after_text_is_not_stored_as_text(cluster, source):
-    service = f"concatenated-{source}"
-    content = (b"first" if source == "unterminated" else b"first\n") + gzip.compress(b"rotated\n", mtime=0)
-    if source == "request":
-        assert cluster.send_request("POST", "/api/v1/insert", content, service=service).status in (200, 400)
-    else:
-        result = cluster.run_command("insert", "--service", service, stdin=content, expected_exit_code=None)
-        assert result.returncode in (0, 2), result.stderr
-    messages = list_values(cluster, service)
-    with expect_known_bug():
-        assert not any("\ufffd" in message for message in messages)
+@pytest.mark.parametrize("first_line", [b"first\n", b"first"])
+def test_gzip_after_text_is_decompressed_by_the_command_and_refused_in_a_request(cluster, first_line):
+    service = f"concatenated-{len(first_line)}"
+    content = first_line + gzip.compress(b"rotated\n") + gzip.compress(b"older") + b"last\n"
+    response = cluster.send_request("POST", "/api/v1/insert", content, service=service)
+    assert response.status == 400 and b"gzip" in response.body
+    cluster.run_command("insert", "--service", service, stdin=content)
+    assert list_values(cluster, service) == ["first", "rotated", "older", "last"]
+
+
+def test_framing_by_lines_disables_detection(cluster):
+    lines = ['[{"msg":"a"}]', "{", '"msg":"b"', "}", '{"msg":"c"}']
+    response = cluster.send_request("POST", "/api/v1/insert", "\n".join(lines), service="lines", framing="lines")
+    assert len(response.parse_json()["warnings"]) == 4
+    cluster.run_command("insert", "--service", "lines", "--format", "text", stdin="\n".join(lines).encode())
+    assert list_values(cluster, "lines") == 2 * [*lines[:4], "c"]
+    assert cluster.send_request("POST", "/api/v1/insert", "a", framing="words").status == 400
+
+
+def test_node_that_does_not_know_the_framing_stores_the_same_rows_under_the_same_key(cluster):
+    lines = ['{"msg":"a"}', "results:", "  {", '    "id": 1', "  }", '[{"id":2}]']
+    arguments = ["insert", "--service", "unframed", "--idempotency-key", "unframed", "--batch-size", "21"]
+    with run_tcp_proxy(cluster.list_urls()[0],
+                       transform_request=lambda chunk: chunk.replace(b"framing=lines", b"unknown=lines")) as url:
+        cluster.run_command(*arguments, "--url", url, stdin="\n".join(lines).encode())
+    cluster.run_command(*arguments, stdin="\n".join(lines).encode())
+    assert list_values(cluster, "unframed") == ["a", *lines[1:]]
+
+
+def test_warning_names_the_line_of_the_input(cluster):
+    result = cluster.run_command("insert", "--service", "warned", stdin=b'{\n "msg": "a"\n}\n{"msg":}\n')
+    assert b"standard input:4: warning" in result.stderr
+
+
+def test_short_lines_under_a_long_service_are_divided_by_count(cluster):
+    result = cluster.run_command("insert", "--json", "--service", "s" * 200, stdin=b"x\n" * 1_000_000)
+    assert json.loads(result.stdout)["accepted"] == 1_000_000
 
 
 def test_document_keeps_its_own_id_beside_that_of_its_action(cluster):
@@ -254,7 +285,7 @@ def test_read_error_prints_a_key_if_an_earlier_batch_may_be_stored(cluster, tmp_
     with run_tcp_proxy(cluster.list_urls()[0], transform_response=lambda chunk: b"") as url:
         result = cluster.run_command("insert", "--url", url, "--service", "unknown-outcome", "--retry-timeout", "1s",
                                      "-", tmp_path / "old.xz", stdin=b"event\n", expected_exit_code=None)
-    key = re.search(r"with --idempotency-key (.+)", result.stderr.decode())[1]
+    key = find_key(result.stderr)
     cluster.run_command("insert", "--service", "unknown-outcome", "--idempotency-key", key, stdin=b"event\n")
     assert list_values(cluster, "unknown-outcome") == ["event"]
 
@@ -419,7 +450,7 @@ def test_signal_fails_the_command_if_its_pipe_stays_open(cluster):
         wait_until(lambda: cluster.export_lines("open-pipe"), "the first line is stored")
         process.send_signal(signal.SIGTERM)
         assert process.wait(TIMEOUT_SECONDS) == 1
-        key = re.search(r"with --idempotency-key (.+)", process.stderr.read().decode())[1]
+        key = find_key(process.stderr.read())
     cluster.run_command("insert", "--service", "open-pipe", "--idempotency-key", key, stdin=b"first\nsecond\n")
     assert list_values(cluster, "open-pipe") == ["first", "second"]
 
@@ -461,32 +492,12 @@ def test_printed_key_resumes_inputs_that_have_grown(cluster, tmp_path):
     assert sorted(list_values(cluster, "grown", "index")) == list(range(5020))
 
 
-def test_slow_pipe_with_a_key_is_flushed_and_resumed(cluster, tmp_path):
-    key = "slow pipe"
-    chunks = [make_lines("flushed", 3, first_index) for first_index in (0, 3, 6)]
-    (tmp_path / "broken.gz").write_bytes(gzip.compress(b"line\n")[:12])
-    # The second run repeats the cut of the first, and then makes its own.
-    for run_count in (1, 2):
-        with cluster.start_command("insert", "--idempotency-key", key, "-", tmp_path / "broken.gz",
-                                   stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as process:
-            process.stdin.write(b"".join(chunks[:run_count]))
-            try:
-                wait_until(lambda: len(cluster.export_lines("flushed")) >= 3 * run_count, "the lines are stored")
-            finally:
-                diagnostic = process.communicate(timeout=TIMEOUT_SECONDS)[1].decode()
-        key = re.search(r"with --idempotency-key (.+)", diagnostic)[1]
-    cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(chunks))
-    assert list_values(cluster, "flushed", "index") == list(range(9))
-
-
 def test_printed_key_resumes_a_pipe_after_many_flushes(cluster, tmp_path):
-    # The padding lengthens the offsets, so that they exceed a printed key.
-    lines = [b'{"service":"often","ts":%d,"index":%d}%s\n' % (time.time(), index, b" " * 50_000)
-             for index in range(230)]
+    lines = [b'{"service":"often","ts":%d,"index":%d}\n' % (time.time(), index) for index in range(230)]
     requests = threading.Semaphore(0)
 
     def count_request(chunk):
-        if chunk.endswith(b" \n"):
+        if chunk.endswith(b"}\n"):
             requests.release()
         return chunk
 
@@ -498,12 +509,27 @@ def test_printed_key_resumes_a_pipe_after_many_flushes(cluster, tmp_path):
         for line in lines[:220]:
             process.stdin.write(line)
             assert requests.acquire(timeout=TIMEOUT_SECONDS)
-        key = re.search(r"with --idempotency-key (.+)", process.communicate(timeout=TIMEOUT_SECONDS)[1].decode())[1]
-    refusal = cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(lines), expected_exit_code=2,
+        key = find_key(process.communicate(timeout=TIMEOUT_SECONDS)[1])
+    refusal = cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(lines[:40]), expected_exit_code=2)
+    assert b"is shorter" in refusal.stderr
+    cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(lines),
+                        XDG_STATE_HOME=str(tmp_path))
+    assert sorted(list_values(cluster, "often", "index")) == list(range(230))
+
+
+def test_key_for_many_files_is_kept_in_a_file(cluster, tmp_path):
+    paths = [tmp_path / f"{index}.log" for index in range(101)]
+    for index, path in enumerate(paths):
+        path.write_text(json.dumps({"service": "many-files", "ts": time.time(), "index": index}))
+    content = paths[-1].read_bytes()
+    paths[-1].write_bytes(lzma.compress(content))
+    key = find_key(cluster.run_command("insert", "--concurrency", "64", *paths, expected_exit_code=2).stderr)
+    paths[-1].write_bytes(content)
+    refusal = cluster.run_command("insert", "--idempotency-key", key, *paths, expected_exit_code=2,
                                   XDG_STATE_HOME=str(tmp_path))
     assert b"cannot read" in refusal.stderr
-    cluster.run_command("insert", "--idempotency-key", key, "--concurrency", "64", stdin=b"".join(lines))
-    assert sorted(list_values(cluster, "often", "index")) == list(range(230))
+    cluster.run_command("insert", "--idempotency-key", key, *paths)
+    assert sorted(list_values(cluster, "many-files", "index")) == list(range(101))
 
 
 def test_runs_for_two_services_under_one_key_are_independent(cluster):
@@ -513,7 +539,7 @@ def test_runs_for_two_services_under_one_key_are_independent(cluster):
     assert list_values(cluster, "shorter-run") == ["a"]
 
 
-def test_resumed_run_repeats_a_cut_by_size_before_a_flushed_block(cluster, tmp_path):
+def test_resumed_run_stores_a_flushed_block_of_text_once(cluster, tmp_path):
     arguments = ("insert", "--service", "braces", "--batch-size", "20")
     lines = ["first line", "{", "  a: 1", "  b: 2", "}"]
     text = "\n".join(lines).encode()
@@ -524,121 +550,67 @@ def test_resumed_run_repeats_a_cut_by_size_before_a_flushed_block(cluster, tmp_p
         try:
             wait_until(lambda: len(cluster.export_lines("braces")) == 3, "the complete lines are stored")
         finally:
-            diagnostic = process.communicate(text[-2:], TIMEOUT_SECONDS)[1].decode()
-    key = re.search(r"with --idempotency-key (.+)", diagnostic)[1]
+            diagnostic = process.communicate(text[-2:], TIMEOUT_SECONDS)[1]
+    key = find_key(diagnostic)
     cluster.run_command(*arguments, "--idempotency-key", key, stdin=text)
     assert list_values(cluster, "braces") == lines
 
 
-def insert_chunks_under_key(cluster, service, chunks, line_counts):
-    """Pipes each chunk into one run, and then waits until the service has the corresponding count of lines."""
-    with cluster.start_command("insert", "--idempotency-key", service, stdin=subprocess.PIPE, bufsize=0) as process:
-        for chunk, line_count in zip(chunks, line_counts):
-            process.stdin.write(chunk)
-            wait_until(lambda: len(cluster.export_lines(service)) >= line_count, f"{line_count} lines are stored")
-            time.sleep(0.5)  # Longer than the flush interval.
-        process.communicate(timeout=TIMEOUT_SECONDS)
-    assert process.returncode == 0
-
-
-def test_two_runs_with_one_key_store_a_paused_pipe_once(cluster):
-    lines = make_lines("paused", 6).splitlines(keepends=True)
-    insert_chunks_under_key(cluster, "paused", [b"".join(lines[:3]), b"".join(lines[3:])], [3, 6])
-    cluster.run_command("insert", "--idempotency-key", "paused", "--flush-interval", "1h", stdin=b"".join(lines))
-    insert_chunks_under_key(cluster, "paused", [lines[0], b"".join(lines[1:5]), lines[5]], [6, 6, 6])
-    assert list_values(cluster, "paused", "index") == list(range(6))
-    # Another input under that key is not held back for the earlier batches.
-    insert_chunks_under_key(cluster, "paused", [make_lines("paused", 1, 6)], [7])
-    assert list_values(cluster, "paused", "index") == list(range(7))
-
-
-def test_two_runs_with_one_key_store_a_pipe_without_a_final_newline_once(cluster):
-    body = make_lines("unended", 6).rstrip()
-    cluster.run_command("insert", "--idempotency-key", "unended", "--flush-interval", "1h", stdin=body)
-    insert_chunks_under_key(cluster, "unended", [body[:len(body) // 2], body[len(body) // 2:]], [6, 6])
-    cluster.run_command("insert", "--idempotency-key", "unended", stdin=make_lines("unended", 8))
-    assert list_values(cluster, "unended", "index") == list(range(8))
-
-
-@pytest.mark.parametrize("is_first_run_paused", [True, False])
-def test_two_runs_with_one_key_agree_whether_the_first_line_is_an_array(cluster, is_first_run_paused):
-    service = f"undecided-{is_first_run_paused}"
-    arguments = ["insert", "--service", service, "--idempotency-key", service]
-    array = '[{"msg":"a"},{"msg":"b"}]'
-    for is_paused in (is_first_run_paused, not is_first_run_paused):
-        with cluster.start_command(*arguments, "--flush-interval", "10ms" if is_paused else "1h",
-                                   stdin=subprocess.PIPE, bufsize=0) as process:
-            process.stdin.write(f"{array}\n".encode())
-            if is_paused:
-                wait_until(lambda: cluster.export_lines(service), "the first line is stored")
-                time.sleep(0.5)
-            process.communicate(b"text\n", TIMEOUT_SECONDS)
-        assert process.returncode == 0
-    assert list_values(cluster, service) == (["a", "b", "text"] if is_first_run_paused else [array, "text"])
-
-
-def test_second_run_with_a_prefix_of_the_pipe_stores_nothing(cluster):
-    arguments = ["insert", "--idempotency-key", "shorter", "--flush-interval", "1h"]
-    cluster.run_command(*arguments, stdin=make_lines("shorter", 100))
-    refusal = cluster.run_command(*arguments, stdin=make_lines("shorter", 40), expected_exit_code=2)
-    assert b"is shorter" in refusal.stderr
-    cluster.run_command(*arguments, stdin=make_lines("shorter", 100))
-    assert list_values(cluster, "shorter", "index") == list(range(100))
-    # This input only has the same first line.
-    cluster.run_command(*arguments, stdin=make_lines("shorter", 1) + make_lines("shorter", 1, 100))
-    assert sorted(list_values(cluster, "shorter", "index")) == [0, *range(101)]
-
-
-def test_run_with_fewer_pages_does_not_shift_the_batches_of_later_runs(cluster):
-    pages = [json.dumps([{"service": "fewer-pages", "index": index}]).encode() + b"\n" for index in range(3)]
-    insert_chunks_under_key(cluster, "fewer-pages", pages[:2], [1, 2])
-    for page_count in (1, 3):
-        cluster.run_command("insert", "--idempotency-key", "fewer-pages", stdin=b"".join(pages[:page_count]))
-    assert list_values(cluster, "fewer-pages", "index") == [0, 1, 2]
-
-
-def test_overlapping_runs_with_one_key_store_a_pipe_once(cluster):
-    lines = make_lines("overlapping", 3).splitlines(keepends=True)
-    with cluster.start_command("insert", "--idempotency-key", "overlapping", stdin=subprocess.PIPE,
+def test_runs_on_two_machines_with_one_key_store_a_paused_pipe_once(cluster, tmp_path):
+    chunks = [make_lines("moved", 3, first_index) for first_index in (0, 3)]
+    with cluster.start_command("insert", "--idempotency-key", "moved", stdin=subprocess.PIPE, stderr=subprocess.PIPE,
                                bufsize=0) as process:
-        process.stdin.write(lines[0])
-        wait_until(lambda: cluster.export_lines("overlapping"), "the first line is stored")
-        cluster.run_command("insert", "--idempotency-key", "overlapping", stdin=b"".join(lines[:2]))
-        process.communicate(b"".join(lines[1:]), TIMEOUT_SECONDS)
-    assert (process.returncode, list_values(cluster, "overlapping", "index")) == (0, [0, 1, 2])
+        process.stdin.write(chunks[0])
+        assert b"omit the key for a live pipe" in process.stderr.readline()
+        process.communicate(chunks[1], TIMEOUT_SECONDS)
+    assert process.returncode == 0
+    cluster.run_command("insert", "--idempotency-key", "moved", stdin=b"".join(chunks), XDG_STATE_HOME=str(tmp_path))
+    assert list_values(cluster, "moved", "index") == list(range(6))
 
 
-def insert_without_a_node(cluster, arguments, content):
-    refusal = cluster.run_command(*arguments, "--retry-timeout", "1ms", stdin=content, expected_exit_code=3,
-                                  WINTRAIL_URL="http://127.0.0.1:16219")
-    assert b"was not stored" in refusal.stderr
+def test_interrupted_run_under_a_key_saves_its_last_lines_and_can_be_repeated(cluster, tmp_path):
+    arguments = ["insert", "--service", "repeated", "--idempotency-key", "repeated", "--batch-size", "9",
+                 "--save-directory", tmp_path]
+    with cluster.start_command(*arguments, stdin=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(b"one\ntwo\nthree\n")
+        wait_until(lambda: cluster.export_lines("repeated"), "the first batch is stored")
+        process.send_signal(signal.SIGINT)
+        process.communicate(timeout=TIMEOUT_SECONDS)
+    assert (process.returncode, [path.read_text() for path in tmp_path.iterdir()]) == (1, ["three\n"])
+    cluster.run_command(*arguments, stdin=b"one\ntwo\nthree\n4\n")
+    assert list_values(cluster, "repeated") == ["one", "two", "three", "4"]
+
+
+def test_pause_after_an_array_gives_the_rows_of_a_file(cluster):
+    lines = ['[{"msg":"a"},{"msg":"b"}]', "text"]
+    with cluster.start_command("insert", "--service", "undecided", stdin=subprocess.PIPE, stderr=subprocess.PIPE,
+                               bufsize=0) as process:
+        process.stdin.write(f"{lines[0]}\n".encode())
+        assert b"--format json" in process.stderr.readline()
+        process.communicate(b"text\n", TIMEOUT_SECONDS)
+    assert (process.returncode, list_values(cluster, "undecided")) == (0, lines)
 
 
 def test_second_run_stores_no_fragment_of_a_refused_pipe(cluster):
-    arguments = ["insert", "--service", "fragment", "--idempotency-key", "fragment", "--flush-interval", "1h"]
-    insert_without_a_node(cluster, arguments, b"first\npaid 1")
-    # The refusal arrives when the next input is already open.
-    insert_without_a_node(cluster, [*arguments, "-", "/dev/null"], b"first\npaid 10")
+    arguments = ["insert", "--service", "fragment", "--idempotency-key", "fragment"]
+    refusal = cluster.run_command(*arguments, "--retry-timeout", "1ms", stdin=b"first\npaid 1", expected_exit_code=3,
+                                  WINTRAIL_URL="http://127.0.0.1:16219")
+    assert b"was not stored" in refusal.stderr
     cluster.run_command(*arguments, stdin=b"first\npaid 1000\n")
     assert list_values(cluster, "fragment") == ["first", "paid 1000"]
 
 
-def test_refusal_does_not_cancel_the_cut_of_a_run_that_stored_the_batch(cluster):
-    arguments = ["insert", "--service", "uncancelled", "--idempotency-key", "uncancelled", "--flush-interval", "1h"]
-    cluster.run_command(*arguments, stdin=b"first\nsecond")
-    insert_without_a_node(cluster, arguments, b"first\nsecond")
-    cluster.run_command(*arguments, stdin=b"first\nsecond\nthird\n")
-    assert list_values(cluster, "uncancelled") == ["first", "second", "third"]
-
-
-@known_bug("a second run under the user's own key on another machine does not know where a pause has cut the first")
-def test_runs_on_two_machines_with_one_key_store_a_paused_pipe_once(cluster, tmp_path):
-    chunks = [make_lines("moved", 3, first_index) for first_index in (0, 3)]
-    insert_chunks_under_key(cluster, "moved", chunks, [3, 6])
-    cluster.run_command("insert", "--idempotency-key", "moved", "--flush-interval", "1h", stdin=b"".join(chunks),
-                        XDG_STATE_HOME=str(tmp_path))
-    with expect_known_bug():
-        assert list_values(cluster, "moved", "index") == list(range(6))
+@pytest.mark.parametrize("code", ["retry_too_old", "retry_incomplete"])
+def test_batch_that_gets_409_is_saved_and_the_next_is_sent(cluster, tmp_path, code):
+    body = json.dumps({"error": {"code": code, "message": "late"}, "outcome": "unknown"}).encode()
+    responses = [b"HTTP/1.1 409 Conflict\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s" % (len(body), body)]
+    with run_tcp_proxy(cluster.list_urls()[0],
+                       transform_response=lambda chunk: responses.pop() if responses else chunk) as url:
+        result = cluster.run_command("insert", "--url", url, "--service", code, "--batch-size", "1", "--save-directory",
+                                     tmp_path / "saved", stdin=b"first\nsecond\n", expected_exit_code=6)
+    [path] = (tmp_path / "saved").iterdir()
+    assert path.read_text() == "first\n" and str(path) in result.stderr.decode()
+    assert list_values(cluster, code) == ["first", "second"]
 
 
 def test_lines_without_a_timestamp_keep_their_order(cluster):
@@ -646,3 +618,25 @@ def test_lines_without_a_timestamp_keep_their_order(cluster):
     lines = [json.dumps({"message": message}) if index % 10 == 0 else message for index, message in enumerate(messages)]
     cluster.run_command("insert", "--service", "ordered", "--batch-size", "1MB", stdin="\n".join(lines).encode())
     assert list_values(cluster, "ordered") == messages
+
+
+def test_irregular_array_needs_only_the_shards_of_its_events(tmp_path):
+    def find_shard(service):
+        response = cluster.send_request("POST", "/api/v1/insert", "probe", service=service)
+        return int(*response.parse_json()["positions"])
+
+    def insert_array(message):
+        body = b'[{"service":"%s","msg":"%s"}]' % (service.encode(), message)
+        return cluster.send_request("POST", "/api/v1/insert", body, {"Idempotency-Key": "1"},
+                                    name=min(event_nodes - set(killed_nodes))).status
+
+    with LocalCluster(tmp_path, 16240, ["--nodes", "6", "--shards", "2", "--shards-per-group", "1"]) as cluster:
+        text_shard = find_shard("unknown_service")
+        service = next(name for index in range(50) if find_shard(name := f"service-{index}") != text_shard)
+        placements = [set(shard["placement"]) for shard in cluster.get_status()["shards"]]
+        event_nodes = placements[1 - text_shard]
+        killed_nodes = next(pair for pair in itertools.combinations(placements[text_shard], 2)
+                            if len(event_nodes - set(pair)) >= 2)
+        cluster.kill_processes(*killed_nodes)
+        wait_until(lambda: insert_array(b"regular") == 200, "the shard of the events takes inserts")
+        assert insert_array(b"\xe9") == 200

@@ -34,7 +34,7 @@ void read_as_input_file(std::string_view bytes) {
   const absl::Cleanup restore_limit = [] { zstd_buffer_bytes = 0; };
   const FileDescriptor file(memfd_create("input", 0));
   WINTRAIL_CHECK(write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes), "cannot write the input file");
-  BatchReader reader(fmt::format("/dev/fd/{}", file.get()), 64);
+  BatchReader reader(fmt::format("/dev/fd/{}", file.get()), {.max_bytes = 64});
   int batch_count = 0;
   while (batch_count < 100 && reader.read_batch(1s)) ++batch_count;
 }

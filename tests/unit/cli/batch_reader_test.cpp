@@ -8,7 +8,8 @@
 #include <zlib.h>
 #include <zstd.h>
 
-#include "support/known_bug.h"
+#include "cli/input_progress.h"
+#include "support/seeded_random.h"
 #include "unit/ingest/decoding.h"
 
 namespace wintrail {
@@ -55,7 +56,7 @@ RC_GTEST_PROP(BatchReaderTest, BatchesAreWholeLinesThatAddUpToTheInput, ()) {
   const size_t batch_bytes = *rc::gen::inRange(1, 20);
   const FileDescriptor file =
       make_file({text, text}, *rc::gen::element(Encoding::kPlain, Encoding::kGzip, Encoding::kZstd));
-  BatchReader reader(get_descriptor_path(file), batch_bytes);
+  BatchReader reader(get_descriptor_path(file), {.max_bytes = batch_bytes});
   std::string output;
   while (const std::optional<LineBatch> batch = reader.read_batch(1s)) {
     RC_ASSERT(output.empty() || output.ends_with('\n'));
@@ -70,7 +71,7 @@ TEST(BatchReaderTest, ReadsHighlyCompressedLinesThatSpanManyChunks) {
   const std::string text = std::string((1 << 20) - 1, 'a') + '\n' + std::string(1 << 20, 'b');
   for (const Encoding encoding : {Encoding::kGzip, Encoding::kZstd}) {
     const FileDescriptor file = make_file({text}, encoding);
-    BatchReader reader(get_descriptor_path(file), 1000);
+    BatchReader reader(get_descriptor_path(file), {.max_bytes = 1000});
     EXPECT_TRUE(read_all_batches(reader) == text);
   }
 }
@@ -78,122 +79,20 @@ TEST(BatchReaderTest, ReadsHighlyCompressedLinesThatSpanManyChunks) {
 TEST(BatchReaderTest, TruncatedGzipYieldsItsCompleteLinesAndThenFails) {
   const FileDescriptor file = make_file({"one\ntwo\npartial"}, Encoding::kGzip);
   ASSERT_EQ(ftruncate(file.get(), lseek(file.get(), 0, SEEK_END) - 8), 0);
-  BatchReader reader(get_descriptor_path(file), 1000);
+  BatchReader reader(get_descriptor_path(file), {.max_bytes = 1000});
   EXPECT_EQ(reader.read_batch(1s)->body, "one\ntwo\n");
   EXPECT_THROW(reader.read_batch(1s), Failure);
 }
 
 TEST(BatchReaderTest, RefusesAnOversizedLine) {
-  const FileDescriptor file = make_file({std::string(BatchReader::kMaxLineBytes + 1, 'a')}, Encoding::kZstd);
-  BatchReader reader(get_descriptor_path(file), 1000);
+  const FileDescriptor file = make_file({std::string(RecordFramer::kMaxRecordBytes + 1, 'a')}, Encoding::kZstd);
+  BatchReader reader(get_descriptor_path(file), {.max_bytes = 1000});
   EXPECT_THROW(read_all_batches(reader), Failure);
-}
-
-TEST(BatchReaderTest, SlowPipeYieldsCompleteLinesWithoutWaitingForMore) {
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(pipe(descriptors.data()), 0);
-  const FileDescriptor read_end(descriptors[0]);
-  FileDescriptor write_end(descriptors[1]);
-  BatchReader reader(get_descriptor_path(read_end), 1000);
-  write_bytes(write_end, "one\ntw");
-  EXPECT_EQ(reader.read_batch(200ms)->body, "one\n");
-  EXPECT_EQ(reader.read_batch(10ms)->body, "");
-  write_bytes(write_end, "o");
-  write_end = FileDescriptor();
-  EXPECT_EQ(read_all_batches(reader), "two");
-}
-
-TEST(BatchReaderTest, StopReturnsTheLinesThatAreInThePipe) {
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(pipe(descriptors.data()), 0);
-  const FileDescriptor read_end(descriptors[0]);
-  const FileDescriptor write_end(descriptors[1]);
-  BatchReader reader(get_descriptor_path(read_end), 1000);
-  write_bytes(write_end, "one\ntwo\n");
-  reader.stop_reading();
-  EXPECT_EQ(read_all_batches(reader), "one\ntwo\n");
-}
-
-TEST(BatchReaderTest, SlowPipeHoldsAnUnfinishedObject) {
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(pipe(descriptors.data()), 0);
-  const FileDescriptor read_end(descriptors[0]);
-  const FileDescriptor write_end(descriptors[1]);
-  BatchReader reader(get_descriptor_path(read_end), 1000);
-  write_bytes(write_end, "{\n  \"a\": 1\n");
-  for (int cut = 0; cut < 5; ++cut) EXPECT_EQ(reader.read_batch(20ms)->body, "");
-  write_bytes(write_end, "}\n");
-  EXPECT_EQ(reader.read_batch(500ms)->body, "{\n  \"a\": 1\n}\n");
-}
-
-TEST(BatchReaderTest, RepeatableCutsIgnoreTheTimeoutUntilTheLastOffset) {
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(pipe(descriptors.data()), 0);
-  const FileDescriptor read_end(descriptors[0]);
-  const FileDescriptor write_end(descriptors[1]);
-  BatchReader reader(get_descriptor_path(read_end), 1000);
-  reader.make_cuts_repeatable({4, 14});
-  write_bytes(write_end, "one\ntwo\nthree\nfour\n");
-  EXPECT_EQ(reader.read_batch(0ms)->body, "one\n");
-  EXPECT_EQ(reader.read_batch(0ms)->end_offset, 14);
-  const std::optional<LineBatch> batch = reader.read_batch(0ms);
-  EXPECT_EQ(batch->body, "four\n");
-  EXPECT_TRUE(batch->is_cut_by_time);
-}
-
-TEST(BatchReaderTest, InputThatEndsBeforeAnOffsetYieldsNoShorterBatch) {
-  const FileDescriptor file = make_file({"one\ntwo\n"}, Encoding::kPlain);
-  BatchReader reader(get_descriptor_path(file), 1000);
-  reader.make_cuts_repeatable({14});
-  EXPECT_THROW(reader.read_batch(1s), Failure);
-}
-
-TEST(BatchReaderTest, LineThatAnOffsetDividesIsRepeatedWhole) {
-  const FileDescriptor file = make_file({"one\ntwo\nthree\nfour\n"}, Encoding::kPlain);
-  BatchReader reader(get_descriptor_path(file), 1000);
-  reader.make_cuts_repeatable({6, 13});
-  for (const std::string_view body : {"one\ntw", "two\nthree", "\nfour\n"})
-    EXPECT_EQ(reader.read_batch(1s)->body, body);
-}
-
-TEST(BatchReaderTest, ObjectThatAnOffsetDividesIsRepeatedUnlessItLackedOnlyItsNewline) {
-  const std::string object = "{\n  \"a\": 1\n}";
-  for (size_t offset = 1; offset <= object.size(); ++offset) {
-    const FileDescriptor file = make_file({object + "\nnext\n"}, Encoding::kPlain);
-    BatchReader reader(get_descriptor_path(file), 1000);
-    reader.make_cuts_repeatable({offset});
-    EXPECT_EQ(reader.read_batch(1s)->body, object.substr(0, offset));
-    EXPECT_EQ(reader.read_batch(1s)->body, (offset == object.size() ? "" : object) + "\nnext\n") << offset;
-  }
-}
-
-TEST(BatchReaderTest, ResumedRunSplitsAnArrayThatAPauseHasFlushed) {
-  const std::string array = R"([{"a":1},{"a":2}])";
-  const std::string input = array + " \n  text\n";
-  for (size_t pause_offset = array.size(); pause_offset <= input.find("text"); ++pause_offset) {
-    std::array<int, 2> descriptors{};
-    ASSERT_EQ(pipe(descriptors.data()), 0);
-    const FileDescriptor read_end(descriptors[0]);
-    FileDescriptor write_end(descriptors[1]);
-    BatchReader reader(get_descriptor_path(read_end), 1000);
-    write_bytes(write_end, input.substr(0, pause_offset));
-    LineBatch first;
-    while (first.body.empty()) first = *reader.read_batch(20ms);
-    write_bytes(write_end, input.substr(pause_offset));
-    write_end = FileDescriptor();
-    EXPECT_EQ(read_all_batches(reader), "  text\n");
-
-    const FileDescriptor file = make_file({input}, Encoding::kPlain);
-    BatchReader resumed_reader(get_descriptor_path(file), 1000);
-    resumed_reader.make_cuts_repeatable({BatchReader::kArrayMarker, first.end_offset});
-    EXPECT_EQ(resumed_reader.read_batch(1s)->body, first.body);
-    EXPECT_EQ(read_all_batches(resumed_reader), "  text\n");
-  }
 }
 
 std::vector<std::string> read_batches(const std::string& text, size_t batch_bytes) {
   const FileDescriptor file = make_file({text}, Encoding::kPlain);
-  BatchReader reader(get_descriptor_path(file), batch_bytes);
+  BatchReader reader(get_descriptor_path(file), {.max_bytes = batch_bytes});
   std::vector<std::string> bodies;
   while (const std::optional<LineBatch> batch = reader.read_batch(1s)) bodies.push_back(batch->body);
   return bodies;
@@ -223,31 +122,15 @@ TEST(BatchReaderTest, PagesAreSplitAroundOtherLines) {
   }
 }
 
-TEST(BatchReaderTest, WhitespaceAfterTheLastArrayIsSentAsByEarlierReleasesAndRepeatedAfterGrowth) {
-  const std::string page = "[{\"a\":1}]\r\n";
-  const std::string body = "{\"a\":1}\n\r\n";
-  EXPECT_THAT(read_batches(page, 1000), testing::ElementsAre(body));
-  EXPECT_THAT(read_batches(page + page, 1000), testing::ElementsAre("{\"a\":1}\n" + body));
-  for (const auto& [suffix, expected] : {std::pair(page, body), {'\n' + page, body}, {"text\n", "text\n"}}) {
-    const FileDescriptor file = make_file({page, suffix}, Encoding::kPlain);
-    BatchReader reader(get_descriptor_path(file), 1000);
-    reader.make_cuts_repeatable({BatchReader::kArrayMarker, body.size()});
-    EXPECT_EQ(reader.read_batch(1s)->body, body);
-    EXPECT_EQ(read_all_batches(reader), expected);
-  }
-}
-
-// A batch's key covers its body. The expected ones are those that 1eb9553 sends.
-TEST(BatchReaderTest, SendsTheBatchesOfEarlierReleasesForEveryInput) {
+// A batch's key covers its body, so a run under one key is stored once across an upgrade of the client.
+TEST(BatchReaderTest, SendsTheBodiesOfTheLastReleaseForLinesAndArrays) {
   using testing::ElementsAre;
-  EXPECT_KNOWN_BUG(EXPECT_THAT(read_batches("[{\"a\":1}]\n[]\n", 1000), ElementsAre("{\"a\":1}\n\n[]\n")),
-                   "read_batches");
-  EXPECT_KNOWN_BUG(EXPECT_THAT(read_batches("[{\"a\":1}]\nnull\n[{\"a\":2}]\n", 1000),
-                               ElementsAre("{\"a\":1}\n\nnull\n[{\"a\":2}]\n")),
-                   "read_batches");
-  EXPECT_KNOWN_BUG(EXPECT_THAT(read_batches("{\n \"a\":1\n}{\n \"a\":2\n}\n", 14),
-                               ElementsAre("{\n \"a\":1\n}{\n", " \"a\":2\n}\n")),
-                   "read_batches");
+  const std::string lines = "\xef\xbb\xbf{\"a\":1}\r\n\r\n  text \r\n\nlast";
+  EXPECT_THAT(read_batches(lines, 1000), ElementsAre(lines));
+  EXPECT_THAT(read_batches(lines, 16), ElementsAre("\xef\xbb\xbf{\"a\":1}\r\n\r\n", "  text \r\n\nlast"));
+  const std::string page = "[{\"a\":1}]\r\n";
+  EXPECT_THAT(read_batches(page, 1000), ElementsAre("{\"a\":1}\n\r\n"));
+  EXPECT_THAT(read_batches(page + page, 1000), ElementsAre("{\"a\":1}\n{\"a\":1}\n\r\n"));
 }
 
 TEST(BatchReaderTest, LaterPageIsRefusedWhereverItIsTruncated) {
@@ -264,7 +147,7 @@ TEST(BatchReaderTest, LaterPageIsRefusedWhereverItIsTruncated) {
 TEST(BatchReaderTest, GzipWithAWrongChecksumYieldsNoLine) {
   const FileDescriptor file = make_file({'a' + std::string(1 << 20, '\n')}, Encoding::kGzip);
   ASSERT_EQ(pwrite(file.get(), "crc!", 4, lseek(file.get(), 0, SEEK_END) - 8), 4);
-  EXPECT_THROW(BatchReader(get_descriptor_path(file), 1000).read_batch(1h), Failure);
+  EXPECT_THROW(BatchReader(get_descriptor_path(file), {.max_bytes = 1000}).read_batch(1h), Failure);
 
   std::array<int, 2> descriptors{};
   ASSERT_EQ(pipe(descriptors.data()), 0);
@@ -272,174 +155,7 @@ TEST(BatchReaderTest, GzipWithAWrongChecksumYieldsNoLine) {
   const FileDescriptor write_end(descriptors[1]);
   off_t offset = 0;
   ASSERT_GT(sendfile(write_end.get(), file.get(), &offset, 1 << 20), 0);
-  EXPECT_THROW(BatchReader(get_descriptor_path(read_end), 8 << 20).read_batch(1h), Failure);
-}
-
-TEST(BatchReaderTest, DoesNotCutAnIndentedObject) {
-  const std::string object = "{\n  \"a\": {\n    \"b\": 1\n  }\n}\n";
-  const std::string text = object + object + object;
-  for (size_t batch_bytes = object.size(); batch_bytes < 2 * object.size(); ++batch_bytes) {
-    EXPECT_THAT(read_batches(text, batch_bytes), testing::ElementsAre(object, object, object));
-  }
-}
-
-// A run that is resumed after every batch of another must repeat them.
-RC_GTEST_PROP(BatchReaderTest, NoCutChangesTheRowsOfObjectsThatSpanLines, ()) {
-  const auto draw_piece = rc::gen::element<std::string>(
-      "{\n  \"a\": [\n    {\"b\": 1}\n  ]\n}{\n  \"c\": 2\n}, {\n\"d\": {\n\"e\": 3\n}\n}\n", "{\n  \"f\": 4\n},\n",
-      "{\"g\": 5,\n \"h\": {}\n}\n", "  {\n    \"i\": 6\n  },\r\n", "{\n  \"j\": 7}\n", "{\"k\":8}\n", "text\n", "\n",
-      "{\"truncated\": 9,\n", "{\n  \"truncated\": 9,\n", "{\n  \"l\": 10\n}\n");
-  std::string text;
-  for (const std::string& piece : *rc::gen::container<std::vector<std::string>>(draw_piece)) text += piece;
-  const size_t batch_bytes = *rc::gen::resize(100, rc::gen::inRange(1, 80));
-  const FileDescriptor file = make_file({text}, Encoding::kPlain);
-  const auto read_rows = [&](std::set<uint64_t>& end_offsets) {
-    BatchReader reader(get_descriptor_path(file), batch_bytes);
-    reader.make_cuts_repeatable(end_offsets);
-    std::vector<std::string> rows;
-    while (const std::optional<LineBatch> batch = reader.read_batch(1s)) {
-      const DecodedBatch decoded = decode_request({.body = batch->body, .follows_text = batch->follows_text});
-      std::ranges::copy(format_rows(decoded), std::back_inserter(rows));
-      end_offsets.insert(batch->end_offset);
-    }
-    return rows;
-  };
-  std::set<uint64_t> end_offsets;
-  RC_ASSERT(read_rows(end_offsets) == decode_rows(text));
-  RC_ASSERT(read_rows(end_offsets) == decode_rows(text));
-}
-
-class PipeReaderTest : public testing::Test {
- protected:
-  // Each call starts a new pipe.
-  BatchReader& open_pipe(std::string_view bytes, size_t batch_bytes = 1000) {
-    std::array<int, 2> descriptors{};
-    EXPECT_EQ(pipe(descriptors.data()), 0);
-    const FileDescriptor read_end(descriptors[0]);
-    write_end = FileDescriptor(descriptors[1]);
-    write_bytes(write_end, bytes);
-    written_byte_count = bytes.size();
-    return reader.emplace(get_descriptor_path(read_end), batch_bytes);
-  }
-
-  // Returns the batches up to the first timeout after the bytes of open_pipe.
-  std::vector<std::string> read_until_pause() {
-    std::vector<std::string> bodies;
-    for (LineBatch batch; !batch.is_cut_by_time || reader->get_input().get_read_byte_count() < written_byte_count;) {
-      batch = *reader->read_batch(20ms);
-      if (!batch.body.empty()) bodies.push_back(batch.body);
-    }
-    return bodies;
-  }
-
-  FileDescriptor write_end;
-  size_t written_byte_count = 0;
-  std::optional<BatchReader> reader;
-};
-
-TEST_F(PipeReaderTest, ObjectWithBlankOrUnindentedLinesIsNotCut) {
-  for (const std::string head : {"{\r\n  \"a\": [\r\n\r\n", "{\n\"a\": [\n1,\ntrue\n", "\xef\xbb\xbf{\n  \"a\": [\n"}) {
-    open_pipe(head);
-    EXPECT_THAT(read_until_pause(), testing::IsEmpty());
-    const std::string object = head + "]\n}\n";
-    for (size_t batch_bytes = head.size(); batch_bytes < 2 * object.size(); ++batch_bytes) {
-      EXPECT_THAT(read_batches(object + object, batch_bytes), testing::ElementsAre(object, object));
-    }
-  }
-}
-
-TEST_F(PipeReaderTest, PauseFlushesAnObjectThatTheNextOneJoins) {
-  open_pipe("{\n  \"a\": 1\n}{\n  \"b\":\n");
-  EXPECT_THAT(read_until_pause(), testing::ElementsAre("{\n  \"a\": 1\n}"));
-  write_bytes(write_end, "2}\n");
-  written_byte_count += 3;
-  EXPECT_THAT(read_until_pause(), testing::ElementsAre("{\n  \"b\":\n2}\n"));
-}
-
-TEST_F(PipeReaderTest, FlushedArrayIsCutBySizeLikeAFile) {
-  const std::string array = "[{\"a\":1},{\"a\":2},{\"a\":3}]";
-  open_pipe(array + '\n', 16);
-  EXPECT_EQ(read_until_pause(), read_batches(array, 16));
-}
-
-TEST_F(PipeReaderTest, PauseOrStopFlushesTheElementsOfAnOpenArray) {
-  const std::string array = R"([{"a":1},{"a":2},)";
-  const std::string lines = "{\"a\":1}\n{\"a\":2}\n";
-  open_pipe(array);
-  EXPECT_THAT(read_until_pause(), testing::ElementsAre(lines));
-  open_pipe(array).stop_reading();
-  EXPECT_EQ(reader->read_batch(1h)->body, lines);
-  EXPECT_THROW(reader->read_batch(1h), Failure);
-}
-
-TEST_F(PipeReaderTest, ShortenedArrayDoesNotHoldBackLaterLines) {
-  const std::string text = "[{\"id\":1},{\"id\":2\n{\"a\":1}\n";
-  open_pipe(text);
-  EXPECT_THAT(read_until_pause(), testing::ElementsAre(text));
-}
-
-TEST_F(PipeReaderTest, PauseAfterAShortenedArrayGivesTheLinesOfAFile) {
-  for (const std::string head : {"[{\"a\":1},...]\n", "\n[{\"a\":1}, ... 5 more]\r\n", "[{\"a\":1}, …, {\"a\":9}]"}) {
-    for (const std::string tail : {"", "\ntext\n", "\n[main] text\n", "\n{\"b\":2}\n", "\n[{\"b\":2}]\n"}) {
-      const std::string expected = absl::StrJoin(read_batches(head + tail, 1000), "");
-      open_pipe(head);
-      const std::string flushed = absl::StrJoin(read_until_pause(), "");
-      write_bytes(write_end, tail);
-      write_end = FileDescriptor();
-      EXPECT_EQ(flushed + read_all_batches(*reader), expected) << head << tail;
-    }
-  }
-}
-
-TEST_F(PipeReaderTest, NextLineOrAStopReleasesAShortenedArray) {
-  const std::string head = "[{\"a\":1},...]\n";
-  open_pipe(head + "text\n");
-  EXPECT_THAT(read_until_pause(), testing::ElementsAre(head + "text\n"));
-  open_pipe(head + "[{\"a\":2}]\n");
-  EXPECT_THAT(read_until_pause(), testing::ElementsAre("{\"a\":1}\n...\n{\"a\":2}\n"));
-  open_pipe(head).stop_reading();
-  EXPECT_EQ(read_all_batches(*reader), absl::StrJoin(read_batches(head, 1000), ""));
-}
-
-TEST_F(PipeReaderTest, PauseFlushesAnArrayWithAnEllipsisInAString) {
-  open_pipe("[{\"a\":\"},...\"}]\n");
-  EXPECT_THAT(read_until_pause(), testing::ElementsAre("{\"a\":\"},...\"}\n"));
-}
-
-TEST_F(PipeReaderTest, PauseFlushesAShortenedArray) {
-  open_pipe("[{\"a\":1},...]\n");
-  const bool is_flushed = !read_until_pause().empty();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_flushed), "is_flushed");
-}
-
-TEST_F(PipeReaderTest, PauseAfterACompleteArrayGivesTheLinesOfAFile) {
-  const std::string head = "[{\"a\":1},{\"a\":2}]\n";
-  const std::string expected = absl::StrJoin(read_batches(head + "text\n", 1000), "");
-  open_pipe(head);
-  std::string lines = absl::StrJoin(read_until_pause(), "");
-  write_bytes(write_end, "text\n");
-  write_end = FileDescriptor();
-  lines += read_all_batches(*reader);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(lines, expected), "lines");
-}
-
-TEST_F(PipeReaderTest, BrokenArrayIsRefusedAfterAPauseBetweenItsLines) {
-  for (const std::string head : {"[\n  {\"a\": 1}\n  {\"a\": 2},\n", "[\n  {\"a\": 1}\n  {\n    \"a\": 2\n",
-                                 "[\r\n{\"a\":1}\r\n{\"a\":2}\r\n", "[{\"a\":1} {\"a\":2},\n"}) {
-    open_pipe(head);
-    EXPECT_THAT(read_until_pause(), testing::IsEmpty());
-    write_bytes(write_end, "{\"a\":3}]\n");
-    write_end = FileDescriptor();
-    EXPECT_THROW(read_all_batches(*reader), Failure) << head;
-  }
-}
-
-TEST_F(PipeReaderTest, TextOrAStopReleasesLinesThatResembleABrokenArray) {
-  const std::string head = "[{\"a\":1} {\"a\":2},\n";
-  open_pipe(head + "text\n");
-  EXPECT_THAT(read_until_pause(), testing::ElementsAre(head + "text\n"));
-  open_pipe(head).stop_reading();
-  EXPECT_EQ(read_all_batches(*reader), head);
+  EXPECT_THROW(BatchReader(get_descriptor_path(read_end), {.max_bytes = 8 << 20}).read_batch(1h), Failure);
 }
 
 TEST(BatchReaderTest, LongTextThatStartsWithAShortenedArrayIsUnchanged) {
@@ -448,57 +164,255 @@ TEST(BatchReaderTest, LongTextThatStartsWithAShortenedArrayIsUnchanged) {
   EXPECT_TRUE(read_batches(text, 4 << 20) == std::vector{text});
 }
 
-TEST_F(PipeReaderTest, ObjectWithinWhichAnEarlierRunEndedIsNotCutAgain) {
-  const std::string head = "{\n  \"a\": 1,\n  \"b\": 2,\n  \"c\": 3\n";
-  for (const size_t batch_bytes : {14, 1000}) {
-    for (const size_t offset : {1, 2, 5, 12}) {
-      open_pipe(head, batch_bytes).make_cuts_repeatable({offset});
-      EXPECT_THAT(read_until_pause(), testing::ElementsAre(head.substr(0, offset)));
-      EXPECT_THAT(read_until_pause(), testing::IsEmpty());
-      write_bytes(write_end, "}\n");
-      write_end = FileDescriptor();
-      EXPECT_EQ(reader->read_batch(1h)->body, head + "}\n");
+TEST(BatchReaderTest, LongObjectAfterALineThatEndsBeforeAValueIsNotCut) {
+  const auto batches = read_batches("{\"message\": \n{\n \"message\": \"event\",\n \"k\": 1\n}\ntext\n", 20);
+  EXPECT_THAT(batches, testing::Contains("{  \"message\": \"event\",  \"k\": 1 }\n"));
+}
+
+TEST(BatchReaderTest, LimitsTheLinesOfABatch) {
+  const FileDescriptor file = make_file({"a\nb\nc\n"}, Encoding::kPlain);
+  BatchReader reader(get_descriptor_path(file), {.max_line_count = 2});
+  EXPECT_EQ(reader.read_batch(1s)->body, "a\nb\n");
+  EXPECT_EQ(reader.read_batch(1s)->body, "c\n");
+}
+
+std::string compress_text(const std::string& text, Encoding encoding) {
+  const FileDescriptor file = make_file({text}, encoding);
+  std::string bytes(lseek(file.get(), 0, SEEK_END), '\0');
+  EXPECT_EQ(pread(file.get(), bytes.data(), bytes.size(), 0), bytes.size());
+  return bytes;
+}
+
+TEST(BatchReaderTest, DecompressesALongStreamAfterTextAndReportsItsTruncation) {
+  SeededRandom random(1);
+  std::string text;
+  while (text.size() < (2 << 20)) text += fmt::format("{:x}\n", random.draw_bits());
+  for (const Encoding encoding : {Encoding::kGzip, Encoding::kZstd}) {
+    const std::string stream = compress_text(text, encoding);
+    EXPECT_TRUE(read_batches("first\n" + stream + "last\n", 4 << 20) == std::vector{"first\n" + text + "last\n"});
+    for (const size_t size : {size_t{200'000}, stream.size() - 1}) {
+      EXPECT_THROW(read_batches("first\n" + stream.substr(0, size), 4 << 20), Failure) << size;
     }
   }
 }
 
-TEST_F(PipeReaderTest, TruncatedObjectThatAPauseHasFlushedIsNotRepeated) {
-  const std::string truncated = "{\n  \"a\": 1,\n";
-  for (const auto& [head, tail] : {std::pair("{\n", "  \"b\": 2\n}\n"), {"{\"b\": 2,\n", " \"c\": 3}\n"}}) {
-    open_pipe(truncated + head);
-    ASSERT_THAT(read_until_pause(), testing::ElementsAre(truncated));
-    open_pipe(truncated + head + tail).make_cuts_repeatable({truncated.size()});
-    EXPECT_THAT(read_until_pause(), testing::ElementsAre(truncated, std::string(head) + tail));
+TEST(BatchReaderTest, TextThatQuotesAHeaderIsUnchanged) {
+  using namespace std::string_literals;
+  for (const std::string& header :
+       {"\x1f\x8b\x08"s, "\x1f\x8b\x08\0\0\0\0\0\0\x03"s, "\x1f\x8b\x08\x08"s, "(\xb5/\xfd"s}) {
+    for (const size_t line_count : {0, 1, 50'000}) {
+      std::string text = "a line of text that is long enough\nbody=" + header;
+      for (size_t count = 0; count < line_count; ++count) text += "\nanother line";
+      EXPECT_TRUE(read_batches(text, 4 << 20) == std::vector{text}) << header << line_count;
+    }
   }
 }
 
-TEST_F(PipeReaderTest, RepeatedCutAfterATruncatedLineGivesTheSameRequest) {
-  const std::string truncated = "{\"a\": [{\"b\": 1}\n";
-  const auto follows_text = [&](std::set<uint64_t> end_offsets) {
-    open_pipe(truncated + "{\n").make_cuts_repeatable(std::move(end_offsets));
-    EXPECT_THAT(read_until_pause(), testing::ElementsAre(truncated));
-    write_bytes(write_end, "  \"c\": 2\n}\n");
+class PipeReaderTest : public testing::Test {
+ protected:
+  // Each call starts a new pipe.
+  BatchReader& open_pipe(std::string_view bytes, BatchOptions options = {}) {
+    std::array<int, 2> descriptors{};
+    EXPECT_EQ(pipe(descriptors.data()), 0);
+    const FileDescriptor read_end(descriptors[0]);
+    write_end = FileDescriptor(descriptors[1]);
+    written_byte_count = 0;
+    write_input(bytes);
+    return reader.emplace(get_descriptor_path(read_end), std::move(options));
+  }
+
+  void write_input(std::string_view bytes) {
+    write_bytes(write_end, bytes);
+    written_byte_count += bytes.size();
+  }
+
+  // Returns the lines that are sent before the reader waits for more input.
+  std::string read_until_pause() {
+    std::string lines;
+    for (;;) {
+      const InputStream& input = reader->get_input();
+      const std::string body = reader->read_batch(2ms)->body;
+      lines += body;
+      if (body.empty() && input.get_read_byte_count() == written_byte_count && !input.has_buffered_bytes())
+        return lines;
+    }
+  }
+
+  std::string finish_input(std::string_view bytes) {
+    write_input(bytes);
     write_end = FileDescriptor();
-    return reader->read_batch(1h)->follows_text;
-  };
-  EXPECT_EQ(follows_text({}), follows_text({truncated.size()}));
+    return read_all_batches(*reader);
+  }
+
+  FileDescriptor write_end;
+  size_t written_byte_count = 0;
+  std::optional<BatchReader> reader;
+};
+
+TEST_F(PipeReaderTest, PauseFlushesTheDecidedRecords) {
+  open_pipe("one\n{\n  \"a\": 1\n}{\n  \"b\":\n");
+  EXPECT_EQ(read_until_pause(), "one\n{   \"a\": 1 }\n\n");
+  EXPECT_TRUE(reader->has_undecided_line());
+  write_input("2}\n{\n  name: 1\ntw");
+  EXPECT_EQ(read_until_pause(), "{   \"b\": 2}\n\n\n{\n  name: 1\n");
+  EXPECT_FALSE(reader->has_undecided_line());
+  EXPECT_EQ(finish_input("o"), "two");
 }
 
-TEST_F(PipeReaderTest, PauseFlushesAnEventAfterALineThatEndsBeforeAValue) {
-  open_pipe("{\"message\":\n{\"a\":1}\n");
-  const bool is_flushed = !read_until_pause().empty();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_flushed), "is_flushed");
+TEST_F(PipeReaderTest, NoPauseChangesTheRecords) {
+  const std::string streams = "a" + compress_text("b\nc", Encoding::kGzip) + compress_text("d", Encoding::kZstd) + "e(";
+  ASSERT_THAT(read_batches(streams, 1000), testing::ElementsAre("a\nb\ncd\ne("));
+  for (const std::string& text :
+       {std::string("[{\"a\":1},{\"a\":2}]\ntext\n"), std::string("[{\"a\":1},...]\n[{\"b\":2}]"),
+        std::string("[{\"a\":1}]\n{\n\"b\":2\n}\n"), streams}) {
+    const std::string expected = absl::StrJoin(read_batches(text, 1000), "");
+    for (size_t offset = 1; offset < text.size(); ++offset) {
+      open_pipe(text.substr(0, offset));
+      const std::string flushed = read_until_pause();
+      EXPECT_EQ(flushed + finish_input(text.substr(offset)), expected) << offset;
+    }
+  }
 }
 
-TEST(BatchReaderTest, LongObjectAfterALineThatEndsBeforeAValueIsNotCut) {
-  const std::string object = "{\n \"message\": \"event\",\n \"k\": 1\n}\n";
-  const auto batches = read_batches("{\"message\": \n" + object + "text\n", 20);
-  EXPECT_KNOWN_BUG(EXPECT_THAT(batches, testing::Contains(testing::HasSubstr(object))), "batches");
+TEST_F(PipeReaderTest, DeclaredFormatHoldsNoLine) {
+  for (const std::string text : {"[{\"a\":1},...]\n", "{\"message\":\n{\"a\":1}\n", "[{\"id\":1},{\"id\":2\n"}) {
+    open_pipe(text);
+    EXPECT_EQ(read_until_pause(), "");
+    EXPECT_TRUE(reader->has_undecided_line());
+    open_pipe(text, {.format = InputFormat::kText});
+    EXPECT_EQ(read_until_pause(), text);
+  }
+  open_pipe(R"([{"a":1},{"a":2},)", {.format = InputFormat::kJson});
+  EXPECT_EQ(read_until_pause(), "{\"a\":1}\n{\"a\":2}\n");
+  EXPECT_EQ(finish_input("{\"a\":3}]\ntext\n"), "{\"a\":3}\ntext\n");
 }
 
-TEST_F(PipeReaderTest, StopWithinAShortFirstLineFails) {
+TEST_F(PipeReaderTest, BrokenArrayIsRefusedAfterAPauseBetweenItsLines) {
+  for (const std::string head : {"[\n  {\"a\": 1}\n  {\"a\": 2},\n", "[\n  {\"a\": 1}\n  {\n    \"a\": 2\n",
+                                 "[\r\n{\"a\":1}\r\n{\"a\":2}\r\n", "[{\"a\":1} {\"a\":2},\n"}) {
+    open_pipe(head);
+    EXPECT_EQ(read_until_pause(), "");
+    EXPECT_THROW(finish_input("{\"a\":3}]\n"), Failure) << head;
+  }
+}
+
+TEST_F(PipeReaderTest, StopReleasesCompleteLines) {
+  for (const std::string text :
+       {"one\ntwo\n", "[{\"a\":1},...]\n", "[{\"a\":1} {\"a\":2},\n", "{\"message\":\n{\"a\":1}\n"}) {
+    open_pipe(text).stop_reading();
+    EXPECT_EQ(read_all_batches(*reader), absl::StrJoin(read_batches(text, 1000), ""));
+  }
+}
+
+TEST_F(PipeReaderTest, StopWithinARecordFailsAfterTheEarlierOnes) {
+  for (const char* text : {"{\"a\":1}\nhalf", "{\"a\":1}\n{\n  \"a\": 2,\n", R"([{"a":1},{"a":)"}) {
+    open_pipe(text).stop_reading();
+    EXPECT_EQ(reader->read_batch(1h)->body, "{\"a\":1}\n");
+    EXPECT_THROW(reader->read_batch(1h), Failure);
+  }
   open_pipe("half").stop_reading();
   EXPECT_THROW(reader->read_batch(1h), Failure);
+}
+
+TEST_F(PipeReaderTest, OnlyTheSizeCutsUnderAKey) {
+  open_pipe("one\ntwo\nthree\n", {.max_bytes = 9, .is_cut_by_size = true});
+  EXPECT_EQ(read_until_pause(), "one\ntwo\n");
+  reader->stop_reading();
+  EXPECT_TRUE(reader->read_batch(1h)->is_cut_by_stop);
+}
+
+// The rows of each distinct request, as a cluster that recognises retries stores them.
+class StoredRows {
+ public:
+  void store_batch(const LineBatch& batch) {
+    if (!requests_.emplace(batch.first_line_number, batch.body).second) return;
+    for (const std::string& row : format_rows(decode_request({.body = batch.body, .is_framed_by_lines = true})))
+      rows.insert(row);
+  }
+
+  std::multiset<std::string> rows;
+
+ private:
+  std::set<std::pair<uint64_t, std::string>> requests_;
+};
+
+// Reads `text` from `point` on. Unless `random` is null, it ends early, and batches get any outcome.
+ResumePoint run_insert(const std::string& text, const ResumePoint& point, StoredRows& stored, SeededRandom* random) {
+  const FileDescriptor file = make_file({text}, Encoding::kPlain);
+  const size_t max_bytes = random != nullptr ? random->draw_integer(1, 80) : 1000;
+  BatchReader reader(get_descriptor_path(file),
+                     {.max_bytes = max_bytes, .is_cut_by_size = true, .resume_point = point});
+  InputProgress progress(point);
+  const Status status = capture_failure([&] {
+    while (const std::optional<LineBatch> batch = reader.read_batch(1s)) {
+      if (random != nullptr && random->draw_bool(0.05)) break;
+      progress.record_attempt(*batch, /*now_seconds=*/1);
+      const uint64_t outcome = random != nullptr ? random->draw_index(8) : 7;
+      if (outcome == 0) progress.record_refusal(batch->end_offset);
+      if (outcome > 1) stored.store_batch(*batch);
+      if (outcome > 2) progress.record_acknowledgement(batch->end_offset);
+    }
+  });
+  EXPECT_TRUE(status || (random != nullptr && status.get_error().message.find("truncated") != std::string::npos))
+      << status.get_error().message;
+  const ResumeKey key{"base", {{0, progress.get_resume_point()}}};
+  return parse_resume_key(format_resume_key(key, "/nonexistent"), "/nonexistent").points.at(0);
+}
+
+// A run whose input ends within a record may store that fragment. Every whole record is still stored once.
+TEST(ResumedRun, StoresEachRecordOfAGrowingInputOnce) {
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    SeededRandom random(seed);
+    const bool has_pages = random.draw_bool(0.2);
+    std::string text;
+    for (int index = 0; index < 12; ++index) {
+      const char* const layout =
+          has_pages ? "[{{\"a\":{0}}},{{\"b\":{0}}}]\n"
+                    : random.draw_element({"text {}.\n", "{{\"a\":{}}}\r\n", "{{\n \"a\": {}\n}}\n",
+                                           "\n{{\"a\":\n{}}},\n", "{{\"cut{0}\":\n{{\"a\":{0}}}\nafter {0}.\n"});
+      text += fmt::format(fmt::runtime(layout), index);
+    }
+    StoredRows stored;
+    ResumePoint point;
+    for (size_t size = random.draw_index(40); size < text.size(); size += random.draw_index(80)) {
+      point = run_insert(text.substr(0, size), point, stored, &random);
+    }
+    run_insert(text, point, stored, /*random=*/nullptr);
+    for (const std::string& row : decode_rows(text)) ASSERT_EQ(stored.rows.count(row), 1U) << seed << ' ' << row;
+  }
+}
+
+TEST(ResumedRun, RefusesAShorterOrChangedInputBeforeItSendsAnything) {
+  StoredRows stored;
+  const ResumePoint point = run_insert("one\ntwo\n", {}, stored, /*random=*/nullptr);
+  for (const auto& [text, cause] : {std::pair("one\n", "is shorter"), {"one\n222\nthree\n", "differs"}}) {
+    const FileDescriptor file = make_file({text}, Encoding::kPlain);
+    BatchReader reader(get_descriptor_path(file), {.is_cut_by_size = true, .resume_point = point});
+    EXPECT_THAT(capture_failure([&] { reader.read_batch(1s); }).get_error().message, testing::HasSubstr(cause));
+  }
+}
+
+TEST(ResumedRun, KeepsTheTimeOfTheFirstAttemptAndNoRefusedLastBatch) {
+  InputProgress first;
+  EXPECT_EQ(first.record_attempt({.end_offset = 4}, 100), std::nullopt);
+  first.record_attempt({.end_offset = 8}, 101);
+  first.record_refusal(8);
+  InputProgress second(first.get_resume_point());
+  EXPECT_EQ(second.record_attempt({.end_offset = 4}, 200), 100);
+  second.record_refusal(4);
+  EXPECT_EQ(second.get_resume_point(), (ResumePoint{.batch_ends = {4}, .first_attempt_seconds = 100}));
+}
+
+TEST(ResumeKey, OfAnotherReleaseOrWithMissingCharactersIsRefused) {
+  const std::string key = format_resume_key({"base", {{0, {.stored_offset = 4}}}}, "/nonexistent");
+  for (const auto& [text, cause] :
+       std::vector<std::pair<std::string, std::string>>{{"base__ends_0_14", "another release"},
+                                                        {"base__ends_file_0123456789abcdef", "another release"},
+                                                        {"base__resume3_00", "another release"},
+                                                        {key.substr(0, key.size() - 2), "not the whole key"}}) {
+    EXPECT_THAT(capture_failure([&] { parse_resume_key(text, "/nonexistent"); }).get_error().message,
+                testing::HasSubstr(cause));
+  }
 }
 
 }  // namespace

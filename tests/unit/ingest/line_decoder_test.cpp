@@ -5,7 +5,6 @@
 #include <boost/json/serialize.hpp>
 
 #include "decoding.h"
-#include "support/known_bug.h"
 #include "support/seeded_random.h"
 
 namespace wintrail {
@@ -59,13 +58,26 @@ TEST(LineDecoder, MemberOfAServiceObjectDoesNotRepeatADottedName) {
               ElementsAre("arrival|a|||service.node/id=1|service.node/role=2|service.node.id=3"));
 }
 
-TEST(LineDecoder, JoinedObjectsAfterAnArrayAreEvents) {
-  const std::string objects = "text\n{\n  \"a\": 3\n}{\n  \"a\": 4\n}\n";
-  ASSERT_THAT(decode_rows(objects), testing::Contains("arrival|unknown_service|||a=3"));
-  const std::vector<std::string> rows = decode_rows("[\n  {\"a\": 1},\n  {\"a\": 2}\n]\n" + objects);
-  ASSERT_THAT(rows, testing::Contains("arrival|unknown_service|||a=2"));
-  const auto joined_rows = {"arrival|unknown_service|||a=3", "arrival|unknown_service|||a=4"};
-  EXPECT_KNOWN_BUG(EXPECT_THAT(rows, testing::IsSupersetOf(joined_rows)), "rows");
+TEST(LineDecoder, RefusesJoinedObjectsAfterAnArray) {
+  const std::string array = "[\n  {\"a\": 1},\n  {\"a\": 2}\n]\n";
+  for (const std::string objects : {"text\n{\n  \"a\": 3\n}{\n  \"a\": 4\n}\n", "\n{\"a\":\n3}\n[{\"a\":4}]\n"}) {
+    ASSERT_THAT(decode_rows(objects), testing::Contains("arrival|unknown_service|||a=3"));
+    const Error error = get_decode_error({.body = array + objects});
+    EXPECT_EQ(error.code, ErrorCode::kBadRequest);
+    EXPECT_THAT(error.message, testing::StartsWith("line 6 "));
+  }
+  EXPECT_EQ(decode_rows(array + "{\n  \"a\": 3\n}\n{\"a\":\nTrue}\n").size(), 5U);
+}
+
+// Release 0.3.0 reads a body of `insert` as text.
+TEST(LineDecoder, FramingByLinesHasTheRowsAndTheKeyOfTextButWarns) {
+  for (const std::string body : {"[{\"a\":1}]", "{\n\"a\":NaN\n}\n", "{\"a\":1}\ntext", "[{\"a\":1},{"}) {
+    const DecodedBatch batch = decode_request({.body = body, .is_framed_by_lines = true});
+    const DecodedBatch text = decode_request({.format = BodyFormat::kText, .body = body});
+    EXPECT_EQ(format_rows(batch), format_rows(text));
+    EXPECT_EQ(batch.content_hash, text.content_hash);
+    EXPECT_GT(batch.report.warning_count, 0U);
+  }
 }
 
 TEST(LineDecoder, LeavesAmbiguousNamesAlone) {
@@ -114,6 +126,21 @@ TEST(LineDecoder, MarksAnEmptyMessage) {
 
 TEST(LineDecoder, DetectsTheLevelOfText) {
   expect_rows({{"[CRITICAL] a", "arrival|unknown_service|fatal|[CRITICAL] a|#service_name='unknown_service'"}});
+}
+
+TEST(LineDecoder, DetectsTheLevelOfALineThatACollectorHasWrapped) {
+  expect_rows({
+      {R"({"log":"2027-01-10 01:00:00 ERROR db down\n"})",
+       "arrival|unknown_service|error|2027-01-10 01:00:00 ERROR db down"},
+      {R"({"log":"{\"level\":\"WARN\"}"})", R"(arrival|unknown_service|warn|{"level":"WARN"})"},
+      {R"({"message":"level=debug a","kubernetes":{"pod_name":"p"}})",
+       "arrival|unknown_service|debug|level=debug a|kubernetes/pod_name='p'"},
+      {R"({"message":"[ERROR] a","log":{"offset":1}})", "arrival|unknown_service|error|[ERROR] a|log/offset=1"},
+      {R"({"message":"INFO a","stream":"stderr"})", "arrival|unknown_service|info|INFO a|stream='stderr'"},
+      {R"({"log":"ERROR a","level":"info"})", "arrival|unknown_service|info|ERROR a"},
+      {R"({"log":""})", "arrival|unknown_service|||message=''"},
+      {R"({"message":"no error found"})", "arrival|unknown_service||no error found"},
+  });
 }
 
 TEST(LineDecoder, KeepsSecondAliasesAndUnexpectedTypesAsFields) {

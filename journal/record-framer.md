@@ -1,0 +1,49 @@
+# One framer for `insert` and the node
+
+## Problem
+
+`insert` and the node each decided where a record ends. The client guessed what the node would join (`object_boundaries`), decided
+arrays at pauses (`flush_held_array`), and logged its timed cuts so that a second run could repeat them (`batch_log`). Over a dozen
+journal entries patch their disagreements, and four known issues remained: a pause changed the records, an object beyond
+`--batch-size` became text, two keyed runs on different machines duplicated a pipe, and a run repeated across an upgrade duplicated arrays.
+
+## Decision
+
+`RecordFramer` holds a record until its bytes decide it. The node calls it with a whole body, and the client with chunks. The
+client sends one record on each line with `framing=lines`.
+
+- **The grammar is that of 0.3.0, quirks included**, because a batch key does not tell two decodings apart unless a suffix does.
+  One rule looked acausal: a failed search for `\n}` bars the objects that it has passed, except the last. It is causal as
+  "no closing line has followed the failed brace, and no opening line precedes the closing one".
+  400,000 generated bodies were decoded by both releases: 397,062 had equal keys, rows and warnings, and the other 2,938 are the
+  new refusal of irregular objects after an array.
+- **That refusal is only for requests.** Reading those objects as events would change their key, so a retry across the upgrade
+  would be stored twice. The client of 0.3.0 already stored them as events, so the new one does too.
+- **A node of 0.3.0 ignores `framing`**, and would join lines that the client has left as text. It does read a body line by line
+  if the content type contains `text/plain` anywhere, so the client puts that in a parameter, and `framing=lines` has the key of
+  text. Only the warnings are missing during an upgrade. Negotiating a capability would have failed on a retry at another node.
+- **Lines are copied verbatim**, even a missing last newline and the whitespace after a last array. So files of lines and arrays keep
+  the keys of 0.3.0 under a user's key, which matters for spools. Objects that span lines cannot; the changelog gives the step.
+
+## Resuming
+
+The printed key used to list every timed cut, and the second run sent everything again. That needed a file after 200 flushes, and
+failed after an hour. Now the key has the acknowledged offset with a checksum, which the second run verifies and skips, and the
+cuts of the few batches in doubt, with the time of their first attempt.
+
+An input's end decides its last records, and a grown input may decide them differently. Options:
+
+1. Refuse a grown input whose records differ. That refuses every log file that was read within a line.
+2. Send the final records as their own batch, and store them again if they differ. A held megabyte would be duplicated for one
+   changed line.
+3. Chosen: the key lists the input size at each such end. The second run frames the final records of a copy of the framer there, and
+   then drops the later records that repeat them. A seeded test grows, fails and resumes 3,000 inputs at random bytes.
+
+## Under a user's key
+
+Only the size cuts. A signal would cut a last batch that a repeated run stores again, and dropping it would lose the lines of a
+pipe that cannot be repeated, so it is saved to a file. What is lost with `batch_log`: a run whose producer ended early without a
+signal, followed by a complete run under the same key, duplicates the first one's last batch, as a grown file always did.
+
+A first line that resembles a broken array now holds a pipe for up to 1 MiB. Deciding at the end of each line that does not end
+like an element was rejected: `[{"msg":"a` with a raw line break would become text instead of an error. `insert` names `--format` after 3 s.
