@@ -9,6 +9,7 @@
 
 #include "common/checksum.h"
 #include "common/encoding.h"
+#include "coordination/first_position.h"
 
 namespace wintrail {
 namespace {
@@ -114,14 +115,6 @@ ShardState make_genesis_state(const ClusterMap& map, ShardId shard, const Replic
   // After a rollback, a shard can be added a second time, on other nodes.
   const bool is_added = shard.value >= map.get_initial_shard_count();
   return {.head = make_genesis_point(map.cluster_id, shard, is_added ? replicas : ReplicaSet()), .replicas = replicas};
-}
-
-// 1eb9553 set no first_position when it restored a backup, but it raised the epoch without counting a restore-log. Its
-// nodes can start an added shard only in epoch 1. Another cluster that matches merely skips positions.
-Position select_first_position(const ClusterMap& map, ShardId shard) {
-  const bool may_be_restored = map.first_position == Position(0) && map.epoch.value > map.restore_count + 1;
-  return may_be_restored && shard.value >= map.get_initial_shard_count() ? Position(kPositionsPerEpoch / 2)
-                                                                         : map.first_position;
 }
 
 // Runs `transaction` and converts its result with `parse`, which may throw Failure.

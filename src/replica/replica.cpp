@@ -211,10 +211,12 @@ Task<> Replica::run_replica() {
 Task<Result<EpochPosition>> Replica::open_files() {
   const auto retirement = co_await read_retirement(*context_, core_.shard);
   if (!retirement) co_return retirement;
+  const auto is_unknown = co_await has_unknown_retirements(*context_);
+  if (!is_unknown) co_return is_unknown.get_error();
   auto found = co_await core_.directory.scan_files();
   if (!found) co_return found.get_error();
   for (auto& [id, file] : found->complete) core_.parts.add_unlogged_part(id, std::move(file), std::nullopt);
-  const Status status = co_await core_.log.open_log(core_.parts, *retirement != EpochPosition());
+  const Status status = co_await core_.log.open_log(core_.parts, *retirement != EpochPosition() || !*is_unknown);
   if (!status) co_return status.get_error();
   fetcher_.start_fetching(std::move(found->partial));
   co_return retirement;

@@ -31,6 +31,7 @@ ReplicaRegistry::ReplicaRegistry(std::shared_ptr<NodeContext> context)
     : context_(std::move(context)), node_name_(context_->directory.get_map()->nodes.at(context_->node.value).name) {
   tasks_.spawn_task(follow_cluster_map());
   tasks_.spawn_task(remove_retired_replicas());
+  tasks_.spawn_task(infer_retirements(*context_));
 }
 
 Result<std::shared_ptr<Replica>> ReplicaRegistry::find_replica(ShardId shard) const {

@@ -77,7 +77,7 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster,
     for (const std::string& path : paths) {
       const auto contents = cluster.get_disk(node).find_contents(path);
       if (contents && !expected_paths.contains(path) && !path.starts_with(kQuarantineDirectory) &&
-          !is_retirement_record(cluster.get_options(), path, *contents))
+          !path.ends_with("/inferred_retirements") && !is_retirement_record(cluster.get_options(), path, *contents))
         return fmt::format("node {} keeps {}", node, path);
     }
   }

@@ -588,21 +588,37 @@ TEST_F(Routing, ShardThatAnEarlierReleaseAddedAfterItsRestoreRefusesAnOldPositio
   start_with_two_shards();
   // 1eb9553 starts an added shard at position 0 even in a restored cluster, so the map's epoch is raised afterwards.
   ASSERT_TRUE(add_shards(3));
-  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { map.epoch = Epoch(2); })));
-  cluster->run_for(5s);
+  auto inserted_pieces = client->make_batch(services);
+  ASSERT_TRUE(insert_batch(kNodeB, inserted_pieces));
   const NodeId replica = cluster->get_newest_map().shards[2].replicas[0];
-  // The cluster of the backup has returned this position, and the restored one has not reached it at the upgrade.
-  const Position old_position = get_status(replica, ShardId(2)).position + 1;
+  const Position old_position = get_status(replica, ShardId(2)).position;
+  ASSERT_GT(old_position, Position(0));
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { map.epoch = Epoch(2); })));
+  for (int index = 0; index < 20; ++index) {
+    const auto batch = client->make_batch(services);
+    ASSERT_TRUE(insert_batch(kNodeB, batch));
+    std::ranges::copy(batch, std::back_inserter(inserted_pieces));
+    cluster->run_for(200ms);
+  }
+  const Position new_position = get_status(replica, ShardId(2)).position;
   for (const NodeId node : cluster->get_nodes()) restart_node(node);
   cluster->run_for(10s);
-  const auto batch = client->make_batch(services);
-  ASSERT_TRUE(insert_batch(kNodeB, batch));
-  expect_one_copy_of_each(batch);
-  ASSERT_GE(get_status(replica, ShardId(2)).position, old_position);
-  const auto pieces = read_pieces(replica, ShardId(2), {.min_position = old_position});
-  if (!pieces) ASSERT_EQ(pieces.get_error().code, ErrorCode::kLogDiverged);
-  const bool is_position_refused = !pieces;
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_position_refused), "is_position_refused");
+  for (const bool is_log_restored : {false, true}) {
+    if (is_log_restored) {
+      cluster->roll_back_store({});
+      cluster->run_for(10s);
+      ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {})));
+      cluster->run_for(10s);
+    }
+    expect_one_copy_of_each(inserted_pieces);
+    EXPECT_TRUE(read_pieces(replica, ShardId(2), {.min_position = new_position}));
+    // The cluster of the backup may have returned either of these.
+    for (const Position position : {old_position, old_position + 1}) {
+      const auto pieces = read_pieces(replica, ShardId(2), {.min_position = position});
+      ASSERT_FALSE(pieces);
+      EXPECT_EQ(pieces.get_error().code, ErrorCode::kLogDiverged);
+    }
+  }
 }
 
 TEST_F(Routing, MapThatLacksAShardDeletesNoReplica) {

@@ -72,6 +72,9 @@ std::vector<ReplicaStatistics> SimulatedCluster::list_statistics() const {
 void SimulatedCluster::start_node(NodeId node) {
   Machine& machine = *machines_.at(node.value);
   if (machine.process) return;
+  // In a quarter of the seeds, each start is like the first one on a directory of an older release.
+  if (options_.seed % 4 == 3)
+    (void)capture_failure([&] { replace_file(machine.disk, kDataDirectory, "inferred_retirements", ""); });
   machine.process = std::make_unique<NodeProcess>(clock_, random_.draw_bits());
   NodeProcess& process = *machine.process;
   process.runtime.set_work_delays(machine.work_delays);

@@ -3,7 +3,6 @@
 
 #include "coordination/placement.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -130,6 +129,17 @@ class SupersededReplicas : public Scenario {
     std::erase_if(record_paths, [](const std::string& path) { return path.find("/retired-") == std::string::npos; });
     ASSERT_EQ(record_paths.size(), 1);
     cluster->get_disk(node).remove_path(record_paths[0]);
+    // As after the first start on a directory of an older release.
+    const std::string directory = record_paths[0].substr(0, record_paths[0].rfind('/'));
+    replace_file(cluster->get_disk(node), directory, "inferred_retirements", "");
+  }
+
+  // `node` has retired under an older release, and now starts on this one.
+  void upgrade_retired_node(NodeId node) {
+    cluster->kill_node(node);
+    remove_retirement_record(node);
+    cluster->start_node(node);
+    cluster->run_for(10s);
   }
 
   DiskImage old_disk;
@@ -211,9 +221,9 @@ TEST_F(SupersededReplicas, NodeRetiredByAnEarlierReleaseIsNoEmptyDiskInAForkOfTh
 }
 
 TEST_F(SupersededReplicas, NodeRetiredByAnEarlierReleaseIsNoEmptyDiskAfterItHasSavedTheFork) {
-  fork_map_without_retirement_record();
-  // The checker would report the stale read as an ordinary failure.
-  cluster->disable_checks();
+  replace_two_replicas();
+  upgrade_retired_node(kNodeB);
+  fork_map_on_machine_a();
   // B stops after it has saved the forked map, and before it has written a log.
   cluster->get_disk(kNodeB).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
     return path.find("/shards/") != std::string::npos ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
@@ -225,9 +235,33 @@ TEST_F(SupersededReplicas, NodeRetiredByAnEarlierReleaseIsNoEmptyDiskAfterItHasS
   cluster->start_node(kNodeB);
   cluster->run_for(10s);
   ASSERT_TRUE(cluster->get_replica_status(kNodeB));
-  const auto pieces = read_pieces(kNodeA);
-  const size_t omitted_count = pieces ? acknowledged_pieces[{}].size() - pieces->size() : 0;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(omitted_count, 0), "omitted_count");
+  expect_old_replicas_to_wait();
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, UpgradedNodeThatNeverHeldTheShardTakesItLater) {
+  start_cluster();
+  insert_pieces(kNodeA, 5);
+  cluster->kill_node(kNodeD);
+  ClusterMap map = cluster->get_newest_map();
+  map.format_version = 2;
+  const std::vector<std::string> paths = cluster->get_disk(kNodeD).list_file_paths();
+  const std::string path =
+      *std::ranges::find_if(paths, [](const std::string& name) { return name.ends_with("/cluster_map"); });
+  const std::string directory = path.substr(0, path.rfind('/'));
+  save_cluster_map(cluster->get_disk(kNodeD), directory, map);
+  cluster->start_node(kNodeD);
+  cluster->run_for(10s);
+  EXPECT_FALSE(read_whole_file(cluster->get_disk(kNodeD), directory + "/inferred_retirements").empty());
+  move_replica(kNodeC, kNodeD);
+  insert_pieces(kNodeD, 1);
+  cluster->roll_back_store({});
+  cluster->run_for(10s);
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
 }
 
 TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItStartsAfterAPowerCutWithoutTheFormerReplica) {
@@ -252,21 +286,17 @@ TEST_F(SupersededReplicas, RestoreWaitsIfTheSuccessorsOfAnUnrecordedRetirementHa
   move_replica(kNodeE, NodeId(6));
   wait_until([&] { return !cluster->get_replica_status(kNodeD) && !cluster->get_replica_status(kNodeE); });
   cluster->run_for(2s);
-  // The checker would report the stale read as an ordinary failure.
-  cluster->disable_checks();
+  for (const NodeId node : {kNodeD, kNodeE}) upgrade_retired_node(node);
+  remove_retirement_record(kNodeB);
+  cluster->start_node(kNodeB);
+  cluster->run_for(10s);
   fork_map_on_machine_a();
   for (int count = 0; count < 10; ++count) set_merges_paused(count % 2 == 0);
-  for (const NodeId node : {kNodeB, kNodeD, kNodeE}) {
-    remove_retirement_record(node);
-    cluster->start_node(node);
-  }
+  for (const NodeId node : {kNodeB, kNodeD, kNodeE}) cluster->start_node(node);
   cluster->run_for(10s);
   expect_old_replicas_to_wait();
-  (void)restore_logs();
-  cluster->run_for(10s);
-  const auto pieces = read_pieces(kNodeA);
-  const size_t omitted_count = pieces ? acknowledged_pieces[{}].size() - pieces->size() : 0;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(omitted_count, 0), "omitted_count");
+  EXPECT_THAT(restore_logs(), HasSubstr("retired from shard 0"));
+  expect_old_replicas_to_wait();
 }
 
 TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItLetsAPeerRestartWithoutTheStore) {
@@ -282,8 +312,7 @@ TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItLetsAPeerRestartWithoutTheSt
   cluster->run_for(5s);
   restart_node(kNodeA);
   cluster->run_for(15s);
-  const bool answers_query = static_cast<bool>(read_pieces(kNodeB));
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(answers_query), "answers_query");
+  EXPECT_TRUE(read_pieces(kNodeB));
   heal_faults();
   expect_convergence();
 }

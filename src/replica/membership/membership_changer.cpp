@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordination/first_position.h"
+
 namespace wintrail {
 namespace {
 
@@ -28,6 +30,16 @@ bool is_map_behind_log(const ClusterMap& map, ShardId shard, const ShardState& s
   return map.version <= state.map_version || !list_unplaced_replicas(map, shard, state).empty();
 }
 
+Task<> append_missing_start(ShardCore& core, Quorum& quorum) {
+  const auto start = find_missing_start(*core.context.directory.get_map(), core.shard, core.log.get_state());
+  if (start && co_await quorum.propose_entry(core.log.get_state().head,
+                                             {.type = EntryType::kStartEpoch, .epoch_start = start})) {
+    spdlog::info(
+        "shard {}: positions before {} are now refused, because the cluster of a restored backup may have used them",
+        core.shard, start->position);
+  }
+}
+
 }  // namespace
 
 MembershipChanger::MembershipChanger(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
@@ -43,12 +55,15 @@ Task<> MembershipChanger::follow_placement() {
     co_await start_replica_change();
     co_await complete_replica_change();
     co_await record_finished_move();
+    co_await append_missing_start(core_, quorum_);
   }
 }
 
 bool MembershipChanger::has_work() const {
-  return core_.check_proposal() && (needs_map_repair() || find_next_replicas() ||
-                                    !core_.log.get_state().previous_replicas.empty() || is_move_finished());
+  return core_.check_proposal() &&
+         (needs_map_repair() || find_next_replicas() || !core_.log.get_state().previous_replicas.empty() ||
+          is_move_finished() ||
+          find_missing_start(*core_.context.directory.get_map(), core_.shard, core_.log.get_state()));
 }
 
 bool MembershipChanger::needs_map_repair() const {

@@ -1,0 +1,46 @@
+# A release runs beside its predecessor only, and emulates nothing
+
+**Problem.** Upgraded nodes reproduced the query rules, decoders and part format of 0.1.0 and 0.2.0, so that any mix of three releases could serve.
+About 170 files had a branch for that, every query fix needed a second implementation of the old behaviour, and five known bugs existed only in such a mix.
+
+**Decision.** A release reads every stored format, and exchanges messages only with the release before it.
+
+## Refusing 0.2.0
+
+0.2.0 and 0.3.0 send the same Hello and Welcome. Only the reply to `NodeSettingsRequest` differs.
+
+| Option | Verdict |
+|---|---|
+| Let the settings negotiation find the old node | Only the first node negotiates, every 200 ms. Until then the old node votes and answers. |
+| Probe in the handshake of outgoing connections only | An old writer or gateway could still call a new node. |
+| Delay the Welcome until a call back has succeeded | It takes five round trips, and the caller gives up after 500 ms. That would fail requests of 0.3.0 across sites. |
+| **Probe on outgoing connections; welcome an incoming one at once, and hold its requests until a call back succeeds** | Chosen. Heartbeats continue meanwhile. |
+
+A refused node is thus the same as a partitioned one, which the protocol tolerates. The cost is one round trip for each connection to or from 0.3.0, and that
+a node of 0.3.0 cannot call a node that cannot call it.
+
+## Format version 1
+
+A node of 0.3.0 follows the rules of 0.1.0 while the map has version 1, so there a node talks only to its own release. Raising in two steps, first to 2,
+was rejected: it serves only a cluster that runs three releases. Not starting the replicas before the raise was rejected too, because a lost node holds the raise back,
+and retiring it needs them, as does `restore-log`. So only the routes that handle lines are refused. `confirm_format_version` went with the last request whose meaning depended on the version.
+
+Since no code protects a downgrade to 0.2.0 any more, every data directory gets format version 3 at its first start. 0.3.0 opens that.
+
+## Version 1 parts
+
+The writers are gone, so random tests can no longer make such parts. The readers, their merges with newer parts and the index shortcuts are tested on stored parts.
+
+## Retirements without a record
+
+[Those of older releases](bug-retirement-without-record.md) are now covered by one file, with a position for each shard that the node does not hold.
+The plan was to write it at the raise, from the store. It is written at the first start instead, which is earlier and needs no gate, because 0.3.0 ignores the file. The position comes from a current replica, and only once two
+replicas have fsynced it: the store's head could be lost in a power cut, after which `restore-log` would ask for consent to a loss that never happened.
+
+The rule of the saved map did not become dead. It still covers a node until its file is complete, and so a cluster whose store was rolled back before the upgrade. It no longer applies otherwise, which removes its cost.
+What remains open is a node that saved a fork of the map while it still ran the older release.
+
+## Positions of a shard that 0.2.0 added after a restore
+
+Both clusters counted from 0, so no rule can tell their positions apart. After the raise, such a shard appends a `StartEpoch` that refuses all of them, and then looks like a shard that a later release added.
+Its own tails end once. Adding an offset wherever a position leaves or enters the API was rejected, because that touches every cursor and scope.
