@@ -84,6 +84,25 @@ Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpReque
       {{"map_version", map.version}, {"merges_paused", map.are_merges_paused}, {"rebalancing", map.is_rebalancing}});
 }
 
+// A shard's log records a move only with two of the replicas from before it.
+void check_moves_can_start(const ClusterMap& map, NodeId old_node, const std::set<NodeId>& unreachable_nodes) {
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    const ShardPlacement& placement = map.shards[shard.value];
+    ReplicaSet nodes = placement.replicas;
+    if (!placement.retiring_replicas.empty())
+      std::ranges::replace(nodes, placement.incoming_replica, placement.retiring_replicas.front());
+    if (!contains_node(nodes, old_node)) continue;
+    std::vector<std::string> names;
+    for (const NodeId node : nodes) {
+      if (unreachable_nodes.contains(node)) names.push_back(map.nodes[node.value].name);
+    }
+    if (names.size() < 2) continue;
+    throw_failure(ErrorCode::kConflict,
+                  "the replacement is recorded, but shard {} cannot move while {} do not answer; start one of them",
+                  shard, fmt::join(names, " and "));
+  }
+}
+
 Task<HttpResponse> start_replacement(NodeEnvironment environment, SelfRepair& repair, HttpRequest request) {
   // The new node may have joined since the last poll.
   (co_await environment.directory.refresh_map()).throw_if_error();
@@ -101,7 +120,10 @@ Task<HttpResponse> start_replacement(NodeEnvironment environment, SelfRepair& re
     throw_failure(ErrorCode::kUnreachable, "{} does not answer, so it cannot take replicas; start it first",
                   map.nodes[new_node.value].name);
   };
-  co_return co_await edit_map(environment, edit, std::move(request));
+  HttpResponse response = co_await edit_map(environment, edit, request);
+  const ClusterMap& map = *environment.directory.get_map();
+  check_moves_can_start(map, find_node_parameter(map, request, "old"), policy.unreachable_nodes);
+  co_return response;
 }
 
 std::optional<uint32_t> find_count_parameter(const HttpRequest& request, std::string_view name) {

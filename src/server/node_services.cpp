@@ -20,6 +20,9 @@
 namespace wintrail {
 namespace {
 
+// For this long after a start, a silent peer may be starting too.
+constexpr Duration kPeerStartTime = 10s;
+
 std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node, EventLoop& loop,
                                          const ClusterDirectory& directory,
                                          std::function<std::vector<NodeId>()> list_expected_peers) {
@@ -100,7 +103,11 @@ Status NodeServices::check_readiness() const {
   if (const Status health = gateway_.get_health().check_health(); !health) return health;
   const NodeStatus status = get_node_status();
   // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.
-  const auto starting_count = std::ranges::count(status.replicas, ReplicaState::kStarting, &ReplicaStatus::state);
+  // Nor does one that waits for an absent node, or every node that shares a shard with it would lose its clients.
+  const auto starting_count = std::ranges::count_if(status.replicas, [&](const ReplicaStatus& replica) {
+    return replica.state == ReplicaState::kStarting &&
+           (replica.awaited_nodes.empty() || status.uptime < kPeerStartTime);
+  });
   if (starting_count == 0) return Ok{};
   return make_error(ErrorCode::kReplicaStarting, "{} of {} replicas are still catching up with their logs",
                     starting_count, status.replicas.size());

@@ -237,3 +237,12 @@ def test_size_of_a_shard_without_replicas_is_unknown(tmp_path):
         assert not status["totals_complete"] and status["shards"][1]["rows"] is not None
         assert [status["shards"][0][field] for field in ["rows", "bytes", "part_count", "log_position"]] == [None] * 4
         assert "incomplete" in cluster.run_text_command("status", check=False).stdout
+
+
+def test_replica_that_waits_for_an_absent_node_leaves_its_node_ready(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.insert_lines(1)
+        cluster.kill_processes(*COORDINATORS, *NODES)
+        cluster.run_cluster_command("start", *COORDINATORS, "node-0", "node-1")
+        wait_until(lambda: cluster.send_request("GET", "/ready").status == 200, "node-0 is ready")
+        assert "starting" in {replica["state"] for replica in cluster.get_status()["shards"][0]["replicas"]}

@@ -24,7 +24,8 @@ def test_replacement_waits_while_its_source_is_the_last_replica(tmp_path):
         cluster.wait_until_settled(lambda status: not any(
             replica.get("lag") or replica.get("pending_parts") for replica in status["shards"][0]["replicas"]))
         cluster.kill_processes("node-1", "node-2")
-        cluster.run_command("admin", "replace-node", "node-0", "node-3")
+        result = cluster.run_command("admin", "replace-node", "node-0", "node-3", expected_exit_code=1)
+        assert b"shard 0 cannot move while" in result.stderr
         status = cluster.get_status()
         assert sorted(status["shards"][0]["placement"]) == NODES
         assert any(problem.startswith("Draining nodes are waiting") for problem in status["problems"])
