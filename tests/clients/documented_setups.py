@@ -2,6 +2,7 @@
 
 import gzip
 import http.client
+import itertools
 import json
 import os
 import queue
@@ -24,6 +25,9 @@ from local_cluster import ROOT, WINTRAIL, send_request, wait_until
 
 RSYSLOG_DIRECTORY = ROOT / "build/clients/rsyslog/usr"
 JSON_TYPE = {"Content-Type": "application/json"}
+# Where the test chooses a line's time, all lines have the same one, so only the setup can make two batches differ.
+EVENT_SECONDS = int(time.time())
+EVENT_TIME = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(EVENT_SECONDS))
 FOR_EACH_LINE = "for await (const lines of readBatches()) for (const line of lines)"
 WriteLines = Callable[[list[str]], None]
 
@@ -76,20 +80,18 @@ class Shipper:
         return lambda lines: log.write("".join(f"{line}\n" for line in lines))
 
 
-def start_fluent_bit(shipper: Shipper, parses_whole_seconds: bool = False) -> WriteLines:
+def start_fluent_bit(shipper: Shipper, parses_whole_seconds: bool = False, has_offsets: bool = True) -> WriteLines:
     configuration, write_lines = shipper.read_configuration("vector-and-fluent-bit.md", "ini"), shipper.open_log()
     parsers = shipper.write_file("parsers.conf", "[PARSER]\n  Name seconds\n  Format regex\n  Time_Key time\n"
                                  "  Regex ^(?<time>\\S+) (?<log>.*)$\n  Time_Format %Y-%m-%dT%H:%M:%S\n")
     if parses_whole_seconds:
         configuration = configuration.replace("[INPUT]\n", "[INPUT]\n    Parser seconds\n")
+    if not has_offsets:  # Like an input that the user has added.
+        configuration = re.sub(r" +(Tag|Path_Key|Offset_Key) .*\n", "", configuration)
     shipper.start_program("fluent-bit", "-R", parsers, "-c", shipper.write_file("fluent-bit.conf", configuration))
     if parses_whole_seconds:
-        return lambda lines: write_lines([f"{format_current_second()} {line}" for line in lines])
+        return lambda lines: write_lines([f"{EVENT_TIME} {line}" for line in lines])
     return write_lines
-
-
-def format_current_second() -> str:
-    return time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime())
 
 
 def start_promtail(shipper: Shipper) -> WriteLines:
@@ -103,7 +105,7 @@ def start_promtail(shipper: Shipper) -> WriteLines:
 def make_otlp_body(service: str, lines: list[str], **attributes: str) -> bytes:
     resource = [{"key": name, "value": {"stringValue": value}}
                 for name, value in {"service.name": service, **attributes}.items()]
-    records = [{"timeUnixNano": f"{int(time.time())}000000000", "body": {"stringValue": line}} for line in lines]
+    records = [{"timeUnixNano": f"{EVENT_SECONDS}000000000", "body": {"stringValue": line}} for line in lines]
     return json.dumps({"resourceLogs": [{"resource": {"attributes": resource},
                                          "scopeLogs": [{"logRecords": records}]}]}).encode()
 
@@ -133,7 +135,7 @@ def start_rsyslog(shipper: Shipper) -> WriteLines:
     wait_until(lambda: is_port_open(shipper.input_port), "rsyslog listens")
     connection = shipper.exit_stack.enter_context(socket.create_connection(("127.0.0.1", shipper.input_port)))
     return lambda lines: connection.sendall("".join(
-        f"<12>1 {format_current_second()}Z host {shipper.service} - - - {line}\n" for line in lines).encode())
+        f"<12>1 {EVENT_TIME}Z host {shipper.service} - - - {line}\n" for line in lines).encode())
 
 
 def start_javascript(shipper: Shipper, program: str, is_piped: bool = False) -> WriteLines:
@@ -204,11 +206,11 @@ def start_replay(shipper: Shipper, path: str, headers: dict[str, str], has_retry
     return lambda lines: batches.put(encode_batch(lines))
 
 
-def encode_events(lines: list[str], service: str, message_name: str, id_name: str | None) -> bytes:
-    """The times are whole seconds, as from a parser of access logs."""
-    return gzip.compress("".join(json.dumps({
-        "timestamp": f"{format_current_second()}.000000Z", message_name: line, "service": service,
-        **({id_name: str(uuid.uuid4())} if id_name else {})}) + "\n" for line in lines).encode())
+def make_event_encoder(service: str, message_name: str, offset_name: str | None) -> Callable[[list[str]], bytes]:
+    offsets = itertools.count(step=20)
+    return lambda lines: gzip.compress("".join(json.dumps({
+        "timestamp": f"{EVENT_TIME}.000000Z", message_name: line, "service": service,
+        **({offset_name: next(offsets)} if offset_name else {})}) + "\n" for line in lines).encode())
 
 
 def replay_fluent_bit(shipper: Shipper) -> WriteLines:
@@ -216,17 +218,16 @@ def replay_fluent_bit(shipper: Shipper) -> WriteLines:
     headers = {"User-Agent": "Fluent-Bit", "Content-Encoding": "gzip"}
     headers.update([settings["Header"].split()] if "Header" in settings else [])
     return start_replay(shipper, settings["URI"], headers, settings.get("Retry_Limit") != "no_limits",
-                        lambda lines: encode_events(lines, shipper.service, "log", settings.get("Uuid_key")))
+                        make_event_encoder(shipper.service, "log", settings.get("Offset_Key")))
 
 
 def replay_vector(shipper: Shipper) -> WriteLines:
     settings = tomllib.loads(shipper.read_configuration("vector-and-fluent-bit.md", "toml"))
     sink = settings["sinks"]["wintrail"]
     request = sink.get("request", {})
-    id_match = re.search(r"\.(\w+) = uuid_v4\(\)", settings["transforms"][sink["inputs"][0]]["source"])
     return start_replay(shipper, "/" + sink["uri"].split("/", 3)[3],
                         {"Content-Encoding": "gzip", **request.get("headers", {})}, "retry_attempts" in request,
-                        lambda lines: encode_events(lines, shipper.service, "message", id_match and id_match[1]))
+                        make_event_encoder(shipper.service, "message", settings["sources"]["files"].get("offset_key")))
 
 
 def replay_alloy(shipper: Shipper) -> WriteLines:
@@ -252,6 +253,7 @@ def list_setups() -> Iterator[tuple[str, str | None, Callable[[Shipper], WriteLi
     """Yields each setup's name, the program that it needs beyond install.sh, and the function that starts it."""
     yield "fluent_bit", "fluent-bit", start_fluent_bit
     yield "fluent_bit_whole_seconds", "fluent-bit", lambda shipper: start_fluent_bit(shipper, True)
+    yield "fluent_bit_other_input", "fluent-bit", lambda shipper: start_fluent_bit(shipper, True, has_offsets=False)
     yield "promtail", "promtail", start_promtail
     yield "collector", "otelcol", start_collector
     yield "rsyslog", None, start_rsyslog

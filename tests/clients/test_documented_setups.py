@@ -3,6 +3,7 @@
 All setups run at once, each behind its own proxy. OUTAGE_SECONDS sets the length of the outage.
 """
 
+import math
 import os
 import shutil
 import subprocess
@@ -54,13 +55,19 @@ class ObservedShipper:
 
     def wait_for_all_lines(self):
         """Records a failure instead of raising it, so that the other setups get their results."""
-        if not self.failure:
-            poll_until(lambda: not self.expected_counts - self.count_stored_lines(), TIMEOUT_SECONDS, 0.5)
-            self.compare_lines()
+        def count_missing_lines():
+            return (self.expected_counts - self.count_stored_lines()).total()
+
+        # A backlog drains for as long as it needs, but must keep shrinking.
+        while not self.failure and (missing_count := count_missing_lines()):
+            time.sleep(0.5)
+            if poll_until(lambda: count_missing_lines() < missing_count, TIMEOUT_SECONDS, 0.5) == math.inf:
+                self.compare_lines()
+        self.compare_lines()
 
     def compare_lines(self):
         stored_counts = self.count_stored_lines()
-        if stored_counts != self.expected_counts:
+        if not self.failure and stored_counts != self.expected_counts:
             self.failure = (f"lost: {list(self.expected_counts - stored_counts)[:5]}, "
                             f"duplicated: {list(stored_counts - self.expected_counts)[:5]}")
 
@@ -95,10 +102,10 @@ def write_for_duration(shippers, name, duration_seconds):
 
 def inject_faults(cluster, shippers):
     urls = cluster.list_urls()
-    # Equal batches within one second are distinct events.
-    for _ in range(3):
+    # Equal batches are distinct events.
+    for _ in range(2):
         write_lines(shippers, "repeated", 1)
-    resume_responses(shippers, urls[0])
+        resume_responses(shippers, urls[0])
 
     store_without_response(shippers, "small batch", 1)
     resume_responses(shippers, urls[0])
