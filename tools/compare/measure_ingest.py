@@ -152,7 +152,8 @@ def format_summary(name: str, results: Json) -> str:
                 f"per CPU-s, {figures['stored_bytes_per_line']:.1f} B/line")
 
     wintrail = results["wintrail"]
-    missed = [limit for limit, check in wintrail["limits"].items() if check["passed"] is False]
+    missed = [f"{limit} ({check['value']:g})" for limit, check in wintrail["limits"].items()
+              if check["passed"] is False]
     text = f"{name}: Wintrail {format_figures(wintrail['figures'])}, missed limits: {', '.join(missed) or 'none'}"
     if "clickhouse" in results:
         ratio = wintrail["figures"]["megabytes_per_cpu_second"] / results["clickhouse"]["megabytes_per_cpu_second"]

@@ -27,6 +27,7 @@ class Scenario:
 SCENARIOS = {
     "reference": Scenario(33_334, "reference"),
     "standard": Scenario(33_334, "standard"),
+    "incident": Scenario(33_334, "incident"),
     "direct": Scenario(33_334, "standard", clients="direct"),
     "one-line": Scenario(1_000, "standard", clients="one-line"),
     "large": Scenario(33_334, "standard", clients="large"),
