@@ -150,7 +150,8 @@ ClusterMap make_initial_map(const ClusterConfiguration& configuration) {
   ClusterMap map{.cluster_id = configuration.parse_cluster_id(),
                  .shards_per_group = settings.shards_per_group,
                  .nodes = configuration.read_node_records(),
-                 .format_version = kClusterFormatVersion};
+                 .format_version = kClusterFormatVersion,
+                 .names_containers_by_pod_label = true};
   place_shards(map, settings.shard_count);
   return map;
 }

@@ -84,6 +84,9 @@ struct ClusterMap {
   std::optional<int64_t> restore_time_ns;
   // Random after `bootstrap --repeat`, and otherwise 0. A lost cluster with the same id may have left backups.
   uint64_t bootstrap_id = 0;
+  // Set when the cluster is created, and never changed, because the service selects a line's shard: a retry under
+  // another rule would be stored twice. See EventMapper.
+  bool names_containers_by_pod_label = false;
 
   bool operator==(const ClusterMap&) const = default;
   // False while a node of the previous release may be a member.

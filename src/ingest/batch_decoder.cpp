@@ -49,7 +49,7 @@ void decode_body(std::string_view body, const InsertRequest& request, DecodeCont
       return decode_loki_json(body, request.parameters, context);
     case BodyFormat::kElasticsearchBulk:
       if (request.document_id) return decode_elasticsearch_document(body, request, context);
-      return decode_elasticsearch_bulk(body, request.parameters, context);
+      return decode_elasticsearch_bulk(body, request, context);
   }
 } catch (const protozero::exception& exception) {
   throw_failure(ErrorCode::kBadRequest, "the request body is not valid protobuf: {}", exception.what());

@@ -92,8 +92,8 @@ std::string join_lines(std::string_view json_text) {
 
 }  // namespace
 
-void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& parameters, DecodeContext& context) {
-  EventMapper mapper(parameters, context.sink);
+void decode_elasticsearch_bulk(std::string_view body, const InsertRequest& request, DecodeContext& context) {
+  EventMapper mapper(request, context.sink);
   BulkAction action;
   std::string action_line;
   uint64_t rejected_count = 0;
@@ -101,7 +101,7 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
   for (LineReader reader(body, context.cursor, &context.sink); reader.advance_line();) {
     // Shippers repeat one action line throughout a request.
     if (reader.get_line() != action_line) {
-      action = read_action(reader, parameters.default_index, context.shared_fields);
+      action = read_action(reader, request.parameters.default_index, context.shared_fields);
       action_line = reader.get_line();
       if (report.bulk_indexes.empty() || report.bulk_indexes.back().index != action.index) {
         report.bulk_indexes.push_back({std::string(action.index)});
@@ -126,7 +126,7 @@ void decode_elasticsearch_document(std::string_view body, const InsertRequest& r
   const std::string line = join_lines(body);
   LineReader reader(line, context.cursor, &context.sink);
   if (!reader.advance_line()) throw_failure(ErrorCode::kBadRequest, "the request body has no document");
-  EventMapper mapper(request.parameters, context.sink);
+  EventMapper mapper(request, context.sink);
   if (body.starts_with(kByteOrderMark)) body.remove_prefix(kByteOrderMark.size());
   add_document(reader, repair_utf8(body.substr(0, body.find_last_not_of("\r\n") + 1), kBodyPadding),
                {request.creates_document ? BulkItem::kCreated : BulkItem::kIndexed, request.parameters.default_index,

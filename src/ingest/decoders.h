@@ -27,7 +27,7 @@ struct DecodeContext {
 };
 
 void decode_lines(std::string_view body, const InsertRequest& request, DecodeContext& context);
-void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);
+void decode_elasticsearch_bulk(std::string_view body, const InsertRequest& request, DecodeContext& context);
 void decode_elasticsearch_document(std::string_view body, const InsertRequest& request, DecodeContext& context);
 void decode_otlp_protobuf(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);
 void decode_otlp_json(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);

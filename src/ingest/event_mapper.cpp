@@ -152,6 +152,29 @@ std::string_view decode_byte_array(std::string_view json_text, TextArena& arena)
   return arena.store_text(repair_utf8(bytes));
 }
 
+// Charts give the main container of many unrelated pods one name, and then name the application in a label of the pod.
+// Changing these lists would move the rows of a retry to other shards.
+std::string_view find_container_service(std::string_view container_name, const FieldList& event) {
+  constexpr auto kGenericNames = std::to_array<std::string_view>(
+      {"app", "application", "container", "main", "server", "service", "user-container", "web", "worker"});
+  // Fluent Bit and Fluentd, and then Vector. Fluentd replaces the dots of a label's name.
+  constexpr auto kLabelParents =
+      std::to_array<std::string_view>({"kubernetes\xfflabels\xff", "kubernetes\xffpod_labels\xff"});
+  constexpr auto kLabels =
+      std::to_array<std::string_view>({"app", "app.kubernetes.io/name", "app_kubernetes_io/name", "k8s-app"});
+  if (std::ranges::count(kGenericNames, container_name) == 0) return container_name;
+  std::string_view service = container_name;
+  const auto* best_label = kLabels.end();
+  for (const Field& field : event.fields) {
+    for (const std::string_view parent : kLabelParents) {
+      if (!field.path.starts_with(parent) || !has_expected_type(field, kServiceRole)) continue;
+      const auto* label = std::find(kLabels.begin(), best_label, field.path.substr(parent.size()));
+      if (std::exchange(best_label, label) != label) service = field.value;
+    }
+  }
+  return service;
+}
+
 // A consumed field is marked by a null path, which no decoded path has.
 std::string_view consume_field(Field& field) {
   field.path = {};
@@ -180,12 +203,13 @@ std::string_view find_level_name(std::string_view level_text, std::span<const Fi
   return best_level;
 }
 
-EventMapper::EventMapper(const DecodeParameters& parameters, RowSink& sink)
+EventMapper::EventMapper(const InsertRequest& request, RowSink& sink)
     : sink_(sink),
-      default_service_(parameters.default_service),
-      custom_names_{parameters.timestamp_field, parameters.service_field, parameters.level_field,
-                    parameters.message_field},
-      has_custom_names_(std::ranges::any_of(custom_names_, [](std::string_view name) { return !name.empty(); })) {}
+      default_service_(request.parameters.default_service),
+      custom_names_{request.parameters.timestamp_field, request.parameters.service_field,
+                    request.parameters.level_field, request.parameters.message_field},
+      has_custom_names_(std::ranges::any_of(custom_names_, [](std::string_view name) { return !name.empty(); })),
+      names_containers_by_pod_label_(request.names_containers_by_pod_label) {}
 
 void EventMapper::add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service) {
   if (has_custom_names_ || !add_canonical_event(event)) add_aliased_event(event, line_number, fallback_service);
@@ -215,7 +239,7 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
   if (row.level.empty() && candidates_[kLevelRole].field == nullptr && is_collected_line(event)) {
     row.level = normalize_level(detect_line_level(row.message));
   }
-  row.service = take_service(fallback_service);
+  row.service = take_service(event, fallback_service);
   const std::optional<int64_t> timestamp_ns = take_timestamp(event, line_number);
   std::erase_if(event.fields, [](const Field& field) { return field.path.data() == nullptr; });
   event.rename_reserved_fields();
@@ -337,9 +361,12 @@ std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t li
   return timestamp_ns;
 }
 
-std::string_view EventMapper::take_service(std::string_view fallback_service) {
+std::string_view EventMapper::take_service(const FieldList& event, std::string_view fallback_service) {
   const Candidate& candidate = candidates_[kServiceRole];
   if (candidate.field != nullptr && (!candidate.alias->is_inferred || default_service_.empty())) {
+    if (names_containers_by_pod_label_ && candidate.alias->name.ends_with("container_name")) {
+      return find_container_service(candidate.field->value, event);
+    }
     return candidate.alias->is_kept ? candidate.field->value : consume_field(*candidate.field);
   }
   return default_service_.empty() ? fallback_service : default_service_;

@@ -19,7 +19,7 @@ std::string_view find_level_name(std::string_view level_text, std::span<const Fi
 class EventMapper {
  public:
   // Both arguments must outlive the mapper.
-  EventMapper(const DecodeParameters& parameters, RowSink& sink);
+  EventMapper(const InsertRequest& request, RowSink& sink);
 
   // `event` comes from FieldList::read_event.
   // `fallback_service` applies if neither the event nor the parameters name a service.
@@ -47,7 +47,7 @@ class EventMapper {
   void replace_unlikely_timestamp(FieldList& event, int64_t& timestamp_ns);
   void warn_about_timestamp_object(const FieldList& event, uint64_t line_number);
   std::optional<int64_t> take_timestamp(FieldList& event, uint64_t line_number);
-  std::string_view take_service(std::string_view fallback_service);
+  std::string_view take_service(const FieldList& event, std::string_view fallback_service);
   std::string_view take_level(FieldList& event);
   std::string_view take_message(FieldList& event);
   bool is_collected_line(const FieldList& event) const;
@@ -58,6 +58,7 @@ class EventMapper {
   // Indexed by role, like candidates_.
   std::array<std::string_view, kNoRole> custom_names_;
   bool has_custom_names_ = false;
+  bool names_containers_by_pod_label_;
   // The one field of the sink's stream of text lines. Its value is empty until the first line.
   Field text_label_;
   std::array<Candidate, kNoRole> candidates_;

@@ -194,6 +194,7 @@ class IngestGateway::Pipeline {
     is_admitted = true;
 
     request.format_version = directory_.get_map()->format_version;
+    request.names_containers_by_pod_label = directory_.get_map()->names_containers_by_pod_label;
     const BodyFormat format = request.format;
     const Duration retry_age = request.retry_age >= min_retry_age_ ? request.retry_age : 0s;
     const bool is_sender_waiting = request.is_sender_waiting;

@@ -64,6 +64,7 @@ struct InsertRequest {
   std::string tenant;    // Empty for the default tenant.
   // The gateway sets it to ClusterMap::format_version. The key and the routing of lines must not depend on it.
   uint32_t format_version = 2;
+  bool names_containers_by_pod_label = false;  // The gateway copies it from ClusterMap.
   // With kElasticsearchBulk: the body is one document with this id, which may be empty, and has no action line.
   std::optional<std::string> document_id;
   // That document's action is `create`, not `index`.

@@ -48,7 +48,7 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
   }
   if (request.may_be_array) refuse_binary_body(body);
   const bool detects_json = request.format == BodyFormat::kLines && !request.is_framed_by_lines;
-  EventMapper mapper(request.parameters, context.sink);
+  EventMapper mapper(request, context.sink);
   if (index_event_array(body, context)) {
     if (detects_json) return decode_event_array(mapper, context.cursor, context.row_fields);
     context.has_json_as_text = true;

@@ -10,18 +10,13 @@ import re
 import signal
 import struct
 import subprocess
-import sys
 import threading
 import time
 import zlib
-from pathlib import Path
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
-from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, make_lines, wait_until
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
 from tcp_proxy import run_tcp_proxy
-
-RSYSLOG_PROGRAM = Path(__file__).resolve().parents[2] / "docs/shippers/rsyslog_insert.py"
 
 
 @pytest.fixture(scope="module")
@@ -103,6 +98,14 @@ def test_node_that_does_not_know_the_framing_stores_the_same_rows_under_the_same
         cluster.run_command(*arguments, "--url", url, stdin="\n".join(lines).encode())
     cluster.run_command(*arguments, stdin="\n".join(lines).encode())
     assert list_values(cluster, "unframed") == ["a", *lines[1:]]
+
+
+def test_container_named_app_has_the_service_of_its_pod_and_the_level_of_its_text(cluster):
+    event = {"log": "2027-01-10 01:00:00 ERROR db down",
+             "kubernetes": {"container_name": "app", "labels": {"app": "loan"}}}
+    cluster.send_request("POST", "/api/v1/insert", json.dumps(event))
+    output = cluster.run_command("query", '{service="loan", level="error"}').stdout
+    assert json.loads(output)["message"] == event["log"]
 
 
 def test_warning_names_the_line_of_the_input(cluster):
@@ -301,37 +304,39 @@ def test_response_that_a_proxy_truncates_is_retried(cluster):
     assert not responses and list_values(cluster, "truncated-response") == ["event"]
 
 
-@known_bug("insert repeats a batch with an unknown outcome even after the deduplication window")
-@pytest.mark.parametrize("uses_rsyslog_program", [False, True])
-def test_retry_after_the_deduplication_window_is_stored_once(tmp_path, uses_rsyslog_program):
+def test_retry_after_the_deduplication_window_is_saved_instead_of_stored_again(tmp_path):
     flags = ["--deduplication-time", "1s", "--deduplication-blocks", "1", "--part-interval", "10ms"]
-    with LocalCluster(tmp_path, 16220, ["--shards", "1"], flags) as short_cluster:
+    with LocalCluster(tmp_path / "cluster", 16220, ["--shards", "1"], flags) as short_cluster:
         dropped_chunks = []
 
-        def count_deduplicated_lines():
-            short_cluster.run_command("insert", stdin=b"filler\n")
-            summary = short_cluster.run_command("insert", "--json", "--idempotency-key", "probe", stdin=b"probe\n")
-            return json.loads(summary.stdout)["deduplicated"]
+        def advance_window():
+            end_time = time.monotonic() + 4
+            while time.monotonic() < end_time:
+                short_cluster.send_request("POST", "/api/v1/insert", b"filler").require_success()
+                time.sleep(0.2)
 
         def drop_first_response(chunk):
             if dropped_chunks or not chunk.startswith(b"HTTP/1.1 200"):
                 return chunk
             dropped_chunks.append(chunk)
-            count_deduplicated_lines()
-            wait_until(lambda: count_deduplicated_lines() == 0, "a later key has left the window")
+            advance_window()
             return b""
 
-        with run_tcp_proxy(short_cluster.list_urls()[0], transform_response=drop_first_response) as url:
-            arguments = ["insert", "--url", url, "--service", "late"]
-            if uses_rsyslog_program:
-                with subprocess.Popen([sys.executable, RSYSLOG_PROGRAM, tmp_path / "spool", WINTRAIL, *arguments],
-                                      stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0) as program:
-                    program.stdin.write(b"event\n")
-                    wait_until(lambda: dropped_chunks and not any((tmp_path / "spool").iterdir()), "the spool is sent")
-            else:
-                short_cluster.run_command(*arguments, "--retry-timeout", "24h", stdin=b"event\n")
-        with expect_known_bug():
-            assert list_values(short_cluster, "late") == ["event"]
+        def insert_event(service, *arguments, expected_exit_code=6):
+            return short_cluster.run_command("insert", "--service", service, "--save-directory", tmp_path / service,
+                                             *arguments, stdin=b"event\n", expected_exit_code=expected_exit_code)
+
+        url = short_cluster.list_urls()[0]
+        insert_event("repeated", "--idempotency-key", "job", expected_exit_code=0)
+        with run_tcp_proxy(url, transform_response=lambda chunk: b"") as proxy_url:
+            failure = insert_event("resumed", "--url", proxy_url, "--retry-timeout", "1ms", expected_exit_code=3)
+        with run_tcp_proxy(url, transform_response=drop_first_response) as proxy_url:
+            insert_event("retried", "--url", proxy_url, "--retry-timeout", "24h")
+        insert_event("resumed", "--idempotency-key", find_key(failure.stderr))
+        insert_event("repeated", "--idempotency-key", "job", "--retry-age", "1m")
+        for service in ("retried", "resumed", "repeated"):
+            assert list_values(short_cluster, service) == ["event"]
+            assert [path.read_text() for path in (tmp_path / service).iterdir()] == ["event\n"]
 
 
 def test_batch_of_a_text_file_may_start_like_an_array(cluster):

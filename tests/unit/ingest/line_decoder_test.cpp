@@ -143,6 +143,22 @@ TEST(LineDecoder, DetectsTheLevelOfALineThatACollectorHasWrapped) {
   });
 }
 
+TEST(LineDecoder, GenericContainerNameYieldsToAPodLabelOnlyInANewCluster) {
+  const auto get_service = [](std::string_view members, bool is_new_cluster = true) {
+    const std::string row =
+        format_rows(decode_request({.body = fmt::format(R"({{"log":"m","kubernetes":{{{}}}}})", members),
+                                    .names_containers_by_pod_label = is_new_cluster}))
+            .at(0);
+    return row.substr(8, row.find('|', 8) - 8);
+  };
+  EXPECT_EQ(get_service(R"("container_name":"app","labels":{"k8s-app":"a","app":"loan","app.kubernetes.io/name":"b"})"),
+            "loan");
+  EXPECT_EQ(get_service(R"("container_name":"main","pod_labels":{"app":"","app.kubernetes.io/name":"loan"})"), "loan");
+  EXPECT_EQ(get_service(R"("container_name":"istio-proxy","labels":{"app":"loan"})"), "istio-proxy");
+  EXPECT_EQ(get_service(R"("container_name":"app","labels":{"tier":"loan"})"), "app");
+  EXPECT_EQ(get_service(R"("container_name":"app","labels":{"app":"loan"})", /*is_new_cluster=*/false), "app");
+}
+
 TEST(LineDecoder, KeepsSecondAliasesAndUnexpectedTypesAsFields) {
   expect_rows({
       {R"({"msg":"b","Message":"c","message":"a","message":"d"})",
