@@ -153,7 +153,7 @@ def test_context_is_refused_if_a_stage_drops_a_label_that_is_shown_as_raw(cluste
     stream = {"stream": {"service_name": service}, "values": [[time_ns, "same"], [time_ns, "same", {name: "b"}]]}
     cluster.send_request("POST", "/loki/api/v1/push", json.dumps({"streams": [stream]}),
                          {"Content-Type": "application/json"}).require_success()
-    result = cluster.run_command("query", f'{{service="{service}"}} | {name}="b" | drop {name}', "-A", 1,
+    result = cluster.run_command("query", f'{{service="{service}"}} | {name}_raw="b" | drop {name}_raw', "-A", 1,
                                  expected_exit_code=2)
     assert b"keeps the labels" in result.stderr
 

@@ -185,7 +185,7 @@ def test_volume_steps_cover_exactly_the_time_range(cluster):
 
 
 def test_stream_is_found_by_both_of_its_service_labels(cluster):
-    cursor = get_json(cluster, "/api/v1/tail", query='{service="billing"}')["next_cursor"]
+    cursor = get_json(cluster, "/api/v1/tail", query='{service_raw="billing"}')["next_cursor"]
     workers = [f"worker-{index}" for index in range(10)]  # They hash to all four shard groups.
     for worker in workers:
         push_stream(cluster, {"service": "billing", "service_name": worker}, [worker])
@@ -194,10 +194,10 @@ def test_stream_is_found_by_both_of_its_service_labels(cluster):
     assert sorted(query_messages(cluster, '{service_name="worker-3"}')) == ["other", "worker-3"]
     assert query_messages(cluster, '{service_name="worker-3", service="billing"}') == ["worker-3"]
     assert query_messages(cluster, '{service_name="billing"}') == []
-    counts = get_json(cluster, "/api/v1/query", query='sum by (service) (count_over_time({service="billing"}[1h]))',
-                      time=PUSHED_RANGE["end"])["series"]
-    assert counts == [{"labels": {"service": "billing"}, "values": [[PUSHED_RANGE["end"], 10]]}]
-    lines = get_json(cluster, "/api/v1/tail", query='{service="billing"}', cursor=cursor)["lines"]
+    query = 'sum by (service) (count_over_time({service_raw="billing"}[1h]))'
+    assert get_json(cluster, "/api/v1/query", query=query, time=PUSHED_RANGE["end"])["series"] == [
+        {"labels": {"service": worker}, "values": [[PUSHED_RANGE["end"], 1]]} for worker in workers]
+    lines = get_json(cluster, "/api/v1/tail", query='{service_raw="billing"}', cursor=cursor)["lines"]
     assert sorted(line["message"] for line in lines) == workers
 
 

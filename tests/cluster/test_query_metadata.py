@@ -246,18 +246,19 @@ def test_metadata_does_not_replace_the_service_name_of_a_stream(cluster, protoco
     insert_events(cluster, service, [{"message": "native", "service": service, "service_name": other}])
 
     def list_messages(query):
+        """Returns the native answer and Loki's."""
         native = sorted(line["message"] for line in get_json(cluster, "/api/v1/query", query=query)["lines"])
         streams = get_json(cluster, "/loki/api/v1/query_range", query=query)["data"]["result"]
-        assert sorted(value[1] for stream in streams for value in stream["values"]) == native
-        return native
+        return native, sorted(value[1] for stream in streams for value in stream["values"])
 
     selector = f'{{service_name="{service}"}}'
-    assert list_messages(selector) == sorted(records)
-    assert list_messages(f'{{service_name="{other}"}}') == ["native"]
-    assert list_messages(f'{selector} | service_name_extracted="{other}"') == ["dotted", "other"]
+    assert list_messages(selector) == (sorted(records), sorted([*records, "native"]))
+    assert list_messages(f'{{service_name="{other}"}}') == (["native"], [])
+    assert list_messages(f'{selector} | service_name_extracted="{other}"') == (
+        ["dotted", "other"], ["dotted", "native", "other"])
     query = f'sum by (service_name) (count_over_time({{service_name=~"{protocol}-.+"}}[1h]))'
     all_series = get_json(cluster, "/loki/api/v1/query", query=query)["data"]["result"]
-    assert {series["metric"]["service_name"]: series["value"][1] for series in all_series} == {service: "4", other: "1"}
+    assert {series["metric"]["service_name"]: series["value"][1] for series in all_series} == {service: "5"}
     assert "service_name_extracted" in get_json(cluster, "/loki/api/v1/labels", query=selector)["data"]
     cluster.run_command("admin", "delete", f'{{service_name="{other}"}}', "--yes")
     assert [line["message"] for line in cluster.export_lines(service)] == list(records)
@@ -297,7 +298,7 @@ def test_empty_attribute_with_a_built_in_name_is_returned(cluster):
     assert (taken["level_raw"], taken["level_raw_raw"]) == ("text", "")
 
 
-def test_attribute_names_the_service_of_a_stream_without_one(cluster):
+def test_attribute_is_the_service_name_of_a_stream_without_a_service_only_natively(cluster):
     pod = {"k8s.pod.name": "unnamed-pod"}
     export_records(cluster, pod | {"service_name": "unnamed-shop"}, {"attribute": {}})
     export_records(cluster, pod, {"none": {}})
@@ -311,10 +312,11 @@ def test_attribute_names_the_service_of_a_stream_without_one(cluster):
     query = f"sum by (service_name) (count_over_time({selector}[1h]))"
     all_series = get_json(cluster, "/loki/api/v1/query", query=query)["data"]["result"]
     counts = {series["metric"]["service_name"]: series["value"][1] for series in all_series}
-    assert counts == dict.fromkeys(expected, "1")
-    assert get_json(cluster, "/loki/api/v1/label/service_name/values", query=selector)["data"] == sorted(expected)
-    names = get_json(cluster, "/loki/api/v1/labels", query='{service_name="unnamed-shop"}')["data"]
-    assert "service_name" in names and "service_name_extracted" not in names
+    assert counts == {"unknown_service": "2", "unnamed-api": "1"}
+    assert get_json(cluster, "/loki/api/v1/label/service_name/values", query=selector)["data"] == sorted(counts)
+    query = f'{selector} | service_name_extracted="unnamed-shop"'
+    streams = get_json(cluster, "/loki/api/v1/query_range", query=query)["data"]["result"]
+    assert sorted(value[1] for stream in streams for value in stream["values"]) == ["attribute", "own"]
     cluster.run_command("admin", "delete", '{service_name="unknown_service", k8s_pod_name="unnamed-pod"}', "--yes")
     lines = get_json(cluster, "/api/v1/query", query=selector)["lines"]
     assert sorted(line["message"] for line in lines) == ["attribute", "own"]
