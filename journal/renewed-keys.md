@@ -25,5 +25,7 @@ No reply waits for the entry. The request is failing anyway, so its client would
 **Cost.** A new piece makes one lookup in a map that is normally empty. A retried key takes about 20 bytes of log every 15 minutes. An entry has at most 256 keys, because `restore-log` writes over a hundred entries
 in one request to etcd. The first plan copied the limit of 4,096 from `DropRange`, which would have exceeded that request's size. The state holds 65,536 keys for each shard; further keys expire as before.
 
-**Limits.** Nothing is renewed before format version 4. A retry that never reaches a shard renews nothing there. The omission keys of a piece whose own group has since been replaced are not renewed,
-so after two routing changes, an hour of retries and a consented loss of data, such a retry is acknowledged instead of getting `retry_incomplete`.
+**Limits.** Nothing is renewed before format version 4. A retry that never reaches a shard renews nothing there.
+
+**A wrong first version** renewed only the omission keys that the retry itself named. Once their source has lost its rows, a retry no longer names them, so the piece's key would have outlived them, and a later retry
+been acknowledged without those rows. The replica now derives the candidates from the routing history.

@@ -180,5 +180,38 @@ TEST_F(LongRetriesAcrossARoutingChange, AreRefusedOnlyIfTheFormerShardMayHaveFor
   EXPECT_TRUE(cluster->run_call(client->insert_batch(kNodeA, later_batch)));
 }
 
+TEST_F(LongRetries, KeepTheOmissionKeysOfTheirPieces) {
+  options.shard_count = options.max_shard_count = 2;
+  options.shards_per_group = 1;
+  options.replica.retention = 5 * kWindow;
+  start_cluster();
+  set_merges_paused(true);
+  start_load(kNodeA, ShardId(0), 500ms);
+  start_load(kNodeA, ShardId(1), 500ms);
+  RoutedClient client(*cluster);
+  const std::vector<TestPiece> batch = client.make_batch({"a", "b", "c", "d", "e", "f"});
+  const ShardRouter router(cluster->get_newest_map());
+  std::vector<TestPiece> first_attempt = batch;
+  std::erase_if(first_attempt, [&](const TestPiece& piece) {
+    return router.select_group(piece.service) != router.select_group(batch.front().service);
+  });
+  ASSERT_LT(first_attempt.size(), batch.size());
+  const auto retry_until_refused = [&](const std::vector<TestPiece>& pieces, Duration duration) -> Status {
+    for (const TimePoint end_time = cluster->get_time() + duration; cluster->get_time() < end_time;) {
+      if (const auto receipt = cluster->run_call(client.insert_batch(kNodeA, pieces)); !receipt)
+        return receipt.get_error();
+      cluster->run_for(1s);
+    }
+    return Ok{};
+  };
+  ASSERT_TRUE(retry_until_refused(first_attempt, 2 * kWindow));
+  ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, /*shards_per_group=*/2)));
+  // The first attempt's rows expire long after the omitting piece has left the index.
+  const Status status = retry_until_refused(batch, 9 * kWindow / 2);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.get_error().code, ErrorCode::kRetryIncomplete);
+  stop_load();
+}
+
 }  // namespace
 }  // namespace wintrail

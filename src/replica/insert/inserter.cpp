@@ -395,18 +395,11 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
     __builtin_prefetch(piece.submission.get());
   }
   for (const Piece& piece : pieces) {
-    if (are_duplicates) renew_keys(piece);
+    if (are_duplicates) key_renewer_.record_retry(piece.batch.key);
     const bool is_duplicate = are_duplicates || piece.is_repeated;
     core_.context.statistics.duplicate_piece_count += is_duplicate ? 1 : 0;
     piece.call->set_reply(piece.outcome_index, {position, is_duplicate, piece.has_omitted_rows});
   }
-}
-
-void Inserter::renew_keys(const Piece& duplicate) {
-  key_renewer_.record_retry(duplicate.batch.key);
-  if (!duplicate.has_omitted_rows) return;
-  key_renewer_.record_retry(make_omission_key(duplicate.batch.key));
-  for (const BatchKey& key : duplicate.batch.omission_keys) key_renewer_.record_retry(key);
 }
 
 void Inserter::fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer) {

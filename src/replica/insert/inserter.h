@@ -93,7 +93,6 @@ class Inserter {
   // Yields false after a conflict, or if the proposal must be checked or staged again.
   Task<Result<bool>> append_proposal(Proposal& proposal, const Pieces& pieces, BlockNumber checked_block);
   Task<> confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates);
-  void renew_keys(const Piece& duplicate);
   void fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer = std::nullopt);
   // Redirects `pieces` and the buffered ones to the competitor.
   void yield_pieces(Pieces pieces);

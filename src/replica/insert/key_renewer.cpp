@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/insert/insert_messages.h"
+
 namespace wintrail {
 namespace {
 
@@ -54,6 +56,7 @@ Task<bool> KeyRenewer::propose_renewal() {
     if (time_ns > time.max_time_ns - get_renewal_period().count()) continue;
     if (is_renewed || ++key_count <= kMaxRenewedKeyCount) {
       renewal.blocks[key] = *block;
+      queue_omission_keys(key);
     } else {
       ++dropped_count;
     }
@@ -67,6 +70,21 @@ Task<bool> KeyRenewer::propose_renewal() {
   if (co_await quorum_.propose_entry(state.head, std::move(entry))) co_return true;
   for (const auto& [key, block] : renewal.blocks) retried_keys_.insert(key);
   co_return false;
+}
+
+// A piece's key must not outlive them, or it would stand for the rows that the piece omits.
+void KeyRenewer::queue_omission_keys(const BatchKey& piece_key) {
+  const auto queue_key = [this](const BatchKey& key) {
+    const bool is_stored = deduplicator_.find_block(key).has_value();
+    if (is_stored) retried_keys_.insert(key);
+    return is_stored;
+  };
+  if (!queue_key(make_omission_key(piece_key))) return;
+  const ShardRouter& router = core_.context.get_router();
+  for (uint32_t index = 0; index < router.get_group_count(); ++index) {
+    for (const FormerGroup& source : router.get_former_groups(index))
+      queue_key(make_omission_key(piece_key, encode_value(source)));
+  }
 }
 
 }  // namespace wintrail

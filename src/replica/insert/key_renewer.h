@@ -26,6 +26,7 @@ class KeyRenewer {
   Task<> renew_keys();
   // Returns false if the entry must be proposed again.
   Task<bool> propose_renewal();
+  void queue_omission_keys(const BatchKey& piece_key);
 
   ShardCore& core_;
   Quorum& quorum_;
