@@ -10,6 +10,11 @@
 A level is in neither the batch key nor the routing, so a retry across the upgrade is still recognised. It is detected only in lines
 that a collector has wrapped. Detecting it in every message would make `{"message":"no error found"}` an error, and would slow NDJSON without levels.
 
+The first version only set the level, and `| json | level="WARN"` then found nothing: on a row without stream labels, the level is a
+stream label and renames the parsed one. Omitting the level where the spellings differ would miss most JSON loggers, and `pattern` can
+parse one from any text. So a row with a detected level gets the stream label that plain text has. Under `/loki`, its fields then count as
+structured metadata, which gives an ungrouped range aggregation more series.
+
 ## The service
 
 The service selects the shard group, and each group recognises a retry alone. If a retry meets another rule, its rows move to a

@@ -216,7 +216,7 @@ class Uploader {
     std::erase_if(request.parameters, [](const auto& parameter) { return parameter.second.empty(); });
     request.parameters.emplace_back("framing", "lines");
     // Release 0.3.0 ignores `framing`, but reads the same rows from a body whose content type mentions text/plain.
-    const bool has_warnings = is_json && options_.format != InputFormat::kText;
+    const bool has_warnings = options_.format == InputFormat::kAuto ? is_json : options_.format == InputFormat::kJson;
     request.headers = {{"content-type", has_warnings ? R"(application/x-ndjson; fallback="text/plain"; arrays=split)"
                                                      : "text/plain; arrays=split"},
                        {"idempotency-key", fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index,

@@ -108,6 +108,17 @@ def test_container_named_app_has_the_service_of_its_pod_and_the_level_of_its_tex
     assert json.loads(output)["message"] == event["log"]
 
 
+def test_detected_level_of_a_wrapped_line_does_not_hide_a_parsed_one(cluster):
+    event = {"service": "wrapped", "log": '{"level":"WARNING"}', "stream": "stdout", "pod": "p"}
+    cluster.send_request("POST", "/api/v1/insert", json.dumps(event))
+    [line] = cluster.export_lines("wrapped")
+    assert (line["level"], set(line)) == ("warn", {"timestamp", "service", "level", "message", "stream", "pod"})
+    for query in ('{service="wrapped", pod="p"} | json | level="WARNING"', '{service="wrapped"} | detected_level="warn"',
+                  '{service_name="wrapped"} | pattern `<_>:"<level>"<_>` | level="WARNING"'):
+        assert cluster.run_command("query", query).stdout, query
+        assert cluster.send_request("GET", "/loki/api/v1/query_range", query=query).parse_json()["data"]["result"], query
+
+
 def test_warning_names_the_line_of_the_input(cluster):
     result = cluster.run_command("insert", "--service", "warned", stdin=b'{\n "msg": "a"\n}\n{"msg":}\n')
     assert b"standard input:4: warning" in result.stderr

@@ -130,13 +130,14 @@ TEST(LineDecoder, DetectsTheLevelOfText) {
 
 TEST(LineDecoder, DetectsTheLevelOfALineThatACollectorHasWrapped) {
   expect_rows({
-      {R"({"log":"2027-01-10 01:00:00 ERROR db down\n"})",
-       "arrival|unknown_service|error|2027-01-10 01:00:00 ERROR db down"},
-      {R"({"log":"{\"level\":\"WARN\"}"})", R"(arrival|unknown_service|warn|{"level":"WARN"})"},
-      {R"({"message":"level=debug a","kubernetes":{"pod_name":"p"}})",
-       "arrival|unknown_service|debug|level=debug a|kubernetes/pod_name='p'"},
-      {R"({"message":"[ERROR] a","log":{"offset":1}})", "arrival|unknown_service|error|[ERROR] a|log/offset=1"},
-      {R"({"message":"INFO a","stream":"stderr"})", "arrival|unknown_service|info|INFO a|stream='stderr'"},
+      {R"({"log":"01:00:00 ERROR db down\n"})",
+       "arrival|unknown_service|error|01:00:00 ERROR db down|#service_name='unknown_service'"},
+      {R"({"service":"s","log":"{\"level\":\"WARN\"}"})", R"(arrival|s|warn|{"level":"WARN"}|#service='s')"},
+      {R"({"service":"s","message":"level=debug a","kubernetes":{"pod_name":"p"}})",
+       "arrival|s|debug|level=debug a|#service='s'|kubernetes/pod_name='p'"},
+      {R"({"service":"s","message":"[ERROR] a","log":{"offset":1}})",
+       "arrival|s|error|[ERROR] a|#service='s'|log/offset=1"},
+      {R"({"service":"s","message":"INFO a","stream":"stderr"})", "arrival|s|info|INFO a|#service='s'|stream='stderr'"},
       {R"({"log":"ERROR a","level":"info"})", "arrival|unknown_service|info|ERROR a"},
       {R"({"log":""})", "arrival|unknown_service|||message=''"},
       {R"({"message":"no error found"})", "arrival|unknown_service||no error found"},
