@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import LocalCluster, wait_until
+from operated_cluster import COORDINATORS, NODES
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("stored_data")
 ARCHIVE_WITHOUT_BACKUP = ARCHIVE_DIRECTORY / "0.1.0.tar.xz"
@@ -93,6 +94,27 @@ def test_stored_backup_is_restored_whole(archive, tmp_path):
         cluster.run_command("admin", "verify-backup", tmp_path / "old/backup")
         for key, lines in batches.items():
             assert insert_batch(cluster, key, lines)["deduplicated"] == len(lines)
+        assert query_lines(cluster, "{}") == [line for lines in batches.values() for line in lines]
+
+
+def test_cluster_of_format_version_1_opens_whole_after_the_loss_of_its_store(tmp_path):
+    shutil.unpack_archive(ARCHIVE_WITHOUT_BACKUP, tmp_path)
+    batches = json.loads((tmp_path / "batches.json").read_text())
+    old_disks = tmp_path / "old-disks"
+    for name in NODES:
+        shutil.copytree(tmp_path / name, old_disks / name)
+    with LocalCluster(tmp_path, BASE_PORT, ["--shards", str(SHARD_COUNT)], NODE_FLAGS) as cluster:
+        cluster.kill_processes(*COORDINATORS, *NODES)
+        cluster.erase_disks(*COORDINATORS, *NODES)
+        shutil.copytree(old_disks, tmp_path, dirs_exist_ok=True)
+        cluster.run_cluster_command("start", *COORDINATORS, *NODES)
+        wait_until(lambda: b"format version 1" in cluster.send_request("GET", "/ready").body, "node-0 has its map")
+        for response in [cluster.send_request("GET", "/api/v1/query", query="{}"),
+                         cluster.send_request("POST", "/api/v1/insert", b"line\n")]:
+            assert response.status == 503 and b"format version 1" in response.body
+        wait_until(lambda: cluster.run_command("admin", "restore-log", expected_exit_code=None).returncode == 0,
+                   "the log is restored")
+        wait_until(lambda: cluster.send_request("GET", "/ready").status == 200, "node-0 is ready")
         assert query_lines(cluster, "{}") == [line for lines in batches.values() for line in lines]
 
 

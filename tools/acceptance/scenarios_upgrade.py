@@ -182,3 +182,67 @@ def upgrade_between_retries(environment: Environment) -> None:
     _wait_for_format_version(cluster, environment)
     time.sleep(3)
     send_requests("new", [1])
+
+
+@register_on_request
+def refuse_older_release(environment: Environment) -> None:
+    """`--previous-binary` is a build of 0.1.0 or 0.2.0. Two machines are upgraded by mistake, and then all at once."""
+    cluster = _create_previous_cluster(environment, "", shard_count=2)
+    client, = environment.create_model_clients(cluster, [""])
+    recorder = environment.recorder
+
+    def get_statuses(index: int) -> list[int]:
+        sender = cluster.create_client()
+        return [sender.send("POST", cluster.urls[index], "/api/v1/insert", encode_lines([{"message": "new"}]),
+                            {"Idempotency-Key": "new", "X-Scope-OrgID": "other"}).status,
+                sender.get(cluster.urls[index], "/api/v1/query", query="{}").status]
+
+    def has_logged_instruction(index: int) -> bool:
+        return any("upgrade every node to 0.3.0 first" in path.read_text()
+                   for path in environment.log_directory.glob(f"node-{index}*.log"))
+
+    for _ in range(5):
+        client.insert_batch()
+    _upgrade_machine(cluster, 0)
+    recorder.expect_at_most("OP19", "seconds until the upgraded node logs the upgrade step",
+                            poll_until(lambda: has_logged_instruction(0), 20), 20)
+    client.urls = cluster.urls[1:]
+    client.insert_batch()
+    time.sleep(5)
+    recorder.expect_equal("OP19", "an insert and a query at the only upgraded node", get_statuses(0), [503, 503])
+    cluster.terminate("node-0")
+    _upgrade_machine(cluster, 1)
+    time.sleep(5)
+    recorder.expect_equal("OP19", "an insert at an upgraded node whose only peer is older", get_statuses(1)[0], 503)
+    recorder.expect_equal("OP19", "an insert at that older node", get_statuses(2)[0], 503)
+    names = cluster.get_names(0, 1, 2)
+    cluster.kill(*names)
+    cluster.binaries.clear()
+    cluster.start(*names)
+    _wait_for_format_version(cluster, environment)
+    cluster.wait_until_healthy()
+    client.urls = cluster.urls
+    client.run_round()
+    client.audit_tenant()
+
+
+@register_on_request
+def retire_node_before_the_raise(environment: Environment) -> None:
+    """`--previous-binary` is a build of 0.1.0, and one node never returns from the stop of the cluster."""
+    cluster = _create_previous_cluster(environment, "", shard_count=2)
+    client, = environment.create_model_clients(cluster, [""])
+    for _ in range(5):
+        client.insert_batch()
+    cluster.kill("node-0", "node-1", "node-2")
+    cluster.binaries.clear()
+    cluster.start("node-0", "node-1")
+    cluster.add_machine()
+    client.urls = cluster.urls = [cluster.get_url(index) for index in [0, 1, 3]]
+    for command in ["replace-node node-2 node-3", "remove-node node-2"]:
+        environment.recorder.expect_equal("OP30", f"a query before {command}", cluster.client.get(
+            cluster.urls[0], "/api/v1/query", query="{}").status, 503)
+        environment.recorder.expect_at_most("OP30", f"seconds until {command} succeeds", poll_until(
+            lambda: cluster.run_client("admin", *command.split()).returncode == 0, 60), 60)
+    _wait_for_format_version(cluster, environment)
+    client.run_round()
+    client.audit_tenant()
