@@ -137,6 +137,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot store parts: {{ $labels.code }}"
+      - alert: WintrailExpirySuspended
+        expr: max(wintrail_expiry_suspended) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No lines expire until the retention is confirmed after a give-up"
       - alert: WintrailNoRetention
         expr: max(wintrail_retention_seconds) == 0
         for: 6h

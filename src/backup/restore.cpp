@@ -4,7 +4,7 @@
 #include "common/units.h"
 #include "coordination/placement.h"
 #include "replica/membership/replica_seeder.h"
-#include "shard_state/restore_plan.h"
+#include "shard_state/log_report.h"
 #include "shard_state/retention_policy.h"
 
 namespace wintrail {

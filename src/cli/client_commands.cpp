@@ -273,6 +273,14 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
           },
           "Continue without this machine or node, and without the lines that only it holds")
       ->type_name("MACHINE");
+  restore
+      .add_option_function<std::vector<std::string>>(
+          "--keep-lineage",
+          [=](const std::vector<std::string>& ids) {
+            for (const std::string& id : ids) parameters->emplace_back("keep_lineage", id);
+          },
+          "Keep this history where give-ups have left several; the refusal lists them")
+      ->type_name("ID");
   restore.add_flag_callback(
       "--allow-data-loss", [=] { parameters->emplace_back("allow_data_loss", "true"); },
       "Restore a shard from a single replica, which may lack acknowledged lines");

@@ -28,15 +28,23 @@ std::string format_restore_table(const json::array& shards) {
   return format_table(TextStyler(ColorMode::kAuto), rows);
 }
 
+// Any other change needs a confirmation only after a give-up has suspended the expiry.
+bool is_shortening(const json::value& preview) {
+  const json::value& previous = preview.at("previous_retention_seconds");
+  return previous.is_null() || preview.at("retention_seconds").to_number<uint64_t>() < previous.to_number<uint64_t>();
+}
+
 std::string describe_shortening(const json::value& preview) {
   const auto get_count = [&](std::string_view key) { return preview.at(key).to_number<uint64_t>(); };
   const auto format_seconds = [&](std::string_view key) {
     return preview.at(key).is_null() ? "unlimited" : format_duration(std::chrono::seconds(get_count(key)));
   };
-  std::string text =
-      fmt::format("Shortening the retention from {} to {} deletes {} lines ({} per copy) now, irreversibly.\n",
-                  format_seconds("previous_retention_seconds"), format_seconds("retention_seconds"),
-                  format_count(get_count("expired_lines")), format_byte_count(get_count("expired_bytes")));
+  std::string text = fmt::format("{} {} deletes {} lines ({} per copy) now, irreversibly.\n",
+                                 is_shortening(preview) ? fmt::format("Shortening the retention from {} to",
+                                                                      format_seconds("previous_retention_seconds"))
+                                                        : "Resuming the expiry with a retention of",
+                                 format_seconds("retention_seconds"), format_count(get_count("expired_lines")),
+                                 format_byte_count(get_count("expired_bytes")));
   if (const uint64_t shard_count = get_count("unknown_shards"); shard_count > 0) {
     text +=
         fmt::format("It also deletes an unknown number of lines from {} shards that did not answer.\n", shard_count);
@@ -70,7 +78,8 @@ ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionC
   add_precondition(preview, parameters);
   if (preview.at("needs_confirmation").as_bool()) {
     write_output(describe_shortening(preview));
-    if (!options.is_confirmed) require_confirmation("Shorten the retention?");
+    if (!options.is_confirmed)
+      require_confirmation(is_shortening(preview) ? "Shorten the retention?" : "Resume the expiry?");
     parameters.emplace_back("confirm", "true");
   }
   const std::chrono::seconds retention(preview.at("retention_seconds").to_number<int64_t>());
@@ -99,6 +108,9 @@ ExitCode run_admin(const ConnectionOptions& connection, const std::string& opera
     write_output(format_restore_table(shards->as_array()));
   }
   write_output(confirmation + '\n');
+  if (const json::value* is_suspended = response.as_object().if_contains("expiry_suspended");
+      is_suspended != nullptr && *is_suspended == true)
+    write_output("No lines expire until you confirm the retention with `wintrail admin set-retention`.\n");
   return ExitCode::kSuccess;
 }
 

@@ -1,6 +1,5 @@
 #include "coordination/cluster_directory.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "common/checksum.h"
@@ -23,17 +22,13 @@ constexpr int kMaxUpdateAttempts = 200;
 constexpr size_t kShardsPerCreation = 30;
 constexpr const char* kVersionKey = ClusterDirectory::kVersionKey;
 constexpr const char* kMapKey = "map";
-constexpr const char* kGiveUpKey = "give_up_incarnation";
 constexpr const char* kMapFileName = "cluster_map";
 
-// Set in the version byte of a map with fields that 1eb9553 would drop when it changes the map.
+// Set in the version byte of some maps of format version 2.
 constexpr uint8_t kRestoredMapFlag = 0x80;
 
 // The leading byte keeps a binary that does not read the cluster's format version from ever getting a map.
-std::string encode_map(const ClusterMap& map) {
-  const bool is_restored = map.first_position != Position(0) || map.restore_time_ns || map.bootstrap_id != 0;
-  return static_cast<char>(map.format_version | (is_restored ? kRestoredMapFlag : 0U)) + encode_value(map);
-}
+std::string encode_map(const ClusterMap& map) { return static_cast<char>(map.format_version) + encode_value(map); }
 
 ClusterMap decode_map(std::string_view bytes) {
   const uint32_t version = bytes.empty() ? 0 : static_cast<uint8_t>(bytes[0] & ~kRestoredMapFlag);
@@ -141,13 +136,28 @@ void ClusterDirectory::adopt_routing_update(RoutingUpdate update) {
   if (compute_checksum(encode_map(map)) == update.checksum) adopt_map(std::move(map));
 }
 
+Status ClusterDirectory::check_lineage() const {
+  if (!conflicting_lineage_ || get_lineage(*map_).descends_from(*conflicting_lineage_)) return Ok{};
+  return make_error(
+      ErrorCode::kLogDiverged,
+      "this node's history (lineage {0:016x}) and the store's (lineage {1:016x}) are from different give-ups; "
+      "to keep the store's, run: wintrail admin restore-log --keep-lineage {1:016x}",
+      get_lineage(*map_).get_id(), conflicting_lineage_->get_id());
+}
+
+Task<bool> ClusterDirectory::wait_for_saved_lineage(TimePoint deadline) {
+  return changed_.wait_until(deadline,
+                             [this, lineage = get_lineage(*map_)] { return saved_lineage_.descends_from(lineage); });
+}
+
 Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> change, StoreIncarnation incarnation) {
   for (int attempt = 1; attempt <= kMaxUpdateAttempts; ++attempt) {
     const auto known_map = map_;
     auto stored = co_await read_stored_map();
     if (!stored) co_return stored.get_error();
     if (!stored->map ||
-        (known_map && (is_older(*stored->map, *known_map) || !contains_nodes(*stored->map, *known_map)))) {
+        (known_map && (is_older(*stored->map, *known_map) || !contains_nodes(*stored->map, *known_map) ||
+                       !get_lineage(*stored->map).descends_from(get_lineage(*known_map))))) {
       co_return make_error(ErrorCode::kLogDiverged, "the store has {} the cluster map; run wintrail admin restore-log",
                            stored->is_damaged ? "damaged" : "lost");
     }
@@ -168,16 +178,28 @@ Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> chang
   co_return make_error(ErrorCode::kOverloaded, "the cluster map changed during {} attempts", kMaxUpdateAttempts);
 }
 
+Task<Result<std::optional<ClusterMap>>> ClusterDirectory::read_store_map() {
+  auto stored = co_await read_stored_map();
+  if (!stored) co_return stored.get_error();
+  co_return std::move(stored->map);
+}
+
 Task<Status> ClusterDirectory::restore_map(std::vector<ClusterMap> peer_maps) {
   const auto stored = co_await read_stored_map();
   if (!stored) co_return stored.get_error();
   if (stored->map) adopt_map(*stored->map);
   if (!map_) co_return make_error(ErrorCode::kNotFound, "this node has no copy of the cluster map; use another node");
-  ClusterMap map = *map_;
+  peer_maps.insert(peer_maps.begin(), *map_);
   if (stored->map) peer_maps.push_back(*stored->map);
-  for (ClusterMap& other : peer_maps) {
-    if (other.cluster_id == cluster_id_) map = merge_maps(std::move(map), std::move(other));
-  }
+  std::erase_if(peer_maps, [this](const ClusterMap& other) { return other.cluster_id != cluster_id_; });
+  const auto descendant = std::ranges::find_if(peer_maps, [&](const ClusterMap& candidate) {
+    return std::ranges::all_of(
+        peer_maps, [&](const ClusterMap& other) { return get_lineage(candidate).descends_from(get_lineage(other)); });
+  });
+  if (descendant == peer_maps.end())
+    co_return make_error(ErrorCode::kConflict, "a cluster map of another lineage has appeared; repeat the command");
+  ClusterMap map = *descendant;
+  for (ClusterMap& other : peer_maps) map = merge_maps(std::move(map), std::move(other));
   if (stored->map == map && !stored->is_damaged) co_return Ok{};
   map.epoch = std::max(map.epoch, stored->map ? stored->map->epoch : Epoch(0)) + 1;
   ++map.version;
@@ -185,31 +207,6 @@ Task<Status> ClusterDirectory::restore_map(std::vector<ClusterMap> peer_maps) {
   if (!swapped) co_return swapped.get_error();
   if (!*swapped) co_return make_error(ErrorCode::kConflict, "the store's cluster map changed during the restore");
   co_return Ok{};
-}
-
-Task<> ClusterDirectory::record_give_up(StoreIncarnation incarnation) {
-  Transaction transaction{.puts = {{kGiveUpKey, fmt::format("{}", incarnation)}}};
-  (void)co_await store_.execute_transaction(std::move(transaction), kUpdateTimeout);
-}
-
-// `restore_count` is that of a map which this node held before it read `stored`. If the store has lost no write since
-// its last give-up, a higher count than the store's is from an earlier give-up, which a wrong clock has dated later.
-// Yields true if the store's map must be read again.
-Task<bool> ClusterDirectory::outrank_abandoned_map(StoredMap stored, uint32_t restore_count) {
-  // After a rollback, the challenges of a proof would compete with the start of the next incarnation.
-  if (!stored.map || stored.map->restore_count >= restore_count || lease_.is_stalled() ||
-      lease_.get_incarnation() != stored.give_up_incarnation ||
-      !co_await lease_.prove_incarnation(stored.give_up_incarnation)) {
-    co_return false;
-  }
-  ClusterMap& map = *stored.map;
-  map.restore_count = restore_count + 1;
-  ++map.version;
-  const auto swapped = co_await store_.execute_transaction(make_map_swap(stored.version_value, map), kUpdateTimeout);
-  if (swapped && swapped->is_applied)
-    spdlog::warn(
-        "this node's cluster map was from an earlier give-up than the store's, but had a later time; check the clocks");
-  co_return true;
 }
 
 Task<> ClusterDirectory::poll_store() {
@@ -244,17 +241,21 @@ Task<Status> ClusterDirectory::refresh_map() {
       !values.empty() && is_own_version(values[0].value) ? send_time + kQuorumTimeout : TimePoint();
   if (!values.empty() && values[0].value == version_value_) {
     is_store_behind_ = is_store_foreign_ = false;
+    conflicting_lineage_.reset();
     has_read_store_ = true;
     co_return Ok{};
   }
   const auto known_map = map_;
   auto stored = co_await read_stored_map();
-  if (stored && known_map && co_await outrank_abandoned_map(*stored, known_map->restore_count))
-    stored = co_await read_stored_map();
   if (!stored) co_return stored.get_error();
   if (stored->map) adopt_map(*stored->map);
   is_store_behind_ =
       known_map && (!stored->map || (!supersedes_map(*stored->map, *known_map) && *known_map != *stored->map));
+  if (stored->map) {
+    const bool is_comparable = get_lineage(*map_).descends_from(get_lineage(*stored->map)) ||
+                               get_lineage(*stored->map).descends_from(get_lineage(*map_));
+    conflicting_lineage_ = is_comparable ? std::nullopt : std::optional(get_lineage(*stored->map));
+  }
   // A binary that knows other fields computes another checksum for the same map.
   if (map_ && stored->map == *map_ && stored->version_value) version_value_ = *stored->version_value;
   has_read_store_ = true;
@@ -301,6 +302,7 @@ void ClusterDirectory::load_map() {
   if (map) {
     if (map->cluster_id == cluster_id_) {
       saved_shard_count_ = map->shards.size();
+      saved_lineage_ = get_lineage(*map);
       loaded_map_ = std::make_shared<const ClusterMap>(*map);
     }
     adopt_map(std::move(*map));
@@ -327,7 +329,9 @@ Task<> ClusterDirectory::save_maps() {
         });
     if (status) {
       saved_map = map;
-      if (std::exchange(saved_shard_count_, map->shards.size()) != map->shards.size()) changed_.notify_all();
+      const bool has_new_lineage = std::exchange(saved_lineage_, get_lineage(*map)) != get_lineage(*map);
+      if (std::exchange(saved_shard_count_, map->shards.size()) != map->shards.size() || has_new_lineage)
+        changed_.notify_all();
     } else {
       spdlog::warn("cannot save the cluster map: {}", status.get_error().message);
       co_await sleep_for(runtime_, 5s);
@@ -336,16 +340,13 @@ Task<> ClusterDirectory::save_maps() {
 }
 
 Task<Result<ClusterDirectory::StoredMap>> ClusterDirectory::read_stored_map() {
-  const auto result =
-      co_await store_.execute_transaction({.reads = {{kVersionKey}, {kMapKey}, {kGiveUpKey}}}, kUpdateTimeout);
+  const auto result = co_await store_.execute_transaction({.reads = {{kVersionKey}, {kMapKey}}}, kUpdateTimeout);
   if (!result) co_return result.get_error();
   co_return capture_failure([&] {
     is_store_foreign_ = false;
     StoredMap stored;
     if (!result->reads.at(0).empty()) stored.version_value = result->reads[0][0].value;
     if (result->reads.at(1).empty()) return stored;
-    if (const auto& values = result->reads.at(2); !values.empty())
-      (void)absl::SimpleAtoi(values[0].value, &stored.give_up_incarnation.value);
     // etcd has no checksums. The raw bytes count, because another release encodes the same map differently.
     const std::string& bytes = result->reads[1][0].value;
     stored.is_damaged = !stored.version_value || !stored.version_value->ends_with(format_checksum(bytes));

@@ -55,6 +55,9 @@ class ClusterDirectory {
   bool has_read_store() const { return has_read_store_; }
   // True if the store answers but its map is missing, damaged or no successor of this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
+  // Fails with kLogDiverged once the store has shown a map whose lineage is incomparable with this node's. Either may
+  // be the abandoned one, so the node serves nothing until the operator has chosen.
+  Status check_lineage() const;
   // True while the store holds another cluster's map. That counts as no quorum.
   bool is_store_foreign() const { return is_store_foreign_; }
   // True if the latest of the regular polls has found this cluster in the store.
@@ -81,6 +84,8 @@ class ClusterDirectory {
   Task<Status> wait_for_routing(RoutingVersion version, TimePoint deadline);
   // The shard count of the map on this node's disk. get_change_signal is notified when it grows.
   size_t get_saved_shard_count() const { return saved_shard_count_; }
+  // Yields true once the map on this node's disk has the lineage of the present one.
+  Task<bool> wait_for_saved_lineage(TimePoint deadline);
 
   // The polls keep it up to date.
   StoreLease& get_store_lease() { return lease_; }
@@ -95,12 +100,11 @@ class ClusterDirectory {
   Task<Status> update_map(std::function<void(ClusterMap&)> change, StoreIncarnation incarnation = {});
   // What one `change` may add. A transaction has at most 120 operations, and a shard takes up to 6.
   static constexpr size_t kMaxAddedShardCount = 19;
-  // Merges this node's map, the store's and `peer_maps`. Unless the store holds the result, writes it under a new
-  // epoch.
+  // Absent if the store's map is missing or damaged.
+  Task<Result<std::optional<ClusterMap>>> read_store_map();
+  // Merges this node's map, the store's and `peer_maps`, of which one must descend from all the others. Unless the
+  // store holds the result, writes it under a new epoch.
   Task<Status> restore_map(std::vector<ClusterMap> peer_maps = {});
-  // Records that the store's map includes a give-up that has just ended. `incarnation` must have been read before that
-  // map was written. Without the record, only the clocks order this give-up and earlier ones.
-  Task<> record_give_up(StoreIncarnation incarnation);
   // Takes `map` if it is a successor of the current one.
   void adopt_map(ClusterMap map);
   // Does nothing unless the current map is the one that precedes `update`.
@@ -112,8 +116,6 @@ class ClusterDirectory {
     // Absent if it is missing, or if it is damaged and this node has no copy of that version.
     std::optional<ClusterMap> map;
     bool is_damaged = false;
-    // See record_give_up.
-    StoreIncarnation give_up_incarnation;
   };
 
   Task<> poll_store();
@@ -121,7 +123,6 @@ class ClusterDirectory {
   Task<> save_maps();
   Task<Result<StoredMap>> read_stored_map();
   Task<Result<bool>> swap_stored_map(Transaction swap, ClusterMap map);
-  Task<bool> outrank_abandoned_map(StoredMap stored, uint32_t restore_count);
   Task<> poll_for_routing();
 
   Runtime& runtime_;
@@ -132,6 +133,9 @@ class ClusterDirectory {
   std::shared_ptr<const ClusterMap> map_;
   std::shared_ptr<const ClusterMap> loaded_map_;
   std::string version_value_;
+  Lineage saved_lineage_;
+  // See check_lineage.
+  std::optional<Lineage> conflicting_lineage_;
   // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;
   StoreLease lease_;

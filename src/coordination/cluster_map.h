@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "common/time.h"
+#include "shard_state/lineage.h"
 #include "shard_state/logged_part.h"
 #include "shard_state/retention_setting.h"
 #include "shard_state/routing_state.h"
@@ -73,8 +74,8 @@ struct ClusterMap {
   std::vector<RoutingChange> routing_changes;
   // See RetentionSetting. It grows with each change of `retention` after the first.
   uint64_t retention_version = 0;
-  // The runs of restore-log that restored every shard. A map that missed one may have routing changes that were given
-  // up.
+  // Grows with each give-up, and each restore-log that restores every shard. A map that missed one may have routing
+  // changes that were given up.
   uint32_t restore_count = 0;
   // Where an added shard's log starts. Above 0 only in a cluster that was restored from a backup, which must refuse the
   // old cluster's positions.
@@ -84,6 +85,10 @@ struct ClusterMap {
   std::optional<int64_t> restore_time_ns;
   // Random after `bootstrap --repeat`, and otherwise 0. A lost cluster with the same id may have left backups.
   uint64_t bootstrap_id = 0;
+  // Empty before format version 4. Read it through get_lineage.
+  Lineage lineage;
+  // From a give-up, which may have lost a longer retention, until the operator sets the retention.
+  bool is_expiry_suspended = false;
   // Set when the cluster is created, and never changed, because the service selects a line's shard: a retry under
   // another rule would be stored twice. See EventMapper.
   bool names_containers_by_pod_label = false;

@@ -10,6 +10,7 @@
 #include "common/checksum.h"
 #include "common/encoding.h"
 #include "coordination/first_position.h"
+#include "coordination/map_ancestry.h"
 
 namespace wintrail {
 namespace {
@@ -20,8 +21,6 @@ constexpr uint32_t kSliceEntryCount = 512;
 // Fits one transaction, and one slice, so that a replica that enters the new epoch reaches the restored head at once.
 constexpr size_t kRestoredEntryCount = 100;
 constexpr size_t kReplicaCount = 3;
-// More than a shard appends in a second.
-constexpr uint64_t kPositionsPerRestore = 1000;
 constexpr Position kEndPosition{std::numeric_limits<uint64_t>::max()};
 
 std::string format_head(const StoreHead& head) {
@@ -167,7 +166,7 @@ void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, 
 Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head,
                                  const std::optional<StoreEvidence>& evidence) const {
   Transaction transaction{.comparisons = {{make_key("head"), std::move(expected_head)}}};
-  add_log_reset(transaction, map, epoch, /*skips_positions=*/evidence && map.format_version >= 2);
+  add_log_reset(transaction, map, epoch, /*skips_positions=*/evidence.has_value());
   if (evidence) transaction.puts.push_back({make_key("evidence"), encode_value(*evidence)});
   return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& /*result*/) { return Ok{}; });
 }
@@ -178,16 +177,17 @@ void LogStore::add_log_reset(Transaction& transaction, const ClusterMap& map, Ep
   StoreHead head = add_genesis(transaction, map, epoch);
   if (skips_positions || first_position > Position(0) || (map.restore_count > 0 && epoch > Epoch(1))) {
     uint64_t offset = first_position.value % kPositionsPerEpoch;
-    // Two give-ups can share an epoch, but their restore counts follow the clock.
-    if (map.restore_count > 0 && epoch > Epoch(1))
-      offset = (offset + (map.restore_count * kPositionsPerRestore)) % (kPositionsPerEpoch / 2);
+    const Lineage lineage = get_lineage(map);
+    if (lineage.get_id() != GiveUpId()) offset = shift_epoch_offset(offset, lineage.get_id());
     const Position position(((epoch.value - 1) * kPositionsPerEpoch) + offset);
     // The cluster's id marks a log that has never had another entry; see is_initial_log.
     const EncodedEntry entry =
         encode_entry({.previous = head.point,
                       .id = skips_positions ? epoch.value : map.cluster_id.value,
                       .type = EntryType::kStartEpoch,
-                      .epoch_start = {{.position = position, .has_unknown_deletions = skips_positions}}});
+                      .epoch_start = {{.position = position,
+                                       .has_unknown_deletions = skips_positions,
+                                       .lineage = map.has_newest_format() ? lineage : Lineage{}}}});
     head.point = entry.point;
     transaction.puts.push_back({make_entry_key(entry.point.position), entry.bytes});
     transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(entry.point.position)});

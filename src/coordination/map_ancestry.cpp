@@ -4,8 +4,15 @@
 #include <ranges>
 #include <tuple>
 
+#include "common/result.h"
+
 namespace wintrail {
 namespace {
+
+// No cluster has counted this many restores, so a higher count began as the Unix time of a give-up.
+constexpr uint32_t kMinTimedRestoreCount = 1'000'000;
+// More than the restores that only a given-up machine can have counted.
+constexpr uint32_t kRestoreCountPerGiveUp = 1000;
 
 bool contains_record(const ClusterMap& map, const ClusterMap& other, NodeId node) {
   if (node.value >= map.nodes.size() || node.value >= other.nodes.size()) return false;
@@ -27,7 +34,32 @@ bool lacks_replica(const ClusterMap& map, const ClusterMap& other) {
 
 }  // namespace
 
+Lineage get_lineage(const ClusterMap& map) {
+  const bool has_timed_give_up = map.lineage.kept_ids.empty() && map.restore_count >= kMinTimedRestoreCount;
+  return has_timed_give_up ? Lineage{{GiveUpId(map.restore_count)}} : map.lineage;
+}
+
+void enter_lineage(ClusterMap& map, Lineage lineage) {
+  WINTRAIL_CHECK(lineage.descends_from(get_lineage(map)), "lineage {:016x} does not descend from {:016x}",
+                 lineage.get_id(), get_lineage(map).get_id());
+  map.lineage = std::move(lineage);
+  map.format_version = kClusterFormatVersion;
+  map.restore_count += kRestoreCountPerGiveUp;
+  map.is_expiry_suspended = true;
+}
+
+void raise_restore_count(ClusterMap& map, uint32_t count) {
+  if (map.has_newest_format()) map.lineage = get_lineage(map);
+  map.restore_count = std::max(map.restore_count, count);
+}
+
+uint64_t get_next_retention_version(const ClusterMap& map) {
+  const Lineage lineage = get_lineage(map);
+  return std::max(map.retention_version, uint64_t{lineage.kept_ids.size() + lineage.abandoned_ids.size()} << 32) + 1;
+}
+
 bool is_older(const ClusterMap& left, const ClusterMap& right) {
+  if (get_lineage(left) != get_lineage(right)) return get_lineage(right).descends_from(get_lineage(left));
   const auto get_rank = [](const ClusterMap& map) {
     return std::tuple(map.restore_count, map.get_routing_version(), map.shards.size(), map.epoch, map.format_version,
                       map.version);
@@ -48,8 +80,11 @@ bool is_successor(const ClusterMap& map, const ClusterMap& other) {
 
 ClusterMap merge_maps(ClusterMap map, ClusterMap other) {
   if (is_older(map, other)) std::swap(map, other);
+  WINTRAIL_CHECK(get_lineage(map).descends_from(get_lineage(other)), "lineages {:016x} and {:016x} are incomparable",
+                 get_lineage(map).get_id(), get_lineage(other).get_id());
   if (contains_nodes(map, other)) return map;
-  if (lacks_replica(map, other) && other.shards.size() >= map.shards.size() &&
+  const bool is_same_lineage = get_lineage(map) == get_lineage(other);
+  if (is_same_lineage && lacks_replica(map, other) && other.shards.size() >= map.shards.size() &&
       other.get_routing_version() >= map.get_routing_version()) {
     std::swap(map, other);
   }
@@ -64,11 +99,11 @@ ClusterMap merge_maps(ClusterMap map, ClusterMap other) {
     if (is_displaced || is_name_taken) record.state = NodeState::kRemoved;
     map.nodes.push_back(std::move(record));
   }
-  if (other.get_retention_setting() > map.get_retention_setting()) {
+  if (is_same_lineage && other.get_retention_setting() > map.get_retention_setting()) {
     map.retention = other.retention;
     map.retention_version = other.retention_version;
   }
-  map.restore_count = std::max(map.restore_count, other.restore_count);
+  if (is_same_lineage) map.restore_count = std::max(map.restore_count, other.restore_count);
   map.epoch = std::max(map.epoch, other.epoch);
   map.format_version = std::max(map.format_version, other.format_version);
   map.version = std::max(map.version, other.version);

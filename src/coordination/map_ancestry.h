@@ -5,8 +5,21 @@
 
 namespace wintrail {
 
-// Lines may have been stored under any routing version, so that counts first, except that a completed restore-log has
-// abandoned every other fork.
+// Before format version 4, a give-up left only its time in ClusterMap::restore_count. That value serves as its id.
+Lineage get_lineage(const ClusterMap& map);
+
+// Makes `map` one of `lineage`, which descends from its own.
+void enter_lineage(ClusterMap& map, Lineage lineage);
+
+// Raises ClusterMap::restore_count to `count`. Before format version 4, that can change the lineage.
+void raise_restore_count(ClusterMap& map, uint32_t count);
+
+// The version for a new retention. It exceeds every version of each history that `map` has given up.
+uint64_t get_next_retention_version(const ClusterMap& map);
+
+// Maps of different lineages are ordered by descent alone, so neither may be older. Within a lineage, lines may have
+// been stored under any routing version, so that counts first, except that a completed restore-log has abandoned every
+// other fork.
 bool is_older(const ClusterMap& left, const ClusterMap& right);
 
 // True if `map` has each node of `other` under the same id, or records that merge_maps displaced it. Any fork can raise
@@ -16,8 +29,9 @@ bool contains_nodes(const ClusterMap& map, const ClusterMap& other);
 // True if a node that holds `other` may adopt `map`.
 bool is_successor(const ClusterMap& map, const ClusterMap& other);
 
-// The result contains the nodes of both maps, and is older than neither. If one map succeeds the other, it is that map.
-// Where the two gave one id to different nodes, the losing fork's node is appended as removed.
+// One lineage must descend from the other. The result contains the nodes of both maps, and is older than neither. If
+// one map succeeds the other, it is that map. Where the two gave one id to different nodes, the losing fork's node is
+// appended as removed.
 ClusterMap merge_maps(ClusterMap map, ClusterMap other);
 
 }  // namespace wintrail

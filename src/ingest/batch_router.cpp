@@ -180,7 +180,8 @@ std::vector<InsertPieceRequest> BatchRouter::make_requests(const RoutedBatch& ba
                         .piece_class = batch.classify_piece(piece),
                         .fence_version = batch.router.get_fence_version(shard),
                         .restore_count = batch.router.get_restore_count(),
-                        .retry_age = batch.retry_age});
+                        .retry_age = batch.retry_age,
+                        .lineage_id = environment_.directory.get_map()->lineage.get_id()});
   }
   piece_count_ += requests.size();
   return requests;

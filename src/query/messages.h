@@ -224,6 +224,7 @@ struct ShardQueryReply {
   std::optional<WriterSession> unconfirmed_session;  // See Snapshot.
   uint32_t fence_restore_count = 0;                  // See Snapshot.
   std::optional<int64_t> reserved_timestamp_ns;      // Only release 0.3.0 uses it.
+  GiveUpId lineage_id;                               // See Snapshot.
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.

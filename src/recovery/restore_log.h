@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "coordination/log_store.h"
+#include "recovery/restore_consent.h"
 #include "replica/replica_host.h"
-#include "shard_state/restore_plan.h"
 
 namespace wintrail {
 
@@ -17,8 +17,6 @@ struct ShardRestoreReport {
   Epoch epoch;
   Position position;
   std::string error;  // Empty on success.
-  // The Unix time of the give-up that began `epoch`, or 0.
-  uint64_t give_up_time_ms = 0;
 };
 
 // Safe to repeat, and to run on a healthy cluster. A shard needs answers from all three of its replicas, at most one of

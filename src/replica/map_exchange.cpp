@@ -5,8 +5,8 @@
 
 namespace wintrail {
 
-Task<std::vector<ClusterMap>> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update) {
-  std::vector<ClusterMap> peer_maps;
+Task<std::map<NodeId, ClusterMap>> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update) {
+  std::map<NodeId, ClusterMap> peer_maps;
   size_t node_count = 0;
   // An adopted map may name further nodes, which may hold a still newer one.
   while (environment.directory.get_map() && environment.directory.get_map()->nodes.size() > node_count) {
@@ -15,12 +15,14 @@ Task<std::vector<ClusterMap>> collect_cluster_maps(NodeEnvironment environment, 
     const ClusterMapRequest request = sends_only_routing_update
                                           ? ClusterMapRequest{.routing_update = make_routing_update(*map)}
                                           : ClusterMapRequest{*map};
-    TaskGroup<Result<ClusterMap>> calls(environment.runtime);
-    for (const NodeId node : list_present_nodes(*map)) calls.spawn_task(call_node(environment.network, node, request));
-    while (auto reply = co_await calls.wait_for_result()) {
-      if (!*reply || (*reply)->nodes.empty() || std::ranges::count(peer_maps, **reply) > 0) continue;
-      peer_maps.push_back(**reply);
-      environment.directory.adopt_map(std::move(**reply));
+    TaskGroup<std::pair<NodeId, Result<ClusterMap>>> calls(environment.runtime);
+    for (const NodeId node : list_present_nodes(*map))
+      calls.spawn_task(call_identified_node(environment.network, node, request, {}));
+    while (auto answer = co_await calls.wait_for_result()) {
+      auto& [node, reply] = *answer;
+      if (!reply || reply->nodes.empty() || reply->cluster_id != map->cluster_id) continue;
+      peer_maps.insert_or_assign(node, *reply);
+      environment.directory.adopt_map(std::move(*reply));
     }
   }
   co_return peer_maps;

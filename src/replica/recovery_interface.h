@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "runtime/task.h"
-#include "shard_state/restore_plan.h"
+#include "shard_state/log_report.h"
 
 namespace wintrail {
 

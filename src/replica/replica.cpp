@@ -96,6 +96,7 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
       co_return blocks.get_error();
   }
   report.unix_time_ns = context_->runtime.get_unix_time_ns();
+  report.map_lineage = get_lineage(*context_->directory.get_map());
   co_return report;
 }
 

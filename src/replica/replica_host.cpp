@@ -52,6 +52,7 @@ Task<Result<std::shared_ptr<const Snapshot>>> ReplicaHost::acquire_snapshot(Shar
                                                                             ReadRequirement requirement) {
   const auto replica = registry_->find_replica(shard);
   if (!replica) co_return replica.get_error();
+  if (const Status status = context_->directory.check_lineage(); !status) co_return status.get_error();
   co_return co_await (*replica)->get_snapshots().acquire_snapshot(requirement);
 }
 
@@ -131,6 +132,9 @@ Task<Result<ClusterMap>> ReplicaHost::serve_cluster_map(ClusterMapRequest reques
   }
   if (request.map) {
     context_->directory.adopt_map(*request.map);
+    if (request.save_timeout > 0s &&
+        !co_await context_->directory.wait_for_saved_lineage(context_->get_time() + request.save_timeout))
+      co_return make_error(ErrorCode::kDiskFailure, "node {} cannot save the cluster map", context_->node);
     // The sender ignores an empty map, as it would an equal one.
     if (*request.map == *context_->directory.get_map()) co_return ClusterMap{};
   }

@@ -1,5 +1,7 @@
 #include "server/admin_endpoints.h"
 
+#include <absl/strings/numbers.h>
+
 #include <spdlog/spdlog.h>
 
 #include "coordination/placement.h"
@@ -146,6 +148,12 @@ Task<HttpResponse> grow_cluster(NodeEnvironment environment, SelfRepair& repair,
 RestoreConsent parse_consent(const ClusterMap& map, const HttpRequest& request) {
   RestoreConsent consent{.allows_data_loss = get_boolean_parameter(request, "allow_data_loss")};
   for (const auto& [parameter, name] : request.parameters) {
+    if (parameter == "keep_lineage") {
+      GiveUpId id;
+      if (name.size() != 16 || !absl::SimpleHexAtoi(name, &id.value))
+        throw_failure(ErrorCode::kBadRequest, "keep_lineage must have 16 hexadecimal digits, but is '{}'", name);
+      consent.kept_lineages.insert(id);
+    }
     if (parameter != "give_up") continue;
     const auto has_name = [&](const NodeRecord& record) { return record.machine == name || record.name == name; };
     if (std::ranges::none_of(map.nodes, has_name)) {
@@ -163,7 +171,7 @@ Task<Status> check_consent(NodeEnvironment environment, AdminPrecondition precon
   if (precondition.process_times.empty()) throw_failure(ErrorCode::kBadRequest, "precondition is of another command");
   co_await collect_cluster_maps(environment);
   if (environment.directory.get_map()->restore_count > precondition.restore_count) {
-    co_return make_error(ErrorCode::kConflict, "a restore has completed");
+    co_return make_error(ErrorCode::kConflict, "a restore has run");
   }
   co_return co_await check_outage_unchanged(environment, std::move(precondition.process_times), std::move(consent));
 }
@@ -175,7 +183,7 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
   Status consent_status = Ok{};
   if (precondition) consent_status = co_await check_consent(environment, *precondition, consent);
   // Without the consent, a repetition of the request that ended the outage still succeeds.
-  if (!consent_status) consent = {};
+  if (!consent_status) consent = {.kept_lineages = consent.kept_lineages};
   (co_await ensure_store_exists(environment.runtime, store_client, store_endpoints)).throw_if_error();
   const std::vector<ShardRestoreReport> reports = *co_await restore_log(environment, consent);
   json::array shards;
@@ -198,7 +206,10 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
   }
   if (!failures.empty()) throw_failure(ErrorCode::kNotEnoughReplicas, "restore-log is incomplete{}", failures);
   co_return make_json_response(
-      {{"epoch", environment.directory.get_map()->epoch.value}, {"shards", std::move(shards)}});
+      {{"epoch", environment.directory.get_map()->epoch.value},
+       {"shards", std::move(shards)},
+       {"lineage", fmt::format("{:016x}", get_lineage(*environment.directory.get_map()).get_id())},
+       {"expiry_suspended", environment.directory.get_map()->is_expiry_suspended}});
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "common/utf8.h"
+#include "coordination/map_ancestry.h"
 #include "coordination/placement.h"
 #include "coordination/routing.h"
 #include "server/shard_health.h"
@@ -206,6 +207,8 @@ json::object describe_cluster(const ClusterMap& map, const ClusterReport& report
                        {"map_version", map.version},
                        {"format_version", map.format_version},
                        {"retention_seconds", map.retention ? json::value(*map.retention / 1s) : json::value()},
+                       {"expiry_suspended", map.is_expiry_suspended},
+                       {"lineage", fmt::format("{:016x}", get_lineage(map).get_id())},
                        {"merges_paused", map.are_merges_paused},
                        {"rebalancing", map.is_rebalancing},
                        {"routing_version", router.get_version().value},

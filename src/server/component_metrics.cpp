@@ -180,6 +180,8 @@ void add_metrics(MetricSet& metrics, const ClusterMap& map) {
   metrics.add_gauge("wintrail_cluster_format_version", "The format version in use", map.format_version);
   metrics.add_gauge("wintrail_retention_seconds", "The cluster's retention, or 0 while it has none",
                     convert_to_seconds(map.retention.value_or(0s)));
+  metrics.add_gauge("wintrail_expiry_suspended", "1 from a give-up until the retention is confirmed",
+                    map.is_expiry_suspended);
 }
 
 void add_metrics(MetricSet& metrics, const NodeStatus& status) {

@@ -5,9 +5,9 @@
 #include <map>
 #include <set>
 
+#include "recovery/restore_consent.h"
 #include "replica/replica_host.h"
 #include "rpc/tcp_network.h"
-#include "shard_state/restore_plan.h"
 
 namespace wintrail {
 

@@ -8,7 +8,7 @@
 #include <boost/json/serialize.hpp>
 #include <charconv>
 #include "server/parameters.h"
-#include "shard_state/restore_plan.h"
+#include "shard_state/log_report.h"
 
 namespace wintrail {
 namespace {

@@ -1,5 +1,7 @@
 #include "server/retention_endpoint.h"
 
+#include <set>
+
 #include "common/units.h"
 #include "replica/map_exchange.h"
 #include "server/admin_precondition.h"
@@ -30,6 +32,11 @@ Duration parse_retention(const HttpRequest& request) {
 }
 
 bool is_shortening(const ClusterMap& map, Duration retention) { return !map.retention || retention < *map.retention; }
+
+// True if `retention` may delete lines that `map` keeps.
+bool needs_confirmation(const ClusterMap& map, Duration retention) {
+  return map.is_expiry_suspended || is_shortening(map, retention);
+}
 
 Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphore& permits, ShardId shard,
                                            Duration retention) {
@@ -86,22 +93,20 @@ Task<std::optional<ShardId>> wait_for_record(NodeEnvironment environment, ShardI
   co_return shard;
 }
 
-// Only then does the setting survive a rollback of the store.
-Task<Status> wait_for_records(NodeEnvironment environment) {
+// Yields the shards that have not recorded the map's setting in time. With `needs_all` false, one record suffices.
+Task<std::set<ShardId>> wait_for_records(NodeEnvironment environment, bool needs_all) {
   const std::shared_ptr<const ClusterMap> map = environment.directory.get_map();
   const TimePoint deadline = environment.runtime.get_time() + kRecordTimeout;
   TaskGroup<std::optional<ShardId>> waits(environment.runtime);
   for (ShardId shard; shard.value < map->shards.size(); shard = shard + 1) {
     waits.spawn_task(wait_for_record(environment, shard, map->get_retention_setting(), deadline));
   }
+  std::set<ShardId> shards;
   while (const auto shard = co_await waits.wait_for_result()) {
-    if (!*shard) continue;
-    co_return make_error(ErrorCode::kNotEnoughReplicas,
-                         "the retention is set, but shard {} has not recorded it, and would return to the shorter one "
-                         "if the store were rolled back; repeat the command once that shard accepts inserts",
-                         **shard);
+    if (!*shard && !needs_all) co_return std::set<ShardId>();
+    if (*shard) shards.insert(**shard);
   }
-  co_return Ok{};
+  co_return shards;
 }
 
 }  // namespace
@@ -120,9 +125,16 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
   // By default the request applies only to the setting that it found, since the estimate can take long.
   const std::optional<AdminPrecondition> precondition = find_precondition(*old_map, request);
   const uint64_t expected_version = precondition ? precondition->retention_version : old_map->retention_version;
+  if (precondition && old_map->is_expiry_suspended && precondition->restore_count != old_map->restore_count)
+    throw_failure(ErrorCode::kConflict, "a restore has run since this command began; repeat the command");
   const DeletionEstimate estimate = co_await estimate_deletion(environment, retention);
   if (estimate.rollback_error) throw Failure(*estimate.rollback_error);
   if (!is_dry_run) {
+    // A rollback can then hide only one version, which the next change takes again. The longer of the two applies.
+    if (old_map->retention_version > 0 && !(co_await wait_for_records(environment, /*needs_all=*/false)).empty()) {
+      throw_failure(ErrorCode::kNotEnoughReplicas,
+                    "no shard has recorded the present retention yet; repeat the command once a shard accepts inserts");
+    }
     const auto edit_map = [&](ClusterMap& map) {
       if (map.retention_version != expected_version) {
         if (map.retention == retention) return;
@@ -131,26 +143,33 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
             "the retention was set to {} after this command began; repeat the command if {} is still intended",
             format_duration(map.retention.value_or(0s)), format_duration(retention));
       }
-      if (is_shortening(map, retention) && !is_confirmed) {
-        throw_failure(ErrorCode::kConflict,
-                      "shortening the retention to {} deletes {}{} lines now; repeat the request with confirm=true",
+      if (needs_confirmation(map, retention) && !is_confirmed) {
+        throw_failure(ErrorCode::kConflict, "{} {} deletes {}{} lines now; repeat the request with confirm=true",
+                      is_shortening(map, retention) ? "shortening the retention to" : "resuming the expiry after",
                       format_duration(retention), estimate.unknown_shard_count > 0 ? "at least " : "",
                       estimate.totals.row_count);
       }
       map.retention = retention;
-      // An unchanged value gets a new version too, which cancels every delayed request. The time orders two changes of
-      // which a rollback has hidden the first.
-      const int64_t unix_seconds = std::max<int64_t>(environment.runtime.get_unix_time_ns() / 1'000'000'000, 0);
-      map.retention_version = std::max<uint64_t>(map.retention_version + 1, unix_seconds);
+      map.is_expiry_suspended = false;
+      // An unchanged value gets a new version too, which cancels every delayed request.
+      map.retention_version = get_next_retention_version(map);
     };
     (co_await environment.directory.update_map(edit_map)).throw_if_error();
     co_await collect_cluster_maps(environment);
-    if (!is_shortening(*old_map, retention)) (co_await wait_for_records(environment)).throw_if_error();
+    // Only the records make the setting survive a rollback of the store.
+    std::set<ShardId> shards;
+    if (!is_shortening(*old_map, retention)) shards = co_await wait_for_records(environment, /*needs_all=*/true);
+    if (!shards.empty()) {
+      throw_failure(ErrorCode::kNotEnoughReplicas,
+                    "the retention is set, but shard {} has not recorded it, and would return to the shorter one "
+                    "if the store were rolled back; repeat the command once that shard accepts inserts",
+                    *shards.begin());
+    }
   }
   json::object body = {{"applied", !is_dry_run},
                        {"retention_seconds", retention / 1s},
                        {"previous_retention_seconds", nullptr},
-                       {"needs_confirmation", is_shortening(*old_map, retention)},
+                       {"needs_confirmation", needs_confirmation(*old_map, retention)},
                        {"expired_lines", estimate.totals.row_count},
                        {"expired_bytes", estimate.totals.byte_count},
                        {"unknown_shards", estimate.unknown_shard_count}};

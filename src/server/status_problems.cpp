@@ -149,6 +149,11 @@ void find_setting_problems(const json::value& status, Findings& findings) {
                                      get_count(status, "format_version")),
                          node.as_string().c_str());
   }
+  if (get_flag(status, "expiry_suspended")) {
+    findings.add_finding(
+        "No lines expire, because a give-up may have lost a longer retention; confirm the retention with `wintrail "
+        "admin set-retention`");
+  }
   if (is_null(status, "retention_seconds")) {
     findings.add_finding("The cluster has no retention until all nodes are up and run this release");
   }

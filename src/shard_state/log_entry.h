@@ -7,6 +7,7 @@
 
 #include "shard_state/deletion_log.h"
 #include "shard_state/expired_keys.h"
+#include "shard_state/lineage.h"
 #include "shard_state/renewed_keys.h"
 #include "shard_state/retention_setting.h"
 #include "shard_state/routing_state.h"
@@ -47,6 +48,11 @@ std::string_view get_entry_type_name(EntryType type);
 // The first position of epoch E is (E - 1) times this. 9,000 epochs fit the integers that JSON clients read exactly.
 inline constexpr uint64_t kPositionsPerEpoch = 1'000'000'000'000;
 
+// Two give-ups of which neither saw the other can start the same epoch. Their random ids keep their positions apart.
+inline uint64_t shift_epoch_offset(uint64_t offset, GiveUpId id) {
+  return (offset + id.value) % (kPositionsPerEpoch / 2);
+}
+
 // restore-log cannot know which positions clients saw beyond the history that it keeps, so the log never uses them
 // again: it continues at `position`, and those after `last_valid_position` and before `position` are refused.
 struct EpochStart {
@@ -60,10 +66,12 @@ struct EpochStart {
   std::vector<BlockRange> lost_ranges;
   // No log was kept, or one that may lack acknowledged entries, so an earlier epoch may have had further deletions.
   bool has_unknown_deletions = false;
-  // Of the restore. Epochs do not order two restores of which neither saw the other's log.
+  // Of the restore. It orders nothing.
   uint64_t unix_time_ms = 0;
   // The operator gave up a log that the restore did not see.
   bool is_give_up = false;
+  // The cluster map's. Empty before format version 4.
+  Lineage lineage;
 
   // An earlier release drops the fields from `fence_version` on from the checkpoints that it sends.
   bool operator==(const EpochStart& other) const {

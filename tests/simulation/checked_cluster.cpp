@@ -64,6 +64,9 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options, bool prints_trace)
 void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction) {
   for (const KeyValue& put : transaction.puts) {
     add_to_digest(compute_checksum(put.value));
+    if (put.key == "map")
+      give_up_times_.try_emplace(decode_value<ClusterMap>(std::string_view(put.value).substr(1)).lineage.get_id(),
+                                 get_time());
     if (!put.key.starts_with("log/")) {
       if (put.key.starts_with("head/") || put.key == "map_version")
         print_trace("store: node {} sets {} to {}", node, put.key, put.value);
@@ -71,6 +74,7 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
     }
     const ShardId shard(std::stoul(put.key.substr(4)));
     const EncodedEntry encoded = decode_entry(put.value);
+    if (encoded.entry.epoch_start) check_give_up_delay(*encoded.entry.epoch_start);
     if (is_checking_ && !checker_.check_entry(shard, encoded)) continue;
     const LogEntry& entry = encoded.entry;
     print_trace("store: node {} appends shard {} position {}: {} {} [{}]", node, shard, encoded.point.position,
@@ -86,6 +90,15 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
     for (const std::string& event : checker_.check_restore(shard, get_store_head(shard)->point)) count_event(event);
     deletion_checker_.record_restore(shard);
   }
+}
+
+// A given-up replica may answer reads until its map lease has expired.
+void CheckedCluster::check_give_up_delay(const EpochStart& start) {
+  const GiveUpId id = start.lineage.get_id();
+  if (id == GiveUpId()) return;
+  last_restored_lineage_ = start.lineage;
+  if (start.is_give_up && get_time() < give_up_times_[id] + ClusterDirectory::kMapLeaseTime)
+    checker_.report_violation("P7: a log of give-up {:016x} starts within the map lease", id);
 }
 
 bool CheckedCluster::run_until(const std::function<bool()>& is_done, Duration timeout) {
@@ -220,7 +233,9 @@ Task<Status> CheckedCluster::update_map(NodeId node, std::function<void(ClusterM
 }
 
 Task<Status> CheckedCluster::restore_logs(NodeId node, RestoreConsent consent) {
-  print_trace("operator: runs restore-log on node {}, giving up [{}]", node, fmt::join(consent.given_up_nodes, " "));
+  print_trace("operator: runs restore-log on node {}, giving up [{}], keeping [{:016x}]{}", node,
+              fmt::join(consent.given_up_nodes, " "), fmt::join(consent.kept_lineages, " "),
+              consent.allows_data_loss ? ", with data loss" : "");
   for (const NodeId given_up : consent.given_up_nodes) checker_.record_consent(given_up);
   const Status status = co_await run_on_node<Ok>(node, std::bind_front(restore_every_shard, consent));
   print_trace("operator: restore-log on node {}: {}", node, status ? "done" : status.get_error().message);

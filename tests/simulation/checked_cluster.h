@@ -62,6 +62,8 @@ class CheckedCluster : public SimulatedCluster {
 
   // The newest map that a running node holds.
   ClusterMap get_newest_map() const;
+  // That of the last StartEpoch entry that has one.
+  const Lineage& get_last_restored_lineage() const { return last_restored_lineage_; }
   // True if the store holds evidence for the incarnation that `node` last saw.
   bool has_store_evidence(NodeId node, ShardId shard);
   std::optional<StoreHead> get_store_head(ShardId shard);
@@ -90,6 +92,7 @@ class CheckedCluster : public SimulatedCluster {
                                        Duration read_time);
   void verify_pinned_files(NodeProcess& process, const Snapshot& snapshot);
   void observe_writes(NodeId node, const Transaction& transaction);
+  void check_give_up_delay(const EpochStart& start);
   void add_to_digest(uint64_t value) { digest_ = (digest_ ^ value) * 0x9e3779b97f4a7c15 + (digest_ >> 32); }
 
   PromiseChecker checker_;
@@ -100,6 +103,9 @@ class CheckedCluster : public SimulatedCluster {
   EntryObserver entry_observer_;
   SimulatedNetwork::Interceptor message_interceptor_;
   SimulatedStore::Interceptor store_interceptor_;
+  // When the store's map first had each give-up.
+  std::map<GiveUpId, TimePoint> give_up_times_;
+  Lineage last_restored_lineage_;
   uint64_t piece_count_ = 0;
   uint64_t digest_ = 0;
   EventCounts event_counts_;

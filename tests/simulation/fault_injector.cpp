@@ -1,5 +1,7 @@
 #include "simulation/fault_injector.h"
 
+#include <absl/strings/match.h>
+
 #include "coordination/placement.h"
 #include "simulation/convergence.h"
 #include "simulation/routed_client.h"
@@ -98,7 +100,19 @@ void FaultInjector::start_round() {
   }
 }
 
+void FaultInjector::start_lossless_faults() {
+  is_round_running_ = true;
+  loss_ = RoundLoss::kNone;
+  given_up_node_.reset();
+  round_tasks_.spawn_task(inject_faults(kinds_, random_.draw_element<Duration>({300ms, 1s, 3s})));
+}
+
 void FaultInjector::stop_round() {
+  stop_faults();
+  operator_tasks_.spawn_task(repair_as_operator());
+}
+
+void FaultInjector::stop_faults() {
   cluster_.print_trace("faults stop");
   is_round_running_ = false;
   has_formed_ = true;
@@ -120,7 +134,6 @@ void FaultInjector::stop_round() {
     cluster_.resume_node(node);
     if (node != absent_node_) cluster_.start_node(node);
   }
-  operator_tasks_.spawn_task(repair_as_operator());
 }
 
 Task<> FaultInjector::inject_faults(std::vector<FaultKind> kinds, Duration mean_gap) {
@@ -368,8 +381,21 @@ Task<> FaultInjector::attempt_restore() {
   if (co_await cluster_.restore_logs(draw_node(), consent)) --unfinished_restore_count_;
 }
 
+// A give-up that was interrupted can be incomparable with the next. The operator keeps the one that restored a shard.
+GiveUpId FaultInjector::choose_lineage() {
+  cluster_.count_event("keep lineage after an interrupted give-up");
+  Lineage chosen = cluster_.get_last_restored_lineage();
+  for (const NodeId node : cluster_.get_nodes()) {
+    const NodeProcess* const process = cluster_.find_process(node);
+    if (process != nullptr && get_lineage(*process->directory->get_map()).descends_from(chosen))
+      chosen = get_lineage(*process->directory->get_map());
+  }
+  return chosen.get_id();
+}
+
 // Does what the manual tells an operator to do, and nothing else.
 Task<> FaultInjector::repair_as_operator() {
+  bool must_choose_lineage = false;
   for (int failure_count = 0;;) {
     bool needs_restore = false;
     for (const NodeId node : cluster_.get_nodes()) {
@@ -392,8 +418,15 @@ Task<> FaultInjector::repair_as_operator() {
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
       // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.
       consent.allows_data_loss = (!verified_incarnation_ || has_added_shards_) && failure_count > 4;
+      if (must_choose_lineage) consent.kept_lineages = {choose_lineage()};
       const Status status = co_await cluster_.restore_logs(draw_node(), consent);
+      must_choose_lineage = !status && absl::StrContains(status.get_error().message, "--keep-lineage");
       failure_count += status ? 0 : 1;
+    }
+    if (!needs_restore && cluster_.get_newest_map().is_expiry_suspended) {
+      co_await update_map([](ClusterMap& map) {
+        if (std::exchange(map.is_expiry_suspended, false)) map.retention_version = get_next_retention_version(map);
+      });
     }
     if (absent_node_ && failure_count > 3) {
       cluster_.print_trace("operator: starts a new machine as node {}", *absent_node_);

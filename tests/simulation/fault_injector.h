@@ -21,6 +21,10 @@ class FaultInjector {
   void start_round();
   // Undoes every fault that is in effect. Losses stay, and an operator runs restore-log until it succeeds if needed.
   void stop_round();
+  // Like start_round, with only the faults that destroy nothing.
+  void start_lossless_faults();
+  void stop_faults();
+  void stop_operator() { operator_tasks_.cancel_tasks(); }
   // A machine that was lost for good, whose replicas the operator moves. It is back in the next round.
   std::optional<NodeId> get_absent_node() const { return absent_node_; }
   // A routing change may outlast its round.
@@ -88,6 +92,7 @@ class FaultInjector {
   Task<> attempt_restore();
   Task<> attempt_routing_change();
   Task<> repair_as_operator();
+  GiveUpId choose_lineage();
 
   CheckedCluster& cluster_;
   SeededRandom random_;

@@ -113,7 +113,7 @@ TEST_F(GivenUpShard, AnotherGiveUpOfTheSameEpochStartsAnotherLog) {
     return std::ranges::find(transaction.puts, "head/000001", &KeyValue::key)->value;
   };
   const std::string head = make_head();
-  ++map.restore_count;
+  map.lineage.kept_ids.back() = map.lineage.get_id() + 1;
   EXPECT_NE(make_head(), head);
 }
 

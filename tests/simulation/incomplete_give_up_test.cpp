@@ -4,6 +4,7 @@
 #include "coordination/placement.h"
 #include "replica/log/log_messages.h"
 #include "simulation/routed_client.h"
+#include "simulation/saved_state.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -52,24 +53,27 @@ TEST_F(IncompleteGiveUp, NoShardTakesInsertsWhileAnotherWaitsForTheMachine) {
   expect_convergence();
 }
 
-TEST_F(IncompleteGiveUp, RepetitionRecordsItInTheMap) {
+// The given-up node may hold another change of the next version, and only restore_count tells the two apart.
+TEST_F(IncompleteGiveUp, MapHasRecordedItBeforeTheRoutingCanChange) {
   insert_piece_and_lose_disks();
   give_up_without_last_step();
   ASSERT_TRUE(get_status(kNodeC).accepts_inserts);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  EXPECT_EQ(cluster->get_newest_map().lineage.kept_ids.size(), 1);
   EXPECT_GT(cluster->get_newest_map().restore_count, 0);
+  EXPECT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 3, 2)));
 }
 
-// The given-up node may hold another change of that version, and only restore_count tells the two apart.
-TEST_F(IncompleteGiveUp, RoutingChangesOnlyOnceTheMapRecordsIt) {
+TEST_F(IncompleteGiveUp, NoShardIsRewrittenUntilEveryRunningNodeHasSavedTheRecord) {
   insert_piece_and_lose_disks();
-  give_up_without_last_step();
-  const Status status = cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2));
+  cluster->get_disk(kNodeB).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
+    return path.find("cluster_map") != std::string::npos ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+  });
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}}));
   ASSERT_FALSE(status);
-  EXPECT_THAT(status.get_error().message, testing::HasSubstr("restore-log"));
-  EXPECT_EQ(cluster->get_newest_map().get_routing_version(), RoutingVersion(0));
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
-  EXPECT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2)));
+  EXPECT_THAT(status.get_error().message, testing::HasSubstr("node-1 cannot save the cluster map"));
+  EXPECT_FALSE(cluster->get_store_head({}));
+  cluster->get_disk(kNodeB).set_fault_hook({});
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
 }
 
 class GiveUpOfAddedShard : public Scenario {
@@ -128,13 +132,22 @@ TEST_F(GiveUpOfAddedShard, StartsAReplicaThatItsNodeIsAboutToOpen) {
   expect_start_after_give_up();
 }
 
-// It would get the identity of a shard that only the given-up node knows.
-TEST_F(IncompleteGiveUp, RefusedGrowthCreatesNoShard) {
-  insert_piece_and_lose_disks();
-  give_up_without_last_step();
-  EXPECT_FALSE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 3)));
+// The previous release recorded a give-up in the map last. A shard would get the identity of one that only the given-up
+// node knows.
+TEST_F(IncompleteGiveUp, UnrecordedOneOfThePreviousReleaseStopsGrowthUntilRestoreLog) {
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->kill_node(node);
+    update_saved_state(*cluster, node, {},
+                       [](ShardState& state) { state.epoch_starts.push_back({.is_give_up = true}); });
+    cluster->start_node(node);
+  }
+  expect_convergence();
+  const Status status = cluster->run_call(add_shards_on_node(*cluster, kNodeC, 3));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, testing::HasSubstr("restore-log"));
+  EXPECT_FALSE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 2, 2)));
   EXPECT_EQ(cluster->get_newest_map().shards.size(), 2);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
   EXPECT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 3)));
 }
 

@@ -109,6 +109,7 @@ TEST_F(KnownRecoveryBugs, AppendedBlockExpiresByItsFirstInsertTime) {
   ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) {
     map.retention = 10min;
     ++map.retention_version;
+    map.is_expiry_suspended = false;
   })));
   cluster->run_for(7min);
   cluster->start_node(kNodeA);

@@ -5,7 +5,6 @@
 #include "replica/log/log_messages.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -33,6 +32,7 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
       cluster->run_for(3s);
     }
     first_history_store = cluster->get_store().get_image();
+    first_id = get_lineage_id(kNodeA);
     cluster->kill_node(kNodeA);
     cluster->replace_disk(kNodeB);
     cluster->roll_back_store({});
@@ -40,7 +40,36 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     cluster->start_node(kNodeC);
     cluster->set_wall_clock_offset(kNodeC, second_clock_offset);
     give_up_node(kNodeA);
+    second_id = get_lineage_id(kNodeC);
     insert_pieces(kNodeB, second_piece_count);
+  }
+
+  GiveUpId get_lineage_id(NodeId node) const {
+    return get_lineage(*cluster->find_process(node)->directory->get_map()).get_id();
+  }
+
+  // Expects a refusal that offers both histories, and then chooses `id`.
+  void keep_lineage(GiveUpId id, NodeId node = kNodeB, bool accepts_loss = false) {
+    const Status refusal = cluster->run_call(cluster->restore_logs(node, {.allows_data_loss = true}));
+    ASSERT_FALSE(refusal);
+    for (const std::string& text :
+         {fmt::format("{:016x}", first_id), fmt::format("{:016x}", second_id), std::string("--keep-lineage")})
+      EXPECT_THAT(refusal.get_error().message, testing::HasSubstr(text));
+    const Status status =
+        cluster->run_call(cluster->restore_logs(node, {.allows_data_loss = accepts_loss, .kept_lineages = {id}}));
+    ASSERT_TRUE(status) << status.get_error().message;
+    cluster->run_for(30s);
+  }
+
+  // The nodes of the second history keep their map when A returns, and A takes it only once the operator has chosen.
+  void expect_later_map() {
+    cluster->start_node(kNodeA);
+    cluster->run_for(30s);
+    for (const NodeId node : cluster->get_nodes())
+      EXPECT_EQ(cluster->find_process(node)->directory->get_map()->are_merges_paused, node != kNodeA);
+    keep_lineage(second_id);
+    for (const NodeId node : cluster->get_nodes())
+      EXPECT_TRUE(cluster->find_process(node)->directory->get_map()->are_merges_paused);
   }
 
   void give_up_node(NodeId node) {
@@ -48,21 +77,12 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     cluster->run_for(15s);
     const bool lacks_second_clock = is_first_give_up_alone && node == kNodeC;
     if (lacks_second_clock) cluster->kill_node(kNodeB);
-    const auto restore_logs = [&] {
-      return cluster->run_call(cluster->restore_logs(node == kNodeA ? kNodeC : kNodeA, {{node}, allows_data_loss}));
-    };
-    if (const Status status = restore_logs(); !status) {
-      ASSERT_THAT(status.get_error().message, testing::HasSubstr("correct the wrong clock"));
-      ASSERT_NE(first_clock_offset + second_clock_offset, 0s);
-      cluster->set_wall_clock_offset(node == kNodeA ? kNodeC : kNodeA, 0s);
-      ASSERT_TRUE(restore_logs());
-    }
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(node == kNodeA ? kNodeC : kNodeA, {{node}, allows_data_loss})));
     if (lacks_second_clock) cluster->start_node(kNodeB);
     cluster->run_for(10s);
   }
 
-  // Returns true if restore-log keeps the second history once A has returned.
-  bool keeps_second_history(const ReplicaSet& restarted_nodes) {
+  void expect_second_history(const ReplicaSet& restarted_nodes) {
     // Neither blocks nor deletions are recovered, so the result is the kept log alone.
     for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
     delete_pieces(kNodeB, "", {PieceId(2)});
@@ -71,12 +91,9 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
     cluster->run_for(3s);
     for (const NodeId node : restarted_nodes) restart_node(node);
     cluster->run_for(10s);
-    EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
-    cluster->run_for(30s);
-    return *read_pieces(kNodeA) == *expected_pieces;
+    keep_lineage(second_id);
+    EXPECT_EQ(*read_pieces(kNodeA), *expected_pieces);
   }
-
-  void expect_second_history(const ReplicaSet& restarted_nodes) { EXPECT_TRUE(keeps_second_history(restarted_nodes)); }
 
   // Of the node that runs each history's give-up.
   Duration first_clock_offset{};
@@ -86,6 +103,8 @@ class RepeatedGiveUp : public Scenario, public testing::WithParamInterface<int> 
   bool deletes_common_piece = false;
   bool adds_abandoned_shard = false;
   size_t second_piece_count = 10;
+  GiveUpId first_id;
+  GiveUpId second_id;
   Position old_position;
   StoreImage first_history_store;
 };
@@ -98,13 +117,13 @@ TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheLaterGiveUpAfterAnUnusedRestore) {
   for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
   const auto expected_pieces = read_pieces(kNodeB);
   for (int count = 0; count < GetParam(); ++count) give_up_node(kNodeA);
+  second_id = get_lineage_id(kNodeC);
   for (const NodeId node : {kNodeB, kNodeC}) cluster->kill_node(node);
   cluster->replace_disk(kNodeB);
   cluster->roll_back_store({});
   for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
   cluster->run_for(15s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
-  cluster->run_for(30s);
+  keep_lineage(second_id, kNodeC);
   EXPECT_EQ(*read_pieces(kNodeC), *expected_pieces);
 }
 
@@ -112,21 +131,67 @@ TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheRunningReplicas) { expect_second_h
 
 TEST_P(RepeatedGiveUp, RestoreKeepsTheLogOfTheLaterGiveUpAfterARestart) { expect_second_history({kNodeB, kNodeC}); }
 
-TEST_P(RepeatedGiveUp, ReturningMachineAdoptsTheLaterMap) {
+TEST_P(RepeatedGiveUp, ReturningMachineAdoptsTheChosenMap) {
   set_merges_paused(true, kNodeB);
-  cluster->start_node(kNodeA);
-  cluster->run_for(10s);
-  for (const NodeId node : cluster->get_nodes())
-    EXPECT_TRUE(cluster->find_process(node)->directory->get_map()->are_merges_paused);
+  expect_later_map();
 }
 
 TEST_P(RepeatedGiveUp, StoreThatReturnsToTheEarlierGiveUpDoesNotOutrankTheLaterMap) {
   set_merges_paused(true, kNodeB);
   cluster->roll_back_store(first_history_store);
+  expect_later_map();
+}
+
+TEST_P(RepeatedGiveUp, ReturningMachineServesNothingAndKeepsItsLog) {
   cluster->start_node(kNodeA);
+  cluster->run_for(1min);
+  EXPECT_FALSE(read_pieces(kNodeA, {}, {.allows_stale = true}));
+  EXPECT_THAT(get_status(kNodeA).problem, testing::HasSubstr(fmt::format("--keep-lineage {:016x}", second_id)));
+  EXPECT_GT(get_status(kNodeA).target_row_count, get_status(kNodeB).target_row_count);
+  insert_pieces(kNodeB, 1);
+}
+
+TEST_P(RepeatedGiveUp, ReplicasRefuseThePiecesOfAGatewayOfTheOtherHistory) {
+  cluster->get_store().cut_off_node(kNodeA);
+  cluster->start_node(kNodeA);
+  cluster->run_for(5s);
+  RoutedClient client(*cluster);
+  const BlockNumber last_block = get_status(kNodeB).blocks.last;
+  EXPECT_FALSE(cluster->run_call(client.insert_batch(kNodeA, client.make_batch({"a"}))));
+  EXPECT_EQ(get_status(kNodeB).blocks.last, last_block);
+}
+
+TEST_P(RepeatedGiveUp, OperatorMayKeepTheEarlierHistory) {
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  keep_lineage(first_id);
+  EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
+  EXPECT_TRUE(cluster->get_newest_map().lineage.abandoned_ids.contains(second_id));
+}
+
+TEST_P(RepeatedGiveUp, ChoiceIsPermanent) {
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  const DiskImage first_history_disk = cluster->get_disk(kNodeA).take_image();
+  keep_lineage(second_id);
+  cluster->replace_disk(kNodeA, first_history_disk);
+  cluster->roll_back_store(first_history_store);
+  cluster->start_node(kNodeA);
+  cluster->run_for(15s);
+  EXPECT_FALSE(cluster->run_call(cluster->restore_logs(kNodeA, {.kept_lineages = {first_id}})));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));
   cluster->run_for(30s);
-  for (const NodeId node : cluster->get_nodes())
-    EXPECT_TRUE(cluster->find_process(node)->directory->get_map()->are_merges_paused);
+  EXPECT_FALSE(read_pieces(kNodeA, {}, {.min_position = old_position}));
+  EXPECT_THAT(*read_pieces(kNodeA), testing::ElementsAreArray(acknowledged_pieces[{}]));
+}
+
+TEST_P(RepeatedGiveUp, LogIsOfferedAfterItsNodeHasLostTheMap) {
+  cluster->get_disk(kNodeA).remove_path(fmt::format("{}/cluster_map", kDataDirectory));
+  cluster->start_node(kNodeA);
+  cluster->run_for(1min);
+  EXPECT_GT(get_status(kNodeA).target_row_count, get_status(kNodeB).target_row_count);
+  keep_lineage(second_id);
+  EXPECT_THAT(*read_pieces(kNodeA), testing::ElementsAreArray(acknowledged_pieces[{}]));
 }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, RepeatedGiveUp, testing::Values(1, 2));
@@ -166,16 +231,12 @@ INSTANTIATE_TEST_SUITE_P(RestoreCount, DrainAfterRepeatedGiveUp, testing::Values
 class GiveUpUnderFastClock : public RepeatedGiveUp {
  protected:
   GiveUpUnderFastClock() { first_clock_offset = 1h; }
-
-  bool adopts_later_map() {
-    set_merges_paused(true, kNodeB);
-    cluster->start_node(kNodeA);
-    cluster->run_for(10s);
-    return cluster->find_process(kNodeA)->directory->get_map()->are_merges_paused;
-  }
 };
 
-TEST_P(GiveUpUnderFastClock, ReturningMachineAdoptsTheLaterMap) { EXPECT_TRUE(adopts_later_map()); }
+TEST_P(GiveUpUnderFastClock, ReturningMachineAdoptsTheChosenMap) {
+  set_merges_paused(true, kNodeB);
+  expect_later_map();
+}
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpUnderFastClock, testing::Values(1));
 
@@ -184,7 +245,10 @@ class DataLossUnderFastClock : public GiveUpUnderFastClock {
   DataLossUnderFastClock() { allows_data_loss = true; }
 };
 
-TEST_P(DataLossUnderFastClock, ReturningMachineAdoptsTheLaterMap) { EXPECT_TRUE(adopts_later_map()); }
+TEST_P(DataLossUnderFastClock, ReturningMachineAdoptsTheChosenMap) {
+  set_merges_paused(true, kNodeB);
+  expect_later_map();
+}
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, DataLossUnderFastClock, testing::Values(1));
 
@@ -193,31 +257,52 @@ class DataLossUnderOnlyClock : public DataLossUnderFastClock {
   DataLossUnderOnlyClock() { is_first_give_up_alone = true; }
 };
 
-TEST_P(DataLossUnderOnlyClock, ReturningMachineAdoptsTheLaterMap) { EXPECT_TRUE(adopts_later_map()); }
+TEST_P(DataLossUnderOnlyClock, ReturningMachineAdoptsTheChosenMap) {
+  set_merges_paused(true, kNodeB);
+  expect_later_map();
+}
 
 TEST_P(DataLossUnderOnlyClock, RestoreKeepsTheLogOfTheRunningReplicas) { expect_second_history({}); }
 
 TEST_P(DataLossUnderOnlyClock, RestoreKeepsTheLogOfTheLaterGiveUpAfterARestart) {
-  const bool has_later_log = keeps_second_history({kNodeB, kNodeC});
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_log), "has_later_log");
+  expect_second_history({kNodeB, kNodeC});
 }
 
 TEST_P(DataLossUnderOnlyClock, ReturningMachineAdoptsTheLaterMapAfterAColdStartOfTheStore) {
   cluster->roll_back_store(cluster->get_store().get_image());
   cluster->run_for(15s);
-  const bool has_later_map = adopts_later_map();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_later_map), "has_later_map");
+  set_merges_paused(true, kNodeB);
+  expect_later_map();
+}
+
+TEST_P(DataLossUnderOnlyClock, RestoreKeepsTheLogThatALoneReplicaHasRestoredWithoutLaterInserts) {
+  cluster->kill_node(kNodeB);
+  cluster->roll_back_store({});
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+  second_id = get_lineage_id(kNodeC);
+  cluster->start_node(kNodeB);
+  cluster->run_for(15s);
+  const auto expected_pieces = read_pieces(kNodeC);
+  for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
+  cluster->start_node(kNodeA);
+  cluster->run_for(3s);
+  keep_lineage(second_id);
+  EXPECT_EQ(*read_pieces(kNodeA), *expected_pieces);
 }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, DataLossUnderOnlyClock, testing::Values(1));
 
-// The offset is below the 60 s that a give-up refuses, and above the time between the two give-ups.
+// The offset exceeds the time between the two give-ups.
 class GiveUpWithinClockTolerance : public GiveUpUnderFastClock {
  protected:
   GiveUpWithinClockTolerance() { first_clock_offset = 55s; }
 };
 
-TEST_P(GiveUpWithinClockTolerance, ReturningMachineAdoptsTheLaterMap) { EXPECT_TRUE(adopts_later_map()); }
+TEST_P(GiveUpWithinClockTolerance, ReturningMachineAdoptsTheChosenMap) {
+  set_merges_paused(true, kNodeB);
+  expect_later_map();
+}
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, GiveUpWithinClockTolerance, testing::Values(1));
 
@@ -246,12 +331,7 @@ class GiveUpOfAddedShard : public RepeatedGiveUp {
     cluster->roll_back_store(cluster->get_store().get_image());
     for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
     cluster->run_for(15s);
-    // The disks could be the same if the map were the abandoned one, so only the operator may drop the best log.
-    const Status refusal = cluster->run_call(cluster->restore_logs(kNodeB));
-    ASSERT_FALSE(refusal);
-    EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("different give-ups"));
-    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.allows_data_loss = true})));
-    cluster->run_for(30s);
+    keep_lineage(second_id);
   }
 
   RoutingState read_routing(ShardId shard) {
@@ -289,10 +369,9 @@ TEST_P(UnusedGiveUpOfAddedShard, RestoreKeepsAUsableLogIfOnlyTheAbandonedOneRema
     cluster->start_node(node);
   }
   cluster->run_for(15s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true})));
-  cluster->run_for(30s);
-  const bool has_fence_in_map = read_routing({}).get_fence_version() <= cluster->get_newest_map().get_routing_version();
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_fence_in_map), "has_fence_in_map");
+  keep_lineage(second_id, kNodeA, /*accepts_loss=*/true);
+  EXPECT_LE(read_routing({}).get_fence_version(), cluster->get_newest_map().get_routing_version());
+  insert_pieces(kNodeB, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, UnusedGiveUpOfAddedShard, testing::Values(1, 2));
@@ -321,19 +400,59 @@ TEST_P(AddedShardUnderOnlyClock, RestoreKeepsOneMeaningOfARoutingVersion) {
 
 INSTANTIATE_TEST_SUITE_P(RestoreCount, AddedShardUnderOnlyClock, testing::Values(1, 2));
 
-using GiveUpBesideThirdClock = Scenario;
+using SuccessiveGiveUps = Scenario;
 
-TEST_F(GiveUpBesideThirdClock, TakesTheTimeOfTheTwoThatAgree) {
-  options.node_count = 4;
+TEST_F(SuccessiveGiveUps, NeedNeitherAChoiceNorAgreeingClocks) {
   start_cluster();
+  insert_pieces(kNodeA, 2);
+  expect_convergence();
+  for (const auto& [absent_node, offset] : {std::pair(kNodeC, 1h), std::pair(kNodeA, -1h)}) {
+    heal_faults();
+    expect_convergence();
+    cluster->kill_node(absent_node);
+    cluster->set_wall_clock_offset(kNodeB, offset);
+    cluster->roll_back_store({});
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {{absent_node}})));
+    cluster->run_for(5s);
+    insert_pieces(kNodeB, 2);
+  }
+  heal_faults();
+  expect_convergence();
+  EXPECT_EQ(cluster->get_newest_map().lineage.kept_ids.size(), 2);
+}
+
+// The first give-up drops the history of A and B, and the second reinstates it. No insert follows either.
+TEST_F(SuccessiveGiveUps, ReinstatedHistorySurvivesAFurtherDiskLoss) {
+  start_cluster();
+  cluster->disable_checks();
   insert_pieces(kNodeA, 1);
   expect_convergence();
-  cluster->set_wall_clock_offset(kNodeD, 1h);
+  const auto restart_with = [&](const ReplicaSet& nodes) {
+    for (const NodeId node : cluster->get_nodes()) cluster->kill_node(node);
+    cluster->roll_back_store({});
+    for (const NodeId node : nodes) cluster->start_node(node);
+    cluster->run_for(15s);
+  };
   cluster->kill_node(kNodeC);
-  cluster->roll_back_store({});
-  cluster->run_for(15s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeD, {{kNodeC}})));
-  EXPECT_NEAR(cluster->get_newest_map().restore_count, Duration(cluster->get_clock().get_unix_time_ns()) / 1s, 30);
+  insert_pieces(kNodeA, 3);
+  restart_with({kNodeC});
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+    cluster->run_for(5s);
+    restart_with({kNodeC});
+  }
+  restart_with({kNodeA, kNodeB});
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {{kNodeC}})));
+  cluster->run_for(5s);
+  const GiveUpId live_id = cluster->get_newest_map().lineage.get_id();
+  cluster->replace_disk(kNodeB);
+  restart_with(cluster->get_nodes());
+  for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
+  ASSERT_FALSE(cluster->run_call(cluster->restore_logs(kNodeA)));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.kept_lineages = {live_id}})));
+  cluster->run_for(30s);
+  EXPECT_THAT(*read_pieces(kNodeC), testing::ElementsAreArray(acknowledged_pieces[{}]));
 }
 
 }  // namespace

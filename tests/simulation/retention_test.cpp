@@ -1,5 +1,4 @@
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -136,14 +135,16 @@ TEST_F(Retention, RollbackOfTheStoreAndOfEveryMapDoesNotReviveAShorterRetention)
   expect_convergence();
 }
 
-// Gives up A, which has the only record of the retention of version 1.
+// Gives up A, which has the only record of a change of the retention.
 class GivenUpRetention : public Retention {
  protected:
-  void set_retention(NodeId node, RetentionSetting setting) {
-    ASSERT_TRUE(cluster->run_call(cluster->update_map(node, [setting](ClusterMap& map) {
-      map.retention = setting.duration;
-      map.retention_version = setting.version;
+  void set_retention(NodeId node, Duration retention) {
+    ASSERT_TRUE(cluster->run_call(cluster->update_map(node, [retention](ClusterMap& map) {
+      map.retention = retention;
+      map.retention_version = get_next_retention_version(map);
+      map.is_expiry_suspended = false;
     })));
+    const RetentionSetting setting = cluster->find_process(node)->directory->get_map()->get_retention_setting();
     wait_until([&] { return get_status(node).confirmed_retention == setting; });
   }
 
@@ -154,7 +155,8 @@ class GivenUpRetention : public Retention {
     expect_convergence();
     cluster->disable_checks();
     cluster->kill_node(kNodeC);
-    set_retention(kNodeA, {1, retention});
+    // It has a higher version than a first change on the other nodes.
+    for (int count = 0; count < 3; ++count) set_retention(kNodeA, retention);
     insert_pieces(kNodeA, lost_piece_count);
     cluster->cut_power(kNodeA);
     cluster->replace_disk(kNodeB);
@@ -200,12 +202,12 @@ TEST_F(GivenUpRetention, LongerOneKeepsTheLinesOfItsMachine) {
   give_up_retention(1h, 3);
   cluster->run_for(1min);
   return_machine();
-  EXPECT_EQ(read_pieces(kNodeC)->size(), 3);
+  EXPECT_EQ(read_pieces(kNodeC)->size(), 4);
 }
 
 TEST_F(GivenUpRetention, LinesOfItsMachineExpireUnderALaterCommand) {
   give_up_retention(1h, 3);
-  set_retention(kNodeC, {2, 30s});
+  set_retention(kNodeC, 30s);
   cluster->run_for(1min);
   return_machine();
   EXPECT_TRUE(read_pieces(kNodeC)->empty());
@@ -214,8 +216,9 @@ TEST_F(GivenUpRetention, LinesOfItsMachineExpireUnderALaterCommand) {
 TEST_F(GivenUpRetention, NoLineExpiresWhileTheMachineIsAway) {
   give_up_retention(1h);
   cluster->run_for(1min);
-  const uint64_t part_count = get_status(kNodeC).target_part_count;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(part_count, 1), "part_count");
+  EXPECT_EQ(get_status(kNodeC).target_part_count, 1);
+  set_retention(kNodeC, 20s);
+  wait_until([&] { return get_status(kNodeC).target_part_count == 0; });
 }
 
 TEST_F(GivenUpRetention, ShorterOneDoesNotReturn) {
@@ -226,7 +229,7 @@ TEST_F(GivenUpRetention, ShorterOneDoesNotReturn) {
 
 TEST_F(GivenUpRetention, LaterCommandOutranksIt) {
   give_up_retention(1h);
-  set_retention(kNodeC, {2, 1min});
+  set_retention(kNodeC, 1min);
   return_machine();
   EXPECT_EQ(get_retention(), 1min);
 }

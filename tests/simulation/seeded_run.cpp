@@ -7,6 +7,7 @@
 
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
+#include "simulation/forked_histories.h"
 #include "simulation/routed_client.h"
 
 namespace wintrail {
@@ -77,6 +78,8 @@ class SeededRun {
     for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
     if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_))
       cluster_.count_event("garbage check");
+    if (!has_failed() && !injector_.get_absent_node() && random_.draw_bool(0.2))
+      ForkedHistories(cluster_, injector_, random_.draw_bits()).run_round();
     for (const NodeId node : cluster_.get_nodes()) {
       const NodeProcess* const process = cluster_.find_process(node);
       if (process != nullptr && process->batch_router->get_rerouted_batch_count() > 0)

@@ -37,7 +37,8 @@ class ShardStart : public Scenario {
   void restore_unstarted_shard() {
     add_unstarted_shard();
     cluster->kill_node(kNodeC);
-    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {{kNodeC}})));
+    // B answers, but cannot save the record of the give-up.
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {{kNodeB, kNodeC}})));
     ASSERT_EQ(cluster->get_store_head(kAddedShard)->epoch, Epoch(2));
   }
 

@@ -26,6 +26,7 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
     cluster->disable_checks();
     old_disk_ = cluster->get_disk(kNodeB).take_image();
     give_up_node(kNodeC, kNodeA);
+    first_lineage_ = cluster->get_newest_map().lineage;
   }
 
   void give_up_node(NodeId absent_node, NodeId survivor) {
@@ -41,7 +42,11 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
 
   void start_returning_node(NodeId node) {
     if (!GetParam()) update_saved_state(*cluster, node, {}, [](ShardState& state) { state.writer_sessions.clear(); });
+    const Lineage lineage = cluster->get_newest_map().lineage;
     cluster->start_node(node);
+    if (lineage.descends_from(first_lineage_)) return;
+    cluster->run_for(3s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.kept_lineages = {lineage.get_id()}})));
   }
 
   void delete_piece(const TestPiece& piece) {
@@ -152,6 +157,7 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
 
  private:
   DiskImage old_disk_;
+  Lineage first_lineage_;
 };
 
 TEST_P(TrimmedLog, ForkIsKeptIfARetryHasTheSameBlockNumberInBothHistories) {

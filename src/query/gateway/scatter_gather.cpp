@@ -179,9 +179,9 @@ Task<Status> ScatterGather::follow_fence(RoutingVersion fence_version) {
   co_return status;
 }
 
-Task<Status> ScatterGather::follow_restore(uint32_t restore_count) {
+Task<Status> ScatterGather::follow_restore(uint32_t restore_count, GiveUpId lineage_id) {
   const Status status = co_await context_.wait_for_map(
-      [restore_count](const ClusterMap& map) { return map.restore_count >= restore_count; },
+      [=](const ClusterMap& map) { return map.restore_count >= restore_count && map.lineage.has_id(lineage_id); },
       std::min(deadline_, context_.runtime.get_time() + kRoutingTimeout));
   if (status) follow_map();
   co_return status;
@@ -258,8 +258,10 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (request_.log_scan) removed_lines_.add_reply(shard, min_unread_times[shard], *reply);
     // A later page of a log query reads the snapshots of the first.
     if (is_first_reply && may_have_remote_aliases(*reply)) select_all_shards();
-    if (is_first_reply && reply->fence_restore_count > router_.get_restore_count() && !options_.shard) {
-      if (const Status status = co_await follow_restore(reply->fence_restore_count); !status)
+    if (is_first_reply &&
+        (reply->fence_restore_count > router_.get_restore_count() || !get_map_()->lineage.has_id(reply->lineage_id)) &&
+        !options_.shard) {
+      if (const Status status = co_await follow_restore(reply->fence_restore_count, reply->lineage_id); !status)
         co_return status.get_error();
     }
     if (is_first_reply && reply->fence_version > router_.get_version() && !options_.shard) {

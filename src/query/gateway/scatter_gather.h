@@ -61,8 +61,8 @@ class ScatterGather {
   bool may_have_remote_aliases(const ShardQueryReply& reply) const;
   // Selects the shards that `fence_version` adds.
   Task<Status> follow_fence(RoutingVersion fence_version);
-  // The same for the routing of a map with `restore_count`.
-  Task<Status> follow_restore(uint32_t restore_count);
+  // The same for the routing of a map with `restore_count` that knows the give-up `lineage_id`.
+  Task<Status> follow_restore(uint32_t restore_count, GiveUpId lineage_id);
   void follow_map();
   bool may_omit_shard(ShardId shard, const Error& error) const;
 

@@ -191,6 +191,7 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                                  : find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns());
   }
   reply.fence_restore_count = snapshot->fence_restore_count;
+  reply.lineage_id = snapshot->lineage_id;
   if (request.log_scan) describe_removable_lines(*snapshot, request.tenant, reply);
   co_return reply;
 }

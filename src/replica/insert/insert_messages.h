@@ -6,6 +6,7 @@
 #include "flow_control/fair_queue.h"
 #include "part/part.h"
 #include "rpc/network.h"
+#include "shard_state/lineage.h"
 #include "shard_state/routing_state.h"
 
 namespace wintrail {
@@ -38,6 +39,8 @@ struct InsertPieceRequest {
   uint32_t restore_count = UINT32_MAX;
   // An attempt this long ago may have stored the piece. A shard that cannot tell answers kRetryTooOld.
   Duration retry_age{};
+  // Of the gateway's map. Another history may give `fence_version` another meaning.
+  GiveUpId lineage_id;
 };
 
 // True for the error of a piece whose shard has logged a later fence. No replica will take the piece.

@@ -122,6 +122,13 @@ void Inserter::buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submi
       SealSchedule(context.options.part_interval).get_seal_delay(context.runtime.get_unix_time_ns(), context.node);
   for (const uint32_t index : arrival.piece_indexes) {
     InsertPieceRequest& piece = arrival.pieces[index];
+    if (!context.directory.get_map()->lineage.has_kept(piece.lineage_id)) {
+      call.set_failure(index, make_error(ErrorCode::kReplicaBehind,
+                                         "the gateway has lineage {:016x}, which node {} does not continue; if this "
+                                         "persists, run wintrail admin restore-log",
+                                         piece.lineage_id, context.node));
+      continue;
+    }
     if (const Status fence = check_fence(piece.fence_version, piece.restore_count); !fence) {
       call.set_failure(index, fence.get_error());
       continue;

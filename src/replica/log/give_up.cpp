@@ -2,25 +2,17 @@
 
 #include <set>
 
+#include "coordination/map_ancestry.h"
+#include "shard_state/log_report.h"
+
 namespace wintrail {
-namespace {
-
-// Keeps a wrong clock from overflowing ClusterMap::restore_count.
-constexpr uint64_t kMaxTimedRestoreCount = 4'000'000'000;
-
-}  // namespace
-
-uint64_t find_give_up_time(const ShardState& state) {
-  return !state.epoch_starts.empty() && state.epoch_starts.back().is_give_up ? state.epoch_starts.back().unix_time_ms
-                                                                             : 0;
-}
-
-uint32_t convert_to_restore_count(uint64_t give_up_time_ms) {
-  return static_cast<uint32_t>(std::min(give_up_time_ms / 1000, kMaxTimedRestoreCount));
-}
 
 Status check_give_up_recorded(const ShardState& state, const ClusterMap& map) {
-  if (map.restore_count >= convert_to_restore_count(find_give_up_time(state))) return Ok{};
+  const Lineage lineage = get_lineage(map);
+  // Before format version 4, the map recorded a give-up last.
+  const bool is_interrupted =
+      lineage.get_id() == GiveUpId() && !state.epoch_starts.empty() && state.epoch_starts.back().is_give_up;
+  if (!is_interrupted && lineage.descends_from(find_log_lineage(state.epoch_starts))) return Ok{};
   return make_error(ErrorCode::kLogDiverged,
                     "the routing cannot change after an incomplete give-up; repeat wintrail admin restore-log");
 }

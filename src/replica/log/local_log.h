@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "disk/file_system.h"
-#include "shard_state/restore_plan.h"
+#include "shard_state/log_report.h"
 
 namespace wintrail {
 

@@ -165,6 +165,7 @@ Status LogFollower::check_store() const {
   if (!context_.directory.has_quorum()) {
     return make_error(ErrorCode::kNoQuorum, "the coordination store has no quorum");
   }
+  if (Status status = context_.directory.check_lineage(); !status) return status;
   if (!store_comparison_) return store_comparison_.get_error();
   return Ok{};
 }

@@ -8,7 +8,7 @@
 #include "coordination/cluster_directory.h"
 #include "coordination/log_store.h"
 #include "rpc/network.h"
-#include "shard_state/restore_plan.h"
+#include "shard_state/log_report.h"
 
 namespace wintrail {
 
@@ -94,6 +94,8 @@ struct ClusterMapRequest {
   std::optional<ClusterMap> map;
   // Instead of `map`. The reply is then empty.
   std::optional<RoutingUpdate> routing_update;
+  // If above 0, the reply waits until the receiver has fsynced its map's lineage, or is kDiskFailure after this time.
+  Duration save_timeout{};
 };
 
 }  // namespace wintrail

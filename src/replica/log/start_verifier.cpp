@@ -23,12 +23,13 @@ Task<std::pair<NodeId, Result<ReplicaStatus>>> read_peer_status(Network& network
   co_return std::pair(peer, co_await call_node(network, peer, ReplicaStatusRequest{shard}, {.timeout = kPeerTimeout}));
 }
 
-// True if `kept` lacks the last restore of `own`, and has a give-up with a later time.
-bool has_later_give_up(const ShardState& kept, const ShardState& own) {
-  if (own.epoch_starts.empty() || std::ranges::count(kept.epoch_starts, own.epoch_starts.back()) > 0) return false;
-  return std::ranges::any_of(kept.epoch_starts, [&](const EpochStart& start) {
-    return start.is_give_up && start.unix_time_ms > own.epoch_starts.back().unix_time_ms;
-  });
+// The restores of `checkpoint`, and those that follow it in the store.
+std::vector<EpochStart> list_epoch_starts(const Checkpoint& checkpoint, const LogSlice& slice) {
+  std::vector<EpochStart> starts = checkpoint.state.epoch_starts;
+  for (const EncodedEntry& encoded : slice.entries) {
+    if (encoded.entry.epoch_start) starts.push_back(*encoded.entry.epoch_start);
+  }
+  return starts;
 }
 
 }  // namespace
@@ -256,7 +257,12 @@ Task<Status> StartVerifier::rebuild_log() {
     auto checkpoint =
         co_await call_node(context_.network, node, ReadCheckpointRequest{shard, /*reads_lost_parts=*/true},
                            {.timeout = kCheckpointTimeout});
-    if (checkpoint && co_await install_checkpoint(std::move(*checkpoint))) co_return Ok{};
+    if (!checkpoint) continue;
+    const Status installed = co_await install_checkpoint(std::move(*checkpoint));
+    if (installed) co_return Ok{};
+    if (installed.get_error().code != ErrorCode::kLogDiverged) continue;
+    problem_ = installed.get_error().message;
+    co_return installed;
   }
   const Status status = co_await install_genesis();
   const bool are_logs_missing =
@@ -300,14 +306,30 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
   const auto slice = co_await store_.read_entries_after(head.position);
   if (!slice) co_return slice.get_error();
   const bool is_earlier_epoch = checkpoint.epoch < std::max(log_.get_epoch(), log_.get_fenced_epoch());
+  const std::vector<EpochStart> starts = list_epoch_starts(checkpoint, *slice);
+  const std::vector<EpochStart>& own_starts = log_.get_state().epoch_starts;
+  const Lineage lineage = get_lineage(*context_.directory.get_map());
+  const bool is_kept = lineage.has_kept(find_log_lineage(starts).get_id());
+  // A history replaces another only if it descends from it, or the operator has chosen it.
+  const bool may_replace =
+      log_.is_empty() ||
+      (is_kept && (descends_from(starts, own_starts) || lineage.has_abandoned(find_log_lineage(own_starts))));
   // restore-log does not ask a replaced node, so the shard's epoch may never reach this log's.
   const bool is_given_up = !context_.is_placed_here(log_.get_shard()) &&
-                           !contains_node(list_logged_nodes(checkpoint.state), context_.node) &&
-                           has_later_give_up(checkpoint.state, log_.get_state());
+                           !contains_node(list_logged_nodes(checkpoint.state), context_.node) && may_replace &&
+                           find_history_id(starts) != find_history_id(own_starts);
   if (!slice->head || slice->head->epoch != checkpoint.epoch || (is_earlier_epoch && !is_given_up) ||
       slice->relate_point(head) != ChainRelation::kContained) {
     co_return make_error(ErrorCode::kConflict, "the store's log does not contain position {} of epoch {} of shard {}",
                          head.position, checkpoint.epoch, log_.get_shard());
+  }
+  if (!may_replace) {
+    // restore-log asks a replaced node only with that option.
+    const std::string option = is_kept ? fmt::format(" --keep-lineage {:016x}", find_history_id(starts)) : "";
+    co_return make_error(ErrorCode::kLogDiverged,
+                         "the store's log of shard {} (lineage {:016x}) may not replace this one (lineage {:016x}); "
+                         "run: wintrail admin restore-log{}",
+                         log_.get_shard(), find_history_id(starts), find_history_id(own_starts), option);
   }
   // The entries that have arrived from peers meanwhile may have been confirmed, so the log must never move back. That
   // does not apply to another genesis, or to the fork of a replica that has been replaced.

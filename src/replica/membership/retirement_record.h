@@ -8,7 +8,7 @@
 #pragma once
 
 #include "replica/node_context.h"
-#include "shard_state/restore_plan.h"
+#include "shard_state/log_report.h"
 
 namespace wintrail {
 

@@ -49,6 +49,8 @@ struct Snapshot {
   // A reader with an older routing version may not know every shard that it must ask.
   RoutingVersion fence_version;
   uint32_t fence_restore_count = 0;  // See RoutingState.
+  // Of the replica's map. A reader whose map lacks this give-up may give `fence_version` another meaning.
+  GiveUpId lineage_id;
   std::vector<MaskHorizon> mask_horizons;
   std::map<uint32_t, Position> tenant_mask_positions;
   // Empty unless two replicas have confirmed the log's head.

@@ -99,6 +99,7 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     snapshot->tenant_mask_positions = core_.log.get_state().deletion_log.tenant_mask_positions;
     snapshot->loss_time_ns = find_loss_time(core_.log.get_state());
     snapshot->fence_restore_count = core_.log.get_state().routing.fence_restore_count;
+    snapshot->lineage_id = core_.context.directory.get_map()->lineage.get_id();
     snapshot->mask_horizons = core_.log.get_state().deletion_log.horizons;
     snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();
     snapshot->fence_version = core_.log.get_state().routing.get_fence_version();

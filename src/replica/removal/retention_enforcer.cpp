@@ -109,7 +109,7 @@ void RetentionEnforcer::observe_future_parts() {
 std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<int64_t> peer_time_ns) const {
   const NodeContext& context = core_.context;
   const Duration retention = core_.get_retention().duration;
-  if (retention == 0s) return {};
+  if (retention == 0s || context.directory.get_map()->is_expiry_suspended) return {};
   const int64_t own_time_ns = context.runtime.get_unix_time_ns();
   ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
   for (const auto& [last_block, time] : core_.log.get_block_times()) {
@@ -172,7 +172,8 @@ Task<> RetentionEnforcer::drop_expired_parts() {
     const PartTotals totals = sum_parts(parts);
     LogEntry entry{
         .type = EntryType::kDropRange, .part = {.blocks = blocks}, .retention = retention, .key_change = key_change};
-    if (retention == core_.get_retention() && co_await quorum_.propose_entry(head, std::move(entry))) {
+    if (retention == core_.get_retention() && !context.directory.get_map()->is_expiry_suspended &&
+        co_await quorum_.propose_entry(head, std::move(entry))) {
       context.statistics.expired += totals;
       spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,
                    totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,

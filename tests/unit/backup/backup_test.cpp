@@ -12,7 +12,7 @@
 #include "common/checksum.h"
 #include "common/encoding.h"
 #include "common/record.h"
-#include "shard_state/restore_plan.h"
+#include "shard_state/log_report.h"
 
 namespace wintrail {
 namespace {

@@ -98,20 +98,38 @@ TEST_F(MapVerification, MapThatAnEarlierReleaseSavedIsCompleted) {
   EXPECT_EQ(*directory.get_map(), complete_map);
 }
 
-TEST_F(MapVerification, EarlierReleaseRefusesOnlyAMapWithFieldsThatItWouldDrop) {
-  const auto is_refused = [this](const ClusterMap& map) {
-    SimulatedStore other_store(runtime);
-    runtime.run_task(claim_store(other_store, map)).throw_if_error();
-    ClusterDirectory other(runtime, disk, other_store, map.cluster_id, "/other");
-    EXPECT_TRUE(runtime.run_task(other.refresh_map()) && *other.get_map() == map);
-    return static_cast<uint8_t>(other_store.get_image().at("map").at(0)) > 2;
-  };
-  std::vector<ClusterMap> maps(3, live_map);
-  maps[0].first_position = Position(5);
-  maps[1].restore_time_ns = 6;
-  maps[2].bootstrap_id = 7;
-  for (const ClusterMap& map : maps) EXPECT_TRUE(is_refused(map));
-  EXPECT_FALSE(is_refused(live_map));
+TEST_F(MapVerification, MapOfAnotherLineageIsNeitherAdoptedNorEditedNorMerged) {
+  ASSERT_TRUE(runtime.run_task(directory.update_map([](ClusterMap& map) { enter_lineage(map, {{GiveUpId(1)}}); })));
+  const ClusterMap own_map = *directory.get_map();
+  ClusterMap other_map = live_map;
+  enter_lineage(other_map, {{GiveUpId(2), GiveUpId(3)}});
+  other_map.version = other_map.restore_count = 100'000;
+  replace_stored_map(other_map);
+  ASSERT_TRUE(runtime.run_task(directory.refresh_map()));
+  EXPECT_FALSE(directory.check_lineage());
+  EXPECT_FALSE(pause_merges());
+  EXPECT_FALSE(runtime.run_task(directory.restore_map()));
+  EXPECT_EQ(*directory.get_map(), own_map);
+  enter_lineage(other_map, {{GiveUpId(2), GiveUpId(3), GiveUpId(4)}, {GiveUpId(1)}});
+  replace_stored_map(other_map);
+  ASSERT_TRUE(runtime.run_task(directory.refresh_map()));
+  EXPECT_TRUE(directory.check_lineage());
+  EXPECT_EQ(*directory.get_map(), other_map);
+}
+
+TEST_F(MapVerification, TimesOfEarlierGiveUpsOrderNothing) {
+  std::array<ClusterMap, 2> maps{live_map, live_map};
+  maps[0].restore_count = 1'790'000'000;
+  maps[1].restore_count = 1'790'003'600;
+  EXPECT_TRUE(is_older(live_map, maps[0]));
+  EXPECT_FALSE(is_older(maps[0], maps[1]));
+  EXPECT_FALSE(is_older(maps[1], maps[0]));
+  // The raise and a later restore keep the id of that give-up.
+  ClusterMap restored_map = maps[0];
+  restored_map.format_version = kClusterFormatVersion;
+  raise_restore_count(restored_map, maps[1].restore_count + 1);
+  EXPECT_TRUE(is_older(maps[0], restored_map));
+  EXPECT_FALSE(is_older(maps[1], restored_map));
 }
 
 TEST_F(MapVerification, RestoreKeepsCompletedMoveAndSupersedesFork) {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "shard_state/restore_plan.h"
+#include "shard_state/log_report.h"
 
 namespace wintrail {
 namespace {

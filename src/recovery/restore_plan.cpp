@@ -1,4 +1,4 @@
-#include "shard_state/restore_plan.h"
+#include "recovery/restore_plan.h"
 
 #include <algorithm>
 #include <ranges>
@@ -34,82 +34,25 @@ bool append_if_valid(LogChain& chain, LogEntry entry) {
   return true;
 }
 
-// `chain` must retain every entry after `position`.
-RoutingVersion find_fence_version(const LogChain& chain, Position position) {
-  const RoutingFences& fences = chain.get_state().routing.fences;
-  const auto fence =
-      fences.rbegin() + std::ranges::count_if(chain.get_recent_entries(), [&](const EncodedEntry& encoded) {
-        return encoded.point.position > position && encoded.entry.type == EntryType::kFenceRouting;
-      });
-  return fence == fences.rend() ? RoutingVersion() : fence->version;
-}
-
-// Returns the last StartEpoch that an entry of its own epoch follows. Any later epoch has acknowledged nothing.
-const EpochStart* find_last_used_start(const ShardState& state) {
-  Position end_position = state.head.position;
-  for (const EpochStart& start : std::views::reverse(state.epoch_starts)) {
-    if (start.position < end_position) return &start;
-    end_position = std::min(end_position, start.last_valid_position);
-  }
-  return nullptr;
-}
-
-std::optional<EpochStart> find_latest_used_start(const std::map<NodeId, LogChain>& chains) {
-  std::optional<EpochStart> latest;
-  for (const auto& [node, chain] : chains) {
-    const std::vector<EpochStart>& starts = chain.get_state().epoch_starts;
-    if (starts.empty()) continue;
-    // An empty log and an earlier release record no time, so only the epochs can decide.
-    if (starts.back().unix_time_ms == 0) return std::nullopt;
-    const EpochStart* const start = find_last_used_start(chain.get_state());
-    if (start != nullptr && (!latest || start->unix_time_ms > latest->unix_time_ms)) latest = *start;
-  }
-  // Any other restore has seen every epoch.
-  if (latest && !latest->is_give_up) latest.reset();
-  return latest;
-}
-
 }  // namespace
 
-std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept) {
-  const ShardState& state = chain.get_state();
-  BlockNumber last_block = state.blocks.last;
-  std::optional<RoutingVersion> fence_version;
-  if (const auto shared = chain.find_shared_point(kept)) {
-    last_block = chain.find_last_block(shared->position);
-    fence_version = find_fence_version(chain, shared->position);
-  } else {
-    // One log has trimmed the shared point. A restore that only one of them has recorded bounds it.
-    for (const auto& [own, other] : {std::pair(&state, &kept.get_state()), std::pair(&kept.get_state(), &state)}) {
-      for (const EpochStart& start : own->epoch_starts) {
-        if (start.last_valid_position < state.head.position && std::ranges::count(other->epoch_starts, start) == 0) {
-          last_block = std::min(last_block, start.last_valid_block);
-          fence_version = std::min(fence_version.value_or(start.fence_version), start.fence_version);
-        }
-      }
-    }
-    if (!fence_version && kept.relate_point(state.head) != ChainRelation::kTooOld) last_block = BlockNumber(0);
+RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports, const std::set<NodeId>& rejected_nodes)
+    : reports_(std::move(reports)) {
+  for (const auto& [node, report] : reports_) {
+    if (!rejected_nodes.contains(node)) chains_.emplace(node, LogChain(report.checkpoint));
   }
-  if (last_block == state.blocks.last) return std::nullopt;
-  return BranchPoint{last_block, state.routing.fences, fence_version.value_or(RoutingVersion())};
-}
-
-RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::move(reports)) {
-  for (const auto& [node, report] : reports_) chains_.emplace(node, LogChain(report.checkpoint));
   // Entries of an older epoch were kept or abandoned by the restore that ended it. Within the fault model only one
   // branch was acknowledged. Only that one can have deleted files, have logged a ConfirmRouting, or have staged a
   // second block or a merge of its first.
-  const std::optional<EpochStart> latest_start = find_latest_used_start(chains_);
   const auto rank_chain = [&](const auto& pair) {
     const LogChain& chain = pair.second;
     const ShardState& state = chain.get_state();
     const auto agreed = find_agreed_point(chain.get_epoch());
     const bool is_contradicted = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
-    return std::tuple(contains_current_quorum(chain), std::ranges::count(state.epoch_starts, latest_start),
-                      chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
-                      state.routing.confirmed.fence_version, state.routing.confirmed.change_version, state.blocks.last,
-                      state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(),
-                      state.head.position);
+    return std::tuple(
+        contains_current_quorum(chain), chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
+        state.routing.confirmed.fence_version, state.routing.confirmed.change_version, state.blocks.last,
+        state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(), state.head.position);
   };
   const auto best = std::ranges::max_element(chains_, {}, rank_chain);
   if (best == chains_.end() || best->second.get_epoch() == Epoch(0)) {
@@ -177,10 +120,7 @@ std::optional<NodeId> RestorePlan::find_later_retirement() const {
 }
 
 Status RestorePlan::check_kept_parts() const {
-  // A node of format version 1 reports no parts.
-  const bool are_parts_unknown = std::ranges::any_of(
-      reports_, [](const auto& pair) { return pair.second.checkpoint.epoch != Epoch(0) && pair.second.run_id == 0; });
-  if (are_parts_unknown || are_parts_held(get_kept_chain())) return Ok{};
+  if (are_parts_held(get_kept_chain())) return Ok{};
   return make_error(ErrorCode::kNotEnoughReplicas,
                     "the log names a part that only a missing replica can hold; start it, or pass --allow-data-loss, "
                     "after which queries omit the lines of that part");
@@ -195,35 +135,31 @@ std::vector<LoggedPart> RestorePlan::list_key_parts() const {
   return parts;
 }
 
-Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss,
-                                        uint64_t unix_time_ms) const {
+Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
   const LogChain& kept = get_kept_chain();
   Position last_valid_position = kept.get_state().head.position;
-  const bool has_unknown_deletions = !check_log_count() || find_later_retirement();
-  const bool may_have_unseen_log = !list_missing_nodes().empty() || has_unknown_deletions;
-  if (may_have_unseen_log) {
+  if (may_have_unseen_log() || settings.has_rejected_history) {
     // An unseen log may hold another, acknowledged entry at any position that no two replicas are known to share.
     const auto agreed = find_agreed_point(kept.get_epoch());
     last_valid_position = agreed ? std::min(last_valid_position, agreed->position) : Position(0);
   }
   LogChain chain = kept;
-  chain.set_epoch(epoch);
+  chain.set_epoch(settings.epoch);
   const std::vector<Branch> branches = list_branches();
   for (const Branch& branch : branches) last_valid_position = std::min(last_valid_position, branch.fork_point.position);
-  if (skips_positions) {
-    // The offset within the epoch tells the restores of one backup apart.
-    const std::vector<EpochStart>& starts = chain.get_state().epoch_starts;
-    uint64_t offset = starts.empty() ? 0 : starts.back().position.value % kPositionsPerEpoch;
-    // An unseen log may have used this epoch too.
-    if (may_have_unseen_log) offset = (offset + unix_time_ms) % (kPositionsPerEpoch / 2);
-    const Position position =
-        std::max(Position(((epoch.value - 1) * kPositionsPerEpoch) + offset), chain.get_state().head.position + 1);
-    append_if_valid(chain, {.type = EntryType::kStartEpoch,
-                            .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
-                                             kept.get_state().routing.get_fence_version(),
-                                             allows_data_loss ? list_lost_ranges(kept) : std::vector<BlockRange>(),
-                                             has_unknown_deletions, unix_time_ms, may_have_unseen_log}}});
-  }
+  // The offset within the epoch tells the restores of one backup apart.
+  const std::vector<EpochStart>& starts = kept.get_state().epoch_starts;
+  uint64_t offset = starts.empty() ? 0 : starts.back().position.value % kPositionsPerEpoch;
+  // An unseen log may have used this epoch too.
+  if (may_have_unseen_log()) offset = shift_epoch_offset(offset, settings.lineage.get_id());
+  const Position position = std::max(Position(((settings.epoch.value - 1) * kPositionsPerEpoch) + offset),
+                                     kept.get_state().head.position + 1);
+  append_if_valid(
+      chain, {.type = EntryType::kStartEpoch,
+              .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
+                               kept.get_state().routing.get_fence_version(),
+                               settings.allows_data_loss ? list_lost_ranges(kept) : std::vector<BlockRange>(),
+                               may_lack_deletions(), settings.unix_time_ms, may_have_unseen_log(), settings.lineage}}});
   std::set<BatchKey> appended_keys;
   for (const Branch& branch : branches) {
     std::set<BatchKey> keys = appended_keys;

@@ -1,8 +1,8 @@
-#include "shard_state/restore_plan.h"
+#include "recovery/restore_plan.h"
 
 #include <gtest/gtest.h>
 
-#include "test_logs.h"
+#include "../shard_state/test_logs.h"
 
 namespace wintrail {
 namespace {
@@ -26,9 +26,7 @@ RestorePlan make_plan(const std::vector<LogChain>& chains) { return RestorePlan(
 
 LogChain make_base() { return extend_chain(make_empty_chain(), 5); }
 
-ShardState restore_state(const Reports& reports) {
-  return RestorePlan(reports).make_checkpoint(Epoch(2), /*skips_positions=*/true).state;
-}
+ShardState restore_state(const Reports& reports) { return RestorePlan(reports).make_checkpoint({Epoch(2)}).state; }
 
 TEST(RestorePlan, TakesAnUncontestedExtension) {
   EXPECT_EQ(make_plan({make_base(), extend_chain(make_base(), 2), make_base()}).get_source(), NodeId(1));

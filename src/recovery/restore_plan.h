@@ -1,70 +1,34 @@
-// Chooses the history that restore-log writes into the store. See docs/replication.md.
+// Chooses among the logs of one lineage, and builds the checkpoint that restore-log writes into the store.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "shard_state/log_chain.h"
+#include "shard_state/log_report.h"
 
 namespace wintrail {
 
-// Orders the logs of one shard that descend from each other.
-struct EpochPosition {
+// What the StartEpoch entry of a restore records.
+struct EpochSettings {
   Epoch epoch;
-  Position position;
-
-  auto operator<=>(const EpochPosition&) const = default;
-};
-
-// What a replica tells restore-log. A node of format version 1 sends only the first two fields.
-struct LogReport {
-  Checkpoint checkpoint;
-  Epoch fenced_epoch;
-  LogProvenance provenance;
-  Position quorum_durable_position;
-  uint64_t run_id = 0;
-  // Logged or not.
-  std::set<PartId> held_parts;
-  std::map<PartId, std::vector<BatchKey>> batch_keys;
-  // See StartVerifier::lacks_evidence and ShardLog::list_predecessors.
-  bool lacks_evidence = false;
-  ReplicaSet predecessors;
-  // See read_retirement.
-  EpochPosition retirement;
-  // 0 from an earlier release.
-  int64_t unix_time_ns = 0;
-};
-
-// The acknowledged lines that the operator accepts to do without.
-struct RestoreConsent {
-  // Those that only these nodes hold.
-  std::set<NodeId> given_up_nodes;
-  // All that the answering replicas lack.
+  Lineage lineage;
   bool allows_data_loss = false;
+  // A log of another history has been rejected, which may have used any position that no two voters share.
+  bool has_rejected_history = false;
+  uint64_t unix_time_ms = 0;
 };
-
-// Where a branch left the history that restore-log kept.
-struct BranchPoint {
-  // No later block of the branch is known to be in the kept history.
-  BlockNumber last_block;
-  // The branch's own.
-  RoutingFences fences;
-  // Fences up to this version mean the same in both histories, even if they follow `last_block`.
-  RoutingVersion common_fence_version;
-  // The entries that would show the fork have been trimmed, so later blocks may be common too.
-  bool is_lower_bound = false;
-};
-
-// Returns std::nullopt if `kept` contains every block of `chain`.
-std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept);
 
 class RestorePlan {
  public:
   // `reports` is from each node that answered; one without a log has epoch 0. Throws Failure if none has a log.
-  explicit RestorePlan(std::map<NodeId, LogReport> reports);
+  // The logs of `rejected_nodes` are of other histories. They count as answers, and their holders recover their blocks.
+  explicit RestorePlan(std::map<NodeId, LogReport> reports, const std::set<NodeId>& rejected_nodes = {});
 
   // The node whose log is kept.
   NodeId get_source() const { return source_; }
+  const LogChain& get_kept_chain() const { return chains_.at(source_); }
+  // True if an acknowledged entry may be in no report, so that the restore is a give-up.
+  bool may_have_unseen_log() const { return !list_missing_nodes().empty() || may_lack_deletions(); }
   // The replicas that have not answered, and so may hold acknowledged entries that no report has.
   ReplicaSet list_missing_nodes() const;
   // The nodes outside `nodes` that have the kept log, or one of its files that none of `nodes` holds.
@@ -78,10 +42,9 @@ class RestorePlan {
   Status check_kept_parts() const;
   // The parts whose batch keys the reports must hold for make_checkpoint to join two branches.
   std::vector<LoggedPart> list_key_parts() const;
-  // The kept log, then a StartEpoch entry if `skips_positions`, then the blocks of other branches that can be appended
+  // The kept log, then a StartEpoch entry, then the blocks of other branches that can be appended
   // as they are. The replicas that hold other branches recover their remaining blocks; see BranchRecovery.
-  Checkpoint make_checkpoint(Epoch epoch, bool skips_positions, bool allows_data_loss = false,
-                             uint64_t unix_time_ms = 0) const;
+  Checkpoint make_checkpoint(const EpochSettings& settings) const;
 
  private:
   // A log of the kept epoch that contradicts the kept log.
@@ -92,7 +55,7 @@ class RestorePlan {
     std::vector<LoggedPart> parts;
   };
 
-  const LogChain& get_kept_chain() const { return chains_.at(source_); }
+  bool may_lack_deletions() const { return !check_log_count() || find_later_retirement(); }
   std::optional<ChainPoint> find_agreed_point(Epoch epoch) const;
   bool contains_current_quorum(const LogChain& chain) const;
   bool is_extended(const LogChain& chain) const;

@@ -1,0 +1,163 @@
+#include "recovery/history_selection.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "coordination/map_ancestry.h"
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kMaxListedHolderCount = 8;
+
+// The holders of each history from which no other descends.
+using Choices = std::map<GiveUpId, std::set<std::string>>;
+
+Result<GiveUpId> choose_history(const Choices& choices, const RestoreConsent& consent) {
+  if (choices.size() == 1) return choices.begin()->first;
+  std::vector<GiveUpId> chosen_ids;
+  std::vector<std::string> descriptions;
+  for (const auto& [id, holders] : choices) {
+    if (consent.kept_lineages.contains(id)) chosen_ids.push_back(id);
+    descriptions.push_back(fmt::format(
+        "lineage {:016x} is on {}{}", id, fmt::join(holders | std::views::take(kMaxListedHolderCount), ", "),
+        holders.size() > kMaxListedHolderCount ? fmt::format(" and {} more", holders.size() - kMaxListedHolderCount)
+                                               : ""));
+  }
+  if (chosen_ids.size() == 1) return chosen_ids.front();
+  return make_error(
+      ErrorCode::kConflict,
+      "give-ups have left {} histories, and none includes the others: {}. Choose one with: wintrail admin "
+      "restore-log --keep-lineage ID. Lines that only another has are then appended or quarantined",
+      choices.size(), fmt::join(descriptions, "; "));
+}
+
+// True if the replica may still be acknowledging entries.
+bool is_running_voter(NodeId node, const LogReport& report) {
+  const ShardState& state = report.checkpoint.state;
+  return !report.provenance.last_current_position && report.fenced_epoch <= report.checkpoint.epoch &&
+         state.previous_replicas.empty() && contains_node(state.replicas, node);
+}
+
+}  // namespace
+
+Result<Lineage> select_lineage(const std::vector<HeldLineage>& held, const RestoreConsent& consent, GiveUpId new_id) {
+  std::map<GiveUpId, Lineage> lineages;
+  for (const HeldLineage& entry : held) lineages.emplace(entry.lineage.get_id(), entry.lineage);
+  Choices choices;
+  for (const HeldLineage& entry : held) {
+    const auto is_descendant = [&](const Lineage& other) {
+      return other != entry.lineage && other.descends_from(entry.lineage);
+    };
+    if (std::ranges::none_of(lineages | std::views::values, is_descendant))
+      choices[entry.lineage.get_id()].insert(entry.holder);
+  }
+  const Result<GiveUpId> kept_id = choose_history(choices, consent);
+  if (!kept_id) return kept_id.get_error();
+  Lineage kept = lineages.at(*kept_id);
+  if (choices.size() > 1) {
+    for (const Lineage& other : lineages | std::views::values) {
+      kept.abandoned_ids.insert(other.kept_ids.begin(), other.kept_ids.end());
+      kept.abandoned_ids.insert(other.abandoned_ids.begin(), other.abandoned_ids.end());
+    }
+    for (const GiveUpId id : kept.kept_ids) kept.abandoned_ids.erase(id);
+    kept.kept_ids.push_back(new_id);
+  }
+  for (const GiveUpId id : consent.kept_lineages) {
+    if (kept.abandoned_ids.contains(id))
+      return make_error(ErrorCode::kConflict, "lineage {:016x} cannot be kept, because lineage {:016x} has replaced it",
+                        id, *kept_id);
+  }
+  for (const auto& [id, other] : lineages)
+    WINTRAIL_CHECK(kept.descends_from(other), "lineage {:016x} does not descend from {:016x}", kept.get_id(), id);
+  return kept;
+}
+
+Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, const ClusterMap& map,
+                                 const RestoreConsent& consent) {
+  const Lineage lineage = get_lineage(map);
+  const auto get_starts = [&](NodeId node) -> const auto& { return reports.at(node).checkpoint.state.epoch_starts; };
+  LogSelection selection;
+  std::set<NodeId> candidates;
+  for (const auto& [node, report] : reports) {
+    const Lineage log_lineage = find_log_lineage(get_starts(node));
+    if (!lineage.descends_from(log_lineage) || !lineage.descends_from(report.map_lineage)) {
+      return make_error(ErrorCode::kConflict,
+                        "{} knows a give-up that this run of restore-log has not seen; repeat the command",
+                        get_node_name(map, node));
+    }
+    if (report.checkpoint.epoch == Epoch(0)) continue;
+    if (log_lineage != lineage && contradicts_routing(map, report.checkpoint.state.routing)) {
+      selection.rejected_nodes.insert(node);
+      if (!lineage.has_abandoned(log_lineage)) selection.unusable_nodes.insert(node);
+    } else if (lineage.has_abandoned(log_lineage)) {
+      selection.rejected_nodes.insert(node);
+      selection.is_abandoned = true;
+    } else {
+      candidates.insert(node);
+    }
+  }
+  selection.has_rejected_history = !selection.rejected_nodes.empty();
+  if (candidates.empty()) {
+    std::erase_if(selection.rejected_nodes,
+                  [&](NodeId node) { return !contradicts_routing(map, reports.at(node).checkpoint.state.routing); });
+    return selection;
+  }
+  selection.is_abandoned = false;
+
+  Choices choices;
+  for (const NodeId node : candidates) {
+    const GiveUpId id = find_history_id(get_starts(node));
+    const bool is_superseded = std::ranges::any_of(candidates, [&](NodeId other) {
+      return descends_from(get_starts(other), get_starts(node)) && !descends_from(get_starts(node), get_starts(other));
+    });
+    // Two voters that no restore has fenced may have gone on after the give-up, on a store that was rolled back.
+    const bool is_running =
+        std::ranges::count_if(candidates, [&](NodeId other) {
+          return find_history_id(get_starts(other)) == id && is_running_voter(other, reports.at(other));
+        }) >= 2;
+    if (!is_superseded || is_running) choices[id].insert(get_node_name(map, node));
+  }
+  const Result<GiveUpId> kept_id = choose_history(choices, consent);
+  if (!kept_id) return kept_id.get_error();
+  selection.is_chosen = choices.size() > 1;
+  selection.has_rejected_history |= selection.is_chosen;
+  for (const NodeId node : candidates) {
+    if (find_history_id(get_starts(node)) != *kept_id) selection.rejected_nodes.insert(node);
+  }
+  return selection;
+}
+
+std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const RoutingState& routing) {
+  if (routing.get_fence_version() <= map.get_routing_version() || !routing.last_fence_change) return {};
+  const ptrdiff_t earlier_count = routing.get_fence_version().value - map.get_routing_version().value - 1;
+  if (earlier_count > std::ssize(routing.earlier_changes)) return {};
+  std::vector changes(routing.earlier_changes.end() - earlier_count, routing.earlier_changes.end());
+  changes.push_back(*routing.last_fence_change);
+  if (std::ranges::max(changes, {}, &RoutingChange::shard_count).shard_count > map.shards.size()) return {};
+  return changes;
+}
+
+bool contradicts_routing(const ClusterMap& map, const RoutingState& routing) {
+  for (size_t index = 0; index < routing.changes.size(); ++index) {
+    const RoutingChange& change = routing.changes[index];
+    if (index < map.routing_changes.size() ? change != map.routing_changes[index]
+                                           : change.shard_count > map.shards.size())
+      return true;
+  }
+  size_t version = routing.get_fence_version().value;
+  if (version > map.routing_changes.size() && list_restorable_changes(map, routing).empty()) return true;
+  if (!routing.last_fence_change) return false;
+  std::vector<RoutingChange> changes = routing.earlier_changes;
+  changes.push_back(*routing.last_fence_change);
+  for (; version > 0 && !changes.empty(); --version, changes.pop_back()) {
+    if (version <= map.routing_changes.size() && changes.back() != map.routing_changes[version - 1]) return true;
+  }
+  return false;
+}
+
+std::string get_node_name(const ClusterMap& map, NodeId node) {
+  return node.value < map.nodes.size() ? map.nodes[node.value].name : fmt::format("node {}", node);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,51 @@
+// Selects the history that restore-log keeps: the one that descends from all others, or else the operator's choice.
+// These functions are pure.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "coordination/cluster_map.h"
+#include "recovery/restore_consent.h"
+#include "shard_state/log_report.h"
+
+namespace wintrail {
+
+struct HeldLineage {
+  Lineage lineage;
+  // A node's name, or "the store".
+  std::string holder;
+};
+
+// Returns the lineage that descends from all of `held`. If there is none, returns the one that `consent` names with the
+// give-up `new_id` appended, which abandons the others. The refusal lists the choices.
+Result<Lineage> select_lineage(const std::vector<HeldLineage>& held, const RestoreConsent& consent, GiveUpId new_id);
+
+struct LogSelection {
+  // Their logs are of other histories than the kept one.
+  std::set<NodeId> rejected_nodes;
+  // Those of them whose routing the map has lost in a give-up, so that no request could use their logs.
+  std::set<NodeId> unusable_nodes;
+  // The kept history does not descend from a rejected one.
+  bool has_rejected_history = false;
+  // `consent` has decided between incomparable logs.
+  bool is_chosen = false;
+  // Every usable log is of an abandoned lineage.
+  bool is_abandoned = false;
+};
+
+// Selects the logs of one shard that compete in its RestorePlan. `map` must descend from all of them.
+Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, const ClusterMap& map,
+                                 const RestoreConsent& consent);
+
+// Returns the changes up to the last fence that `map` lacks, or none unless all of them can be restored. Lines are
+// stored under those versions, so no other change may take them, even if shard 0 has lost them too.
+std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const RoutingState& routing);
+
+// True if `map` gives a version of `routing` another change, or lacks one that cannot be restored.
+bool contradicts_routing(const ClusterMap& map, const RoutingState& routing);
+
+// A rolled-back map may not know the node.
+std::string get_node_name(const ClusterMap& map, NodeId node);
+
+}  // namespace wintrail

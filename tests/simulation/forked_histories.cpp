@@ -1,0 +1,224 @@
+#include "simulation/forked_histories.h"
+
+#include <absl/strings/match.h>
+
+#include "coordination/placement.h"
+#include "simulation/convergence.h"
+#include "simulation/routed_client.h"
+
+namespace wintrail {
+namespace {
+
+constexpr int kMaxAttemptCount = 12;
+
+Task<> run_in_background(Task<Status> call) { (void)co_await call; }
+
+}  // namespace
+
+void ForkedHistories::run_round() {
+  const ClusterMap map = cluster_.get_newest_map();
+  if (list_present_nodes(map).size() < cluster_.get_nodes().size()) return;
+  injector_.stop_operator();
+  cluster_.disable_checks();
+  cluster_.run_for(2s);
+  std::map<NodeId, DiskImage> old_disks;
+  for (const NodeId node : cluster_.get_nodes()) old_disks[node] = cluster_.get_disk(node).take_image();
+  const StoreImage old_store = cluster_.get_store().get_image();
+  ReplicaSet replicas = map.shards[0].replicas;
+  const NodeId witness = random_.draw_element(replicas);
+  std::erase(replicas, witness);
+  const NodeId first_absent_node = random_.draw_element(replicas);
+
+  restart_cluster(first_absent_node, random_.draw_bool(0.5) ? old_store : StoreImage());
+  History first = create_history(first_absent_node);
+  if (has_failed()) return;
+  std::erase_if(first.pieces, [&](const AcknowledgedPiece& acknowledged) {
+    return !contains_node(map.shards[acknowledged.piece.shard.value].replicas, witness);
+  });
+
+  // Unless every other holder of the first give-up loses it, the second descends from it.
+  const bool is_incomparable = random_.draw_bool(0.7);
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (is_incomparable && node != witness) cluster_.replace_disk(node, old_disks[node]);
+  }
+  restart_cluster(witness, random_.draw_bool(0.5) ? old_store : StoreImage());
+  History second = create_history(witness);
+  if (has_failed()) return;
+
+  cluster_.print_trace("fault: node {} returns with lineage {:016x}", witness, first.id);
+  cluster_.count_event(is_incomparable ? "fault incomparable give-ups" : "fault successive give-ups");
+  if (random_.draw_bool(0.6))
+    restart_cluster(std::nullopt, random_.draw_element({first.store_image, second.store_image, StoreImage()}));
+  cluster_.start_node(witness);
+  cluster_.run_for(random_.draw_duration(0s, 10s));
+  inject_faults(std::nullopt);
+
+  RestoreConsent consent;
+  if (is_incomparable) {
+    check_refusal(witness, first, second);
+    if (random_.draw_bool(0.5)) std::swap(first, second);
+    consent.kept_lineages = {second.id};
+    cluster_.count_event("keep lineage");
+    if (random_.draw_bool(0.5)) inject_faults(consent);
+  }
+  restore_logs(consent, std::nullopt);
+  if (wait_until_solved(cluster_, [&] { return find_problem(second, first); })) check_positions(first);
+}
+
+NodeId ForkedHistories::draw_node(std::optional<NodeId> excluded_node) {
+  ReplicaSet nodes = cluster_.get_nodes();
+  std::erase(nodes, excluded_node);
+  return random_.draw_element(nodes);
+}
+
+Lineage ForkedHistories::get_node_lineage(NodeId node) const {
+  return get_lineage(*cluster_.find_process(node)->directory->get_map());
+}
+
+void ForkedHistories::restart_cluster(std::optional<NodeId> absent_node, const StoreImage& store_image) {
+  cluster_.print_trace("fault: every node and the store restart");
+  // Either give-up can have the later time, on any number of clocks.
+  const Duration offset = random_.draw_element<Duration>({0s, -1h, 1h});
+  for (const NodeId node : cluster_.get_nodes()) {
+    cluster_.cut_power(node);
+    cluster_.set_wall_clock_offset(node, random_.draw_bool(0.8) ? offset : 0s);
+  }
+  cluster_.roll_back_store(store_image);
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (node != absent_node) cluster_.start_node(node);
+  }
+  cluster_.run_for(12s);
+}
+
+ForkedHistories::History ForkedHistories::create_history(NodeId absent_node) {
+  restore_logs({{absent_node}}, absent_node);
+  // The histories then differ in their epochs and restore counts, either way.
+  for (uint64_t count = random_.draw_index(3); count > 0 && !has_failed(); --count) {
+    restart_cluster(absent_node, {});
+    restore_logs({{absent_node}}, absent_node);
+  }
+  if (has_failed()) return {};
+  History history{get_node_lineage(draw_node(absent_node)).get_id()};
+  const ClusterMap map = cluster_.get_newest_map();
+  for (uint64_t count = random_.draw_index(6); count > 0; --count) {
+    const TestPiece piece = cluster_.make_piece(ShardId(random_.draw_index(cluster_.get_options().shard_count)));
+    const InsertReplies replies = cluster_.run_call(cluster_.insert_batch(draw_node(absent_node), {piece}));
+    if (replies) history.pieces.push_back({piece, replies->front().position});
+  }
+  if (const uint32_t max_count = cluster_.get_options().max_shard_count; max_count > 0 && random_.draw_bool(0.6)) {
+    const auto count = static_cast<uint32_t>(random_.draw_integer(map.shards.size(), max_count));
+    (void)cluster_.run_call(add_shards_on_node(cluster_, draw_node(absent_node), count, random_.draw_integer(1, 2)));
+  }
+  cluster_.run_for(5s);
+  history.store_image = cluster_.get_store().get_image();
+  return history;
+}
+
+// Follows the refusals, as an operator would.
+void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId> absent_node) {
+  for (int attempt = 1; !has_failed(); ++attempt) {
+    const Status status = cluster_.run_call(cluster_.restore_logs(draw_node(absent_node), consent));
+    cluster_.run_for(3s);
+    if (status) return;
+    consent.allows_data_loss |= attempt > 2 && absl::StrContains(status.get_error().message, "--allow-data-loss");
+    if (attempt == kMaxAttemptCount)
+      cluster_.get_checker().report_violation("P3: restore-log keeps failing: {}", status.get_error().message);
+  }
+}
+
+// With `consent`, a restore-log runs among the faults.
+void ForkedHistories::inject_faults(std::optional<RestoreConsent> consent) {
+  TaskScope calls;
+  injector_.start_lossless_faults();
+  if (consent) calls.spawn_task(run_in_background(cluster_.restore_logs(draw_node(std::nullopt), *consent)));
+  cluster_.run_for(random_.draw_duration(0s, 12s));
+  injector_.stop_faults();
+  cluster_.run_for(15s);
+}
+
+// Until the operator has chosen, neither history replaces the other.
+void ForkedHistories::check_refusal(NodeId witness, const History& first, const History& second) {
+  PromiseChecker& checker = cluster_.get_checker();
+  // A removed node is asked only once the operator names a lineage.
+  if (!contains_node(list_present_nodes(*cluster_.find_process(draw_node(witness))->directory->get_map()), witness))
+    return;
+  const Status status =
+      cluster_.run_call(cluster_.restore_logs(draw_node(std::nullopt), {.allows_data_loss = random_.draw_bool(0.5)}));
+  for (const GiveUpId id : {first.id, second.id}) {
+    if (status || !absl::StrContains(status.get_error().message, fmt::format("{:016x}", id)))
+      checker.report_violation("lineage: restore-log does not offer {:016x}: {}", id,
+                               status ? "it succeeds" : status.get_error().message);
+  }
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (get_node_lineage(node).get_id() != (node == witness ? first.id : second.id))
+      checker.report_violation("lineage: node {} has adopted a map that does not descend from its own", node);
+  }
+  // The witness cannot know whether the other history's later lines are the live ones.
+  if (cluster_.get_store().get_image().contains("map") &&
+      cluster_.find_process(witness)->directory->is_store_behind() &&
+      !cluster_.find_process(draw_node(witness))->directory->is_store_behind() &&
+      read_pieces(witness, {}, {.allows_stale = true})) {
+    checker.report_violation("lineage: node {} answers although the store has another history", witness);
+  }
+}
+
+std::optional<std::string> ForkedHistories::find_problem(const History& kept, const History& rejected) {
+  const ClusterMap map = cluster_.get_newest_map();
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (!get_node_lineage(node).has_kept(kept.id)) return fmt::format("node {} lacks the kept lineage", node);
+  }
+  std::set<PieceId> stored_pieces;
+  for (ShardId shard; shard.value < ShardRouter(map).get_shard_count(); shard = shard + 1) {
+    for (const NodeId node : map.shards[shard.value].replicas) {
+      const auto status = cluster_.get_replica_status(node, shard);
+      const auto pieces = read_pieces(node, shard);
+      if (!status || !status->accepts_inserts || !pieces)
+        return fmt::format("shard {} does not work on node {}", shard, node);
+      if (status->routing.fence_version > map.get_routing_version())
+        return fmt::format("shard {} has a routing that the map lacks", shard);
+      stored_pieces.insert(pieces->begin(), pieces->end());
+      // Short retentions have passed since, so this also shows that the give-up has suspended the expiry.
+      for (const auto& [piece, position] : kept.pieces) {
+        if (piece.shard == shard && std::ranges::count(*pieces, piece.id) != 1)
+          return fmt::format("node {} lacks or repeats piece {} of the kept history", node, piece.id);
+      }
+    }
+  }
+  for (const NodeId node : cluster_.get_nodes()) {
+    for (const std::string& path : cluster_.get_disk(node).list_file_paths()) {
+      if (path.starts_with(kQuarantineDirectory) && path.ends_with(".part"))
+        std::ranges::copy(read_part_pieces(*cluster_.get_disk(node).find_contents(path)),
+                          std::inserter(stored_pieces, stored_pieces.end()));
+    }
+  }
+  for (const auto& [piece, position] : rejected.pieces) {
+    if (!stored_pieces.contains(piece.id))
+      return fmt::format("piece {} of the other history is neither stored nor quarantined", piece.id);
+  }
+  return std::nullopt;
+}
+
+// A position of the other history is refused, unless the kept log has the same entry there.
+void ForkedHistories::check_positions(const History& rejected) {
+  const ClusterMap map = cluster_.get_newest_map();
+  for (const auto& [piece, position] : rejected.pieces) {
+    const NodeId node = map.shards[piece.shard.value].replicas.front();
+    const auto snapshot =
+        cluster_.run_call(cluster_.read_shard(node, piece.shard, {.min_position = position, .timeout = 1s}));
+    if (snapshot && !get_node_lineage(node).has_kept(rejected.id))
+      cluster_.get_checker().report_violation("P4: position {} of an abandoned history is accepted", position);
+  }
+}
+
+Result<std::vector<PieceId>> ForkedHistories::read_pieces(NodeId node, ShardId shard, ReadRequirement requirement) {
+  const SnapshotResult snapshot = cluster_.run_call(cluster_.read_shard(node, shard, requirement));
+  if (!snapshot) return snapshot.get_error();
+  std::vector<PieceId> pieces;
+  for (const VisiblePart& visible : (*snapshot)->parts) {
+    const auto contents = cluster_.get_disk(node).find_contents(visible.file->path);
+    if (contents) std::ranges::copy(read_part_pieces(*contents, visible.mask.get()), std::back_inserter(pieces));
+  }
+  return pieces;
+}
+
+}  // namespace wintrail

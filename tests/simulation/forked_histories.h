@@ -1,0 +1,45 @@
+// The last round of some seeds: two give-ups, each under wrong clocks, and the return of a machine that the second has
+// given up. That exceeds the fault model of the PromiseChecker, so this class judges the round itself.
+#pragma once
+
+#include "simulation/fault_injector.h"
+
+namespace wintrail {
+
+class ForkedHistories {
+ public:
+  ForkedHistories(CheckedCluster& cluster, FaultInjector& injector, uint64_t seed)
+      : cluster_(cluster), injector_(injector), random_(seed) {}
+
+  // The cluster must have converged, with every node running. Reports to the PromiseChecker.
+  void run_round();
+
+ private:
+  struct AcknowledgedPiece {
+    TestPiece piece;
+    Position position;
+  };
+  struct History {
+    GiveUpId id;
+    std::vector<AcknowledgedPiece> pieces;
+    StoreImage store_image;
+  };
+
+  bool has_failed() const { return cluster_.get_checker().get_violation().has_value(); }
+  NodeId draw_node(std::optional<NodeId> excluded_node);
+  Lineage get_node_lineage(NodeId node) const;
+  void restart_cluster(std::optional<NodeId> absent_node, const StoreImage& store_image);
+  History create_history(NodeId absent_node);
+  void restore_logs(RestoreConsent consent, std::optional<NodeId> absent_node);
+  void inject_faults(std::optional<RestoreConsent> consent);
+  void check_refusal(NodeId witness, const History& first, const History& second);
+  std::optional<std::string> find_problem(const History& kept, const History& rejected);
+  void check_positions(const History& rejected);
+  Result<std::vector<PieceId>> read_pieces(NodeId node, ShardId shard, ReadRequirement requirement = {});
+
+  CheckedCluster& cluster_;
+  FaultInjector& injector_;
+  SeededRandom random_;
+};
+
+}  // namespace wintrail
