@@ -10,6 +10,7 @@ member "uuid" tells it from an equal event, and is not sent to the cluster.
 """
 
 import fcntl
+import math
 import os
 import re
 import shutil
@@ -31,8 +32,11 @@ RESERVED_BYTES = 384 << 20
 SMALL_SPOOL_BYTES = 64 << 20
 POLL_SECONDS = 0.1
 # After the end of the input, files start for this long, and the last one gets as long again. A file that is
-# abandoned may be stored, and its key may expire before the next start.
+# abandoned may be stored, and needs an operator if its key expires before the next start.
 STOP_TIMEOUT_SECONDS = 10
+LONG_DURATION = "365d"
+# The command has saved the batches whose retry the cluster cannot recognise, and has stored all others.
+SAVED_BATCHES_EXIT_CODE = 6
 LINE_ID_PATTERN = re.compile(rb'^\{"uuid":"([0-9A-F]{32})", ?', re.MULTILINE)
 
 
@@ -103,12 +107,28 @@ def repeat_until_success(action: Callable[..., None], *arguments: object) -> Non
             time.sleep(1)
 
 
-def insert_lines(lines: bytes, path: Path, command: list[str]) -> None:
+def record_attempt(marker: Path) -> list[str]:
+    """Returns the flags that tell the cluster when an earlier process first sent the file of `marker`."""
+    if not marker.exists():
+        marker.touch()
+        return []
+    age_seconds = time.time() - marker.stat().st_mtime
+    return ["--retry-age", f"{math.ceil(age_seconds)}s" if age_seconds >= 0 else LONG_DURATION]
+
+
+def insert_lines(lines: bytes, path: Path, command: list[str], retry_flags: list[str]) -> None:
+    # One run must outlast an outage, because only it knows that a refused attempt has stored nothing.
+    defaults = {"--retry-timeout": LONG_DURATION, "--save-directory": str(path.parent / "unconfirmed")}
+    arguments = [*command, "--idempotency-key", path.stem, *retry_flags]
+    for flag, value in defaults.items():
+        if not any(argument.startswith(flag) for argument in command):
+            arguments += [flag, value]
     with open(os.memfd_create("lines"), "w+b") as body:
         body.write(lines)
         body.seek(0)
-        subprocess.run(["setpriv", "--pdeathsig", "KILL", *command, "--idempotency-key", path.stem], stdin=body,
-                       stdout=subprocess.DEVNULL, check=True)
+        result = subprocess.run(["setpriv", "--pdeathsig", "KILL", *arguments], stdin=body, stdout=subprocess.DEVNULL)
+    if result.returncode != SAVED_BATCHES_EXIT_CODE:
+        result.check_returncode()
 
 
 def remove_sent_file(path: Path, last_line_id: str | None) -> None:
@@ -125,12 +145,16 @@ def send_file(path: Path, command: list[str]) -> bool:
     """Returns False if another writer or sender has the file."""
     with suppress(BlockingIOError), FileIO(path) as file:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if not path.exists():  # Another sender finished it before the lock was taken.
+            return True
         lines = file.readall()
         lines = lines[:lines.rfind(b"\n") + 1]  # A partly written line was not confirmed.
+        attempt_marker = path.with_suffix(".attempted")
+        retry_flags = record_attempt(attempt_marker)
         os.fsync(file.fileno())  # A key covers its body, which a power cut must therefore not change.
-        if path.exists():  # Another sender may have finished it before the lock was taken.
-            insert_lines(LINE_ID_PATTERN.sub(b"{", lines), path, command)
-            remove_sent_file(path, find_line_id(lines[lines.rfind(b"\n", 0, -1) + 1:]))
+        insert_lines(LINE_ID_PATTERN.sub(b"{", lines), path, command, retry_flags)
+        remove_sent_file(path, find_line_id(lines[lines.rfind(b"\n", 0, -1) + 1:]))
+        attempt_marker.unlink()
         return True
     return False
 

@@ -1,13 +1,16 @@
-"""docs/shippers/rsyslog_insert.py alone, with a shell script in place of `wintrail insert`."""
+"""docs/shippers/rsyslog_insert.py without rsyslog, and mostly with a shell script in place of `wintrail insert`."""
 
 import fcntl
 import re
 import subprocess
 import sys
+import threading
+import time
 
 import pytest
-from local_cluster import TIMEOUT_SECONDS
-from shipper_support import RSYSLOG_PROGRAM, is_line_queued
+from failover_proxy import run_proxy
+from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, wait_until
+from shipper_support import BASE_PORT, RSYSLOG_PROGRAM, is_line_queued
 
 
 def start_rsyslog_program(directory, script):
@@ -24,10 +27,10 @@ def test_rsyslog_program_repeats_the_batch_of_a_killed_one_under_its_key(tmp_pat
         assert [program.stdout.readline() for _ in range(3)] == 3 * [b"OK\n"]
         program.kill()
         assert program.stderr.read() == b""
-    for path in (tmp_path / "spool").iterdir():
+    for path in tmp_path.glob("spool/*.ndjson"):
         with path.open() as file:
             fcntl.flock(file, fcntl.LOCK_EX)  # The killed processes have released it.
-    with max((tmp_path / "spool").iterdir()).open("ab") as file:
+    with max(tmp_path.glob("spool/*.ndjson")).open("ab") as file:
         file.write(b"partly writ")
     with start_rsyslog_program(tmp_path, "echo $1 $(cat) >&2") as program:
         batches = program.communicate(timeout=TIMEOUT_SECONDS)[1].splitlines(keepends=True)
@@ -102,3 +105,35 @@ def test_rsyslog_program_recognises_a_line_whose_file_is_sent(tmp_path, first_li
             output += program.communicate(line, TIMEOUT_SECONDS)[1]
     assert output == expected_count * b'{"message":"event"}\n'
     assert [path.stat().st_size for path in (tmp_path / "spool").iterdir()] in ([], [0])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_retry_after_the_deduplication_window_is_saved_instead_of_stored_twice(tmp_path, is_restarted):
+    def start_program():
+        return subprocess.Popen([sys.executable, RSYSLOG_PROGRAM, tmp_path / "spool", WINTRAIL, "insert", "--service",
+                                 "late", "--url", f"127.0.0.1:{proxy.server_port}"], stdin=subprocess.PIPE, bufsize=0)
+
+    def drop_first_response(status):
+        if status < 300 and not is_stored.is_set():
+            is_stored.set()
+            is_forgotten.wait(TIMEOUT_SECONDS)
+            raise ConnectionResetError
+
+    is_stored, is_forgotten = threading.Event(), threading.Event()
+    flags = ["--deduplication-time", "1s", "--deduplication-blocks", "1", "--part-interval", "10ms"]
+    with (LocalCluster(tmp_path / "cluster", BASE_PORT, ["--shards", "1"], flags) as cluster,
+          run_proxy(cluster.list_urls()[0], drop_first_response) as proxy, start_program() as program):
+        program.stdin.write(b"first\n")
+        assert is_stored.wait(TIMEOUT_SECONDS)
+        if is_restarted:
+            program.kill()
+        for _ in range(3):
+            cluster.run_command("insert", stdin=b"filler\n")
+            time.sleep(1.5)  # Each filler's commit drops the keys that are over a second old.
+        is_forgotten.set()
+        with start_program() if is_restarted else program as last_program:
+            last_program.stdin.write(b"second\n")
+            wait_until(lambda: any(line["message"] == "second" for line in cluster.export_lines("late")),
+                       "the next line is stored")
+        assert [line["message"] for line in cluster.export_lines("late")] == ["first", "second"]
+    assert [path.read_bytes() for path in tmp_path.glob("spool/unconfirmed/*")] == [b"first\n"]
