@@ -64,6 +64,7 @@ struct MetricRequest {
   // The windows of a single point reach this far past it, for senders whose clocks are ahead. Those of rates do not,
   // since they are divided by their length, and neither do those with an offset.
   Duration lookahead{};
+  uint64_t max_point_count = kMaxPointCount;
 };
 
 struct Sample {
@@ -153,10 +154,8 @@ struct TailRequest {
   uint32_t history_limit = 0;
   int64_t history_start_ns = 0;
   // The client reconnects with its last line's timestamp as `history_start_ns`. If a line has that timestamp, the
-  // answer is instead a cursor for all lines that follow it.
+  // answer is instead a cursor for all lines from that timestamp on.
   bool resumes_by_timestamp = false;
-  // The client has received a line with that timestamp.
-  bool is_reconnection = false;
   // With a cursor, the answer is up to `limit` new lines, or none after `wait`.
   uint32_t limit = 1000;
   Duration wait = 10s;

@@ -16,7 +16,7 @@ constexpr uint64_t kSufficientValueCount = 50'000;
 Task<Result<LabelCountResult>> count_label_values(QueryGateway& gateway, const QueryParameters& parameters,
                                                   std::string name, uint32_t limit) {
   Result<LabelCountResult> counted = co_await gateway.count_labels({.query = parameters.get_optional_query(),
-                                                                    .time_range = parameters.get_time_range(),
+                                                                    .time_range = parameters.get_label_time_range(),
                                                                     .labels = {.names = {std::move(name)}},
                                                                     .sufficient_series_count = kSufficientValueCount,
                                                                     .dialect = parameters.get_dialect()},
@@ -41,7 +41,7 @@ Task<Result<LabelCountResult>> count_label_values(QueryGateway& gateway, const Q
 
 Task<Result<LabelCountResult>> list_label_names(QueryGateway& gateway, const QueryParameters& parameters) {
   return gateway.count_labels({.query = parameters.get_optional_query(),
-                               .time_range = parameters.get_time_range(),
+                               .time_range = parameters.get_label_time_range(),
                                .labels = {.mode = LabelSelection::Mode::kLabelNames},
                                .dialect = parameters.get_dialect()},
                               parameters.get_read_options());

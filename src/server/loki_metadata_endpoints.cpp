@@ -13,6 +13,7 @@
 #include "query/logql/parser.h"
 #include "query/pipeline/log_line.h"
 #include "query/series_key.h"
+#include "server/label_parsers.h"
 #include "server/label_queries.h"
 #include "server/loki_query_endpoints.h"
 #include "server/query_parameters.h"
@@ -58,9 +59,9 @@ Task<HttpResponse> make_key_response(Runtime& runtime, LabelCountResult result,
 }
 
 Task<Result<LabelCountResult>> count_streams(QueryGateway& gateway, const QueryParameters& parameters,
-                                             std::string query, ReadOptions options) {
+                                             std::string query, TimeRange time_range, ReadOptions options) {
   return gateway.count_labels({.query = std::move(query),
-                               .time_range = parameters.get_time_range(),
+                               .time_range = time_range,
                                .labels = {.mode = LabelSelection::Mode::kStream, .uses_service_alias = true},
                                .dialect = parameters.get_dialect()},
                               std::move(options));
@@ -110,7 +111,8 @@ Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
   ReadOptions options = parameters.get_read_options();
   for (const std::string& selector : selectors) {
     options.elapsed_time = runtime.get_time() - start_time;
-    LabelCountResult result = *co_await count_streams(gateway, parameters, selector, options);
+    LabelCountResult result =
+        *co_await count_streams(gateway, parameters, selector, parameters.get_label_time_range(), options);
     const uint64_t earlier_bytes = count_key_bytes(streams);
     std::ranges::move(result.counts, std::back_inserter(streams.counts));
     if (streams.memory) {
@@ -157,36 +159,51 @@ MetricRequest make_total_bytes_request(const QueryParameters& parameters, std::s
   return make_bytes_request(parameters, end_ns, Duration(std::clamp<uint64_t>(length_ns, 1, INT64_MAX)), 1, filters);
 }
 
-// Divides the one step of `total` into whole steps, and a shorter one for any remainder.
-std::vector<MetricRequest> divide_bytes_request(const QueryParameters& parameters, const MetricRequest& total,
-                                                std::string_view filters) {
-  const Duration step = parameters.find_duration("step").value_or(std::max<Duration>(total.step / 250, 1s));
+Duration get_volume_step(const QueryParameters& parameters, const MetricRequest& total) {
+  const Duration default_step = std::max(std::chrono::floor<std::chrono::seconds>(total.step / 250), 1s);
+  const Duration step = parameters.find_duration("step").value_or(default_step);
   if (step <= 0s) throw_failure(ErrorCode::kBadRequest, "step must be positive");
-  const Duration remainder = total.step % step;
+  return step;
+}
+
+// Divides the one step of `total` at the multiples of `step`. The first and the last piece may be shorter than the
+// others, and are then requests of their own.
+std::vector<MetricRequest> divide_bytes_request(const QueryParameters& parameters, const MetricRequest& total,
+                                                Duration step, std::string_view filters) {
+  const Duration last = std::min(get_step_offset(total.end_ns, step), total.step);
+  const Duration first = (total.step - last) % step;
+  const uint64_t step_count = (total.step - last) / step;
+  const int64_t aligned_end_ns = total.end_ns - last.count();
   std::vector<MetricRequest> requests;
-  if (total.step >= step) {
-    requests.push_back(
-        make_bytes_request(parameters, total.end_ns - remainder.count(), step, total.step / step, filters));
+  if (first > 0s) {
+    const int64_t first_end_ns = aligned_end_ns - (total.step - last - first).count();
+    requests.push_back(make_bytes_request(parameters, first_end_ns, first, 1, filters));
   }
-  if (remainder > 0s) requests.push_back(make_bytes_request(parameters, total.end_ns, remainder, 1, filters));
+  if (step_count > 0) requests.push_back(make_bytes_request(parameters, aligned_end_ns, step, step_count, filters));
+  if (last > 0s) requests.push_back(make_bytes_request(parameters, total.end_ns, last, 1, filters));
   return requests;
 }
 
-// Appends the only point of `last` to `result`.
-void append_last_point(MetricResult& result, const MetricResult& last, uint32_t point_index) {
-  std::map<std::string_view, double> values;
-  for (const Series& series : last.series) values[series.key] = series.samples[0].value;
-  for (Series& series : result.series) {
-    if (const auto value = values.extract(series.key)) series.samples.push_back({point_index, value.mapped()});
+// Appends the points of `later` to `result`, which has `point_count` points.
+void append_points(MetricResult& result, uint32_t point_count, MetricResult later) {
+  std::map<std::string_view, Series*> later_series;
+  for (Series& series : later.series) {
+    for (Sample& sample : series.samples) sample.point_index += point_count;
+    later_series[series.key] = &series;
+    result.memory->add_bytes(series.samples.size() * sizeof(Sample));
   }
-  for (const auto& [key, value] : values) result.series.push_back({std::string(key), {{point_index, value}}});
-  std::ranges::copy(last.coverage.missing_shards, std::back_inserter(result.coverage.missing_shards));
+  for (Series& series : result.series) {
+    if (const auto entry = later_series.extract(series.key))
+      std::ranges::copy(entry.mapped()->samples, std::back_inserter(series.samples));
+  }
+  for (const auto& [key, series] : later_series) result.series.push_back(*series);
+  std::ranges::copy(later.coverage.missing_shards, std::back_inserter(result.coverage.missing_shards));
 }
 
 Task<HttpResponse> serve_index_stats(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const LabelCountResult streams =
-      *co_await count_streams(gateway, parameters, parameters.get_query(), get_intermediate_options(parameters));
+  const LabelCountResult streams = *co_await count_streams(
+      gateway, parameters, parameters.get_query(), parameters.get_time_range(), get_intermediate_options(parameters));
   uint64_t line_count = 0;
   for (const LabelCount& stream : streams.counts) line_count += stream.line_count;
   MetricRequest metric = make_total_bytes_request(parameters);
@@ -254,7 +271,8 @@ Task<HttpResponse> serve_volume(QueryGateway& gateway, HttpRequest request) {
   const bool is_instant = !request.path.ends_with("_range");
   const uint32_t limit = parameters.get_limit("limit", kDefaultVolumeLimit);
   std::vector<MetricRequest> metrics = {make_total_bytes_request(parameters, filters)};
-  if (!is_instant) metrics = divide_bytes_request(parameters, metrics[0], filters);
+  const Duration step = is_instant ? metrics[0].step : get_volume_step(parameters, metrics[0]);
+  if (!is_instant) metrics = divide_bytes_request(parameters, metrics[0], step, filters);
   if (names.empty() && aggregation == "series") names = get_selector_labels(parameters);
   for (MetricRequest& metric : metrics) {
     if (!names.empty()) metric.query = fmt::format("sum by ({}) ({})", fmt::join(names, ","), metric.query);
@@ -265,10 +283,11 @@ Task<HttpResponse> serve_volume(QueryGateway& gateway, HttpRequest request) {
   const ReadOptions options =
       aggregation == "labels" ? get_intermediate_options(parameters) : parameters.get_read_options();
   MetricResult result = *co_await gateway.query_metric(metric, options);
-  if (metrics.size() > 1) {
-    const MetricResult last = *co_await gateway.query_metric(metrics[1], options);
-    append_last_point(result, last, (Duration(metric.end_ns - metric.start_ns) / metric.step) + 1);
-    metric.end_ns = metrics[1].end_ns;
+  metric.step = step;
+  for (const MetricRequest& later : std::span(metrics).subspan(1)) {
+    append_points(result, (Duration(metric.end_ns - metric.start_ns) / step) + 1,
+                  *co_await gateway.query_metric(later, options));
+    metric.end_ns = later.end_ns;
   }
   if (aggregation == "labels") {
     result.series = *co_await run_sized_work(
@@ -281,6 +300,7 @@ Task<HttpResponse> serve_volume(QueryGateway& gateway, HttpRequest request) {
 struct DetectedField {
   std::set<std::string> values;
   std::set<std::string> parsers;  // Empty for a stored field.
+  std::vector<std::string> json_path;
   uint64_t byte_count = 0;
 };
 
@@ -300,7 +320,7 @@ DetectedFields collect_fields(const LogResult& sample, size_t limit, const std::
     std::string text;
     append_escaping_controls(text, line.text.get_view());
     const json::value entry = json::parse(text);
-    const bool is_json = entry.at(1).as_string().starts_with('{');
+    LabelParsers parsers(entry.at(1).as_string());
     for (const auto& [category, labels] : entry.at(2).as_object()) {
       for (const auto& [key, value] : labels.as_object()) {
         // A parser has folded the name.
@@ -310,11 +330,17 @@ DetectedFields collect_fields(const LogResult& sample, size_t limit, const std::
             (fields.size() == limit && name > fields.rbegin()->first)) {
           continue;
         }
+        std::optional<LabelParser> parser = category == "parsed" ? parsers.find_parser(key) : LabelParser{};
+        if (!parser) continue;
         DetectedField& field = fields[name];
         if (field.values.empty()) add_bytes(field, kFieldOverheadBytes + name.size());
         if (field.values.emplace(value.as_string()).second)
           add_bytes(field, kValueOverheadBytes + value.as_string().size());
-        if (category == "parsed") field.parsers.insert(is_json ? "json" : "logfmt");
+        if (!parser->name.empty()) field.parsers.emplace(parser->name);
+        if (field.json_path.empty()) {
+          field.json_path = std::move(parser->json_path);
+          for (const std::string& segment : field.json_path) add_bytes(field, kValueOverheadBytes + segment.size());
+        }
         if (fields.size() > limit)
           sample.memory->release_bytes(fields.extract(std::prev(fields.end())).mapped().byte_count);
       }
@@ -386,17 +412,24 @@ std::string_view detect_type(const std::set<std::string>& values) {
                                                                                                          : "string";
 }
 
+uint32_t get_field_limit(const QueryParameters& parameters) {
+  return parameters.get_limit(parameters.find_text("limit") ? "limit" : "field_limit", kDefaultFieldLimit);
+}
+
 Task<HttpResponse> serve_detected_fields(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const uint32_t limit = parameters.get_limit("limit", kDefaultFieldLimit);
+  const uint32_t limit = get_field_limit(parameters);
   co_return co_await make_sample_response(gateway, parameters, [limit](const LogResult& sample) {
     DetectedList list{"fields", fmt::format(R"(,"limit":{}}})", limit)};
     for (const auto& [name, field] : collect_fields(sample, limit, std::nullopt)) {
       json::value parsers;
       if (!field.parsers.empty()) parsers = json::array(field.parsers.begin(), field.parsers.end());
-      list.elements.push_back(
-          {name, fmt::format(R"("type":"{}","cardinality":{},"parsers":{})", detect_type(field.values),
-                             field.values.size(), json::serialize(parsers))});
+      std::string members = fmt::format(R"("type":"{}","cardinality":{},"parsers":{})", detect_type(field.values),
+                                        field.values.size(), json::serialize(parsers));
+      if (!field.json_path.empty()) {
+        members += R"(,"jsonPath":)" + json::serialize(json::array(field.json_path.begin(), field.json_path.end()));
+      }
+      list.elements.push_back({name, std::move(members)});
     }
     return list;
   });
@@ -404,7 +437,7 @@ Task<HttpResponse> serve_detected_fields(QueryGateway& gateway, HttpRequest requ
 
 Task<HttpResponse> serve_detected_field_values(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const uint32_t limit = parameters.get_limit("limit", kDefaultFieldLimit);
+  const uint32_t limit = get_field_limit(parameters);
   const auto describe_values = [limit, name = parameters.get_path_label_name()](const LogResult& sample) {
     DetectedFields fields = collect_fields(sample, 1, name);
     DetectedList list{"values", fmt::format(R"(,"limit":{}}})", limit)};
@@ -434,8 +467,9 @@ DetectedList describe_stream_labels(const LabelCountResult& streams) {
 
 Task<HttpResponse> serve_detected_labels(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_optional_query(),
-                                                     get_intermediate_options(parameters));
+  LabelCountResult streams =
+      *co_await count_streams(gateway, parameters, parameters.get_optional_query(), parameters.get_label_time_range(),
+                              get_intermediate_options(parameters));
   size_t work_bytes = 0;
   for (const LabelCount& stream : streams.counts) work_bytes += 8 * stream.key.size();
   Coverage coverage = streams.coverage;

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "common/checksum.h"
 #include "query/logql/parser.h"
 #include "server/positions.h"
 #include "server/query_parameters.h"
@@ -120,6 +119,22 @@ Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest reque
   co_return co_await make_loki_metric_response(std::move(result), request, is_instant);
 }
 
+// As in Loki, `start` is rounded down to a multiple of the step, and `end` up. Grafana relies on the last point for the
+// newest lines.
+void align_to_step(MetricRequest& request) {
+  const int64_t step_ns = request.step.count();
+  if (step_ns <= 0 || request.end_ns < request.start_ns) return;  // The plan refuses these.
+  const __int128_t start_ns = __int128_t{request.start_ns} - get_step_offset(request.start_ns, request.step).count();
+  const __int128_t end_ns =
+      __int128_t{request.end_ns} + ((step_ns - get_step_offset(request.end_ns, request.step).count()) % step_ns);
+  if (start_ns < INT64_MIN || end_ns > INT64_MAX) return;
+  // The limit applies to the range that the client has chosen its step for.
+  request.max_point_count +=
+      ((end_ns - start_ns) / step_ns) - ((__int128_t{request.end_ns} - request.start_ns) / step_ns);
+  request.start_ns = static_cast<int64_t>(start_ns);
+  request.end_ns = static_cast<int64_t>(end_ns);
+}
+
 Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request) {
   QueryParameters parameters(request, gateway);
   if (logql::is_log_query(parameters.get_query()))
@@ -128,6 +143,7 @@ Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request)
   const Duration default_step(metric.end_ns / kDefaultPointCount - metric.start_ns / kDefaultPointCount);
   metric.step =
       parameters.find_duration("step").value_or(std::max(std::chrono::floor<std::chrono::seconds>(default_step), 1s));
+  align_to_step(metric);
   co_return co_await serve_metric_query(gateway, std::move(metric), parameters.get_read_options(),
                                         /*is_instant=*/false);
 }
@@ -179,55 +195,16 @@ Task<Status> send_tail_message(WebSocket& socket, TailResult result, LineFormat 
   co_return status;
 }
 
-// logcli reconnects with its last line's timestamp as `start`, in a request that is otherwise that of a first
-// connection, whose `start` is inclusive. In doubt that line is sent again.
-class ReconnectionDetector {
- public:
-  explicit ReconnectionDetector(int64_t start_time_ns) : start_time_ns_(start_time_ns) {}
-
-  // For a connection that has ended within a message, as that of a reader that is too slow does.
-  void record_interruption(const TailRequest& request) {
-    const uint64_t hash = hash_tail(request);
-    tail_hashes_[hash % tail_hashes_.size()] = hash;
-  }
-
-  // Each interruption counts once.
-  bool is_reconnection(const TailRequest& request, int64_t now_ns) {
-    const uint64_t hash = hash_tail(request);
-    const bool was_interrupted = std::exchange(tail_hashes_[hash % tail_hashes_.size()], 0) == hash;
-    const bool may_follow_restart =
-        request.history_start_ns < start_time_ns_ && Duration(now_ns - start_time_ns_) < kReconnectionPeriod;
-    // People seldom type a time with more than milliseconds.
-    const Duration start(request.history_start_ns);
-    return (was_interrupted && start % 1s != 0s) || (may_follow_restart && start % 1ms != 0s);
-  }
-
- private:
-  static constexpr Duration kReconnectionPeriod = 2min;
-
-  static uint64_t hash_tail(const TailRequest& request) {
-    return compute_checksum(encode_value(std::pair(request.tenant, request.query)));
-  }
-
-  int64_t start_time_ns_;
-  std::array<uint64_t, 4096> tail_hashes_{};
-};
-
 // A Failure becomes the reason in the close frame, which clients print.
-Task<> stream_tail(ReconnectionDetector& detector, QueryGateway& gateway, TailRequest request, TailResult result,
-                   WebSocket& socket) {
+Task<> stream_tail(QueryGateway& gateway, TailRequest request, TailResult result, WebSocket& socket) {
   while (true) {
     request.cursor = result.cursor;
-    absl::Cleanup record_interruption = [&, has_lines = !result.lines.empty()] {
-      if (has_lines && request.resumes_by_timestamp) detector.record_interruption(request);
-    };
     if (!co_await send_tail_message(socket, std::move(result), request.format)) co_return;
-    std::move(record_interruption).Cancel();
     result = *co_await poll_with_retries(gateway, request);
   }
 }
 
-Task<HttpResponse> serve_tail(ReconnectionDetector& detector, QueryGateway& gateway, HttpRequest request) {
+Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   TailRequest tail{.query = parameters.get_query(),
                    .format = get_line_format(request),
@@ -236,8 +213,6 @@ Task<HttpResponse> serve_tail(ReconnectionDetector& detector, QueryGateway& gate
                    .history_start_ns = parameters.get_start_ns(),
                    .resumes_by_timestamp = request.find_header("user-agent").value_or("").starts_with("loki-logcli"),
                    .tenant = request.tenant};
-  tail.is_reconnection =
-      tail.resumes_by_timestamp && detector.is_reconnection(tail, gateway.get_runtime().get_unix_time_ns());
   // A client that sends `start` may be reconnecting. logcli always sends it, and would print a warning.
   const bool reports_omission = parameters.find_text("start") && !tail.resumes_by_timestamp && tail.history_limit > 0;
   if (reports_omission) ++tail.history_limit;
@@ -248,10 +223,10 @@ Task<HttpResponse> serve_tail(ReconnectionDetector& detector, QueryGateway& gate
     history.last_omitted_line = std::move(history.lines.front());
     history.lines.erase(history.lines.begin());
   }
-  co_return HttpResponse{.run_web_socket = [&detector, &gateway, tail = std::move(tail),
-                                            history = std::move(history)](WebSocket& socket) mutable {
-    return stream_tail(detector, gateway, tail, std::move(history), socket);
-  }};
+  co_return HttpResponse{
+      .run_web_socket = [&gateway, tail = std::move(tail), history = std::move(history)](WebSocket& socket) mutable {
+        return stream_tail(gateway, tail, std::move(history), socket);
+      }};
 }
 
 }  // namespace
@@ -285,10 +260,7 @@ Task<HttpResponse> make_loki_metric_response(MetricResult result, MetricRequest 
 void add_loki_query_routes(Routes& routes, QueryGateway& gateway) {
   add_query_route(routes, "/loki/api/v1/query", gateway, serve_instant_query);
   add_query_route(routes, "/loki/api/v1/query_range", gateway, serve_range_query);
-  const auto detector = std::make_shared<ReconnectionDetector>(gateway.get_runtime().get_unix_time_ns());
-  add_query_route(routes, "/loki/api/v1/tail", gateway, [detector](QueryGateway& tail_gateway, HttpRequest request) {
-    return serve_tail(*detector, tail_gateway, std::move(request));
-  });
+  add_query_route(routes, "/loki/api/v1/tail", gateway, serve_tail);
 }
 
 }  // namespace wintrail

@@ -11,6 +11,7 @@ namespace wintrail {
 void add_loki_query_routes(Routes& routes, QueryGateway& gateway);
 // Labels, series, volumes and detected fields.
 void add_loki_metadata_routes(Routes& routes, QueryGateway& gateway);
+void add_loki_info_routes(Routes& routes, QueryGateway& gateway);
 
 // `body` is a complete JSON document.
 HttpResponse make_loki_response(std::string body, const Coverage& coverage);

@@ -210,6 +210,7 @@ void add_query_routes(Routes& routes, QueryEngine& engine) {
   add_query_route(routes, "/api/v1/fields/*/values", gateway, serve_field_values);
   add_loki_query_routes(routes, gateway);
   add_loki_metadata_routes(routes, gateway);
+  add_loki_info_routes(routes, gateway);
 }
 
 }  // namespace wintrail

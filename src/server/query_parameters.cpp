@@ -39,6 +39,11 @@ void add_query_route(Routes& routes, std::string path_pattern, QueryGateway& gat
                     /*is_tenant_scoped=*/true});
 }
 
+Duration get_step_offset(int64_t time_ns, Duration step) {
+  const Duration remainder = Duration(time_ns) % step;
+  return remainder < 0s ? remainder + step : remainder;
+}
+
 std::optional<std::string_view> QueryParameters::find_text(std::string_view name) const {
   const std::optional<std::string_view> text = request_.find_parameter(name);
   return text && !text->empty() ? text : std::nullopt;
@@ -91,7 +96,8 @@ int64_t QueryParameters::get_end_ns() const { return find_time_ns("end").value_o
 int64_t QueryParameters::get_start_ns() const {
   if (const std::optional<int64_t> start_ns = find_time_ns("start")) return *start_ns;
   int64_t start_ns = 0;
-  const bool overflows = __builtin_sub_overflow(get_end_ns(), find_duration("since").value_or(1h).count(), &start_ns);
+  const int64_t end_ns = dialect_ == logql::Dialect::kLoki ? std::min(get_end_ns(), now_ns_) : get_end_ns();
+  const bool overflows = __builtin_sub_overflow(end_ns, find_duration("since").value_or(1h).count(), &start_ns);
   return overflows ? INT64_MIN : start_ns;
 }
 
@@ -105,6 +111,17 @@ TimeRange QueryParameters::get_time_range() const {
   // No later end could include the largest timestamp.
   if (end_ns == INT64_MAX) return {start_ns, end_ns};
   return end_ns == start_ns ? TimeRange{1, 0} : TimeRange{start_ns, end_ns - 1};
+}
+
+TimeRange QueryParameters::get_label_time_range() const {
+  const TimeRange range = get_time_range();
+  if (dialect_ != logql::Dialect::kLoki) return range;
+  const int64_t start_ns = get_start_ns();
+  const int64_t end_ns = find_time_ns("end").value_or(range.max_ns);
+  const __int128_t min_ns = __int128_t{start_ns} - get_step_offset(start_ns, 1ms).count();
+  const __int128_t max_ns = __int128_t{end_ns} + (1ms - 1ns - get_step_offset(end_ns, 1ms)).count();
+  return {static_cast<int64_t>(std::max<__int128_t>(min_ns, INT64_MIN)),
+          static_cast<int64_t>(std::min<__int128_t>(max_ns, INT64_MAX))};
 }
 
 Duration QueryParameters::get_lookahead() const {

@@ -20,6 +20,9 @@ void add_form_parameters(HttpRequest& request);
 // Adds a GET route that also takes its parameters as a POST form, for queries that are too long for a URL.
 void add_query_route(Routes& routes, std::string path_pattern, QueryGateway& gateway, QueryHandler handler);
 
+// How long after a multiple of `step`, which is positive, `time_ns` is.
+Duration get_step_offset(int64_t time_ns, Duration step);
+
 class QueryParameters {
  public:
   // `request` must outlive this.
@@ -40,11 +43,15 @@ class QueryParameters {
   // The segment of the path before its last one, as in /fields/<name>/values.
   std::string get_path_label_name() const;
   int64_t get_now_ns() const { return now_ns_; }
-  // `end` defaults to now, and `start` to `since` or one hour before `end`.
+  // `end` defaults to now, and `start` to `since` or one hour before `end`. Under /loki, that is before now if
+  // `end` is later.
   int64_t get_end_ns() const;
   int64_t get_start_ns() const;
   // From `start` up to, but not including, `end`.
   TimeRange get_time_range() const;
+  // The same, for lists of labels and streams. Under /loki it includes the whole milliseconds of `start` and `end`,
+  // since Grafana asks for the labels of a line with its millisecond as both.
+  TimeRange get_label_time_range() const;
   // See MetricRequest::lookahead. Without `end` or `time`, it is as far as a log query reads.
   Duration get_lookahead() const;
   std::optional<bool> find_is_forward() const;

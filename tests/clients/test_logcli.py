@@ -77,7 +77,7 @@ def test_metric_queries(run_logcli):
 
 
 def test_metadata(run_logcli):
-    assert run_logcli("labels").split() == ["http_method", "level", "service", "service_name"]
+    assert run_logcli("labels").split() == ["level", "service", "service_name"]
     assert run_logcli("labels", "service_name").split() == ["api", "db"]
     assert run_logcli("series", '{level="error"}').splitlines() == [
         '{level="error", service_name="api"}', '{level="error", service_name="db"}']

@@ -6,7 +6,7 @@ import pytest
 from local_cluster import LocalCluster
 
 BASE_PORT = 7400
-START = 1_700_000_000
+START = 1_700_000_040  # A multiple of the step.
 END = START + 60
 
 
@@ -57,7 +57,7 @@ LOG_QUERIES = [
      ["retry=;user=ann;"]),
     ('{job="api"} | logfmt who="user" | who="bob" | line_format "{{.who}}/{{.took}}"', ["bob/"]),
     ('{job="sshd"} |= "root" | line_format `{{ __timestamp__ | date "15:04:05.000" }} {{ __line__ | trunc 7 }}`',
-     ["22:13:21.000 Invalid"]),
+     ["22:14:01.000 Invalid"]),
     ('{job="sshd"} | regexp `user (?P<user>\\S+) from (?P<ip>[\\d.]+)` | ip = ip("192.0.2.0/24") | line_format '
      '"{{.user}}\\t{{.ip}}"', ["root\t192.0.2.9"]),
     (ACCESS + ' | status=~"4.." | line_format "{{.user}} {{.agent}}"', ["eve Mozilla/5.0 (X11)"]),

@@ -9,7 +9,7 @@ import pytest
 from local_cluster import LocalCluster
 
 SECOND_NS = 10**9
-START_NS = (int(time.time()) - 120) * SECOND_NS
+START_NS = (int(time.time()) // 10 * 10 - 120) * SECOND_NS
 JSON_HEADERS = {"Content-Type": "application/json"}
 
 

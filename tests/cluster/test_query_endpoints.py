@@ -125,7 +125,7 @@ def test_grafana_explore(cluster):
     volume = f"sum by (level, detected_level) (count_over_time({query} | drop __error__[60000ms]))"
     assert get_json(cluster, "/loki/api/v1/query_range", query=volume, step="60000ms", **TIME_RANGE)["data"][
         "result"][0] == {"metric": {"detected_level": "error", "level": "error"},
-                         "values": [[START, "1"], [START + 60, "9"]]}
+                         "values": [[START + 40, "10"]]}  # The next multiple of the step.
 
 
 def test_grafana_drilldown(cluster):
@@ -136,7 +136,7 @@ def test_grafana_drilldown(cluster):
     assert {"label": "level", "cardinality": 2} in get_json(
         cluster, "/loki/api/v1/detected_labels", **parameters)["detectedLabels"]
     volume = get_json(cluster, "/loki/api/v1/index/volume_range", step="1m", **parameters)["data"]["result"]
-    assert volume == [{"metric": {"service_name": "api"}, "values": [[START + 60, "350"]]}]
+    assert volume == [{"metric": {"service_name": "api"}, "values": [[START + 40, "350"]]}]
 
 
 def push_stream(cluster, labels, messages, first_second=START + 1000):
@@ -171,7 +171,7 @@ def test_series_and_volumes_describe_the_pushed_streams(cluster):
 
 
 def test_volume_steps_cover_exactly_the_time_range(cluster):
-    start = START + 5000
+    start = START + 5200  # A multiple of each step.
     for offset in (-1, 0, 30, 70, 99, 100):
         push_stream(cluster, {"app": "steps"}, ["x" * 10], first_second=start + offset)
 

@@ -259,7 +259,8 @@ def test_metadata_does_not_replace_the_service_name_of_a_stream(cluster, protoco
     query = f'sum by (service_name) (count_over_time({{service_name=~"{protocol}-.+"}}[1h]))'
     all_series = get_json(cluster, "/loki/api/v1/query", query=query)["data"]["result"]
     assert {series["metric"]["service_name"]: series["value"][1] for series in all_series} == {service: "5"}
-    assert "service_name_extracted" in get_json(cluster, "/loki/api/v1/labels", query=selector)["data"]
+    fields = get_json(cluster, "/loki/api/v1/detected_fields", query=selector)["fields"]
+    assert "service_name_extracted" in [field["label"] for field in fields]
     cluster.run_command("admin", "delete", f'{{service_name="{other}"}}', "--yes")
     assert [line["message"] for line in cluster.export_lines(service)] == list(records)
 

@@ -5,12 +5,14 @@
 
 #include "common/utf8.h"
 #include "part/id_token.h"
+#include "query/logql/formatter.h"
 #include "query/logql/parser.h"
 #include "query/metric/metric_evaluator.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/series_table.h"
 #include "query/shard/line_renderer.h"
 #include "query/work_guard.h"
+#include "server/label_parsers.h"
 
 namespace wintrail {
 namespace {
@@ -51,6 +53,14 @@ void run_log_query(std::string_view query, std::string_view message, logql::Dial
   }
 }
 
+void check_formatting(std::string_view query) {
+  const std::string text = logql::format_query(query);
+  if (text.size() > logql::kMaxQueryBytes) return;
+  std::string repeated_text;
+  const Status status = capture_failure([&] { repeated_text = logql::format_query(text); });
+  WINTRAIL_CHECK(status && repeated_text == text, "formatting {} again gives {}", text, repeated_text);
+}
+
 void run_metric_query(std::string_view query, std::string_view reply, logql::Dialect dialect) {
   const MetricPlan plan = make_metric_plan({std::string(query), 0, 5'000'000'000, 1s, false, dialect});
   // Shards parse this text again.
@@ -84,6 +94,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   const std::string_view query = input.substr(0, input.find('\0'));
   const std::string_view remainder = input.substr(std::min(query.size() + 1, size));
+  (void)wintrail::capture_failure([&] { wintrail::check_formatting(query); });
+  (void)wintrail::capture_failure([&] { wintrail::LabelParsers(remainder).find_parser(query); });
   for (const auto dialect : {wintrail::logql::Dialect::kNative, wintrail::logql::Dialect::kLoki}) {
     (void)wintrail::capture_failure([&] { wintrail::run_log_query(query, remainder, dialect); });
     (void)wintrail::capture_failure([&] { wintrail::run_metric_query(query, remainder, dialect); });

@@ -9,7 +9,6 @@ import time
 import pytest
 from local_cluster import ROOT, LocalCluster, wait_until
 from search_helpers import MESSAGES, call_function, insert_lines
-from selenium.webdriver import Keys
 
 BASE_PORT = 11300
 TIED_SECONDS = int(time.time()) - 60

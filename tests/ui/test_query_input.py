@@ -66,7 +66,8 @@ def test_quotes_within_text_are_searched(open_search, browser):
         assert call_function(browser, "search/query_input", "splitInput", text)["text"] == text
 
 
-@pytest.mark.parametrize("text, quoted", [("5d41402abc4b2a76", '"5d41402abc4b2a76"'), ('C:\\new "x"', r'"C:\\new \"x\""')])
+@pytest.mark.parametrize("text, quoted", [("5d41402abc4b2a76", '"5d41402abc4b2a76"'),
+                                          ('C:\\new "x"', r'"C:\\new \"x\""')])
 def test_filters_after_a_text_search_keep_the_input_readable(cluster, open_search, browser, text, quoted):
     insert_lines(cluster, [{"service": service, "host": host, "message": text} for service in "ab" for host in "cd"]
                  + [{"service": "a", "host": "c", "message": "other"}])

@@ -124,13 +124,12 @@ Task<Result<TailResult>> TailReader::read_lines(TailRequest request) {
 Task<Result<TailResult>> TailReader::start_tail(TailRequest request) {
   const int64_t start_ns = request.history_start_ns;
   if (request.resumes_by_timestamp) {
-    Result<TailResult> tied = co_await read_history(request, {start_ns, start_ns}, 2);
+    Result<TailResult> tied = co_await read_history(request, {start_ns, start_ns}, 1);
     if (!tied) co_return tied;
     if (!tied->lines.empty()) {
-      // The client may lack some of several tied lines, so those are repeated.
-      const bool is_delivered = request.is_reconnection && tied->lines.size() == 1;
+      // A reconnection is indistinguishable from a first connection, so the lines at start_ns are sent again.
       TailCursor cursor = std::move(tied->cursor);
-      cursor.after = LineKey{.timestamp_ns = start_ns, .shard = ShardId(is_delivered ? UINT32_MAX : 0)};
+      cursor.after = LineKey{.timestamp_ns = start_ns};
       for (TailCursor::Shard& shard : cursor.shards) shard.first_block = BlockNumber(1);
       co_return TailResult{.cursor = std::move(cursor)};
     }

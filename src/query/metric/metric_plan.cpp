@@ -207,7 +207,7 @@ uint32_t count_points(const MetricRequest& request) {
   if (request.end_ns < request.start_ns) throw_failure(ErrorCode::kBadRequest, "end must not be before start");
   const uint64_t step_count =
       (static_cast<uint64_t>(request.end_ns) - static_cast<uint64_t>(request.start_ns)) / request.step.count();
-  if (step_count >= kMaxPointCount) {
+  if (step_count >= request.max_point_count) {
     throw_failure(ErrorCode::kLimitExceeded, "the time range has {} steps; the limit is {}, so use a larger step",
                   step_count, kMaxPointCount - 1);
   }

@@ -14,6 +14,13 @@ namespace wintrail {
 
 inline constexpr std::string_view kJsonError = "JSONParserErr";
 
+inline constexpr size_t kMaxJsonDepth = 100;
+
+// The usual keys of an event's message. Ingest does not record which it was, so json gives each that the query names.
+inline constexpr std::array<std::string_view, 3> kEventMessageKeys = {"message", "msg", "log"};
+// The field that has the level of an event as it was written, if that is not the normalised one.
+inline constexpr std::string_view kWrittenLevelField = "level_raw";
+
 // In the Loki dialect, json, logfmt and unpack replace each of these in a value with a space.
 inline constexpr std::string_view kReplacementText = "\ufffd";
 

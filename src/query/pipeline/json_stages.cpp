@@ -17,7 +17,6 @@ namespace {
 
 using Type = JsonValue::Type;
 
-constexpr size_t kMaxJsonDepth = 100;
 constexpr std::string_view kPackedLineKey = "_entry";
 
 // The result lives as long as the line. As in Loki, a string with an invalid escape is empty.
@@ -32,6 +31,35 @@ std::string_view read_trimmed_key(const JsonScanner& scanner, LogLine& line) {
   while (!key.empty() && absl::ascii_isspace(key.front())) key.remove_prefix(1);
   while (!key.empty() && absl::ascii_isspace(key.back())) key.remove_suffix(1);
   return key;
+}
+
+// An event is valid JSON, whatever its message is.
+void report_json_error(LogLine& line, std::string_view details) {
+  if (!line.is_event()) line.set_error(kJsonError, details);
+}
+
+std::optional<std::string_view> find_written_level(const LogLine& line) {
+  const auto field = std::ranges::find(line.get_fields(), kWrittenLevelField, &Field::path);
+  return field == line.get_fields().end() ? std::nullopt : std::optional(field->value);
+}
+
+// Returns a member of an event that ingest has not stored as a field.
+std::optional<std::string_view> find_core_member(const LogLine& line, std::string_view key) {
+  std::string_view value;
+  if (key == kLevelLabel) value = find_written_level(line).value_or(line.get_stored_level());
+  if (key == kServiceLabel && line.get_stored_service() != kPlaceholderService) value = line.get_stored_service();
+  if (std::ranges::count(kEventMessageKeys, key) > 0 && !line.is_message_derived()) value = line.get_message();
+  return value.empty() ? std::nullopt : std::optional(value);
+}
+
+// The fields of an event are labels already, and so are its service and its normalised level.
+void add_event_members(LogLine& line, const ParserHints& hints) {
+  if (const std::optional<std::string_view> level = find_written_level(line)) line.add_event_label(kLevelLabel, *level);
+  for (const std::string_view key : kEventMessageKeys) {
+    if (!hints.unfolded_names.contains(key)) continue;
+    if (const std::optional<std::string_view> message = find_core_member(line, key))
+      line.add_event_label(key, *message);
+  }
 }
 
 // Adds every member that is not null or an array. The keys of nested objects are joined with '_'.
@@ -58,7 +86,7 @@ class JsonFlattener {
       if (uses_path) path_.resize(prefix_length);
     }
     if (depth < kMaxJsonDepth && scanner.get_error().empty()) return true;
-    line_.set_error(kJsonError, depth < kMaxJsonDepth ? scanner.get_error() : "objects nest deeper than 100 levels");
+    report_json_error(line_, depth < kMaxJsonDepth ? scanner.get_error() : "objects nest deeper than 100 levels");
     return false;
   }
 
@@ -103,23 +131,36 @@ class JsonPathFinder {
 
   void add_labels() {
     const std::string_view text = line_.get_message();
-    if (text.empty()) return;
-    if (text[0] != '{' && text[0] != '[') return line_.set_error(kJsonError, "");
+    const bool is_json = text.starts_with('{') || text.starts_with('[');
+    if (!line_.is_event() && !is_json) return text.empty() ? void() : line_.set_error(kJsonError, "");
     Indexes candidates;
     for (size_t index = 0; index < expressions_.size(); ++index) candidates.push_back(index);
-    find_values(text, candidates, 0);
+    if (is_json && !(line_.is_event() && line_.is_message_derived())) find_values(text, candidates, 0);
+    const Values message_values = line_.is_event() ? values_ : Values();
+    if (line_.is_event() && missing_count_ > 0) find_event_values(candidates);
     for (size_t index = 0; index < expressions_.size(); ++index) {
       const std::optional<std::string_view>& value = values_[index];
-      if (value) {
-        line_.add_parsed_label(expressions_[index].name, *value, /*replaces_stage_label=*/true);
-      } else {
-        line_.add_empty_label(expressions_[index].name);
+      const std::string& name = expressions_[index].name;
+      if (!value) {
+        line_.add_empty_label(name);
+      } else if (!line_.is_event() || message_values[index] || !line_.add_event_label(name, *value)) {
+        line_.add_parsed_label(name, *value, /*replaces_stage_label=*/true);
       }
     }
   }
 
  private:
   using Indexes = absl::InlinedVector<size_t, 8>;
+  using Values = absl::InlinedVector<std::optional<std::string_view>, 8>;
+
+  void find_event_values(const Indexes& candidates) {
+    find_values(line_.get_derived_text(), candidates, 0);
+    for (const size_t index : candidates) {
+      const std::vector<PathSegment>& path = expressions_[index].path;
+      const auto* const key = path.size() == 1 ? std::get_if<std::string>(path.data()) : nullptr;
+      if (!values_[index] && key != nullptr) values_[index] = find_core_member(line_, *key);
+    }
+  }
 
   // The first `depth` segments of each candidate lead to `text`. Only a syntax error in a requested value is reported.
   void find_values(std::string_view text, const Indexes& candidates, size_t depth) {
@@ -145,7 +186,7 @@ class JsonPathFinder {
         if (depth + 1 < path.size()) {
           nested_candidates.push_back(index);
         } else if (scanner.is_value_invalid()) {
-          line_.set_error(kJsonError, scanner.get_error());
+          report_json_error(line_, scanner.get_error());
         } else {
           const std::string_view found_text = read_text(value, line_);
           values_[index] = value.type == Type::kString ? clean_parsed_value(line_, found_text) : found_text;
@@ -159,7 +200,7 @@ class JsonPathFinder {
 
   LogLine& line_;
   const std::vector<JsonExpression>& expressions_;
-  absl::InlinedVector<std::optional<std::string_view>, 8> values_;
+  Values values_;
   size_t missing_count_;
 };
 
@@ -202,7 +243,10 @@ LineStage make_json_stage(const logql::JsonStage& stage, const ParserHints& hint
     if (!expressions.empty()) {
       JsonPathFinder(line, expressions).add_labels();
     } else {
-      JsonFlattener(line, hints).add_members(line.get_message(), 0);
+      const bool is_json = JsonFlattener(line, hints).add_members(line.get_message(), 0);
+      // Beside a JSON message, the fields are a shipper's envelope, whose ids must not tell series apart.
+      if (line.is_event() && !is_json) line.mark_parsed_fields();
+      if (line.is_event()) add_event_members(line, hints);
     }
     return true;
   };

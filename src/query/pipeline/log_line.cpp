@@ -60,6 +60,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, logql::LabelRules rules)
   storage_->arena.release();
   text_bytes_ = row.message.size();
   for (const Field& field : row.fields) load_label(field);
+  is_event_ = dialect == Dialect::kLoki && !has_stream_labels_ && !row.fields.empty();
   if (has_stream_labels_) rename_conflicting_fields();
   rename_reserved_labels(rules);
   WorkGuard::add_input_bytes(text_bytes_);
@@ -200,7 +201,8 @@ void LogLine::remove_level() {
   is_level_removed_ = true;
 }
 
-void LogLine::set_message(std::string_view message) {
+void LogLine::set_message(std::string_view message, bool is_same_event) {
+  is_event_ &= is_same_event;
   message_ = replace_invalid_utf8(message);
   is_message_derived_ = false;
 }
@@ -230,7 +232,7 @@ bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bo
   }
   const bool is_implicit_stream_label =
       !has_stream_labels_ && ((name == kServiceLabel && !service_.empty() && service_ != kPlaceholderService) ||
-                              (name == kLevelLabel && !level_.empty()));
+                              (name == kLevelLabel && !level_.empty() && !is_event_));
   const bool is_renamed = is_implicit_stream_label || (existing != nullptr && existing->origin != Origin::kStage);
   if (is_renamed) {
     name = store_text(name_buffer_.assign(name).append(kConflictSuffix));
@@ -257,6 +259,27 @@ bool LogLine::mark_parsed_field(std::string_view name, LabelIndexes& indexes) {
   if (entry == indexes.end() && labels_.size() >= kMaxParsedLabelCount) return false;
   Label* const label = entry == indexes.end() ? find_label(name) : &labels_[entry->second];
   if (label == nullptr || label->origin != Origin::kField) return false;
+  label->is_parsed = true;
+  return true;
+}
+
+void LogLine::mark_parsed_fields() {
+  WorkGuard::count_work(labels_.size());
+  for (Label& label : labels_) {
+    if (label.origin != Origin::kField) continue;
+    label.is_parsed |= label.field->type == FieldType::kString ||
+                       !(label.value == "null" || label.value.starts_with('[') || label.value.starts_with('{'));
+  }
+}
+
+bool LogLine::add_event_label(std::string_view name, std::string_view value) {
+  Label* const label = find_label(name);
+  if (label == nullptr) {
+    has_non_ascii_names_ |= !is_ascii(name);
+    labels_.push_back({name, accept_value(value)});
+    return true;
+  }
+  if (label->origin != Origin::kField || label->value != value) return false;
   label->is_parsed = true;
   return true;
 }

@@ -48,6 +48,11 @@ class LogLine {
   // Returns the line's text, which is derived from the fields if is_message_derived().
   std::string_view get_message() const { return is_message_derived_ ? get_derived_text() : message_; }
   bool is_message_derived() const { return is_message_derived_; }
+  // True in the Loki dialect for a row that ingest has made of a JSON object, until a stage replaces its text. Loki
+  // would have stored that object as the line, so json reads its members, and a parsed `level` keeps its name.
+  bool is_event() const { return is_event_; }
+  // The stored fields as a JSON object.
+  std::string_view get_derived_text() const;
   // The size of the stored text, and of all that stages have added.
   size_t get_text_bytes() const { return text_bytes_; }
   // These two describe the stored row, whatever the stages have done.
@@ -79,7 +84,7 @@ class LogLine {
   std::string_view get_sample_label() const { return sample_label_; }
 
   // The text that these take must live until the next load_row.
-  void set_message(std::string_view message);
+  void set_message(std::string_view message, bool is_same_event = false);
   void set_label(std::string_view name, std::string_view value, bool is_renamed_null = false);
   // Adds kConflictSuffix if a stored label has the name. Replaces the label of a stage only if `replaces_stage_label`,
   // and a field with the suffixed name only in the Loki dialect. Returns true if it has set a label called `name`.
@@ -87,6 +92,11 @@ class LogLine {
   // If the text is derived and `name` is one of its fields, marks that as parsed and returns true.
   // `indexes` speeds up the calls of one stage on a wide line. It starts empty.
   bool mark_parsed_field(std::string_view name, LabelIndexes& indexes);
+  // Marks each field that is neither null nor an array or object as parsed.
+  void mark_parsed_fields();
+  // Adds a member of an event unless a label has `name`. Returns true if that label is a field with `value`, and then
+  // marks it as parsed, or if there was none.
+  bool add_event_label(std::string_view name, std::string_view value);
   // In the Loki dialect, adds an empty label unless the line has a value for `name`.
   void add_empty_label(std::string_view name);
   // Only the Loki dialect keeps the details.
@@ -153,7 +163,6 @@ class LogLine {
   std::string_view* find_implicit_stream_label(std::string_view name);
   void remove_service();
   void remove_level();
-  std::string_view get_derived_text() const;
   std::string_view replace_invalid_utf8(std::string_view text);
 
   logql::Dialect dialect_ = logql::Dialect::kNative;
@@ -173,6 +182,7 @@ class LogLine {
   bool has_non_ascii_names_ = false;
   bool has_error_ = false;  // A stage has set __error__, but a later one may have removed it.
   bool is_message_derived_ = false;
+  bool is_event_ = false;
   bool is_level_removed_ = false;
   bool are_line_labels_hidden_ = false;  // The built-in `message` and `timestamp`.
 

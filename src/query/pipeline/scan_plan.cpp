@@ -125,6 +125,7 @@ class PlanBuilder {
     bool has_columns = !has_options && !is_message_changed_ &&
                        (plan_.parsers.empty() || (extractions.empty() && plan_.parsers[0]->paths.empty()));
     ColumnParser parser{.source = source, .cleans_values = plan_.dialect == logql::Dialect::kLoki};
+    parser.reads_events = plan_.dialect == logql::Dialect::kLoki && source == ColumnSource::kJsonMessage;
     for (auto [name, path] : extractions) {
       has_columns &= RE2::FullMatch(path, *kPlainPath) && RE2::FullMatch(name, *kPlainPath) && name != kErrorLabel;
       if (source == ColumnSource::kJsonMessage) std::ranges::replace(path, '.', kPathSeparator);

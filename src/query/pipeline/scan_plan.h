@@ -23,6 +23,7 @@ struct ColumnParser {
   // The path or key of each label that it extracts. Empty if it extracts all.
   std::map<std::string, std::string> paths;
   bool cleans_values = false;  // See clean_parsed_value.
+  bool reads_events = false;   // See LogLine::is_event.
 };
 
 using ColumnParsers = std::vector<std::shared_ptr<const ColumnParser>>;

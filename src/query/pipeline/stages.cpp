@@ -166,7 +166,7 @@ struct StageCompiler {
            offset = match.end() - text.data()) {
         message.append(text.data() + offset, match.begin());
       }
-      if (offset > 0) line.set_message(line.store_text(message.append(text.substr(offset))));
+      if (offset > 0) line.set_message(line.store_text(message.append(text.substr(offset))), /*is_same_event=*/true);
       return true;
     };
   }

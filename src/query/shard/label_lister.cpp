@@ -29,7 +29,9 @@ void LabelLister::add_line_names(const LogLine& line) {
   if (line.has_level() && is_listed(kLevelLabel, line.has_stream_labels())) {
     add_name(kLevelLabel);
   }
-  for (const Label& label : line.get_labels()) add_name(label.name);
+  for (const Label& label : line.get_labels()) {
+    if (label.origin == Label::Origin::kStream || line.get_dialect() == logql::Dialect::kNative) add_name(label.name);
+  }
 }
 
 void LabelLister::add_row_names(const RowList& rows) {
@@ -69,6 +71,7 @@ void LabelLister::add_row_names(const RowList& rows) {
     bool needs_line = false;
     for (const uint32_t key : reader.read_record_keys(records[row])) {
       const std::string_view path = keys[key].path;
+      if (!is_stream_label(path) && scanner_.get_plan().dialect == logql::Dialect::kLoki) continue;
       if (key_states[key] == KeyState::kNew) {
         const std::string_view name = get_field_label_name(path, buffer);
         key_states[key] = depends_on_row(path, name) ? KeyState::kDependsOnRow : KeyState::kListed;

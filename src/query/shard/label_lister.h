@@ -5,7 +5,8 @@
 
 namespace wintrail {
 
-// Adds the names of labels to a table as series keys, in time linear in the size of the rows.
+// Adds the names of labels to a table as series keys, in time linear in the size of the rows. The Loki dialect lists
+// only stream labels, because Grafana selects the context of a line by every listed label.
 class LabelLister {
  public:
   // The arguments must outlive the lister. It adds no name once `table` has `max_name_count`.

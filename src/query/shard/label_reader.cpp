@@ -80,6 +80,9 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
     add_rank({.unparsed_rows = kUndecidedColumn});
     return;
   }
+
+  for (const auto& parser : label.parsers)
+    add_rank({.unparsed_rows = find_event_member_rows(granule, *parser, label.name)});
   std::string buffer;
   bool has_folded_name = false;
   Rank stream_labels{.has_stream_labels = true};
@@ -193,6 +196,9 @@ LabelColumn LabelReader::read_built_in_column(bool is_stream_role) {
     is_hidden = read_stream_presence(granule_);
     if (!is_hidden->scope) return kAbsentColumn;
   }
+  // A parsed level also keeps its name on an event.
+  if (is_stream_role && label_.name == kLevelLabel && label_.dialect == logql::Dialect::kLoki)
+    is_hidden = read_field_presence(granule_);
   const bool is_service = label_.source == LabelSource::kService;
   const std::span<const ServiceRun> runs = granule_.get_runs();
   const std::span values =

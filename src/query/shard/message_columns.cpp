@@ -49,6 +49,15 @@ LabelColumn mark_empty_messages(OpenGranule& granule, const LabelColumn& column)
   return mark_undecided_rows(granule, column, granule.get_reader().find_empty_message_rows());
 }
 
+// See LogLine::is_event.
+EntryValues<bool> read_event_presence(OpenGranule& granule) {
+  static constexpr bool kFalse = false;
+  const EntryValues<bool> has_stream_labels = read_stream_presence(granule);
+  if (!has_stream_labels.scope && has_stream_labels.values[0]) return {{}, {&kFalse, 1}};
+  return granule.combine_entries(read_field_presence(granule), has_stream_labels,
+                                 [](bool has_field, bool has_stream_label) { return has_field && !has_stream_label; });
+}
+
 // Returns a text that a logfmt pair contains if its key has the label name `name` and it has a value.
 std::string get_required_pair_text(std::string_view name) {
   const auto end = std::ranges::find_if(name.rbegin(), name.rend(), absl::ascii_isalnum);
@@ -57,6 +66,14 @@ std::string get_required_pair_text(std::string_view name) {
 }
 
 }  // namespace
+
+EntryValues<bool> read_field_presence(OpenGranule& granule) {
+  GranuleReader& reader = granule.get_reader();
+  const std::span presence = granule.allocate_array<bool>(reader.read_entry_row_counts(EntryKind::kRecord).size());
+  for (uint32_t record = 0; record < presence.size(); ++record)
+    presence[record] = !reader.read_record_keys(record).empty();
+  return {EntryKind::kRecord, presence};
+}
 
 bool has_plain_path(const ColumnKey& key) {
   const auto is_plain = [](char byte) { return byte == kPathSeparator || absl::ascii_isgraph(byte); };
@@ -150,15 +167,37 @@ LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser,
   return mark_empty_messages(granule, mark_undecided_rows(granule, get_absent_column(), rows));
 }
 
+LabelColumn find_event_member_rows(OpenGranule& granule, const ColumnParser& parser, const std::string& name) {
+  if (!parser.reads_events) return get_absent_column();
+  const auto has_written_level = [&] {
+    return !granule.get_reader().find_columns(ColumnSource::kFields, compute_name_code(kWrittenLevelField)).empty();
+  };
+  const bool is_member = parser.paths.empty() ? std::ranges::count(kEventMessageKeys, name) > 0 ||
+                                                    (name == kLevelLabel && has_written_level())
+                                              : parser.paths.contains(name);
+  if (!is_member) return get_absent_column();
+  return make_code_column(granule, granule.map_entries(read_event_presence(granule), [](bool is_event) {
+    return is_event ? kUndecidedCode : kAbsentCode;
+  }));
+}
+
 LabelColumn read_parser_errors(OpenGranule& granule, const ColumnParser& parser) {
   if (!is_json(parser)) return get_absent_column();
-  return mark_empty_messages(granule, map_formats(granule, [&](MessageFormat format) {
-                               if (format == MessageFormat::kJson) return kAbsentCode;
-                               // With expressions, an array or a string is no error.
-                               const bool is_error = format == MessageFormat::kLogfmt ||
-                                                     (format != MessageFormat::kUnknown && parser.paths.empty());
-                               return is_error ? kErrorCode : kUndecidedCode;
-                             }));
+  LabelColumn errors = map_formats(granule, [&](MessageFormat format) {
+    if (format == MessageFormat::kJson) return kAbsentCode;
+    // With expressions, an array or a string is no error.
+    const bool is_error =
+        format == MessageFormat::kLogfmt || (format != MessageFormat::kUnknown && parser.paths.empty());
+    return is_error ? kErrorCode : kUndecidedCode;
+  });
+  if (parser.reads_events && errors.values.size() > kErrorCode) {
+    const auto excuse_event = [](uint32_t code, bool is_event) {
+      return is_event && code == kErrorCode ? kAbsentCode : code;
+    };
+    errors =
+        make_code_column(granule, granule.combine_entries(errors.codes, read_event_presence(granule), excuse_event));
+  }
+  return mark_empty_messages(granule, errors);
 }
 
 }  // namespace wintrail

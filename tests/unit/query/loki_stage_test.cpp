@@ -139,6 +139,27 @@ TEST(LokiStageTest, RowWithoutStreamLabelsHasItsServiceAndLevelInstead) {
   }
 }
 
+TEST(LokiStageTest, JsonReadsTheMembersOfAnEvent) {
+  TestRow event{0, "api", "error", "{main} done", {{"status", "503", FieldType::kJson}, {"user\xffid", "7"}}};
+  EXPECT_EQ(run_stages("| json | __error__=`` | status >= 500", event), "");
+  EXPECT_EQ(run_stages("| json | line_format `{{.msg}}!`", event), "{main} done!; msg={main} done");
+  EXPECT_EQ(run_stages("| json status, id=`user.id`, text=`message`, level, none", event),
+            "id=7; text={main} done; level=error; none=");
+  EXPECT_THAT(run_stages("| line_format `text` | json", event), testing::HasSubstr("JSONParserErr"));
+  EXPECT_THAT(run_stages("| json", event, Dialect::kNative), testing::HasSubstr("JSONParserErr"));
+  EXPECT_THAT(run_stages("| json", {0, "api", "", "text"}), testing::HasSubstr("JSONParserErr"));
+
+  event.message = "\x1b[31mred";
+  EXPECT_EQ(run_stages("| decolorize | json", event), "red");
+  event.message = "level=Error";
+  EXPECT_EQ(run_stages("| logfmt", event), "level=Error");
+  event.message = R"({"a":1})";
+  EXPECT_EQ(run_stages("| json | a=1", event), "a=1");
+  EXPECT_EQ(run_stages("| json | line_format `{{.log}}` | json | a=1", event), R"(a=1; log={"a":1})");
+  event.fields.push_back({"level_raw", "ERR"});
+  EXPECT_EQ(run_stages("| json | level=`ERR`, detected_level=`error`", event), "a=1; level=ERR");
+}
+
 TEST(LokiStageTest, NonAsciiNamesStayDistinct) {
   const TestRow row{0, "s", "", "m", {{"状態", "失敗"}, {"地域", "東"}, {"größe", "3"}}};
   EXPECT_EQ(run_stages(R"({"状態"="失敗", 地域="東", gr__e="3"} | line_format "{{.状態}}")", row), "失敗");

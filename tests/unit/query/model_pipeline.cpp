@@ -131,6 +131,33 @@ std::optional<std::vector<Member>> start_parser(ModelLine& line, bool is_json) {
   return (line.row.syntax >= Syntax::kJson) == is_json ? line.row.members : std::vector<Member>();
 }
 
+bool is_event(const ModelLine& line) {
+  return line.query.is_loki && line.row.stream.empty() && !line.row.fields.empty();
+}
+
+void add_event_members(ModelLine& line) {
+  for (const auto& [name, value] : line.fields) {
+    if (line.row.syntax != Syntax::kJson && value != "null" && !value.starts_with('['))
+      line.parsed_field_names.insert(name);
+  }
+  for (const char* name : {"message", "msg"}) {
+    if (line.query.read_names.contains(name) && !line.is_text_derived) line.parsed.emplace(name, line.text);
+  }
+}
+
+// Returns false if the event has no field with `path`.
+bool extract_event_field(ModelLine& line, const std::string& name, const std::string& path) {
+  const auto field = std::ranges::find(line.row.fields, path, &Member::path);
+  if (field == line.row.fields.end()) return false;
+  const std::string value = field->value == "null" ? "" : field->value;
+  if (line.fields.contains(name) && line.fields.at(name) == value) {
+    line.parsed_field_names.insert(name);
+  } else {
+    line.add_parsed_label(name, value, /*replaces_parsed_label=*/true);
+  }
+  return true;
+}
+
 bool extract_all_members(ModelLine& line, bool is_json) {
   const std::optional<std::vector<Member>> members = start_parser(line, is_json);
   if (!members) return true;
@@ -150,6 +177,7 @@ bool extract_all_members(ModelLine& line, bool is_json) {
     }
     if (!is_skipped && line.add_parsed_label(name, member.value)) missing_names.erase(name);
   }
+  if (is_json && is_event(line)) return add_event_members(line), true;
   const bool has_stopped_early = line.query.is_grouped && missing_names.empty();
   const bool is_valid = line.row.syntax == Syntax::kJson || line.row.syntax == Syntax::kNoMessage;
   if (is_json && !is_valid && !has_stopped_early) line.parsed[kError] = "JSONParserErr";
@@ -159,12 +187,16 @@ bool extract_all_members(ModelLine& line, bool is_json) {
 bool extract_named_members(ModelLine& line, bool is_json) {
   const std::optional<std::vector<Member>> members = start_parser(line, is_json);
   if (!members) return true;
-  if (is_json && line.row.syntax < Syntax::kJson) {
+  const bool reads_event = is_json && is_event(line);
+  if (is_json && !reads_event && line.row.syntax < Syntax::kJson) {
     line.parsed[kError] = "JSONParserErr";
     return true;
   }
   for (const auto& [name, path] : Labels{{"status", "status"}, {"latency", "latency"}, {"route", "user/id"}}) {
-    if (const auto member = std::ranges::find(*members, path, &Member::path); member != members->end()) {
+    const auto member = std::ranges::find(*members, path, &Member::path);
+    if (reads_event && (line.is_text_derived || member == members->end()) && extract_event_field(line, name, path))
+      continue;
+    if (member != members->end()) {
       line.add_parsed_label(name, is_json && member->value == "null" ? "" : member->value,
                             /*replaces_parsed_label=*/true);
     } else if (line.query.is_loki && !line.fields.contains(name)) {
@@ -300,7 +332,8 @@ bool ModelLine::add_parsed_label(std::string name, const std::string& value, boo
                                                                                   : "")
                                                                    .value_or("")
                                                                    .empty();
-  const bool is_taken = is_implicit_stream_label || stream.contains(name) || fields.contains(name);
+  const bool is_taken = (is_implicit_stream_label && !(name == "level" && is_event(*this))) || stream.contains(name) ||
+                        fields.contains(name);
   if (is_taken) name += "_extracted";
   if (query.is_loki) fields.erase(name);
   if (replaces_parsed_label) parsed.erase(name);

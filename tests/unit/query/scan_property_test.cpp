@@ -278,7 +278,7 @@ class ScanGenerator {
                                      "host_extracted", "__error__"}),
                           draw_status()});
     if (random.draw_bool(0.3)) {
-      row.fields.push_back({draw_text({"level", "detected_level", "service", "service.name", "message"}),
+      row.fields.push_back({draw_text({"level", "detected_level", "service", "service.name", "message", "level_raw"}),
                             draw_text({"", "error", "db"})});
     }
   }
@@ -289,7 +289,7 @@ class ScanGenerator {
                         "service_raw_name", "service_name_extracted", "host_raw", "level_raw", "message_raw"});
     }
     if (random.draw_bool(0.1))
-      return draw_text({"__error__", "host_extracted", "__", "absent", "trace_id", "detected_level", "message"});
+      return draw_text({"__error__", "host_extracted", "__", "absent", "trace_id", "detected_level", "message", "msg"});
     return draw_text(
         {"host", "status", "status", "user", "route", "pod", "http_code", "took", "level", "service", "service_name"});
   }
