@@ -52,8 +52,9 @@ def isolate_tenants(environment: Environment) -> None:
         for path, parameters in READS:
             for tenant_index, tenant in enumerate(_TENANTS):
                 response = read_path(client, urls[1], tenant, path, parameters)
+                expected_owners = [] if path.endswith("/labels") else [tenant_index]  # No stream label has a mark.
                 recorder.expect_equal("TEN1", f"owners in {path} {parameters} of {tenant}: {response.body[:99]!r}", [
-                    index for index in range(len(_TENANTS)) if b"mark%dx" % index in response.body], [tenant_index])
+                    index for index in range(len(_TENANTS)) if b"mark%dx" % index in response.body], expected_owners)
         for tenant, expected in [*((tenant, line_count * batch_count) for tenant in _TENANTS), ("absent", 0)]:
             totals = [sum(series["values"][0][1] for series in read_path(client, urls[2], tenant, "/api/v1/query", {
                 "query": f"sum(count_over_time({selector}[1h]))"}).parse_json()["series"])

@@ -4,7 +4,7 @@ import { makeButton, makeElement, openDialog, setChildren } from "../common/dom.
 import { formatRfc3339, getNextTimestamp, parseDuration } from "../common/time.js";
 import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
-import { fetchLines, getServiceLabel, isStandardField, listFields, resolveField } from "./log_line.js";
+import { fetchLines, isStandardField, listFields, resolveField } from "./log_line.js";
 import { escapeText } from "./log_text.js";
 import { addFieldFilter, addFilter, findLastLabelStage, removeComments, removeLabelStages } from "./logql.js";
 
@@ -161,7 +161,7 @@ async function showSurroundingLines({ heading, container }, target, search, shar
     const storedTarget = await findStoredLine(target, search, signal);
     const { line, service, isAmbiguous } = storedTarget;
     setChildren(heading, `Surrounding lines of ${escapeText(service ?? "all services", 60)}`);
-    let query = service === undefined ? "{}" : addFilter("{}", getServiceLabel(line), "=", service);
+    let query = service === undefined ? "{}" : addFilter("{}", "service", "=", service);
     if (sharedField) query = addFieldFilter(query, await resolveField(line, sharedField, search), "=");
     const { older, newer, storedLine } = await locateLine(storedTarget, { ...search.form, query }, signal);
     const targetRow = makeLineRow(storedLine ?? line, rowOptions);

@@ -66,39 +66,21 @@ export function listFields(line) {
   return fields.map((field) => ({ ...field, isShadowed: lastTexts.get(field.label) !== field.text }));
 }
 
-/**
- * The label that holds the service of `line`. A pushed label "service" with another value, which the line shows as
- * "service_raw", takes that name in a query.
- * @param {LogLine} line
- */
-export function getServiceLabel(line) {
-  const keys = listJsonMembers(line.json).map(([key]) => key);
-  return keys.includes("service_raw") && !keys.includes("service_name") ? "service_name" : "service";
-}
-
 /** @typedef {{label: string, text: string, name?: string, isShadowed?: boolean}} FieldSelector */
 
 /**
  * The ways in which a query may select `field`, the usual one first. A line shows a displaced field or label with a
  * suffix, which a stored or parsed name can have too, and a built-in label replaces an empty field with its name.
- * @param {LogLine} line
  * @param {Field} field
  * @returns {FieldSelector[]}
  */
-function listFieldSelectors(line, field) {
+function listFieldSelectors(field) {
   const { name, text } = field;
-  if (name === "service") {
-    const hasOtherService = listFields(line).some(({ label }) => /^service_(name|raw)$/.test(label));
-    const labels = new Set([getServiceLabel(line), "service", "service_name"]);
-    return [...labels].slice(0, hasOtherService ? 2 : 1).map((label) => ({ label, text }));
-  }
+  if (name === "service") return [{ label: name, text }];
   /** @type {FieldSelector[]} */
   const selectors = [field];
   if (!/^(service_name|detected_level)$|_(raw|extracted)$/.test(field.label)) return selectors;
   if (field.isShadowed) selectors.push({ ...field, isShadowed: false });
-  const label = /^(service|level|message|timestamp)_raw(_raw)?$/.exec(name)?.[1];
-  // The native API compares only the normalised level.
-  if (label !== undefined) selectors.push({ label, text: label === "level" ? line.level ?? "" : text });
   for (let path = name, previousPath; path !== previousPath; path = path.replace(/_(raw|extracted)$/, "")) {
     for (const spelling of new Set([path, path.replace(/^(service|detected)_(name|level)$/, "$1.$2")])) {
       selectors.push({ ...field, name: spelling, isShadowed: true });
@@ -116,7 +98,7 @@ function listFieldSelectors(line, field) {
  * @returns {Promise<FieldSelector>}
  */
 export async function resolveField(line, field, { form, signal }) {
-  const selectors = listFieldSelectors(line, field);
+  const selectors = listFieldSelectors(field);
   if (selectors.length === 1) return selectors[0];
   const timeRange = { start: line.timestamp, end: getNextTimestamp(line.timestamp) };
   // A surrounding line is a stored one, which the search need not match.
