@@ -183,6 +183,13 @@ def test_metric_queries(cluster):
         assert actual == pytest.approx(expected), query
 
 
+def test_formatting_changes_no_answer(cluster):
+    for query, _ in [*LOG_QUERIES, *METRIC_QUERIES]:
+        response = cluster.send_request("GET", "/loki/api/v1/format_query", query=query).require_success()
+        formatted_query = response.parse_json()["data"]
+        assert get_result(send_query(cluster, formatted_query)) == get_result(send_query(cluster, query)), query
+
+
 def test_refusals_name_their_cause(cluster):
     for query, cause in REFUSED_QUERIES:
         response = send_query(cluster, query)
