@@ -25,6 +25,10 @@ client sends one record on each line with `framing=lines`.
 - **Lines are copied verbatim**, even a missing last newline and the whitespace after a last array. So files of lines and arrays keep
   the keys of 0.3.0 under a user's key, which matters for spools. Objects that span lines cannot; the changelog gives the step.
 
+Decoding costs the same within the noise of a loaded machine. The best ns per line of four alternating runs of `ingest_decode`, for 0.3.0 and now:
+canonical NDJSON 195–275 and 198–213, NDJSON with `msg` 338–357 and 341–383, and text 106–120 and 84–118. Text was 1–12 ns slower until its two
+checks were inlined.
+
 ## Resuming
 
 The printed key used to list every timed cut, and the second run sent everything again. That needed a file after 200 flushes, and

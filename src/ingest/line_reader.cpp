@@ -104,7 +104,7 @@ void LineReader::extend_line(std::string_view object, const char* next) {
   // advance_line has warned about a repair of the first line.
   if (line_.data() == line_start_ && !is_valid_utf8(object)) warn_about_invalid_utf8();
   next_ = next;
-  next_line_number_ = line_number_ + std::count(object.data(), next, '\n');
+  next_line_number_ = line_number_ + std::count(object.begin(), next, '\n');
 }
 
 void LineReader::warn_about_text_line() const {

@@ -31,7 +31,7 @@ bool has_opening_line_before_closing_line(std::string_view text) {
 void append_object_line(std::string_view object, const char* next, std::string& lines) {
   std::ranges::replace_copy_if(
       object, std::back_inserter(lines), [](char byte) { return byte == '\n' || byte == '\r'; }, ' ');
-  lines.append(std::count(object.data(), next, '\n'), '\n');
+  lines.append(std::count(object.begin(), next, '\n'), '\n');
 }
 
 // `object` starts `suffix`, which ends the lines that `body` was split into. Later arrays make it differ from `body`.
@@ -145,7 +145,6 @@ std::string_view RecordFramer::split_body(std::string_view body) {
 
 RecordType RecordFramer::read_other_record(LineReader& reader, FieldList& event, uint64_t start_offset,
                                            bool is_at_end) {
-  if (format_ == InputFormat::kText) return RecordType::kText;
   const uint64_t previous_search_end = indented_search_end_;
   ObjectMatch object = match_indented_object(reader, event, is_at_end);
   // An indented opening brace after a line of text is a part of that text.
@@ -165,17 +164,13 @@ RecordType RecordFramer::read_other_record(LineReader& reader, FieldList& event,
   return RecordType::kEvent;
 }
 
-bool RecordFramer::starts_indented_object(LineReader& reader, FieldList& event) {
-  return match_indented_object(reader, event, /*is_at_end=*/true).match == Match::kObject;
-}
-
 // For an object whose braces are on lines of their own.
 RecordFramer::ObjectMatch RecordFramer::match_indented_object(LineReader& reader, FieldList& event, bool is_at_end) {
   if (reader.get_line() != "{") return {};
   const std::string_view text = reader.get_remaining_text();
   const bool may_repair = format_ != InputFormat::kText;
   // Of the objects that a failed search has passed, only the last can end where that search did.
-  const bool follows_truncated_object = get_offset(reader, text.data()) < indented_search_end_;
+  const bool follows_truncated_object = get_offset(reader, text.begin()) < indented_search_end_;
   if (follows_truncated_object) {
     const bool starts_line = text.data() == reader.get_text().data() ? !starts_within_line_ : text.data()[-1] == '\n';
     if (!may_repair || !starts_line || has_opening_line_before_closing_line(text)) return {};
@@ -196,7 +191,7 @@ RecordFramer::ObjectMatch RecordFramer::match_indented_object(LineReader& reader
 // For every other layout of scan_multiline_object.
 RecordFramer::ObjectMatch RecordFramer::match_irregular_object(LineReader& reader, FieldList& event, bool is_at_end) {
   const std::string_view text = reader.get_remaining_text();
-  if (!text.starts_with('{') || get_offset(reader, text.data()) < irregular_search_end_) return {};
+  if (!text.starts_with('{') || get_offset(reader, text.begin()) < irregular_search_end_) return {};
   const ObjectExtent extent = scan_multiline_object(text);
   if (extent.state == ObjectExtent::State::kUnfinished && !is_at_end) return {Match::kUndecided};
   irregular_search_end_ = get_offset(reader, text.data() + extent.size);

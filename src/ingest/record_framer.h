@@ -55,10 +55,14 @@ class RecordFramer {
   RecordType read_record(LineReader& reader, FieldList& event, bool is_at_end = true) {
     const uint64_t start_offset = get_offset(reader, reader.get_next_line_address());
     if (!reader.advance_line()) return RecordType::kNone;
-    return reader.read_object(event) ? RecordType::kEvent : read_other_record(reader, event, start_offset, is_at_end);
+    if (reader.read_object(event)) return RecordType::kEvent;
+    if (format_ == InputFormat::kText) return RecordType::kText;
+    return read_other_record(reader, event, start_offset, is_at_end);
   }
   // True if the text line of `reader` starts an indented object. For a framer of InputFormat::kText.
-  bool starts_indented_object(LineReader& reader, FieldList& event);
+  bool starts_indented_object(LineReader& reader, FieldList& event) {
+    return reader.get_line() == "{" && match_indented_object(reader, event, /*is_at_end=*/true).match == Match::kObject;
+  }
   // True once an array has been split, or an object has had an irregular layout or invalid UTF-8.
   bool has_repaired() const { return has_repaired_ || !split_body_.empty(); }
 
