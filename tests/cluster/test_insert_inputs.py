@@ -113,10 +113,12 @@ def test_detected_level_of_a_wrapped_line_does_not_hide_a_parsed_one(cluster):
     cluster.send_request("POST", "/api/v1/insert", json.dumps(event))
     [line] = cluster.export_lines("wrapped")
     assert (line["level"], set(line)) == ("warn", {"timestamp", "service", "level", "message", "stream", "pod"})
-    for query in ('{service="wrapped", pod="p"} | json | level="WARNING"', '{service="wrapped"} | detected_level="warn"',
+    for query in ('{service="wrapped", pod="p"} | json | level="WARNING"',
+                  '{service="wrapped"} | detected_level="warn"',
                   '{service_name="wrapped"} | pattern `<_>:"<level>"<_>` | level="WARNING"'):
         assert cluster.run_command("query", query).stdout, query
-        assert cluster.send_request("GET", "/loki/api/v1/query_range", query=query).parse_json()["data"]["result"], query
+        response = cluster.send_request("GET", "/loki/api/v1/query_range", query=query)
+        assert response.parse_json()["data"]["result"], query
 
 
 def test_warning_names_the_line_of_the_input(cluster):
