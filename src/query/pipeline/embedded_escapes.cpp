@@ -135,7 +135,9 @@ size_t measure_escaped_text(std::string_view text) {
   for (size_t offset = 0; offset < text.size(); ++offset) {
     if (text[offset] == '"') is_string = !is_string;
     if (text[offset] == '\n' && is_string) return offset;
-    if (text[offset] == '\\' && text.substr(++offset, 1).find_first_of(R"("\/bfnrtu)") != 0) return offset - 1;
+    if (text[offset] != '\\') continue;
+    if (text.substr(offset + 1, 1).find_first_of(R"("\/bfnrtu)") != 0) return offset;
+    ++offset;
   }
   return text.size();
 }
