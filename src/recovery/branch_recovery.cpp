@@ -143,7 +143,12 @@ std::optional<LoggedPart> find_possible_merge_result(FileSystem& file_system, co
 
 BranchRecovery::BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, BlockComparison& comparison,
                                BlockQuarantine& quarantine)
-    : core_(core), quorum_(quorum), deduplicator_(deduplicator), comparison_(comparison), quarantine_(quarantine) {
+    : core_(core),
+      branches_(core.log.get_branches()),
+      quorum_(quorum),
+      deduplicator_(deduplicator),
+      comparison_(comparison),
+      quarantine_(quarantine) {
   tasks_.spawn_task(recover_parts());
 }
 
@@ -154,11 +159,11 @@ Task<> BranchRecovery::recover_parts() {
     for (const PartId id : core_.parts.list_uninspected_files()) {
       if (co_await inspect_file(id)) core_.parts.record_inspection(id);
     }
-    while (!core_.log.get_abandoned_parts().empty()) {
-      const LoggedPart part = core_.log.get_abandoned_parts().front().part;
-      if (!co_await recover_part(core_.log.get_abandoned_parts().front())) {
+    while (!branches_.get_abandoned_parts().empty()) {
+      const LoggedPart part = branches_.get_abandoned_parts().front().part;
+      if (!co_await recover_part(branches_.get_abandoned_parts().front())) {
         co_await sleep_for(core_.context.runtime, kRetryDelay);
-        if (!core_.log.has_readable_abandoned_part()) break;
+        if (!branches_.has_readable_abandoned_part()) break;
       } else if (is_inside_lost_part(core_.log.get_state(), part.blocks) && !is_abandoned(part.id)) {
         core_.parts.discard_unlogged_part(part.id);
       }
@@ -167,7 +172,7 @@ Task<> BranchRecovery::recover_parts() {
 }
 
 bool BranchRecovery::is_abandoned(PartId id) const {
-  return std::ranges::any_of(core_.log.get_abandoned_parts(),
+  return std::ranges::any_of(branches_.get_abandoned_parts(),
                              [id](const AbandonedPart& abandoned) { return abandoned.part.id == id; });
 }
 
@@ -179,7 +184,7 @@ Task<> BranchRecovery::abandon_returned_files() {
         is_abandoned(lost.id) || std::ranges::count(lost_parts, lost) == 0) {
       continue;
     }
-    core_.log.abandon_lost_copy(lost, lost);
+    branches_.abandon_lost_copy(lost, lost);
     core_.parts.get_mask_signal().notify_all();
   }
 }
@@ -227,7 +232,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   BranchPoint& point = abandoned.branch_point;
   if (part.blocks.last < core_.log.get_state().blocks.first && core_.log.knows_peer_clock() &&
       has_expired(part.max_insert_time_ns, core_.log.get_latest_retention())) {
-    core_.log.record_recovery(part.blocks.last);
+    branches_.record_recovery(part.blocks.last);
     co_return Ok{};
   }
   VisiblePart held{part, core_.parts.find_file(part.id)};
@@ -235,7 +240,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   const Status has_mask = core_.masks.attach_masks({&held, 1});
   if (!has_mask && core_.parts.find_file(part.mask->file_id)) {
     const Error error = co_await core_.masks.explain_missing_mask(part, has_mask.get_error());
-    if (error.code == ErrorCode::kDiskFailure) core_.log.defer_recovery(error);
+    if (error.code == ErrorCode::kDiskFailure) branches_.defer_recovery(error);
     co_return error;
   }
   abandoned.lacks_deletions |= !has_mask;
@@ -244,8 +249,8 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   Result<BlockMatches> matches = BlockMatches{};
   if (point.is_lower_bound) matches = co_await comparison_.compare_blocks(held, blocks);
   if (!matches) co_return co_await handle_read_error(held, matches.get_error());
-  core_.log.advance_branch_point(matches->last_shared_block);
-  point = core_.log.get_abandoned_parts().front().branch_point;
+  branches_.advance_branch_point(matches->last_shared_block);
+  point = branches_.get_abandoned_parts().front().branch_point;
 
   const uint64_t rows_per_block = (part.summary.row_count / (part.blocks.last.value + 1 - part.blocks.first.value)) + 1;
   for (; blocks.first <= part.blocks.last; blocks.first = blocks.last + 1) {
@@ -254,7 +259,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
     auto requests = co_await run_work(context.runtime, WorkClass::kTransfer,
                                       std::bind_front(extract_blocks, std::ref(context.file_system), held, blocks));
     if (!requests) co_return co_await handle_read_error(held, requests.get_error());
-    core_.log.clear_deferral();
+    branches_.clear_deferral();
     KeySearch search;
     for (const AppendBlockRequest& request : *requests) search.keys.insert(request.keys.begin(), request.keys.end());
     for (size_t index = 0; index < requests->size(); ++index) {
@@ -266,27 +271,27 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
       const Status status = co_await recover_block(std::move(request), block, part.id, search);
       if (!status) co_return status;
     }
-    core_.log.record_recovery(blocks.last);
+    branches_.record_recovery(blocks.last);
   }
   co_return Ok{};
 }
 
 Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
   const LoggedPart& part = held.part;
-  if (error.code == ErrorCode::kDiskFailure) core_.log.defer_recovery(error);
-  if (error.code == ErrorCode::kNotEnoughReplicas) core_.log.clear_deferral();
+  if (error.code == ErrorCode::kDiskFailure) branches_.defer_recovery(error);
+  if (error.code == ErrorCode::kNotEnoughReplicas) branches_.clear_deferral();
   if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
   // Unless it is a prefix of the log, no replica may have a better copy.
   if (error.code == ErrorCode::kCorrupt && (find_lost_part(core_.log.get_state(), part.blocks.first) != nullptr ||
-                                            !core_.log.is_probable_prefix(core_.log.get_abandoned_parts().front()))) {
+                                            !branches_.is_probable_prefix(branches_.get_abandoned_parts().front()))) {
     const Status status =
         co_await quarantine_file(held.file, fmt::format("damaged-{:016x}", part.id), part.max_insert_time_ns);
-    if (!status && status.get_error().code == ErrorCode::kDiskFailure) core_.log.defer_recovery(status.get_error());
+    if (!status && status.get_error().code == ErrorCode::kDiskFailure) branches_.defer_recovery(status.get_error());
     if (!status) co_return status;
   }
   spdlog::error("shard {}: cannot recover part {} of an abandoned branch: {}", core_.shard, format_part_name(part),
                 error.message);
-  core_.log.record_recovery(part.blocks.last);
+  branches_.record_recovery(part.blocks.last);
   co_return Ok{};
 }
 

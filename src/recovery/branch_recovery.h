@@ -81,6 +81,7 @@ class BranchRecovery {
   Task<Status> append_proposal(Proposal& proposal, TimePoint deadline);
 
   ShardCore& core_;
+  AbandonedBranches& branches_;
   Quorum& quorum_;
   Deduplicator& deduplicator_;
   BlockComparison& comparison_;

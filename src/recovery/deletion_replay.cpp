@@ -74,7 +74,7 @@ RowMask select_deleted_rows(FileSystem& file_system, const std::shared_ptr<const
 }  // namespace
 
 DeletionReplay::DeletionReplay(ShardCore& core, Quorum& quorum, SnapshotSource& snapshots, BlockComparison& comparison)
-    : core_(core), quorum_(quorum), snapshots_(snapshots), comparison_(comparison) {
+    : core_(core), branches_(core.log.get_branches()), quorum_(quorum), snapshots_(snapshots), comparison_(comparison) {
   tasks_.spawn_task(replay_deletions());
 }
 
@@ -96,19 +96,19 @@ Task<Status> DeletionReplay::serve_replay(NodeId sender, ReplayDeletionRequest r
 }
 
 Task<> DeletionReplay::replay_deletions() {
-  ShardLog& log = core_.log;
+  const ShardLog& log = core_.log;
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
-    while (!log.get_abandoned_deletions().empty() && log.may_replay_deletions()) {
-      const LoggedPart part = log.get_abandoned_deletions().front().parts.back();
-      if (const Status status = co_await replay_part(log.get_abandoned_deletions().front()); !status) {
+    while (!branches_.get_abandoned_deletions().empty() && branches_.may_replay_deletions()) {
+      const LoggedPart part = branches_.get_abandoned_deletions().front().parts.back();
+      if (const Status status = co_await replay_part(branches_.get_abandoned_deletions().front()); !status) {
         const Error& error = status.get_error();
         const bool is_damaged = error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound;
         // The peers have an intact copy of a part that the log still names, but not of its mask.
         const bool awaits_fetch = is_damaged && part.mask && core_.parts.find_file(part.mask->file_id) &&
                                   std::ranges::count(log.get_state().parts, part.id, &LoggedPart::id) > 0;
         if (awaits_fetch) core_.verifier.report_suspect_part(part.id);
-        if (awaits_fetch || error.code == ErrorCode::kDiskFailure) log.defer_deletion_replay(error);
+        if (awaits_fetch || error.code == ErrorCode::kDiskFailure) branches_.defer_deletion_replay(error);
         if (awaits_fetch || !is_damaged) {
           co_await sleep_for(core_.context.runtime, kRetryDelay);
           continue;
@@ -116,7 +116,7 @@ Task<> DeletionReplay::replay_deletions() {
         spdlog::error("shard {}: cannot repeat the deletions in part {} of an abandoned branch: {}", core_.shard,
                       format_part_name(part), error.message);
       }
-      log.record_deletion_replay();
+      branches_.record_deletion_replay();
     }
   }
 }

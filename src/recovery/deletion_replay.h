@@ -39,6 +39,7 @@ class DeletionReplay {
   Task<Status> send_request(ReplayDeletionRequest request, uint64_t generation);
 
   ShardCore& core_;
+  AbandonedBranches& branches_;
   Quorum& quorum_;
   SnapshotSource& snapshots_;
   BlockComparison& comparison_;

@@ -19,10 +19,10 @@ Task<bool> quarantine_given_up_shard(ShardCore& core) {
   // The map may have been rolled back, so shard 0 must show that nothing is routed to this shard.
   if (!is_absent() || !co_await confirm_routing(NodeEnvironment(core.context), kConfirmationTimeout) || !is_absent())
     co_return false;
-  core.log.abandon_held_parts();
+  core.log.get_branches().abandon_held_parts(core.parts);
   // Without a log, the files cannot be quarantined.
-  const bool is_done =
-      core.log.get_epoch() == Epoch(0) ? core.parts.list_files().empty() : core.log.get_abandoned_parts().empty();
+  const bool is_done = core.log.get_epoch() == Epoch(0) ? core.parts.list_files().empty()
+                                                        : core.log.get_branches().get_abandoned_parts().empty();
   co_return is_done;
 }
 

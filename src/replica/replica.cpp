@@ -153,7 +153,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.routing = state.routing.get_progress();
   status.confirmed_routing = state.routing.confirmed;
   status.confirmed_retention = retention_.get_confirmed_setting();
-  status.branch_problem = log.describe_unreadable_part();
+  status.branch_problem = log.get_branches().describe_unreadable_part();
   status.awaited_nodes = core_.start_verifier.get_awaited_nodes();
   for (const LoggedPart& part : state.parts) {
     status.target_byte_count += part.summary.byte_count;
@@ -244,7 +244,7 @@ std::string Replica::describe_problem() const {
   if (core_.log.is_fenced()) return core_.log.check_participation().get_error().message;
   if (!core_.masks.get_problem().empty()) return core_.masks.get_problem();
   if (!core_.log.get_disk_problem().empty()) return core_.log.get_disk_problem();
-  if (std::string problem = core_.log.describe_unreadable_part(); !problem.empty()) return problem;
+  if (std::string problem = core_.log.get_branches().describe_unreadable_part(); !problem.empty()) return problem;
   return fetcher_.get_problem();
 }
 

@@ -99,7 +99,8 @@ Task<> ReplicaRegistry::open_leftover_replicas() {
 }
 
 bool ReplicaRegistry::is_replaceable(ShardId shard) const {
-  return !context_->is_placed_here(shard) && replicas_.at(shard)->get_core().log.list_branch_parts().empty();
+  return !context_->is_placed_here(shard) &&
+         replicas_.at(shard)->get_core().log.get_branches().list_branch_parts().empty();
 }
 
 Task<bool> ReplicaRegistry::is_disk_full() {

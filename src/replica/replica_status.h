@@ -62,7 +62,7 @@ struct ReplicaStatus {
   bool is_incomplete_for_space = false;
   // Whether its log has given up a part. Absent from an earlier release, which cannot follow such a log.
   std::optional<bool> has_lost_part;
-  // See ShardLog::describe_unreadable_part.
+  // See AbandonedBranches::describe_unreadable_part.
   std::string branch_problem;
   // Its log may then be old without its knowledge.
   bool lacks_store_quorum = false;

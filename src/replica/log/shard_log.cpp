@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "replica/log/initial_log.h"
-#include "shard_state/deletion_fold.h"
 
 namespace wintrail {
 namespace {
@@ -15,13 +14,6 @@ constexpr size_t kMaxRequestEntryCount = 8;
 constexpr size_t kMaxReplyEntryCount = 1024;
 constexpr uint64_t kMinKeptEntryCount = 8;
 constexpr Duration kSaveRetryDelay = 500ms;
-constexpr Duration kUnreadablePartTimeout = 1min;
-
-// A copy of the lost `blocks` counts as a branch that left the log just before them.
-BranchPoint make_loss_point(const ShardState& state, BlockRange blocks) {
-  const RoutingFences& fences = state.routing.fences;
-  return {blocks.first - 1, fences, find_block_version(fences, blocks.last), /*is_lower_bound=*/true};
-}
 
 std::optional<FormerPlacement> find_former_placement(NodeContext& context, ShardId shard) {
   const auto& map = context.directory.get_loaded_map();
@@ -41,15 +33,14 @@ ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& direc
       changed_(changed),
       file_(std::make_shared<LocalLog>(context.file_system, directory,
                                        make_genesis_point(context.directory.get_map()->cluster_id, shard),
-                                       context.prevent_downgrade)) {}
+                                       context.prevent_downgrade)),
+      branches_(context.runtime, *this, [this] { request_rewrite(); }) {}
 
 Task<Status> ShardLog::open_log(LogObserver& observer, bool has_retirement_record) {
   auto contents = co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->read_file(); });
   if (!contents) co_return contents.get_error();
   observer_ = &observer;
-  abandoned_parts_ = std::move(contents->header.abandoned_parts);
-  std::ranges::move(contents->header.unproven_parts, std::back_inserter(abandoned_parts_));
-  abandoned_deletions_ = std::move(contents->header.abandoned_deletions);
+  branches_.load_header(contents->header);
   abandoned_retention_ = contents->header.abandoned_retention;
   const Status replayed = capture_failure([&] {
     chain_ = LogChain(contents->header.checkpoint);
@@ -173,138 +164,13 @@ void ShardLog::enter_epoch(Epoch epoch) {
   request_rewrite();
 }
 
-void ShardLog::record_recovery(BlockNumber last_block) {
-  clear_deferral();
-  abandoned_parts_.front().next_block = last_block + 1;
-  if (last_block == abandoned_parts_.front().part.blocks.last) abandoned_parts_.pop_front();
-  request_rewrite();
-}
-
-void ShardLog::defer_recovery(const Error& error) {
-  if (!unreadable_part_problems_.contains(abandoned_parts_.front().part.id)) deferral_time_ = context_.get_time();
-  record_unreadable_part(abandoned_parts_.front().part, error);
-  std::ranges::rotate(abandoned_parts_, abandoned_parts_.begin() + 1);
-}
-
-bool ShardLog::has_readable_abandoned_part() const {
-  return std::ranges::any_of(abandoned_parts_, [this](const AbandonedPart& abandoned) {
-    return !unreadable_part_problems_.contains(abandoned.part.id);
-  });
-}
-
-void ShardLog::record_unreadable_part(const LoggedPart& part, const Error& error) {
-  const std::string problem = fmt::format(
-      "cannot read part {} of an abandoned branch, which may hold the only copy of acknowledged lines or deletions: {}",
-      format_part_name(part), error.message);
-  if (unreadable_part_problems_.insert_or_assign(part.id, problem).second)
-    spdlog::error("shard {}: {}", shard_, problem);
-}
-
-bool ShardLog::may_replay_deletions() const {
-  return abandoned_parts_.empty() ||
-         (!has_readable_abandoned_part() && context_.get_time() >= deferral_time_ + kUnreadablePartTimeout);
-}
-
-std::string ShardLog::describe_unreadable_part() const {
-  return unreadable_part_problems_.empty() ? "" : unreadable_part_problems_.begin()->second;
-}
-
-void ShardLog::advance_branch_point(BlockNumber last_block) {
-  for (AbandonedPart& abandoned : abandoned_parts_) {
-    if (abandoned.branch_end != abandoned_parts_.front().branch_end) break;
-    // The keys of a deferred part are searched from its own branch point.
-    if (abandoned.part.blocks.last < abandoned_parts_.front().part.blocks.first) continue;
-    abandoned.branch_point.last_block = std::max(abandoned.branch_point.last_block, last_block);
-  }
-}
-
-void ShardLog::abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count) {
-  abandoned_parts_.push_back({part, point, std::max(part.blocks.first, point.last_block + 1),
-                              deleted_row_count > part.get_deleted_row_count(),
-                              EpochPosition(get_epoch(), get_position())});
-  request_rewrite();
-}
-
-void ShardLog::abandon_held_parts() {
-  if (std::exchange(abandoned_generation_, generation_) == generation_) return;
-  for (const LoggedPart& copy : observer_->list_copies(get_state().blocks))
-    abandon_part(copy, {BlockNumber(0), get_state().routing.fences}, count_deleted_rows(get_state(), copy.blocks));
-}
-
-void ShardLog::abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost) {
-  abandon_part(copy, make_loss_point(get_state(), lost.blocks), lost.get_deleted_row_count());
-}
-
-void ShardLog::abandon_deletions(const ShardState& kept, BlockNumber last_common_block) {
-  for (AbandonedDeletions& earlier : abandoned_deletions_)
-    earlier.last_common_block = std::min(earlier.last_common_block, last_common_block);
-  AbandonedDeletions abandoned{.last_common_block = last_common_block};
-  for (const LoggedDeletion& own : get_state().deletion_log.deletions) {
-    const auto is_kept = [&](const LoggedDeletion& other) {
-      return other.request == own.request && other.is_confirmed;
-    };
-    if (own.row_count > 0 &&
-        (own.position > kept.head.position || find_invalidating_restore(kept, own.position) != nullptr) &&
-        std::ranges::none_of(kept.deletion_log.deletions, is_kept)) {
-      abandoned.requests.push_back(own.request);
-    }
-  }
-  if (abandoned.requests.empty()) return;
-  for (const VisiblePart& held : observer_->find_cover(get_state().blocks)) {
-    if (held.part.get_deleted_row_count() > 0) abandoned.parts.push_back(held.part);
-  }
-  for (const LoggedPart& lost : get_state().lost_parts) abandoned.lost_ranges.push_back(lost.blocks);
-  if (!abandoned.parts.empty()) abandoned_deletions_.push_back(std::move(abandoned));
-}
-
-void ShardLog::record_deletion_replay() {
-  unreadable_part_problems_.erase(abandoned_deletions_.front().parts.back().id);
-  abandoned_deletions_.front().parts.pop_back();
-  if (abandoned_deletions_.front().parts.empty()) abandoned_deletions_.pop_front();
-  request_rewrite();
-}
-
-void ShardLog::defer_deletion_replay(const Error& error) {
-  std::vector<LoggedPart>& parts = abandoned_deletions_.front().parts;
-  // If the whole disk fails, the recovery should run first once it works again.
-  deferral_time_ = context_.get_time();
-  record_unreadable_part(parts.back(), error);
-  std::ranges::rotate(parts, parts.end() - 1);
-  std::ranges::rotate(abandoned_deletions_, abandoned_deletions_.begin() + 1);
-}
-
-std::vector<LoggedPart> ShardLog::list_branch_parts() const {
-  std::vector<LoggedPart> parts;
-  std::ranges::transform(abandoned_parts_, std::back_inserter(parts), &AbandonedPart::part);
-  for (const AbandonedDeletions& abandoned : abandoned_deletions_)
-    std::ranges::copy(abandoned.parts, std::back_inserter(parts));
-  return parts;
-}
-
 void ShardLog::set_block_times(std::map<BlockNumber, TimePoint> times, bool needs_save) {
   block_times_ = std::move(times);
   if (needs_save) request_rewrite();
 }
 
 void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& point) {
-  if (point) {
-    for (const LoggedPart& copy : observer_->list_copies(get_state().blocks)) {
-      if (copy.blocks.last <= point->last_block ||
-          std::ranges::count(chain.get_state().parts, copy.id, &LoggedPart::id) > 0)
-        continue;
-      abandon_part(copy, *point, count_deleted_rows(get_state(), copy.blocks));
-    }
-  }
-  const BlockNumber last_common_block = point ? point->last_block : get_state().blocks.last;
-  for (const LoggedPart& lost : chain.get_state().lost_parts) {
-    const BlockRange blocks{lost.blocks.first, std::min(lost.blocks.last, last_common_block)};
-    if (std::ranges::count(get_state().lost_parts, lost.id, &LoggedPart::id) > 0) continue;
-    for (const LoggedPart& copy : observer_->list_copies(blocks)) {
-      abandon_part(copy, make_loss_point(get_state(), blocks),
-                   std::max(lost.get_deleted_row_count(), count_deleted_rows(get_state(), copy.blocks)));
-    }
-  }
-  abandon_deletions(chain.get_state(), last_common_block);
+  branches_.abandon_branch(*observer_, chain.get_state(), point);
   abandoned_retention_ = get_latest_retention();
   chain_ = std::move(chain);
   block_times_.clear();
@@ -335,7 +201,7 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
   }
   if (entry.entry.type == EntryType::kReplaceLostPart) {
     const LoggedPart& lost = find_target_parts(get_state(), entry.entry.part.blocks).front();
-    for (const LoggedPart& copy : observer_->list_copies(lost.blocks)) abandon_lost_copy(copy, lost);
+    for (const LoggedPart& copy : observer_->list_copies(lost.blocks)) branches_.abandon_lost_copy(copy, lost);
     // Only a rewrite keeps an earlier release, which cannot apply this entry, from opening the file.
     request_rewrite();
   }
@@ -475,12 +341,9 @@ Task<Status> ShardLog::write_changes() {
   header_position_ = get_position();
   LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost(), observer_->list_superseded_parts()};
   header.provenance = provenance_;
-  header.abandoned_deletions = abandoned_deletions_;
+  branches_.fill_header(header);
   header.abandoned_retention = abandoned_retention_;
   if (is_incomplete()) header.former_placement = former_placement_;
-  for (const AbandonedPart& abandoned : abandoned_parts_) {
-    (is_probable_prefix(abandoned) ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);
-  }
   for (const auto& [block, time] : block_times_) header.block_ages[block] = context_.get_time() - time;
   return run_work(context_.runtime, WorkClass::kDisk,
                   [file = file_, header = std::move(header)]() mutable { file->rewrite_file(std::move(header)); });

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "replica/log/local_log.h"
+#include "replica/log/abandoned_branches.h"
 #include "replica/log/log_messages.h"
 #include "replica/node_context.h"
 #include "shard_state/peer_clocks.h"
@@ -102,38 +102,8 @@ class ShardLog {
   // The held parts with blocks after `point`, or with blocks that `chain` has lost, become abandoned parts. The
   // deletions that `chain` lacks become abandoned deletions.
   void replace_chain(LogChain chain, const std::optional<BranchPoint>& point);
-  const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
-  // True if the part only awaits a comparison, in a log that can have no acknowledged fork.
-  bool is_probable_prefix(const AbandonedPart& abandoned) const {
-    return abandoned.branch_point.is_lower_bound && is_in_first_epoch();
-  }
-  // For a shard that no longer exists. Only the first call on a chain has an effect.
-  void abandon_held_parts();
-  // Makes `copy`, whose file has rows of the part `lost`, an abandoned part.
-  void abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost);
-  // The blocks of the first abandoned part have been handled up to `last_block`.
-  void record_recovery(BlockNumber last_block);
-  // Moves the first abandoned part, whose read has failed with `error`, behind the others. It may be the only copy, and
-  // the disk may recover.
-  void defer_recovery(const Error& error);
-  // The first abandoned part no longer waits for this disk.
-  void clear_deferral() { unreadable_part_problems_.erase(abandoned_parts_.front().part.id); }
-  // False if every abandoned part has been deferred.
-  bool has_readable_abandoned_part() const;
-  // The branch of the first abandoned part equals the kept history up to `last_block`.
-  void advance_branch_point(BlockNumber last_block);
-  const std::deque<AbandonedDeletions>& get_abandoned_deletions() const { return abandoned_deletions_; }
-  // The last part of the first abandoned deletions has been handled.
-  void record_deletion_replay();
-  // Like defer_recovery, for that part.
-  void defer_deletion_replay(const Error& error);
-  // False while an abandoned part awaits its recovery, unless every such part has been unreadable for a minute. A
-  // repeated deletion makes BranchRecovery quarantine the blocks that it may cover.
-  bool may_replay_deletions() const;
-  // Names a deferred part. Empty if there is none.
-  std::string describe_unreadable_part() const;
-  // The abandoned parts, and the parts of the abandoned deletions.
-  std::vector<LoggedPart> list_branch_parts() const;
+  AbandonedBranches& get_branches() { return branches_; }
+  const AbandonedBranches& get_branches() const { return branches_; }
   // Of this chain and of those that it has replaced.
   RetentionSetting get_latest_retention() const { return std::max(get_state().retention, abandoned_retention_); }
   void fence_epoch(Epoch epoch);
@@ -164,11 +134,7 @@ class ShardLog {
 
   LogExchange make_exchange(Position peer_position, size_t max_entry_count) const;
   Position get_stored_position() const;
-  // `deleted_row_count` is the most that the part's blocks may have lost to deletions.
-  void abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count);
-  void abandon_deletions(const ShardState& kept, BlockNumber last_common_block);
   void request_rewrite();
-  void record_unreadable_part(const LoggedPart& part, const Error& error);
   void update_quorum_durable_position();
   Task<> save_changes();
   Task<Status> write_changes();
@@ -182,16 +148,10 @@ class ShardLog {
   LogChain chain_;
   Epoch fenced_epoch_;
   uint64_t generation_ = 0;
-  // Of the last call of abandon_held_parts.
-  std::optional<uint64_t> abandoned_generation_;
   ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
   LogProvenance provenance_;
   std::optional<FormerPlacement> former_placement_;
-  std::deque<AbandonedPart> abandoned_parts_;
-  std::deque<AbandonedDeletions> abandoned_deletions_;
-  std::map<PartId, std::string> unreadable_part_problems_;
-  // Of the last abandoned part that was first deferred, or of the last deferred deletion.
-  TimePoint deferral_time_;
+  AbandonedBranches branches_;
   RetentionSetting abandoned_retention_;
   std::map<BlockNumber, TimePoint> block_times_;
   TimePoint last_entry_time_;

@@ -178,7 +178,7 @@ void PartSet::remove_obsolete_files(bool has_matched_store, bool are_peers_compl
     if (cleanup.position > unsaved_position) break;
     if (cleanup.blocks.first == BlockNumber(0)) remove_covered_parts(cleanup);
   }
-  const bool may_hold_last_copy = !missing_.empty() || !log_.get_abandoned_parts().empty();
+  const bool may_hold_last_copy = !missing_.empty() || !log_.get_branches().get_abandoned_parts().empty();
   if ((may_hold_last_copy && !are_peers_complete) || !log_.is_current()) return;
   remove_unlogged_parts(has_matched_store,
                         std::max(log_.get_gc_position(), are_peers_complete ? unsaved_position : Position(0)));
@@ -338,7 +338,7 @@ PartSet::HeldParts::iterator PartSet::delete_part(HeldParts::iterator held) {
   const auto needs_part = [id = part.id](const AbandonedDeletions& abandoned) {
     return std::ranges::count(abandoned.parts, id, &LoggedPart::id) > 0;
   };
-  if (std::ranges::any_of(log_.get_abandoned_deletions(), needs_part)) {
+  if (std::ranges::any_of(log_.get_branches().get_abandoned_deletions(), needs_part)) {
     unlogged_[part.id] = {{file, part.summary.byte_count}, log_.get_position()};
   } else {
     file->is_kept = false;
@@ -368,7 +368,7 @@ void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position
   const ShardState& state = log_.get_state();
   auto needed_files = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
   for (const LoggedPart& lost : state.lost_parts) needed_files.emplace(lost.id, lost);
-  const std::vector<LoggedPart> branch_parts = log_.list_branch_parts();
+  const std::vector<LoggedPart> branch_parts = log_.get_branches().list_branch_parts();
   for (const LoggedPart& part : branch_parts) needed_files.emplace(part.id, part);
   needed_files.merge(list_mask_files(branch_parts));
   for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {

@@ -82,7 +82,7 @@ Task<Result<SharedBytes>> MaskCache::serve_read(PartId id) {
 std::map<PartId, LoggedPart> MaskCache::list_needed_files() const {
   auto files = list_mask_files(core_.log.get_state().parts);
   files.merge(list_mask_files(core_.parts.list_superseded_parts()));
-  files.merge(list_mask_files(core_.log.list_branch_parts()));
+  files.merge(list_mask_files(core_.log.get_branches().list_branch_parts()));
   return files;
 }
 
