@@ -24,7 +24,7 @@ ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std:
   bool has_failed = false;
   for (const std::string& path : paths) {
     std::string output;
-    const auto append_row = [&](uint64_t /*block_index*/, const Row& row) {
+    const auto append_row = [&](RowLocation /*location*/, const Row& row) {
       if (row.timestamp_ns == kAliasTimestampNs) return;
       if (const std::string_view row_tenant = get_tenant_name(row); row_tenant != tenant_name) {
         ++omitted_line_counts[std::string(row_tenant)];

@@ -119,6 +119,12 @@ class SortedRows {
 
   std::span<const Entry> get_entries() const { return entries_; }
 
+  Buffer<uint32_t> list_batch_indexes() const {
+    Buffer<uint32_t> indexes(order_.size());
+    for (size_t row = 0; row < order_.size(); ++row) indexes[row] = origins_[order_[row]].batch_index;
+    return indexes;
+  }
+
   // Calls visit(service, entries, whether they are interleaved) for each service of a time segment, in order.
   template <class Visit>
   void visit_services(size_t segment_index, Visit visit) const {
@@ -351,7 +357,9 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
     block.keys.push_back(batch.key);
     block.keys.insert(block.keys.end(), batch.omission_keys.begin(), batch.omission_keys.end());
   }
-  writer.begin_batch_keys().add_block(block);
+  BatchKeyWriter& key_writer = writer.begin_batch_keys();
+  writer.add_row_origins(batches, rows.list_batch_indexes());
+  key_writer.add_block(block);
   PartSummary summary = writer.finish(1, window_end_ns.value_or(insert_time_ns));
   summary.may_have_id_after_escape =
       std::ranges::any_of(batches, [](const KeyedRows& batch) { return has_id_after_escape(batch.rows.get_view()); });

@@ -6,6 +6,7 @@
 #include "part/file/batch_keys.h"
 #include "part/file/id_index.h"
 #include "part/file/index_page.h"
+#include "part/file/row_origins.h"
 #include "part/file/tie_gap_section.h"
 #include "part/file/time_histogram.h"
 #include "part/granule/granule_encoder.h"
@@ -62,6 +63,10 @@ class PartWriter {
   TimeHistogramWriter& get_histogram() { return histogram_; }
   // Ends the rows and the id index.
   BatchKeyWriter& begin_batch_keys();
+  // Call this after begin_batch_keys, and before its first block.
+  void add_row_origins(std::span<const KeyedRows> batches, std::span<const uint32_t> row_batch_indexes) {
+    footer_.row_origins = write_row_origins(output_, batches, row_batch_indexes);
+  }
 
   PartSummary finish(uint32_t block_count, int64_t key_window_end_ns, const TieGaps& tie_gaps = {});
   void reserve_bytes(size_t byte_count) { output_.get_buffer().reserve_tail(byte_count); }

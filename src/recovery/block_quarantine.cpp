@@ -22,8 +22,9 @@ uint64_t count_block_files(FileSystem& file_system, const std::string& path) {
 
 }  // namespace
 
-void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(uint64_t, const Row&)>& visit,
+void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(RowLocation, const Row&)>& visit,
                      const RowMask& mask) {
+  uint64_t row_index = 0;
   PartCache cache(kCacheBytes);
   const PartReader part(cache, PartId(1), std::move(input));
   GranuleReader reader;
@@ -31,8 +32,8 @@ void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(
     reader.open_granule(part, match.granule);
     const auto block_indexes = reader.read_block_indexes();
     const std::vector<uint32_t> masked_rows = mask.list_rows(match.granule->index);
-    for (uint32_t row = 0; row < block_indexes.size(); ++row) {
-      if (!std::ranges::binary_search(masked_rows, row)) visit(block_indexes[row], reader.read_row(row));
+    for (uint32_t row = 0; row < block_indexes.size(); ++row, ++row_index) {
+      if (!std::ranges::binary_search(masked_rows, row)) visit({block_indexes[row], row_index}, reader.read_row(row));
     }
   }
 }

@@ -12,9 +12,15 @@
 
 namespace wintrail {
 
-// Calls `visit` with each row of a part that is not in `mask`, and the index of its block. It blocks, and throws
+struct RowLocation {
+  uint64_t block_index = 0;
+  // In the part, counting masked rows.
+  uint64_t row_index = 0;
+};
+
+// Calls `visit` with each row of a part that is not in `mask`, in row order. It blocks, and throws
 // Failure.
-void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(uint64_t, const Row&)>& visit,
+void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(RowLocation, const Row&)>& visit,
                      const RowMask& mask = {});
 
 std::optional<ShardId> parse_quarantined_shard(std::string_view file_name);

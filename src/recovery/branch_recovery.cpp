@@ -17,35 +17,6 @@ constexpr Duration kCopyTimeout = 5min;
 // A merged part is read once for each group of blocks, which is held in memory.
 constexpr uint64_t kRowsPerPass = 200'000;
 
-// Returns a request for each of `blocks`, with its rows, keys and insert time.
-std::vector<AppendBlockRequest> extract_blocks(FileSystem& file_system, const VisiblePart& held, BlockRange blocks) {
-  if (blocks.empty()) return {};
-  const uint64_t first_index = blocks.first.value - held.part.blocks.first.value;
-  const uint64_t block_count = blocks.last.value + 1 - blocks.first.value;
-  std::vector<RowBatchBuilder> builders(block_count);
-  visit_part_rows(
-      held.make_input(file_system),
-      [&](uint64_t block_index, const Row& row) {
-        if (block_index - first_index < block_count) builders[block_index - first_index].add_row(row);
-      },
-      held.mask ? *held.mask : RowMask());
-  std::vector<AppendBlockRequest> requests(block_count, {.insert_time_ns = held.part.max_insert_time_ns});
-  for (size_t index = 0; index < block_count; ++index) requests[index].rows = builders[index].finish();
-  for (BlockKeys& block : read_batch_keys(*held.make_input(file_system), first_index, INT64_MAX)) {
-    if (block.block_index - first_index < block_count)
-      requests[block.block_index - first_index].keys = std::move(block.keys);
-  }
-  return requests;
-}
-
-// A part does not say which rows belong to which key, so the first key takes them all.
-BuiltPart build_block(const AppendBlockRequest& request, TimeBounds time) {
-  std::vector<KeyedRows> batches(std::max<size_t>(request.keys.size(), 1), {.rows = RowBatchBuilder().finish()});
-  for (size_t index = 0; index < request.keys.size(); ++index) batches[index].key = request.keys[index];
-  batches.front().rows = request.rows;
-  return build_part(batches, time.max_time_ns, time.min_time_ns);
-}
-
 // The deletions that the log may have run without the block. Their filters are not stored.
 std::vector<DeletionRequest> list_later_deletions(const ShardLog& log, const AppendBlockRequest& request) {
   const Position epoch_start((log.get_epoch().value - 1) * kPositionsPerEpoch);
@@ -69,12 +40,21 @@ bool may_append(const ShardState& state, const AppendBlockRequest& request) {
          !has_lost_deletions(state, request.branch_epoch);
 }
 
-// `blocks` has an element for each key of `request` that the kept history holds.
-bool has_all_batches(const ShardState& state, const AppendBlockRequest& request,
-                     const std::vector<BlockNumber>& blocks) {
-  return !blocks.empty() && blocks.size() == request.keys.size() &&
-         find_block_version(state.routing.fences, std::ranges::max(blocks)) <= request.fence_version;
-}
+// The batch keys of a block that the kept history holds.
+struct StoredKeys {
+  void add_key(const BatchKey& key, BlockNumber block) {
+    blocks = keys.empty() ? BlockRange{block, block}
+                          : BlockRange{std::min(blocks.first, block), std::max(blocks.last, block)};
+    keys.insert(key);
+  }
+  // Under a later fence, a key stands for fewer rows.
+  bool has_whole_batches(const ShardState& state, const AppendBlockRequest& request) const {
+    return find_block_version(state.routing.fences, blocks.last) <= request.fence_version;
+  }
+
+  std::set<BatchKey> keys;
+  BlockRange blocks;
+};
 
 // True if a part whose loss was accepted has been neither replaced nor fetched, so that its batch keys are unknown.
 bool awaits_replacement(const ShardCore& core) {
@@ -392,20 +372,26 @@ Task<Result<bool>> BranchRecovery::resend_block(AppendBlockRequest request, KeyS
   }
   search.range.last = range.last;
   for (const auto& [key, block] : *found) search.blocks[key] = block;
-  std::vector<BlockNumber> blocks;
+  StoredKeys stored;
   for (const BatchKey& key : request.keys) {
-    if (search.blocks.contains(key)) blocks.push_back(search.blocks.at(key));
+    if (search.blocks.contains(key)) stored.add_key(key, search.blocks.at(key));
   }
-  if (!blocks.empty()) {
-    co_return has_all_batches(log.get_state(), request, blocks) &&
-        std::ranges::max(blocks) <= log.get_chain().find_last_block(log.get_quorum_durable_position());
+  if (!stored.keys.empty()) {
+    if (!stored.has_whole_batches(log.get_state(), request) ||
+        stored.blocks.last > log.get_chain().find_last_block(log.get_quorum_durable_position())) {
+      co_return false;
+    }
+    auto reduced = co_await reduce_block(std::move(request), std::move(stored.keys));
+    if (!reduced) co_return reduced.get_error();
+    if (!*reduced || (*reduced)->keys.empty()) co_return reduced->has_value();
+    request = std::move(**reduced);
   }
   request.branch_point = {search.range.last};
   co_return co_await send_block(std::move(request));
 }
 
 Task<Status> BranchRecovery::quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part) {
-  const auto proposal = co_await build_proposal(request);
+  const auto proposal = co_await build_proposal(request, core_.log.get_time_bounds());
   if (!proposal) co_return proposal.get_error();
   co_return co_await quarantine_.add_block(fmt::format("{}-{}-{:016x}", core_.shard, block, part),
                                            request.insert_time_ns, proposal->bytes);
@@ -429,18 +415,24 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
     if (has_expired(request.insert_time_ns, request.retention)) co_return true;
     if (awaits_replacement(core_)) break;
 
-    std::vector<BlockNumber> blocks;
+    StoredKeys stored;
     for (const BatchKey& key : request.keys) {
-      if (const auto block = deduplicator_.find_block(key)) blocks.push_back(*block);
+      if (const auto block = deduplicator_.find_block(key)) stored.add_key(key, *block);
     }
-    if (has_all_batches(core_.log.get_state(), request, blocks)) {
-      status = co_await quorum_.confirm_blocks({std::ranges::min(blocks), std::ranges::max(blocks)}, deadline);
-      co_return status ? Result<bool>(true) : status.get_error();
+    if (!stored.keys.empty()) {
+      if (!stored.has_whole_batches(core_.log.get_state(), request)) co_return false;
+      status = co_await quorum_.confirm_blocks(stored.blocks, deadline);
+      if (!status) co_return status.get_error();
+      auto reduced = co_await reduce_block(std::move(request), std::move(stored.keys));
+      if (!reduced) co_return reduced.get_error();
+      if (!*reduced || (*reduced)->keys.empty()) co_return reduced->has_value();
+      request = std::move(**reduced);
+      proposal.reset();
+      continue;
     }
-    if (!blocks.empty() || !may_append(core_.log.get_state(), request) ||
-        !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
+    if (!may_append(core_.log.get_state(), request) ||
+        !deduplicator_.covers_blocks_after(request.branch_point.last_block))
       co_return false;
-    }
     if (auto deletions = list_later_deletions(core_.log, request); deletions != checked_deletions) {
       // The log may have forgotten further ones.
       if (deletions.size() == kMaxLoggedDeletionCount) co_return false;
@@ -454,7 +446,7 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
       status = co_await append_proposal(*proposal, deadline);
       if (!status) co_return status.get_error();
     } else {
-      auto built = co_await build_proposal(request);
+      auto built = co_await build_proposal(request, core_.log.get_time_bounds());
       if (!built) co_return built.get_error();
       proposal = std::move(*built);
     }
@@ -463,10 +455,38 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
                        request.epoch);
 }
 
-Task<Result<Proposal>> BranchRecovery::build_proposal(AppendBlockRequest request) {
+Task<Result<std::optional<ReducedPart>>> BranchRecovery::serve_reduction(ReducePartRequest request) {
+  NodeContext& context = core_.context;
+  const VisiblePart held{request.part, core_.parts.find_file(request.part.id)};
+  if (!held.file) co_return make_error(ErrorCode::kNotFound, "part {} is gone", format_part_name(held.part));
+  auto blocks =
+      co_await run_work(context.runtime, WorkClass::kTransfer,
+                        std::bind_front(extract_blocks, std::ref(context.file_system), held, held.part.blocks));
+  if (!blocks && blocks.get_error().code == ErrorCode::kCorrupt) co_return std::optional<ReducedPart>();
+  if (!blocks) co_return blocks.get_error();
+  const auto reduced = co_await reduce_block(std::move(blocks->at(0)), std::move(request.stored_keys));
+  if (!reduced) co_return reduced.get_error();
+  if (!*reduced) co_return std::optional<ReducedPart>();
+  // The file must not depend on this node's clock.
+  auto proposal =
+      co_await build_proposal(**reduced, {.min_time_ns = 0, .max_time_ns = request.part.max_insert_time_ns});
+  if (!proposal) co_return proposal.get_error();
+  request.part.id = proposal->part.id = request.new_id;
+  proposal->last_position = core_.log.get_position() + kMergeStagePositions;
+  if (const Status status = co_await quorum_.stage_locally(*proposal); !status) co_return status.get_error();
+  request.part.summary = proposal->part.summary;
+  co_return std::optional(ReducedPart{request.part, (*reduced)->keys});
+}
+
+Task<Result<std::optional<AppendBlockRequest>>> BranchRecovery::reduce_block(AppendBlockRequest request,
+                                                                             std::set<BatchKey> stored_keys) {
+  return run_work(core_.context.runtime, WorkClass::kTransfer,
+                  std::bind_front(remove_stored_batches, std::move(request), std::move(stored_keys)));
+}
+
+Task<Result<Proposal>> BranchRecovery::build_proposal(AppendBlockRequest request, TimeBounds time) {
   Runtime& runtime = core_.context.runtime;
-  auto built = co_await run_work(runtime, WorkClass::kTransfer,
-                                 std::bind_front(build_block, std::move(request), core_.log.get_time_bounds()));
+  auto built = co_await run_work(runtime, WorkClass::kTransfer, std::bind_front(build_block, std::move(request), time));
   if (!built) co_return built.get_error();
   co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
 }

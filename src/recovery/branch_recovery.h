@@ -1,38 +1,28 @@
 // Recovers the blocks of a branch that restore-log did not keep, such as that of a replica that was given up and has
-// returned. They may have been acknowledged. The holder sends each block to a replica, which appends it unless the kept
-// history has some of its batch keys; the holder then quarantines it. A copy of a part that the log has given up as
-// lost counts as such a branch. Both sides are here.
+// returned. They may have been acknowledged. The holder sends each block to a replica, which appends the batches that
+// the kept history lacks. If it cannot tell which those are, the holder quarantines the block. A copy of a part that
+// the log has given up as lost counts as such a branch. Both sides are here.
 #pragma once
 
+#include "recovery/abandoned_block.h"
 #include "recovery/block_comparison.h"
 #include "recovery/block_quarantine.h"
+#include "recovery/restore_plan.h"
 #include "replica/insert/deduplicator.h"
 #include "replica/quorum.h"
 
 namespace wintrail {
 
-// The reply is true once the block's rows are stored on two replicas or quarantined by the receiver, and false if they
-// cannot be stored exactly once.
-struct AppendBlockRequest {
-  static constexpr MessageType kType = MessageType::kAppendBlock;
-  using Reply = bool;
+// Makes the receiver fsync a new part with the batches of `part` that are not in `stored_keys`, for restore-log to
+// append. The reply is empty if the part does not tell which rows those are.
+struct ReducePartRequest {
+  static constexpr MessageType kType = MessageType::kReducePart;
+  using Reply = std::optional<ReducedPart>;
 
   ShardId shard;
-  // The sender's. In an earlier one the receiver may be on the same branch.
-  Epoch epoch;
-  BranchPoint branch_point;
-  // Empty if they have expired from the part.
-  std::vector<BatchKey> keys;
-  SharedBytes rows;
-  int64_t insert_time_ns = 0;
-  // The same key stands for fewer services under a later one.
-  RoutingVersion fence_version;
-  // Set by a removed node, whose quarantine no status would report. The receiver then quarantines the block itself.
-  std::optional<std::pair<BlockNumber, PartId>> quarantine_id;
-  // The epoch of the abandoned branch.
-  Epoch branch_epoch;
-  // See ShardLog::get_latest_retention. The receiver's map may not have it yet.
-  RetentionSetting retention;
+  LoggedPart part;
+  std::set<BatchKey> stored_keys;
+  PartId new_id;
 };
 
 class BranchRecovery {
@@ -41,6 +31,7 @@ class BranchRecovery {
                  BlockQuarantine& quarantine);
 
   Task<Result<bool>> serve_append(AppendBlockRequest request);
+  Task<Result<std::optional<ReducedPart>>> serve_reduction(ReducePartRequest request);
 
  private:
   // Where the kept history has the batch keys of a group of blocks, before the deduplication window too.
@@ -77,7 +68,9 @@ class BranchRecovery {
   Task<Result<bool>> resend_block(AppendBlockRequest request, KeySearch& search);
   Task<Status> quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part);
   Task<Result<bool>> append_block(AppendBlockRequest request);
-  Task<Result<Proposal>> build_proposal(AppendBlockRequest request);
+  Task<Result<std::optional<AppendBlockRequest>>> reduce_block(AppendBlockRequest request,
+                                                               std::set<BatchKey> stored_keys);
+  Task<Result<Proposal>> build_proposal(AppendBlockRequest request, TimeBounds time);
   Task<Status> append_proposal(Proposal& proposal, TimePoint deadline);
 
   ShardCore& core_;

@@ -28,6 +28,9 @@ class ShardComponents final : public ShardRecovery {
   Task<Result<bool>> serve_request(NodeId /*sender*/, AppendBlockRequest request) {
     return branch_recovery_.serve_append(std::move(request));
   }
+  Task<Result<std::optional<ReducedPart>>> serve_request(NodeId /*sender*/, ReducePartRequest request) {
+    return branch_recovery_.serve_reduction(std::move(request));
+  }
   Task<Result<BlockDigests>> serve_request(NodeId /*sender*/, CompareBlockRequest request) {
     return comparison_.serve_comparison(std::move(request));
   }
@@ -80,8 +83,8 @@ class NodeComponents final : public NodeRecovery {
   }
 
   void start_serving(ReplicaRegistry& registry) override {
-    serve_shard_requests<AppendBlockRequest, CompareBlockRequest, CheckLostPartRequest, ReplayDeletionRequest>(
-        context_.network, registry);
+    serve_shard_requests<AppendBlockRequest, ReducePartRequest, CompareBlockRequest, CheckLostPartRequest,
+                         ReplayDeletionRequest>(context_.network, registry);
   }
 
   Task<Status> verify_quarantine(ShardId shard) override {

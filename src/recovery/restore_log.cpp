@@ -6,6 +6,7 @@
 #include <set>
 
 #include "coordination/routing.h"
+#include "recovery/branch_recovery.h"
 #include "recovery/history_selection.h"
 #include "recovery/map_restore.h"
 #include "recovery/restore_decision.h"
@@ -20,6 +21,7 @@ constexpr Duration kFenceTimeout = 5s;
 // A node that has only just started must not be taken for a lost one.
 constexpr Duration kAbsenceTime = 2s;
 constexpr Duration kFirstLogTimeout = 5s;
+constexpr Duration kReductionTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
 
@@ -126,7 +128,8 @@ class ShardRestore {
     RestoreDecision decision = co_await fence_replicas({shard_, epoch}, RestoreAction::kRewriteLog);
     if (auto parts = decision.plan->list_key_parts(); !parts.empty())
       decision = co_await fence_replicas({shard_, epoch, std::move(parts)}, RestoreAction::kRewriteLog);
-    const RestorePlan& plan = *decision.plan;
+    RestorePlan& plan = *decision.plan;
+    co_await reduce_overlapping_parts(plan);
     Checkpoint checkpoint = plan.make_checkpoint(
         {.epoch = epoch,
          .lineage = survey_.map->has_newest_format() ? get_lineage(*survey_.map) : Lineage(),
@@ -140,6 +143,20 @@ class ShardRestore {
     spdlog::warn("shard {}: restored the log of node {} as epoch {}, at position {}", shard_, plan.get_source(), epoch,
                  position);
     co_return ShardRestoreReport{shard_, true, epoch, position};
+  }
+
+  // Every holder writes the same file, so that the lines keep their number of copies.
+  Task<> reduce_overlapping_parts(RestorePlan& plan) {
+    for (const OverlappingPart& overlapping : plan.list_overlapping_parts()) {
+      const ReducePartRequest request{shard_, overlapping.part, overlapping.stored_keys,
+                                      PartId(environment_.runtime.draw_random())};
+      for (const NodeId node : overlapping.holders) {
+        auto reduced = co_await call_node(environment_.network, node, request, {.timeout = kReductionTimeout});
+        // A holder of release 0.3.0 lacks the request, and quarantines the block.
+        if (!reduced && reduced.get_error().code == ErrorCode::kUnsupported) continue;
+        if (*reduced) plan.replace_overlapping_part(overlapping, std::move(**reduced));
+      }
+    }
   }
 
   Task<ShardRestoreReport> create_empty_log(Epoch epoch) {

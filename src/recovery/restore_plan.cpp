@@ -49,10 +49,11 @@ RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports, const std::set<Nod
     const ShardState& state = chain.get_state();
     const auto agreed = find_agreed_point(chain.get_epoch());
     const bool is_contradicted = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
-    return std::tuple(
-        contains_current_quorum(chain), chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
-        state.routing.confirmed.fence_version, state.routing.confirmed.change_version, state.blocks.last,
-        state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(), state.head.position);
+    return std::tuple(contains_current_quorum(chain), chain.get_epoch(), !is_extended(chain), !is_contradicted,
+                      are_parts_held(chain), state.routing.confirmed.fence_version,
+                      state.routing.confirmed.change_version, state.blocks.last,
+                      state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(),
+                      state.head.position, state.routing.get_fence_version());
   };
   const auto best = std::ranges::max_element(chains_, {}, rank_chain);
   if (best == chains_.end() || best->second.get_epoch() == Epoch(0)) {
@@ -135,6 +136,33 @@ std::vector<LoggedPart> RestorePlan::list_key_parts() const {
   return parts;
 }
 
+std::vector<OverlappingPart> RestorePlan::list_overlapping_parts() const {
+  std::vector<OverlappingPart> parts;
+  std::set<BatchKey> keys;
+  for (const Branch& branch : list_branches()) {
+    for (const LoggedPart& part : branch.kept_parts) add_distinct_keys(part, keys);
+    for (const LoggedPart& part : branch.parts) {
+      ReplicaSet holders;
+      for (const auto& [node, report] : reports_) {
+        if (report.batch_keys.contains(part.id)) holders.push_back(node);
+      }
+      if (holders.empty()) continue;
+      const std::vector<BatchKey>& part_keys = reports_.at(holders.front()).batch_keys.at(part.id);
+      std::set<BatchKey> stored_keys;
+      for (const BatchKey& key : part_keys) {
+        if (!keys.insert(key).second) stored_keys.insert(key);
+      }
+      if (!stored_keys.empty() && stored_keys.size() < part_keys.size()) parts.push_back({holders, part, stored_keys});
+    }
+  }
+  return parts;
+}
+
+void RestorePlan::replace_overlapping_part(const OverlappingPart& overlapping, ReducedPart reduced) {
+  reports_.at(overlapping.holders.front()).batch_keys[reduced.part.id] = std::move(reduced.keys);
+  reduced_parts_[overlapping.part.id] = std::move(reduced.part);
+}
+
 Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
   const LogChain& kept = get_kept_chain();
   Position last_valid_position = kept.get_state().head.position;
@@ -167,6 +195,7 @@ Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
       continue;
     }
     for (LoggedPart part : branch.parts) {
+      if (reduced_parts_.contains(part.id)) part = reduced_parts_.at(part.id);
       part.blocks.first = part.blocks.last = chain.get_state().blocks.last + 1;
       // Retention takes the expiry of a part as proof that all earlier ones have expired.
       if (const auto& parts = chain.get_state().parts; !parts.empty()) {

@@ -18,6 +18,19 @@ struct EpochSettings {
   uint64_t unix_time_ms = 0;
 };
 
+// An inserted part of another branch, of whose batch keys the restored log will have some, but not all.
+struct OverlappingPart {
+  ReplicaSet holders;
+  LoggedPart part;
+  std::set<BatchKey> stored_keys;
+};
+
+// A new part with its other batches.
+struct ReducedPart {
+  LoggedPart part;
+  std::vector<BatchKey> keys;
+};
+
 class RestorePlan {
  public:
   // `reports` is from each node that answered; one without a log has epoch 0. Throws Failure if none has a log.
@@ -42,6 +55,9 @@ class RestorePlan {
   Status check_kept_parts() const;
   // The parts whose batch keys the reports must hold for make_checkpoint to join two branches.
   std::vector<LoggedPart> list_key_parts() const;
+  // Each may have been acknowledged. make_checkpoint appends only the replacement that its holders have written.
+  std::vector<OverlappingPart> list_overlapping_parts() const;
+  void replace_overlapping_part(const OverlappingPart& overlapping, ReducedPart reduced);
   // The kept log, then a StartEpoch entry, then the blocks of other branches that can be appended
   // as they are. The replicas that hold other branches recover their remaining blocks; see BranchRecovery.
   Checkpoint make_checkpoint(const EpochSettings& settings) const;
@@ -68,6 +84,8 @@ class RestorePlan {
   std::map<NodeId, LogReport> reports_;
   std::map<NodeId, LogChain> chains_;
   NodeId source_;
+  // By the id of the overlapping part.
+  std::map<PartId, LoggedPart> reduced_parts_;
 };
 
 }  // namespace wintrail

@@ -102,6 +102,10 @@ Task<bool> Quorum::propose_entry(ChainPoint head, LogEntry entry) {
   // These entries stage nothing, so without this a lagging replica alone could fork a rolled-back store's log.
   if (!co_await find_agreeing_voter()) co_return false;
   const auto lock = co_await core_.follower.lock_appends();
+  // restore-log cannot append another branch's block after a fence. So a fence must not follow a block that no peer has
+  // seen, where a rollback could leave it beside an acknowledged branch.
+  if (entry.type == EntryType::kFenceRouting && core_.log.get_state().head != head && !co_await find_agreeing_voter())
+    co_return false;
   // An insert may be appended while the lock is awaited. append_entry validates `entry` against the new head.
   if (core_.log.get_chain().relate_point(head) != ChainRelation::kContained ||
       (entry.key_change && core_.log.get_state().deletion_log.last_position > head.position) ||

@@ -32,6 +32,8 @@ class Quorum {
 
   // Succeeds once two replicas have fsynced the part. The third goes on in the background.
   Task<Status> stage_part(Proposal& proposal, TimePoint deadline);
+  // Fsyncs the part on this replica alone, which keeps it up to proposal.last_position.
+  Task<Status> stage_locally(Proposal proposal);
   // True if the part may be appended after the current head.
   bool is_staged(const Proposal& proposal) const;
   // Succeeds once two current replicas have fsynced the log up to the current head, and parts that cover `blocks`.
@@ -65,7 +67,6 @@ class Quorum {
   Task<Status> stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Proposal proposal, TimePoint deadline);
   Task<int64_t> select_clock_offset(std::map<NodeId, int64_t> peer_offsets_ns);
   Task<> renew_bulk_stage(Proposal& proposal, std::vector<Position> last_positions);
-  Task<Status> stage_locally(Proposal proposal);
   Task<Status> confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, BlockRange blocks, TimePoint deadline);
   Task<Status> confirm_locally(ChainPoint point, BlockRange blocks, TimePoint deadline);
   Task<Status> admit_request(NodeId sender, LogExchange exchange);

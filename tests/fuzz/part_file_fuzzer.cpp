@@ -2,6 +2,7 @@
 // would find the structure; fuzzing builds skip checksums, so the edits reach the decoders.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "part/file/row_origins.h"
 #include "support/part_model.h"
 #include "support/string_file.h"
 #include "support/version_one_parts.h"
@@ -102,6 +103,7 @@ void read_part(const SharedBytes& bytes) {
   part.reader.find_granules({.required_fields = {&field, 1}});
   part.reader.load_time_histogram();
   read_batch_keys(*make_part_input(bytes), 0, 0);
+  read_row_origins(*make_part_input(bytes), /*row_count=*/100);
 }
 
 std::vector<BuiltPart> make_samples() {

@@ -93,6 +93,57 @@ Task<> FaultInjector::hide_acknowledged_entries() {
   }
 }
 
+// One replica appends a block that no peer learns of, and the store loses it. The other two acknowledge a block with
+// some of the same batches, and then one of them loses that. Either block may have been acknowledged, for all that
+// remains.
+Task<> FaultInjector::fork_last_block() {
+  co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2s));
+  ReplicaSet nodes = cluster_.get_newest_map().shards[0].replicas;
+  std::erase(nodes, lost_node_);
+  if (random_.draw_bool(0.5)) std::ranges::reverse(nodes);
+  const TestPiece shared_piece = cluster_.make_piece();
+  const auto insert_block = [&](NodeId writer) -> Task<> {
+    TaskGroup<InsertReplies> calls(cluster_.get_clock());
+    calls.spawn_task(cluster_.insert_at_writer(writer, shared_piece));
+    if (random_.draw_bool(0.8)) calls.spawn_task(cluster_.insert_at_writer(writer, cluster_.make_piece()));
+    while (co_await calls.wait_for_result()) {
+    }
+  };
+  const size_t image_count = save_disk_image();
+  bool has_forked = false;
+  const absl::Cleanup end_interception = [this] { cluster_.intercept_transactions({}); };
+  // The append arrives once the store is back, and just after the rollback.
+  StoreImage image;
+  cluster_.intercept_transactions([&](NodeId node, const Transaction& transaction) {
+    if (node != nodes[0] ||
+        std::ranges::none_of(transaction.puts, [](const KeyValue& put) { return put.key.starts_with("log/000000/"); }))
+      return TransactionDelays{};
+    if (!std::exchange(has_forked, true)) image = cluster_.get_store().get_image();
+    for (const NodeId other : cluster_.get_nodes()) {
+      cluster_.get_network().block_link(node, other);
+      cluster_.get_network().block_link(other, node);
+    }
+    return TransactionDelays{.request = kStoreLeaseTime + 2s};
+  });
+  TaskScope calls;
+  calls.spawn_task(insert_block(nodes[0]));
+  for (int count = 0; count < 300 && !has_forked; ++count) co_await sleep_for(cluster_.get_clock(), 10ms);
+  if (!has_forked) co_return;
+  co_await insert_block(nodes[1]);
+
+  cluster_.print_trace("fault: node {} and the store go back, and node {} has another last block", lost_node_,
+                       nodes[0]);
+  cluster_.count_event("fault fork last block");
+  disk_images_[lost_node_.value].resize(image_count);
+  cluster_.cut_power(nodes[1]);
+  (this->*random_.draw_element(disk_losses_).inject)();
+  replace_store(image);
+  cluster_.intercept_transactions({});
+  co_await sleep_for(cluster_.get_clock(), kStoreLeaseTime + 4s);
+  cluster_.get_network().unblock_links();
+  start_node_later(nodes[1]);
+}
+
 // Two replicas move away, one of them while it is down. It returns when the third and the store have lost the moves.
 Task<> FaultInjector::revive_replaced_replicas() {
   co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2s));

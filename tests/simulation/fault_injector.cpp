@@ -90,7 +90,7 @@ void FaultInjector::start_round() {
     return;
   }
   if (may_lose_machine() && may_lose_store() && random_.draw_bool(0.5)) {
-    round_tasks_.spawn_task(hide_acknowledged_entries());
+    round_tasks_.spawn_task(random_.draw_bool(0.3) ? fork_last_block() : hide_acknowledged_entries());
     return;
   }
   if (may_lose_machine()) round_tasks_.spawn_task(inject_faults(disk_losses_, 5s));

@@ -77,6 +77,7 @@ class FaultInjector {
   void lose_store();
   void replace_store(const StoreImage& image);
   Task<> hide_acknowledged_entries();
+  Task<> fork_last_block();
   Task<> revive_replaced_replicas();
   Task<> fork_cluster_map(NodeId node);
   Task<> give_up_awaited_nodes(NodeId node);

@@ -33,7 +33,7 @@ struct ModelBlock {
   uint64_t part_holders = 0;
   // The nodes that have shown the block in a snapshot, and so must keep it.
   uint64_t showing_nodes = 0;
-  // The block that holds the same part since restore-log kept another branch.
+  // The last block that holds its pieces since restore-log kept another branch.
   ModelBlock* successor = nullptr;
   // restore-log left it out, while only nodes that the operator had given up held it.
   bool is_given_up = false;

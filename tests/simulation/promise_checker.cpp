@@ -27,6 +27,20 @@ ModelBlock* find_surviving_block(ModelBlock* block) {
   return block;
 }
 
+// Returns the last of the blocks up to `tip` that hold the pieces of `block`, or null unless they hold every one.
+ModelBlock* find_successor(const ModelBlock& block, ModelBlock* tip) {
+  std::set<PieceId> missing_pieces(block.pieces.begin(), block.pieces.end());
+  ModelBlock* successor = nullptr;
+  for (ModelBlock* kept = tip; kept != nullptr; kept = kept->previous) {
+    if (kept->entry->entry.part.id == block.entry->entry.part.id) return kept;
+    if (is_predecessor(kept, &block)) break;
+    for (const PieceId id : kept->pieces) {
+      if (missing_pieces.erase(id) > 0 && successor == nullptr) successor = kept;
+    }
+  }
+  return missing_pieces.empty() ? successor : nullptr;
+}
+
 }  // namespace
 
 PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
@@ -140,6 +154,10 @@ void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added)
     PieceRecord& piece = pieces_[id];
     if (piece.unrefused_attempt_count == 0) report_violation("P5: refused piece {} is in block {}", id, block.number);
     for (const ModelBlock* const earlier : piece.blocks) {
+      // A part that restore-log has reduced keeps the age of the original.
+      if (!is_predecessor(earlier, &block) &&
+          earlier->entry->entry.part.min_insert_time_ns == added.entry.part.min_insert_time_ns)
+        block.write_time = std::min(block.write_time, earlier->write_time);
       piece.is_stored_twice |= is_predecessor(earlier, &block);
       if (is_predecessor(earlier, &block) && earlier->number >= added.blocks.first &&
           !has_left_window(earlier->number, earlier->write_time, block.number)) {
@@ -229,20 +247,19 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
       block.is_given_up = false;
       continue;
     }
-    for (ModelBlock* kept = tip; kept != nullptr; kept = kept->previous) {
-      if (kept->entry->entry.part.id == block.entry->entry.part.id) block.successor = kept;
-    }
+    if (ModelBlock* const successor = find_successor(block, tip)) block.successor = successor;
     block.is_given_up |= !given_up_nodes_.empty() && std::ranges::none_of(cluster_.get_nodes(), [&](NodeId node) {
       return !given_up_nodes_.contains(node) && holds_part(block, node) &&
              is_predecessor(&block, find_last_durable_block(node, shard));
     });
     if (!block.protected_since) continue;
     if (block.successor != nullptr) {
-      events.emplace_back("restore appended an acknowledged block");
+      const bool is_same_part = block.successor->entry->entry.part.id == block.entry->entry.part.id;
+      events.emplace_back(is_same_part ? "restore appended an acknowledged block" : "restore joined two blocks");
       block.successor->protected_since = block.protected_since;
       // No local log holds the new entry yet. record_repair ends this excuse.
       for (const NodeId node : cluster_.get_nodes()) block.successor->entry_loss_times[node] = cluster_.get_time();
-      block.successor->part_loss_times = block.part_loss_times;
+      for (const auto& [node, time] : block.part_loss_times) block.successor->part_loss_times[node] = time;
     } else if (block.is_given_up) {
       events.emplace_back("restore gave up an acknowledged block");
       for (const NodeId node : given_up_nodes_) {
@@ -259,6 +276,26 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
   return events;
 }
 
+std::set<PieceId> PromiseChecker::list_quarantined_pieces(NodeId node) const {
+  std::set<PieceId> pieces;
+  for (const std::string& path : cluster_.get_disk(node).list_file_paths()) {
+    if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
+    // A damaged file has no readable piece.
+    if (const auto ids =
+            capture_failure([&] { return read_part_pieces(*cluster_.get_disk(node).find_contents(path)); }))
+      pieces.insert(ids->begin(), ids->end());
+  }
+  return pieces;
+}
+
+void PromiseChecker::check_quarantines() {
+  if (has_consent_) return;
+  for (const NodeId node : cluster_.get_nodes()) {
+    for (const PieceId id : list_quarantined_pieces(node))
+      report_violation("P8: node {} has quarantined piece {}, although no node was given up", node, id);
+  }
+}
+
 std::optional<std::string> PromiseChecker::find_unrecovered_block(const ClusterMap& map) const {
   for (const auto& [node, block] : recoverable_blocks_) {
     if (is_damaged(node) || cluster_.get_time() - block->write_time > cluster_.get_options().replica.retention)
@@ -268,11 +305,7 @@ std::optional<std::string> PromiseChecker::find_unrecovered_block(const ClusterM
     const bool is_removed = node.value < map.nodes.size() && map.nodes[node.value].state == NodeState::kRemoved;
     for (const NodeId holder : cluster_.get_nodes()) {
       if (holder != node && (!is_removed || is_damaged(holder))) continue;
-      for (const std::string& path : cluster_.get_disk(holder).list_file_paths()) {
-        if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
-        for (const PieceId id : read_part_pieces(*cluster_.get_disk(holder).find_contents(path)))
-          quarantined_pieces.insert(id);
-      }
+      quarantined_pieces.merge(list_quarantined_pieces(holder));
     }
     for (const PieceId id : block->pieces) {
       if (!quarantined_pieces.contains(id) && !may_be_deleted(id) &&
@@ -401,6 +434,7 @@ void PromiseChecker::record_disk_loss(NodeId node) {
 }
 
 void PromiseChecker::record_repair() {
+  check_quarantines();
   damaged_nodes_.clear();
   given_up_nodes_.clear();
   recoverable_blocks_.clear();

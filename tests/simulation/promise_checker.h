@@ -39,7 +39,11 @@ class PromiseChecker {
   // Describes a given-up block whose holder has returned with its disk, and whose rows are neither stored nor
   // quarantined.
   std::optional<std::string> find_unrecovered_block(const ClusterMap& map) const;
-  void record_consent(NodeId given_up_node) { given_up_nodes_.insert(given_up_node); }
+  std::set<PieceId> list_quarantined_pieces(NodeId node) const;
+  void record_consent(NodeId given_up_node) {
+    given_up_nodes_.insert(given_up_node);
+    has_consent_ = true;
+  }
 
   void record_attempt(const TestPiece& piece) {
     ++pieces_[piece.id].attempt_count;
@@ -105,6 +109,7 @@ class PromiseChecker {
   void record_deleted_keys(ModelBlock& block, std::string_view file_contents);
   void check_merged_part(ShardId shard, const ModelEntry& added);
   void check_dropped_blocks(const ModelEntry& added);
+  void check_quarantines();
   void check_shown_blocks(ShardId shard);
   void update_part_holders(ShardId shard);
   const ModelBlock* find_last_durable_block(NodeId node, ShardId shard) const;
@@ -119,6 +124,8 @@ class PromiseChecker {
   std::set<PieceId> deletable_pieces_;
   std::set<NodeId> damaged_nodes_;
   std::set<NodeId> given_up_nodes_;
+  // The operator has given up a node, in this round or an earlier one.
+  bool has_consent_ = false;
   // The acknowledged blocks that each given-up node must recover.
   std::multimap<NodeId, const ModelBlock*> recoverable_blocks_;
   std::optional<std::string> violation_;

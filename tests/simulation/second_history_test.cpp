@@ -263,11 +263,12 @@ TEST_F(SecondHistory, ReplicaWithTheOnlyCopyOfALoggedPartIsNotGivenUp) {
   expect_convergence();
 }
 
-TEST_F(SecondHistory, BlockThatSharesSomeBatchKeysIsQuarantined) {
+TEST_F(SecondHistory, BlockThatSharesSomeBatchKeysAddsItsOtherBatches) {
   start_with_lagging_node();
   const TestPiece retried_piece = cluster->make_piece();
   const auto first_insert = start_insert(cluster->insert_at_writer(kNodeA, retried_piece));
-  const auto second_insert = start_insert(cluster->insert_at_writer(kNodeA, cluster->make_piece()));
+  const TestPiece other_piece = cluster->make_piece();
+  const auto second_insert = start_insert(cluster->insert_at_writer(kNodeA, other_piece));
   ASSERT_EQ(wait_for_insert(first_insert)->front().position, wait_for_insert(second_insert)->front().position);
   roll_back_machine_b(old_disk);
   EXPECT_TRUE(restore_logs({kNodeA}));
@@ -275,9 +276,9 @@ TEST_F(SecondHistory, BlockThatSharesSomeBatchKeysIsQuarantined) {
   wait_for_service(kNodeC);
   insert_piece(kNodeB, retried_piece);
   heal_faults();
+  acknowledged_pieces[{}].insert(other_piece.id);
   expect_convergence();
-  cluster->run_for(1s);
-  EXPECT_EQ(cluster->find_process(kNodeA)->host->get_statistics().quarantined_block_count, 1);
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
 }
 
 TEST_F(SecondHistory, RestoreKeepsBothForksWhenEitherMayHaveBeenAcknowledged) {

@@ -27,13 +27,23 @@ Trailer read_trailer(const ReadableFile& file) {
 }
 
 std::string encode_extension(const VersionTwoFooter& footer) {
-  if (footer.recorded_omitted_row_count > 0) return encode_value(footer);
+  if (footer.row_origins.byte_count > 0) return encode_value(footer);
   struct LeadingFields {
     std::vector<SegmentEntry> segments;
     uint32_t trait_bits = 0;
     std::vector<uint32_t> unindexed_granules;
   };
-  return encode_value(LeadingFields{footer.segments, footer.trait_bits, footer.unindexed_granules});
+  struct FieldsAfterDeletion {
+    std::vector<SegmentEntry> segments;
+    uint32_t trait_bits = 0;
+    std::vector<uint32_t> unindexed_granules;
+    uint64_t recorded_omitted_row_count = 0;
+    FileRange tie_gaps;
+  };
+  if (footer.recorded_omitted_row_count == 0)
+    return encode_value(LeadingFields{footer.segments, footer.trait_bits, footer.unindexed_granules});
+  return encode_value(FieldsAfterDeletion{footer.segments, footer.trait_bits, footer.unindexed_granules,
+                                          footer.recorded_omitted_row_count, footer.tie_gaps});
 }
 
 void describe_version_one_part(Footer& footer) {

@@ -70,6 +70,8 @@ struct VersionTwoFooter {
   // See TieGaps. Both are left out if the first is 0, so that nodes of two releases reproduce each other's merges.
   uint64_t recorded_omitted_row_count = 0;
   FileRange tie_gaps;  // Empty if the part has none.
+  // Only in an inserted part. Otherwise it is left out, for the same reason.
+  FileRange row_origins;
 };
 
 // The version comes first. From version 2 on, a VersionTwoFooter follows it, after its size.

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "part/file/footer.h"
+#include "part/file/row_origins.h"
 #include "part/row_batch.h"
 #include "support/string_file.h"
 #include "unit/part/random_rows.h"
@@ -158,6 +159,7 @@ TEST(Part, DetectsEveryFlippedByteAndTruncation) {
     open_part.reader.load_time_histogram();
     open_part.reader.find_granules({.id_tokens = {&token, 1}});
     read_batch_keys(*make_part_input(SharedBytes(bytes)), 0, 0);
+    read_row_origins(*make_part_input(SharedBytes(bytes)), rows.size());
   };
   for (size_t offset = 0; offset < part.bytes.size(); ++offset) {
     std::string bytes(part.bytes.get_view());

@@ -1,16 +1,18 @@
-// A returning machine's blocks that are quarantined, or that expire late, as the README's known issues describe.
+// A given-up machine returns with the only copy of a block, which takes the loss of a second disk.
+#include <gmock/gmock.h>
+
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
 
-class KnownRecoveryBugs : public Scenario {
+class ReturningBlock : public Scenario {
  protected:
   // Gives up A, which has the only copy of one block with both pieces.
   void SetUp() override {
     options.replica.merge_policy.fan_in = 4;
+    options.replica.deduplication_blocks = 20;
     start_cluster();
     insert_pieces(kNodeA, 1);
     expect_convergence();
@@ -34,44 +36,62 @@ class KnownRecoveryBugs : public Scenario {
     cluster->run_for(10s);
   }
 
-  void expect_known_quarantine() {
+  void expect_quarantine() {
     cluster->start_node(kNodeA);
     cluster->run_for(30s);
     const auto pieces = read_pieces(kNodeB);
     ASSERT_TRUE(pieces) << pieces.get_error().message;
-    const uint64_t appended_count = std::ranges::count(*pieces, piece.id);
-    ASSERT_EQ(appended_count + get_statistics(kNodeA).quarantined_block_count, 1);
-    EXPECT_KNOWN_BUG(EXPECT_EQ(appended_count, 1), "appended_count");
+    EXPECT_THAT(*pieces, testing::Not(testing::Contains(piece.id)));
+    EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 1);
+    EXPECT_THAT(cluster->get_checker().list_quarantined_pieces(kNodeA), testing::Contains(piece.id));
+  }
+
+  void expect_both_pieces_once() {
+    cluster->start_node(kNodeA);
+    cluster->run_for(30s);
+    const std::vector<PieceId> pieces = *read_pieces(kNodeB);
+    for (const PieceId id : {piece.id, other_piece.id}) EXPECT_EQ(std::ranges::count(pieces, id), 1);
+    EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
   }
 
   TestPiece piece;
   TestPiece other_piece;
 };
 
-TEST_F(KnownRecoveryBugs, BatchIsAppendedAfterARetryOfAnotherInItsBlock) {
+TEST_F(ReturningBlock, BatchIsAppendedAfterARetryOfAnotherInItsBlock) {
   insert_piece(kNodeB, other_piece);
-  expect_known_quarantine();
+  expect_both_pieces_once();
+  insert_piece(kNodeB, piece);
+  expect_both_pieces_once();
 }
 
-TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterADeletionOfOtherLines) {
+TEST_F(ReturningBlock, BatchIsAppendedAfterARetryOfAnotherHasLeftTheWindow) {
+  insert_piece(kNodeB, other_piece);
+  set_merges_paused(true, kNodeB);
+  cluster->run_for(61min);
+  insert_pieces(kNodeB, 2 * options.replica.deduplication_blocks);
+  expect_both_pieces_once();
+}
+
+TEST_F(ReturningBlock, BlockIsQuarantinedAfterADeletionOfOtherLines) {
   ASSERT_TRUE(cluster->run_call(cluster->run_on_node<uint64_t>(kNodeB, [](NodeProcess& process) {
     return process.host->mask_rows({}, {.id = 1, .min_time_ns = INT64_MIN, .max_time_ns = INT64_MAX},
                                    [](auto&&...) -> Task<Result<RowMask>> { co_return RowMask(); });
   })));
-  expect_known_quarantine();
+  expect_quarantine();
 }
 
-TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterTheLogHasForgottenADeletionOfAnotherTenant) {
+TEST_F(ReturningBlock, BlockIsQuarantinedAfterTheLogHasForgottenADeletionOfAnotherTenant) {
   for (uint64_t id = 1; id <= kMaxLoggedDeletionCount + 1; ++id) {
     ASSERT_TRUE(cluster->run_call(cluster->run_on_node<uint64_t>(kNodeB, [id](NodeProcess& process) {
       return process.host->mask_rows({}, {id, "other"},
                                      [](auto&&...) -> Task<Result<RowMask>> { co_return RowMask(); });
     })));
   }
-  expect_known_quarantine();
+  expect_quarantine();
 }
 
-class GivenUpRoutingChange : public KnownRecoveryBugs {
+class GivenUpRoutingChange : public ReturningBlock {
  protected:
   // Gives up A, which has the only record of an add-shards, and a later block of shard 0.
   void SetUp() override {
@@ -94,18 +114,18 @@ class GivenUpRoutingChange : public KnownRecoveryBugs {
   }
 };
 
-TEST_F(GivenUpRoutingChange, BlockIsAppended) { expect_known_quarantine(); }
+TEST_F(GivenUpRoutingChange, BlockIsQuarantined) { expect_quarantine(); }
 
-TEST_F(KnownRecoveryBugs, BlockIsAppendedAfterAMergeHasDroppedLaterKeys) {
+TEST_F(ReturningBlock, BlockIsQuarantinedAfterAMergeHasDroppedLaterKeys) {
   insert_pieces(kNodeB, 1);
   cluster->run_for(61min);
   insert_pieces(kNodeB, 6000);
   cluster->run_for(30s);
   ASSERT_EQ(find_part_path(kNodeB, 2), find_part_path(kNodeB, 3700));
-  expect_known_quarantine();
+  expect_quarantine();
 }
 
-TEST_F(KnownRecoveryBugs, AppendedBlockExpiresByItsFirstInsertTime) {
+TEST_F(ReturningBlock, RetentionOfAnAppendedBlockStartsAtItsAppend) {
   ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) {
     map.retention = 10min;
     ++map.retention_version;
@@ -114,11 +134,10 @@ TEST_F(KnownRecoveryBugs, AppendedBlockExpiresByItsFirstInsertTime) {
   cluster->run_for(7min);
   cluster->start_node(kNodeA);
   wait_until([&] { return get_status(kNodeB).blocks.last == BlockNumber(2); });
-  cluster->run_for(5min);
-  const uint64_t overdue_part_count = get_status(kNodeB).target_part_count;
-  cluster->run_for(6min);
-  ASSERT_EQ(get_status(kNodeB).target_part_count, 0);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(overdue_part_count, 0), "overdue_part_count");
+  cluster->run_for(9min);
+  EXPECT_THAT(*read_pieces(kNodeB), testing::Contains(piece.id));
+  cluster->run_for(2min);
+  EXPECT_EQ(get_status(kNodeB).target_part_count, 0);
 }
 
 }  // namespace
