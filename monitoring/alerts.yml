@@ -125,7 +125,7 @@ groups:
         expr: wintrail_quarantined_blocks > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} holds lines that restore-log could not append"
+          summary: "{{ $labels.instance }} holds lines that restore-log could not append; run wintrail admin recover-quarantine there"
       - alert: WintrailCertificateExpiring
         expr: min by (certificate) (wintrail_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
         labels: {severity: warning}

@@ -6,6 +6,7 @@
 #include "cli/backup_actions.h"
 #include "cli/client_actions.h"
 #include "cli/deletion_actions.h"
+#include "cli/quarantine_recovery.h"
 
 namespace wintrail {
 namespace {
@@ -236,6 +237,24 @@ CLI::App& add_admin_command(CLI::App& parent, const SharedConnection& connection
   return command;
 }
 
+void register_quarantine_commands(CLI::App& admin, const SharedConnection& connection) {
+  const auto paths = std::make_shared<std::vector<std::string>>();
+  CLI::App& quarantine = *admin.add_subcommand("export-quarantine", "Print the lines of quarantined blocks as NDJSON");
+  quarantine.add_option("files", *paths, "Files in a node's quarantine directory")->required();
+  quarantine.add_option("--tenant", connection->tenant, "Tenant whose lines are printed");
+  set_command_action(quarantine, [=] { return run_export_quarantine(*paths, connection->tenant); });
+
+  const auto options = std::make_shared<RecoverQuarantineOptions>();
+  CLI::App& recover =
+      *admin.add_subcommand("recover-quarantine", "Insert the lines of quarantined blocks that the cluster lacks");
+  recover.add_option("files", options->paths, "Files in a node's quarantine directory")->required();
+  recover.add_flag("--include-possibly-deleted", options->includes_possibly_deleted,
+                   "Also insert the lines in the tenant and time range of a deletion");
+  recover.add_flag("--dry-run", options->is_dry_run, "Only show which lines are absent");
+  recover.add_flag("--yes", options->is_confirmed, "Do not ask for confirmation");
+  set_command_action(recover, [=] { return run_recover_quarantine(*connection, *options); });
+}
+
 void register_admin_commands(CLI::App& parent, const SharedConnection& connection) {
   const auto parameters = std::make_shared<NameValuePairs>();
   const auto add_operation = [&](CLI::App& group, const AdminOperation& operation) -> CLI::App& {
@@ -284,11 +303,7 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   restore.add_flag_callback(
       "--allow-data-loss", [=] { parameters->emplace_back("allow_data_loss", "true"); },
       "Restore a shard from a single replica, which may lack acknowledged lines");
-  const auto paths = std::make_shared<std::vector<std::string>>();
-  CLI::App& quarantine = *admin.add_subcommand("export-quarantine", "Print the lines of quarantined blocks as NDJSON");
-  quarantine.add_option("files", *paths, "Files in a node's quarantine directory")->required();
-  quarantine.add_option("--tenant", connection->tenant, "Tenant whose lines are printed");
-  set_command_action(quarantine, [=] { return run_export_quarantine(*paths, connection->tenant); });
+  register_quarantine_commands(admin, connection);
   CLI::App& merges = *admin.add_subcommand("merges", "Pause or resume merges")->require_subcommand(1);
   add_operation(merges, {"merges/pause", {}, "Start no more merges", "Merges are paused."});
   add_operation(merges, {"merges/resume", {}, "Start merges again", "Merges are running."});

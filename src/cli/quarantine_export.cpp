@@ -3,7 +3,6 @@
 
 #include "cli/client_actions.h"
 #include "disk/posix_file_system.h"
-#include "part/service_alias.h"
 #include "part/service_key.h"
 #include "query/shard/line_renderer.h"
 #include "recovery/block_quarantine.h"
@@ -24,8 +23,7 @@ ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std:
   bool has_failed = false;
   for (const std::string& path : paths) {
     std::string output;
-    const auto append_row = [&](RowLocation /*location*/, const Row& row) {
-      if (row.timestamp_ns == kAliasTimestampNs) return;
+    const auto append_row = [&](const Row& row) {
       if (const std::string_view row_tenant = get_tenant_name(row); row_tenant != tenant_name) {
         ++omitted_line_counts[std::string(row_tenant)];
         return;
@@ -34,10 +32,7 @@ ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std:
       renderer.append_text(output, line, {.timestamp_ns = row.timestamp_ns});
       output += '\n';
     };
-    const Status status = capture_failure([&] {
-      const uint64_t salt = read_part_salt(*file_system->open_file(path));
-      visit_part_rows(std::make_unique<PartInput>(salt, *file_system, path), append_row);
-    });
+    const Status status = capture_failure([&] { visit_file_lines(*file_system, path, append_row); });
     write_output(output);
     if (!status) fmt::print(stderr, "wintrail: {} was not exported completely: {}\n", path, status.get_error().message);
     has_failed |= !status;

@@ -34,6 +34,19 @@ std::string_view decompress_request(InsertRequest& request, uint64_t max_bytes, 
   return is_loki_protobuf ? buffers.snappy_decompressor.decompress_body(body, Compression::kSnappy, max_bytes) : body;
 }
 
+void decode_recovered_rows(std::string_view body, RowSink& sink) {
+  const Status status = capture_failure([&] {
+    visit_batch_rows(SharedBytes(std::string(body)), [&](Row row) {
+      if (!is_valid_service(row.service) || !is_valid_utf8(row.service))
+        throw_failure(ErrorCode::kCorrupt, "a service is empty, too long or not UTF-8");
+      sink.add_row(row, row.timestamp_ns);
+    });
+  });
+  if (!status && status.get_error().code == ErrorCode::kCorrupt)
+    throw_failure(ErrorCode::kBadRequest, "invalid row batch: {}", status.get_error().message);
+  status.throw_if_error();
+}
+
 void decode_body(std::string_view body, const InsertRequest& request, DecodeContext& context) try {
   switch (request.format) {
     case BodyFormat::kLines:
@@ -50,6 +63,8 @@ void decode_body(std::string_view body, const InsertRequest& request, DecodeCont
     case BodyFormat::kElasticsearchBulk:
       if (request.document_id) return decode_elasticsearch_document(body, request, context);
       return decode_elasticsearch_bulk(body, request, context);
+    case BodyFormat::kRecoveredRows:
+      return decode_recovered_rows(body, context.sink);
   }
 } catch (const protozero::exception& exception) {
   throw_failure(ErrorCode::kBadRequest, "the request body is not valid protobuf: {}", exception.what());
@@ -95,7 +110,8 @@ DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int
   DecodedBatch batch{.pieces = sink.finish_pieces(), .body_bytes = body.size()};
   batch.identifies_retry = request.idempotency_key || sink.has_retry_evidence(batch.pieces);
   batch.is_dated = sink.is_every_row_dated();
-  batch.content_hash = compute_batch_key(encode_key_context(request, context), body);
+  batch.content_hash =
+      compute_batch_key(encode_key_context(request, context), request.format == BodyFormat::kRecoveredRows ? "" : body);
   batch.report = std::move(sink.get_report());
   batch.sampled_service_hashes = sink.take_sampled_service_hashes();
   if (std::max<uint64_t>(body.size(), sink.get_encoded_bytes()) <= kMaxRetainedBytes) {

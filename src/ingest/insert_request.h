@@ -22,11 +22,14 @@ enum class BodyFormat : uint8_t {
   kLokiProtobuf,  // Inside a raw snappy block.
   kLokiJson,
   kElasticsearchBulk,
+  // A row batch of a quarantined file. The idempotency key alone identifies it, because a retry omits the stored rows.
+  kRecoveredRows,
 };
 
 // Indexed by BodyFormat.
-inline constexpr std::array<std::string_view, 7> kBodyFormatNames = {
-    "ndjson", "text", "otlp_protobuf", "otlp_json", "loki_protobuf", "loki_json", "elasticsearch_bulk"};
+inline constexpr std::array<std::string_view, 8> kBodyFormatNames = {
+    "ndjson",        "text",      "otlp_protobuf",      "otlp_json",
+    "loki_protobuf", "loki_json", "elasticsearch_bulk", "recovered_rows"};
 
 // kSnappy is a raw block or a framed stream, and kLz4 a sequence of frames.
 enum class Compression : uint8_t { kNone, kGzip, kDeflate, kZstd, kSnappy, kLz4 };

@@ -6,7 +6,9 @@
 
 #include <algorithm>
 
+#include "common/timestamp.h"
 #include "part/reader.h"
+#include "part/service_alias.h"
 
 namespace wintrail {
 namespace {
@@ -38,6 +40,20 @@ void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(
   }
 }
 
+void visit_file_lines(FileSystem& file_system, const std::string& path, const std::function<void(const Row&)>& visit) {
+  const uint64_t salt = read_part_salt(*file_system.open_file(path));
+  visit_part_rows(std::make_unique<PartInput>(salt, file_system, path), [&](RowLocation /*location*/, const Row& row) {
+    if (!is_alias_key(row.service)) visit(row);
+  });
+}
+
+std::string describe_deletion(const DeletionRequest& deletion) {
+  return fmt::format("deletion {:016x} ({}, from {} through {})", deletion.id,
+                     deletion.tenant.empty() ? "default tenant" : "tenant " + deletion.tenant,
+                     deletion.min_time_ns == INT64_MIN ? "the first line" : format_rfc3339(deletion.min_time_ns),
+                     deletion.max_time_ns == INT64_MAX ? "the last line" : format_rfc3339(deletion.max_time_ns));
+}
+
 std::optional<ShardId> parse_quarantined_shard(std::string_view file_name) {
   const std::string_view text = file_name.substr(file_name.find('-', 1) + 1);
   ShardId shard;
@@ -51,8 +67,8 @@ Status check_empty_quarantine(FileSystem& file_system, const std::string& data_d
   if (!count && count.get_error().code != ErrorCode::kNotFound) return count.get_error();
   if (!count || *count == 0) return Ok{};
   return make_error(ErrorCode::kConflict,
-                    "{} holds {} blocks that may be the only copy of acknowledged lines; read them with wintrail admin "
-                    "export-quarantine before you erase this disk",
+                    "{} holds {} blocks that may be the only copy of acknowledged lines; insert them with wintrail "
+                    "admin recover-quarantine before you erase this disk",
                     path, *count);
 }
 
@@ -74,8 +90,8 @@ Task<Status> BlockQuarantine::add_block(std::string name, int64_t insert_time_ns
       });
   if (!status) co_return status;
   spdlog::error(
-      "{}/{} holds lines that may have been acknowledged, and that may or may not be stored; read them with "
-      "wintrail admin export-quarantine",
+      "{}/{} holds lines that may have been acknowledged, and that may or may not be stored; insert the absent ones "
+      "with wintrail admin recover-quarantine",
       path_, name);
   ++added_count_;
   added_.notify_all();

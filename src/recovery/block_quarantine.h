@@ -9,6 +9,7 @@
 #include "flow_control/node_environment.h"
 #include "part/part_input.h"
 #include "part/row.h"
+#include "shard_state/deletion_log.h"
 
 namespace wintrail {
 
@@ -22,6 +23,12 @@ struct RowLocation {
 // Failure.
 void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(RowLocation, const Row&)>& visit,
                      const RowMask& mask = {});
+
+// The same for the lines of the part file at `path`, without its alias rows.
+void visit_file_lines(FileSystem& file_system, const std::string& path, const std::function<void(const Row&)>& visit);
+
+// Its id, tenant and time range.
+std::string describe_deletion(const DeletionRequest& deletion);
 
 std::optional<ShardId> parse_quarantined_shard(std::string_view file_name);
 

@@ -76,8 +76,7 @@ bool has_covered_row(const SharedBytes& rows, const std::vector<DeletionRequest>
   bool is_covered = false;
   visit_batch_rows_while(rows, [&](const Row& row) {
     is_covered = std::ranges::any_of(deletions, [&](const DeletionRequest& deletion) {
-      return deletion.tenant == get_key_tenant(row.service) && row.timestamp_ns >= deletion.min_time_ns &&
-             row.timestamp_ns <= deletion.max_time_ns;
+      return deletion.may_cover(get_key_tenant(row.service), row.timestamp_ns);
     });
     return !is_covered;
   });

@@ -4,6 +4,7 @@
 #include "recovery/deletion_replay.h"
 #include "recovery/given_up_shard.h"
 #include "recovery/lost_part_replacer.h"
+#include "recovery/row_search.h"
 #include "replica/log/give_up.h"
 #include "replica/replica_registry.h"
 
@@ -15,6 +16,7 @@ class ShardComponents final : public ShardRecovery {
   ShardComponents(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, SnapshotSource& snapshots,
                   BlockQuarantine& quarantine)
       : core_(core),
+        snapshots_(snapshots),
         comparison_(core),
         branch_recovery_(core, quorum, deduplicator, comparison_, quarantine),
         lost_part_replacer_(core, quorum),
@@ -37,12 +39,16 @@ class ShardComponents final : public ShardRecovery {
   Task<Result<bool>> serve_request(NodeId sender, CheckLostPartRequest request) {
     return lost_part_replacer_.serve_check(sender, std::move(request));
   }
+  Task<Result<RowSearchResult>> serve_request(NodeId /*sender*/, SearchRowsRequest request) {
+    return serve_row_search(core_, snapshots_, std::move(request));
+  }
   Task<Status> serve_request(NodeId sender, ReplayDeletionRequest request) {
     return deletion_replay_.serve_replay(sender, std::move(request));
   }
 
  private:
   ShardCore& core_;
+  SnapshotSource& snapshots_;
   BlockComparison comparison_;
   BranchRecovery branch_recovery_;
   LostPartReplacer lost_part_replacer_;
@@ -68,7 +74,7 @@ void check_quarantined_files(FileSystem& file_system, const std::string& path,
   for (const DirectoryEntry& entry : list_durable_entries(file_system, path)) {
     if (const auto other = parse_quarantined_shard(entry.name);
         other && (*other == shard || may_be_given_up(*map, *other)))
-      throw_failure(ErrorCode::kConflict, "export and remove {}/{}", path, entry.name);
+      throw_failure(ErrorCode::kConflict, "recover and remove {}/{}", path, entry.name);
   }
 }
 
@@ -84,7 +90,7 @@ class NodeComponents final : public NodeRecovery {
 
   void start_serving(ReplicaRegistry& registry) override {
     serve_shard_requests<AppendBlockRequest, ReducePartRequest, CompareBlockRequest, CheckLostPartRequest,
-                         ReplayDeletionRequest>(context_.network, registry);
+                         ReplayDeletionRequest, SearchRowsRequest>(context_.network, registry);
   }
 
   Task<Status> verify_quarantine(ShardId shard) override {

@@ -10,6 +10,16 @@ namespace {
 
 constexpr uint64_t kCacheBytes = uint64_t{1} << 20;
 
+bool has_service_rows(std::span<const ServiceRun> runs, const ServiceTimeRanges& services) {
+  return std::ranges::any_of(runs, [&](const ServiceRun& run) {
+    const auto range = services.find(run.service);
+    return range != services.end() && run.max_timestamp_ns >= range->second.first &&
+           run.min_timestamp_ns <= range->second.second;
+  });
+}
+
+}  // namespace
+
 uint64_t compute_row_checksum(const Row& row, std::string& buffer) {
   buffer.clear();
   const auto append_text = [&](std::string_view text) {
@@ -26,8 +36,6 @@ uint64_t compute_row_checksum(const Row& row, std::string& buffer) {
   return compute_checksum(buffer);
 }
 
-}  // namespace
-
 void visit_row_checksums(FileSystem& file_system, const VisiblePart& held, const RowScope& scope,
                          const std::function<void(const RowChecksum&)>& visit) {
   PartCache cache(kCacheBytes);
@@ -36,6 +44,7 @@ void visit_row_checksums(FileSystem& file_system, const VisiblePart& held, const
   std::string buffer;
   for (const auto& match : part.find_granules(
            {.min_timestamp_ns = scope.min_time_ns, .max_timestamp_ns = scope.max_time_ns, .tenant = scope.tenant})) {
+    if (scope.services != nullptr && !has_service_rows(match.runs, *scope.services)) continue;
     reader.open_granule(part, match.granule);
     const auto block_indexes = reader.read_block_indexes();
     const auto masked_rows = held.mask ? held.mask->list_rows(match.granule->index) : std::vector<uint32_t>();

@@ -11,6 +11,7 @@
 #include "server/deletion_endpoints.h"
 #include "server/identity_file.h"
 #include "server/ingest_endpoints.h"
+#include "server/quarantine_endpoints.h"
 #include "server/query_endpoints.h"
 #include "server/response_pacing.h"
 #include "server/responses.h"
@@ -92,6 +93,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
   add_admin_routes(routes, environment_, self_repair_, store_client, options_.store.endpoints);
   add_backup_routes(routes, environment_.directory, replicas_.get_backup_source());
   add_deletion_routes(routes, deletions_, query_engine_);
+  add_quarantine_routes(routes, environment_, gateway_);
   // Last, because the Elasticsearch routes begin with a wildcard.
   add_ingest_routes(routes, gateway_);
   return routes;

@@ -87,7 +87,7 @@ void find_node_problems(const json::value& status, const json::value& node, Find
     findings.add_finding(fmt::format("The disk of {} fails", name), get_text(node, "disk_problem"));
   }
   if (get_count(node, "quarantined_blocks") > 0) {
-    findings.add_finding("Nodes with quarantined lines; read them with `wintrail admin export-quarantine`", name);
+    findings.add_finding("Nodes with quarantined lines; insert them with `wintrail admin recover-quarantine`", name);
   }
   if (const std::string problem = get_text(node, "branch_problem"); !problem.empty()) {
     findings.add_finding(fmt::format("Keep the disk of {}", name), problem);

@@ -43,5 +43,5 @@ def test_removed_node_names_its_quarantine_instead_of_advising_an_empty_disk(tmp
         cluster.run_text_command("admin", "remove-node", name)
         result = cluster.run_text_command("node", "--config", cluster.get_process(name)["config_file"], check=False)
         assert result.returncode != 0
-        assert "export-quarantine" in result.stderr
+        assert "recover-quarantine" in result.stderr
         assert "empty its data directory" not in result.stderr

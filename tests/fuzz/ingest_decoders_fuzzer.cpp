@@ -76,7 +76,7 @@ void compare_scanner_with_cursor(std::string_view body, const ShardRouter& route
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size == 0) return 0;
   const std::string_view body(reinterpret_cast<const char*>(data + 1), size - 1);
-  InsertRequest request{.format = static_cast<BodyFormat>((data[0] & 7) % kBodyFormatNames.size()),
+  InsertRequest request{.format = static_cast<BodyFormat>((data[0] & 7) % static_cast<int>(BodyFormat::kRecoveredRows)),
                         .compression = data[0] < 0xd8   ? Compression::kNone
                                        : data[0] < 0xe0 ? Compression::kLz4
                                                         : static_cast<Compression>(1 + (data[0] >> 3 & 3)),

@@ -338,7 +338,7 @@ TEST_F(Deletion, CompletionWaitsUntilQuarantinedBlocksAreRemoved) {
                *disk.find_contents(find_part_path(kNodeB, 3)));
   delete_piece(kNodeA, secret);
   cluster->run_for(30s);
-  EXPECT_THAT(describe_pending_work(), HasSubstr("node-1: export and remove /data/quarantine/1800000000-0-3"));
+  EXPECT_THAT(describe_pending_work(), HasSubstr("node-1: recover and remove /data/quarantine/1800000000-0-3"));
   disk.remove_path(fmt::format("{}/1800000000-0-3-00000000000000ab.part", kQuarantineDirectory));
   expect_completion();
 }

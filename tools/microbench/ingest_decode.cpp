@@ -208,7 +208,7 @@ void run_benchmark(const std::vector<std::string>& arguments) {
   for (size_t index = 0; index < kBodyFormatNames.size(); ++index) {
     const auto format = static_cast<BodyFormat>(index);
     const std::string name(kBodyFormatNames[index]);
-    if (selection != "all" && selection != name) continue;
+    if (format == BodyFormat::kRecoveredRows || (selection != "all" && selection != name)) continue;
     std::vector<InsertRequest> requests = make_requests(arguments[0], lines_per_request, format);
     measure_requests(name, requests);
     if (arguments.size() > 3) write_bodies(std::filesystem::path(arguments[3]) / name, requests);

@@ -1,0 +1,232 @@
+#include "cli/quarantine_recovery.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cli/terminal.h"
+#include "common/timestamp.h"
+#include "disk/posix_file_system.h"
+#include "part/row_batch.h"
+#include "part/service_alias.h"
+#include "recovery/block_quarantine.h"
+#include "recovery/row_search.h"
+#include "server/access_control.h"
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kRowsPerSearch = 100'000;
+// Batch keys depend on it.
+constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
+constexpr RetryPolicy kSearchPolicy{.attempt_timeout = 1h, .retry_timeout = 1min};
+constexpr RetryPolicy kInsertPolicy{.retry_timeout = 2min};
+// Another run may have stored a line since the search, and its key is known for an hour.
+constexpr Duration kMaxSearchAge = 30min;
+
+enum class LineState : uint8_t { kStored, kAbsent, kPossiblyDeleted };
+
+struct Line {
+  uint64_t checksum = 0;
+  int64_t timestamp_ns = 0;
+  // An element of QuarantinedFile::services_.
+  const std::string* service = nullptr;
+  LineState state = LineState::kAbsent;
+};
+
+class QuarantinedFile {
+ public:
+  // Reads the lines up to any damage.
+  QuarantinedFile(EventLoop& loop, ApiClient& client, std::string path)
+      : loop_(loop), client_(client), path_(std::move(path)) {
+    std::string buffer;
+    read_status_ = visit_lines([&](const Row& row) {
+      const Line& line = lines_.emplace_back(compute_row_checksum(row, buffer), row.timestamp_ns,
+                                             &*services_.emplace(row.service).first);
+      digest_ = compute_checksum(encode_value(std::pair(digest_, line.checksum)));
+    });
+  }
+
+  const Status& get_read_status() const { return read_status_; }
+  uint64_t count_lines(LineState state) const { return std::ranges::count(lines_, state, &Line::state); }
+
+  // Sets the state of each line. Of several equal lines, the first ones count as the stored ones.
+  void compare_with_cluster() {
+    search_time_ = loop_.get_time();
+    absl::flat_hash_map<uint64_t, uint64_t> stored_counts;
+    RowSearchResult result;
+    for (size_t start = 0; start < lines_.size(); start += kRowsPerSearch) {
+      const SearchRowsRequest search =
+          make_search(std::span(lines_).subspan(start, std::min(kRowsPerSearch, lines_.size() - start)));
+      loop_.run_task(client_.send_request(
+          {.method = "POST", .path = "/api/v1/admin/quarantine/search", .body = encode_value(search)}, kSearchPolicy,
+          [&](const std::string& body) { result = decode_value<RowSearchResult>(body); }));
+      for (size_t index = 0; index < search.checksums.size(); ++index)
+        stored_counts[search.checksums[index]] = result.row_counts.at(index);
+    }
+    may_lack_deletions_ = result.may_lack_deletions;
+    covered_counts_.clear();
+    for (Line& line : lines_) {
+      if (uint64_t& stored_count = stored_counts[line.checksum]; stored_count > 0) {
+        --stored_count;
+        line.state = LineState::kStored;
+        continue;
+      }
+      line.state = may_lack_deletions_ ? LineState::kPossiblyDeleted : LineState::kAbsent;
+      for (const DeletionRequest& deletion : result.deletions) {
+        if (!deletion.may_cover(get_key_tenant(*line.service), line.timestamp_ns)) continue;
+        line.state = LineState::kPossiblyDeleted;
+        ++covered_counts_.try_emplace(deletion.id, deletion, 0).first->second.second;
+      }
+    }
+  }
+
+  std::string describe_lines() const {
+    std::string text =
+        fmt::format("{}: {} stored, {} absent, {} absent and possibly deleted\n", escape_control_characters(path_),
+                    format_count(count_lines(LineState::kStored)), format_count(count_lines(LineState::kAbsent)),
+                    format_count(count_lines(LineState::kPossiblyDeleted)));
+    std::map<std::string_view, std::vector<int64_t>> absent_times;
+    for (const Line& line : lines_) {
+      if (line.state != LineState::kStored) absent_times[*line.service].push_back(line.timestamp_ns);
+    }
+    for (const auto& [service, times] : absent_times) {
+      const std::string_view tenant = get_key_tenant(service);
+      text += escape_control_characters(fmt::format(
+                  "  tenant {}, service {}: {} absent, from {} to {}", tenant.empty() ? kDefaultTenantName : tenant,
+                  get_key_service(service), format_count(times.size()), format_rfc3339(std::ranges::min(times)),
+                  format_rfc3339(std::ranges::max(times)))) +
+              '\n';
+    }
+    for (const auto& [id, covered] : covered_counts_)
+      text += fmt::format("  {} may cover {}\n", escape_control_characters(describe_deletion(covered.first)),
+                          format_count(covered.second));
+    if (may_lack_deletions_ && !absent_times.empty())
+      text += "  the cluster may have forgotten deletions, which may cover any line\n";
+    return text;
+  }
+
+  // A chunk's key depends only on the file's lines. So every run, on any copy of the block, stores each piece under the
+  // same key, and a piece that another run has stored since the search is a duplicate.
+  void insert_lines(LineState state) {
+    if (count_lines(state) == 0) return;
+    RowBatchBuilder builder;
+    std::string tenant;
+    std::string buffer;
+    size_t index = 0;
+    size_t chunk_start = 0;
+    uint64_t chunk_bytes = 0;
+    const auto end_chunk = [&] {
+      const std::string key =
+          fmt::format("{:016x}-{}-{}", digest_, std::exchange(chunk_start, index), fmt::underlying(state));
+      chunk_bytes = 0;
+      if (builder.get_row_count() > 0) send_rows(tenant, key, builder.finish());
+    };
+    const Status status = visit_lines([&](Row row) {
+      if (index == lines_.size() || compute_row_checksum(row, buffer) != lines_[index].checksum)
+        throw_failure(ErrorCode::kConflict, "{} has changed", path_);
+      if (chunk_bytes >= kChunkBytes || get_key_tenant(row.service) != tenant) end_chunk();
+      tenant = get_key_tenant(row.service);
+      chunk_bytes += buffer.size();
+      row.service = get_key_service(row.service);
+      if (lines_[index++].state == state) builder.add_row(row);
+    });
+    // A damaged file fails after its last line again.
+    if (index < lines_.size()) status.throw_if_error();
+    end_chunk();
+  }
+
+ private:
+  static SearchRowsRequest make_search(std::span<const Line> lines) {
+    SearchRowsRequest search;
+    for (const Line& line : lines) {
+      auto& [min_ns, max_ns] = search.services.try_emplace(*line.service, INT64_MAX, INT64_MIN).first->second;
+      min_ns = std::min(min_ns, line.timestamp_ns);
+      max_ns = std::max(max_ns, line.timestamp_ns);
+      search.checksums.push_back(line.checksum);
+    }
+    std::ranges::sort(search.checksums);
+    search.checksums.erase(std::ranges::unique(search.checksums).begin(), search.checksums.end());
+    return search;
+  }
+
+  Status visit_lines(const std::function<void(const Row&)>& visit) const {
+    return capture_failure([&] { visit_file_lines(*make_posix_file_system(), path_, visit); });
+  }
+
+  void send_rows(const std::string& tenant, const std::string& key, const SharedBytes& rows) {
+    if (loop_.get_time() > search_time_ + kMaxSearchAge)
+      throw_failure(ErrorCode::kTimeout, "the search for the lines of {} is over {} minutes old; repeat the command",
+                    path_, kMaxSearchAge / 1min);
+    loop_.run_task(client_.send_request({.method = "POST",
+                                         .path = "/api/v1/admin/quarantine/insert",
+                                         .parameters = {{"tenant", tenant}, {"key", key}},
+                                         .body = std::string(rows.get_view())},
+                                        kInsertPolicy));
+  }
+
+  EventLoop& loop_;
+  ApiClient& client_;
+  std::string path_;
+  Status read_status_ = Ok{};
+  std::set<std::string> services_;
+  // In file order.
+  std::vector<Line> lines_;
+  uint64_t digest_ = 0;
+  TimePoint search_time_;
+  // The number of absent lines in the range of each deletion, by its id.
+  std::map<uint64_t, std::pair<DeletionRequest, uint64_t>> covered_counts_;
+  bool may_lack_deletions_ = false;
+};
+
+}  // namespace
+
+ExitCode run_recover_quarantine(const ConnectionOptions& connection, const RecoverQuarantineOptions& options) {
+  EventLoop loop;
+  ApiClient client(loop, connection);
+  std::vector<LineState> inserted_states{LineState::kAbsent};
+  if (options.includes_possibly_deleted) inserted_states.push_back(LineState::kPossiblyDeleted);
+  const auto count_due_lines = [&](const QuarantinedFile& file) {
+    uint64_t line_count = 0;
+    for (const LineState state : inserted_states) line_count += file.count_lines(state);
+    return line_count;
+  };
+
+  ExitCode exit_code = ExitCode::kSuccess;
+  uint64_t due_line_count = 0;
+  for (const std::string& path : options.paths) {
+    QuarantinedFile file(loop, client, path);
+    file.compare_with_cluster();
+    write_output(file.describe_lines());
+    due_line_count += count_due_lines(file);
+    if (file.get_read_status()) continue;
+    print_diagnostic(fmt::format("{} was not read completely: {}", path, file.get_read_status().get_error().message));
+    exit_code = ExitCode::kUsage;
+  }
+  if (options.is_dry_run) return exit_code;
+  if (due_line_count > 0 && !options.is_confirmed)
+    require_confirmation(fmt::format("Insert {} lines?", format_count(due_line_count)));
+
+  // The preview may be old by now, and an earlier file may hold the same lines.
+  for (const std::string& path : options.paths) {
+    QuarantinedFile file(loop, client, path);
+    file.compare_with_cluster();
+    if (due_line_count > 0 && count_due_lines(file) > 0) {
+      for (const LineState state : inserted_states) file.insert_lines(state);
+      file.compare_with_cluster();
+    }
+    const std::string name = escape_control_characters(path);
+    if (const uint64_t line_count = count_due_lines(file); line_count > 0) {
+      print_diagnostic(fmt::format(
+          "{}: {} lines are still absent; they may have expired or been deleted since a run within the last hour", path,
+          format_count(line_count)));
+      exit_code = ExitCode::kFailure;
+    } else if (const uint64_t omitted_count = file.count_lines(LineState::kPossiblyDeleted); omitted_count > 0) {
+      write_output(fmt::format("{}: {} lines were left out; --include-possibly-deleted inserts them.\n", name,
+                               format_count(omitted_count)));
+    } else if (file.get_read_status()) {
+      write_output(fmt::format("{}: the cluster has every line, so the file can be deleted.\n", name));
+    }
+  }
+  return exit_code;
+}
+
+}  // namespace wintrail

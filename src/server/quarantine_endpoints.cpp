@@ -1,0 +1,37 @@
+#include "server/quarantine_endpoints.h"
+
+#include "recovery/row_search.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+Task<HttpResponse> search_rows(NodeEnvironment environment, HttpRequest request) {
+  auto search = capture_failure([&] { return decode_value<SearchRowsRequest>(std::move(request.body)); });
+  if (!search) throw_failure(ErrorCode::kBadRequest, "invalid row search: {}", search.get_error().message);
+  co_return make_response(encode_value(*co_await search_cluster_rows(environment, std::move(*search))),
+                          "application/octet-stream");
+}
+
+Task<HttpResponse> insert_rows(IngestGateway& gateway, HttpRequest request) {
+  const std::optional<std::string_view> key = request.find_parameter("key");
+  if (!key) throw_failure(ErrorCode::kBadRequest, "the parameter key is missing");
+  InsertRequest insert{.format = BodyFormat::kRecoveredRows,
+                       .body = std::move(request.body),
+                       .idempotency_key = std::string(*key),
+                       .tenant = std::string(request.find_parameter("tenant").value_or(""))};
+  insert.is_sender_waiting = true;
+  (co_await gateway.insert_batch(std::move(insert))).throw_if_error();
+  co_return make_json_response(boost::json::object());
+}
+
+}  // namespace
+
+void add_quarantine_routes(Routes& routes, NodeEnvironment environment, IngestGateway& gateway) {
+  routes.push_back(
+      {{"POST"}, "/api/v1/admin/quarantine/search", Right::kAdmin, std::bind_front(search_rows, environment)});
+  routes.push_back(
+      {{"POST"}, "/api/v1/admin/quarantine/insert", Right::kAdmin, std::bind_front(insert_rows, std::ref(gateway))});
+}
+
+}  // namespace wintrail
