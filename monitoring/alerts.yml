@@ -126,6 +126,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} holds lines that restore-log could not append; run wintrail admin recover-quarantine there"
+      - alert: WintrailDeletionIncomplete
+        expr: wintrail_incomplete_deletions > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not repeat a deletion that restore-log had given up"
       - alert: WintrailCertificateExpiring
         expr: min by (certificate) (wintrail_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
         labels: {severity: warning}

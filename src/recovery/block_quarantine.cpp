@@ -14,12 +14,27 @@ namespace wintrail {
 namespace {
 
 constexpr const char* kDirectorySuffix = "/quarantine";
+constexpr const char* kReportExtension = ".deletion";
 constexpr Duration kScanInterval = 5s;
 constexpr uint64_t kCacheBytes = uint64_t{1} << 20;
 
-uint64_t count_block_files(FileSystem& file_system, const std::string& path) {
-  return std::ranges::count_if(file_system.list_directory(path),
-                               [](const DirectoryEntry& entry) { return entry.name.ends_with(".part"); });
+struct QuarantineContents {
+  uint64_t block_count = 0;
+  std::vector<std::string> deletion_reports;
+};
+
+QuarantineContents read_contents(FileSystem& file_system, const std::string& path) {
+  const auto entries = capture_failure([&] { return file_system.list_directory(path); });
+  QuarantineContents contents;
+  if (!entries && entries.get_error().code == ErrorCode::kNotFound) return contents;
+  for (const DirectoryEntry& entry : *entries) {
+    contents.block_count += entry.name.ends_with(".part") ? 1 : 0;
+    if (!entry.name.ends_with(kReportExtension)) continue;
+    const std::string report_path = fmt::format("{}/{}", path, entry.name);
+    contents.deletion_reports.push_back(
+        fmt::format("{}; repeat it, then delete {}", read_whole_file(file_system, report_path), report_path));
+  }
+  return contents;
 }
 
 }  // namespace
@@ -55,6 +70,7 @@ std::string describe_deletion(const DeletionRequest& deletion) {
 }
 
 std::optional<ShardId> parse_quarantined_shard(std::string_view file_name) {
+  if (file_name.find('-', 1) == std::string_view::npos) return std::nullopt;
   const std::string_view text = file_name.substr(file_name.find('-', 1) + 1);
   ShardId shard;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), shard.value);
@@ -63,49 +79,65 @@ std::optional<ShardId> parse_quarantined_shard(std::string_view file_name) {
 
 Status check_empty_quarantine(FileSystem& file_system, const std::string& data_directory) {
   const std::string path = data_directory + kDirectorySuffix;
-  const auto count = capture_failure([&] { return count_block_files(file_system, path); });
-  if (!count && count.get_error().code != ErrorCode::kNotFound) return count.get_error();
-  if (!count || *count == 0) return Ok{};
+  const auto contents = capture_failure([&] { return read_contents(file_system, path); });
+  if (!contents) return contents.get_error();
+  if (!contents->deletion_reports.empty()) return Error{ErrorCode::kConflict, contents->deletion_reports.front()};
+  if (contents->block_count == 0) return Ok{};
   return make_error(ErrorCode::kConflict,
                     "{} holds {} blocks that may be the only copy of acknowledged lines; insert them with wintrail "
                     "admin recover-quarantine before you erase this disk",
-                    path, *count);
+                    path, contents->block_count);
 }
 
-BlockQuarantine::BlockQuarantine(NodeEnvironment environment, const std::string& data_directory, uint64_t& block_count)
+BlockQuarantine::BlockQuarantine(NodeEnvironment environment, const std::string& data_directory,
+                                 ReplicaStatistics& statistics)
     : runtime_(environment.runtime),
       file_system_(environment.file_system),
       path_(data_directory + kDirectorySuffix),
-      block_count_(block_count),
+      statistics_(statistics),
       added_(runtime_) {
   tasks_.spawn_task(maintain_directory());
 }
 
 Task<Status> BlockQuarantine::add_block(std::string name, int64_t insert_time_ns, SharedBytes part_bytes) {
   name = fmt::format("{}-{}.part", insert_time_ns, name);
-  const Status status =
-      co_await run_work(runtime_, WorkClass::kTransfer, [&file_system = file_system_, path = path_, name, part_bytes] {
-        file_system.create_directories(path);
-        replace_file(file_system, path, name, part_bytes.get_view());
-      });
-  if (!status) co_return status;
+  if (const Status status = co_await add_file(name, std::move(part_bytes)); !status) co_return status;
   spdlog::error(
       "{}/{} holds lines that may have been acknowledged, and that may or may not be stored; insert the absent ones "
       "with wintrail admin recover-quarantine",
       path_, name);
+  co_return Ok{};
+}
+
+Task<Status> BlockQuarantine::report_incomplete_deletion(ShardId shard, DeletionRequest deletion) {
+  const std::string report = fmt::format("shard {} may still have lines of {}", shard, describe_deletion(deletion));
+  spdlog::error("{}", report);
+  // Without a hyphen, the name is not that of a block, which would delay the completion of the repeated deletion.
+  return add_file(fmt::format("{:016x}_{}{}", deletion.id, shard, kReportExtension), SharedBytes(std::string(report)));
+}
+
+Task<Status> BlockQuarantine::add_file(std::string name, SharedBytes contents) {
+  const Status status =
+      co_await run_work(runtime_, WorkClass::kTransfer, [&file_system = file_system_, path = path_, name, contents] {
+        file_system.create_directories(path);
+        replace_file(file_system, path, name, contents.get_view());
+      });
   ++added_count_;
   added_.notify_all();
-  co_return Ok{};
+  co_return status;
 }
 
 Task<> BlockQuarantine::maintain_directory() {
   while (true) {
     const uint64_t added_count = added_count_;
-    const auto count = co_await run_work(runtime_, WorkClass::kTransfer,
-                                         std::bind_front(count_block_files, std::ref(file_system_), path_));
-    const bool is_known = count || count.get_error().code == ErrorCode::kNotFound;
-    if (is_known) block_count_ = count ? *count : 0;
-    co_await added_.wait_until(is_known && block_count_ == 0 ? kNoDeadline : runtime_.get_time() + kScanInterval,
+    const auto contents = co_await run_work(runtime_, WorkClass::kTransfer,
+                                            std::bind_front(read_contents, std::ref(file_system_), path_));
+    if (contents) {
+      statistics_.quarantined_block_count = contents->block_count;
+      statistics_.incomplete_deletions = contents->deletion_reports;
+    }
+    const bool is_empty = contents && contents->block_count == 0 && contents->deletion_reports.empty();
+    co_await added_.wait_until(is_empty ? kNoDeadline : runtime_.get_time() + kScanInterval,
                                [&] { return added_count_ != added_count; });
   }
 }

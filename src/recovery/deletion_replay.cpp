@@ -47,9 +47,11 @@ ReplayDeletionRequest make_request(FileSystem& file_system, const VisiblePart& h
   return request;
 }
 
-// Returns the mask of `visible` with the rows added that the sender of `request` lacks.
-RowMask select_deleted_rows(FileSystem& file_system, const std::shared_ptr<const ReplayDeletionRequest>& request,
-                            const VisiblePart& visible) {
+// Returns the mask of `visible` with the rows added that the sender of `request` lacks, or std::nullopt if those
+// are more than it has deleted.
+std::optional<RowMask> select_deleted_rows(FileSystem& file_system,
+                                           const std::shared_ptr<const ReplayDeletionRequest>& request,
+                                           const VisiblePart& visible) {
   std::map<uint32_t, std::vector<uint32_t>> granule_rows;
   uint64_t row_count = 0;
   visit_row_checksums(
@@ -60,21 +62,22 @@ RowMask select_deleted_rows(FileSystem& file_system, const std::shared_ptr<const
         granule_rows[row.granule_index].push_back(row.row_index);
         ++row_count;
       });
+  if (row_count > request->max_row_count) return std::nullopt;
   RowMask mask = visible.mask ? *visible.mask : RowMask();
-  if (row_count > request->max_row_count) {
-    spdlog::error(
-        "shard {}: repeat deletion {:016x}: part {} has {} rows that an abandoned branch lacks, which deleted {}",
-        request->shard, request->deletion.id, format_part_name(visible.part), row_count, request->max_row_count);
-    return mask;
-  }
   for (const auto& [granule_index, rows] : granule_rows) mask.add_rows(granule_index, rows);
   return mask;
 }
 
 }  // namespace
 
-DeletionReplay::DeletionReplay(ShardCore& core, Quorum& quorum, SnapshotSource& snapshots, BlockComparison& comparison)
-    : core_(core), branches_(core.log.get_branches()), quorum_(quorum), snapshots_(snapshots), comparison_(comparison) {
+DeletionReplay::DeletionReplay(ShardCore& core, Quorum& quorum, SnapshotSource& snapshots, BlockComparison& comparison,
+                               BlockQuarantine& quarantine)
+    : core_(core),
+      branches_(core.log.get_branches()),
+      quorum_(quorum),
+      snapshots_(snapshots),
+      comparison_(comparison),
+      quarantine_(quarantine) {
   tasks_.spawn_task(replay_deletions());
 }
 
@@ -88,11 +91,30 @@ Task<Status> DeletionReplay::serve_replay(NodeId sender, ReplayDeletionRequest r
     co_return make_error(ErrorCode::kReplicaBehind, "shard {} has left epoch {}", core_.shard, log.epoch);
   }
   const auto select_rows = [&](const auto& /*snapshot*/, const VisiblePart& visible, BlockRange /*blocks*/) {
-    return run_work(core_.context.runtime, WorkClass::kTransfer,
-                    std::bind_front(select_deleted_rows, std::ref(core_.context.file_system), shared_request, visible));
+    return extend_mask(shared_request, visible);
   };
   co_return co_await RowMasker(core_, quorum_, snapshots_, shared_request->deletion, select_rows)
       .mask_without_confirmation(shared_request->blocks);
+}
+
+Task<Result<RowMask>> DeletionReplay::extend_mask(std::shared_ptr<const ReplayDeletionRequest> request,
+                                                  VisiblePart visible) {
+  auto mask =
+      co_await run_work(core_.context.runtime, WorkClass::kTransfer,
+                        std::bind_front(select_deleted_rows, std::ref(core_.context.file_system), request, visible));
+  if (!mask) co_return mask.get_error();
+  if (*mask) co_return std::move(**mask);
+  if (const Status status = co_await report_deletions(std::vector(1, request->deletion)); !status)
+    co_return status.get_error();
+  co_return visible.mask ? *visible.mask : RowMask();
+}
+
+Task<Status> DeletionReplay::report_deletions(std::vector<DeletionRequest> deletions) {
+  for (const DeletionRequest& deletion : deletions) {
+    if (const Status status = co_await quarantine_.report_incomplete_deletion(core_.shard, deletion); !status)
+      co_return status;
+  }
+  co_return Ok{};
 }
 
 Task<> DeletionReplay::replay_deletions() {
@@ -109,7 +131,8 @@ Task<> DeletionReplay::replay_deletions() {
                                   std::ranges::count(log.get_state().parts, part.id, &LoggedPart::id) > 0;
         if (awaits_fetch) core_.verifier.report_suspect_part(part.id);
         if (awaits_fetch || error.code == ErrorCode::kDiskFailure) branches_.defer_deletion_replay(error);
-        if (awaits_fetch || !is_damaged) {
+        if (awaits_fetch || !is_damaged ||
+            !co_await report_deletions(branches_.get_abandoned_deletions().front().requests)) {
           co_await sleep_for(core_.context.runtime, kRetryDelay);
           continue;
         }
@@ -123,7 +146,7 @@ Task<> DeletionReplay::replay_deletions() {
 
 Task<Status> DeletionReplay::replay_part(AbandonedDeletions abandoned) {
   NodeContext& context = core_.context;
-  // A give-up has removed the shard from the map.
+  // A give-up has removed the shard from the map, so its blocks are quarantined without their deleted rows.
   if (context.get_placement(core_.shard).replicas.empty()) co_return Ok{};
   const uint64_t generation = core_.log.get_generation();
   VisiblePart held{abandoned.parts.back(), core_.parts.find_file(abandoned.parts.back().id)};
@@ -135,6 +158,10 @@ Task<Status> DeletionReplay::replay_part(AbandonedDeletions abandoned) {
   if (!blocks) co_return blocks.get_error();
   for (const BlockRange lost : abandoned.lost_ranges)
     std::erase_if(*blocks, [&](BlockNumber block) { return lost.contains({block, block}); });
+  // A retry may have stored a batch of another block anew, with the rows that were deleted here.
+  if (blocks->size() < held.part.blocks.last.value + 1 - held.part.blocks.first.value) {
+    if (const Status status = co_await report_deletions(abandoned.requests); !status) co_return status;
+  }
   if (blocks->empty()) co_return Ok{};
 
   for (const DeletionRequest& deletion : abandoned.requests) {

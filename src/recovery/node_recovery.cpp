@@ -20,7 +20,7 @@ class ShardComponents final : public ShardRecovery {
         comparison_(core),
         branch_recovery_(core, quorum, deduplicator, comparison_, quarantine),
         lost_part_replacer_(core, quorum),
-        deletion_replay_(core, quorum, snapshots, comparison_) {}
+        deletion_replay_(core, quorum, snapshots, comparison_, quarantine) {}
 
   Task<std::optional<BranchPoint>> locate_branch(const LogChain& kept) override {
     return comparison_.locate_branch(kept);
@@ -81,7 +81,7 @@ void check_quarantined_files(FileSystem& file_system, const std::string& path,
 class NodeComponents final : public NodeRecovery {
  public:
   explicit NodeComponents(NodeContext& context)
-      : context_(context), quarantine_(context, context.data_directory, context.statistics.quarantined_block_count) {}
+      : context_(context), quarantine_(context, context.data_directory, context.statistics) {}
 
   std::unique_ptr<ShardRecovery> create_shard_recovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator,
                                                        SnapshotSource& snapshots) override {

@@ -138,6 +138,11 @@ void AbandonedBranches::abandon_deletions(const LogObserver& parts, const ShardS
   for (const VisiblePart& held : parts.find_cover(log_.get_state().blocks)) {
     if (held.part.get_deleted_row_count() > 0) abandoned.parts.push_back(held.part);
   }
+  // The deleted rows of a part that is not held are unknown, which DeletionReplay reports.
+  for (const LoggedPart& target : log_.get_state().parts) {
+    if (target.get_deleted_row_count() > 0 && std::ranges::count(abandoned.parts, target.id, &LoggedPart::id) == 0)
+      abandoned.parts.push_back(target);
+  }
   for (const LoggedPart& lost : log_.get_state().lost_parts) abandoned.lost_ranges.push_back(lost.blocks);
   if (!abandoned.parts.empty()) abandoned_deletions_.push_back(std::move(abandoned));
 }

@@ -32,7 +32,7 @@ struct AbandonedPart {
 // them.
 struct AbandonedDeletions {
   std::vector<DeletionRequest> requests;
-  // The branch's held parts that have deleted rows. Never empty.
+  // The branch's parts that have deleted rows. Never empty.
   std::vector<LoggedPart> parts;
   BlockNumber last_common_block;
   // The branch lost the rows of these blocks without deleting them.
