@@ -126,8 +126,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} holds lines that restore-log could not append; run wintrail admin recover-quarantine there"
-      - alert: WintrailDeletionIncomplete
-        expr: wintrail_incomplete_deletions > 0
+      - alert: WintrailDeletionUnrepeated
+        expr: wintrail_unrepeated_deletions > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} could not repeat a deletion that restore-log had given up"

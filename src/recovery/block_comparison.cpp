@@ -79,12 +79,6 @@ Task<Result<BlockMatches>> BlockComparison::compare_blocks(VisiblePart held, Blo
   blocks.last = std::min(blocks.last, state.blocks.last);
   if (blocks.empty()) co_return expired;
   auto matches = co_await run_comparison(make_comparison(std::move(held), blocks));
-  // Peers of an earlier release compare nothing, and this replica cannot before the old files have made room.
-  if (!matches && core_.log.is_in_first_epoch() && core_.parts.lacks_space()) {
-    matches = BlockMatches{};
-    for (BlockNumber block = blocks.first; block <= blocks.last; block = block + 1)
-      matches->common_blocks.insert(block);
-  }
   if (!matches) co_return matches;
   std::erase_if(matches->common_blocks, [&](BlockNumber block) { return find_lost_part(state, block) != nullptr; });
   matches->common_blocks.merge(expired.common_blocks);

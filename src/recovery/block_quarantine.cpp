@@ -109,7 +109,7 @@ Task<Status> BlockQuarantine::add_block(std::string name, int64_t insert_time_ns
   co_return Ok{};
 }
 
-Task<Status> BlockQuarantine::report_incomplete_deletion(ShardId shard, DeletionRequest deletion) {
+Task<Status> BlockQuarantine::report_unrepeated_deletion(ShardId shard, DeletionRequest deletion) {
   const std::string report = fmt::format("shard {} may still have lines of {}", shard, describe_deletion(deletion));
   spdlog::error("{}", report);
   // Without a hyphen, the name is not that of a block, which would delay the completion of the repeated deletion.
@@ -134,7 +134,7 @@ Task<> BlockQuarantine::maintain_directory() {
                                             std::bind_front(read_contents, std::ref(file_system_), path_));
     if (contents) {
       statistics_.quarantined_block_count = contents->block_count;
-      statistics_.incomplete_deletions = contents->deletion_reports;
+      statistics_.unrepeated_deletions = contents->deletion_reports;
     }
     const bool is_empty = contents && contents->block_count == 0 && contents->deletion_reports.empty();
     co_await added_.wait_until(is_empty ? kNoDeadline : runtime_.get_time() + kScanInterval,

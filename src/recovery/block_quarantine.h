@@ -46,7 +46,7 @@ class BlockQuarantine {
   // Durable and idempotent. `name` identifies the block, and starts with "<shard>-".
   Task<Status> add_block(std::string name, int64_t insert_time_ns, SharedBytes part_bytes);
   // Durable and idempotent. Status shows the report until the operator deletes its file.
-  Task<Status> report_incomplete_deletion(ShardId shard, DeletionRequest deletion);
+  Task<Status> report_unrepeated_deletion(ShardId shard, DeletionRequest deletion);
   const std::string& get_path() const { return path_; }
 
  private:

@@ -111,7 +111,7 @@ Task<Result<RowMask>> DeletionReplay::extend_mask(std::shared_ptr<const ReplayDe
 
 Task<Status> DeletionReplay::report_deletions(std::vector<DeletionRequest> deletions) {
   for (const DeletionRequest& deletion : deletions) {
-    if (const Status status = co_await quarantine_.report_incomplete_deletion(core_.shard, deletion); !status)
+    if (const Status status = co_await quarantine_.report_unrepeated_deletion(core_.shard, deletion); !status)
       co_return status;
   }
   co_return Ok{};

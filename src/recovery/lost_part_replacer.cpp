@@ -56,7 +56,6 @@ bool LostPartReplacer::may_supply_blocks(BlockRange blocks) const {
          (core_.parts.holds_blocks(blocks) && core_.masks.attach_current_masks(cover));
 }
 
-// A node of an earlier release fails this check too. It could not apply the entry.
 Task<Status> LostPartReplacer::check_other_holders(BlockRange blocks) {
   for (const NodeId node : core_.list_other_holders()) {
     const CheckLostPartRequest request{core_.shard, core_.log.make_request_exchange(node), blocks};

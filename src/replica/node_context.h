@@ -18,12 +18,11 @@ struct NodeContext : NodeEnvironment {
   static constexpr uint64_t kMinChunksPerSecond = 32;
 
   NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string data_path,
-              RecoveryFactory create_recovery, std::function<void()> downgrade_guard)
+              RecoveryFactory create_recovery)
       : NodeEnvironment(environment),
         options(replica_options),
         data_directory(std::move(data_path)),
         shards_directory(data_directory + "/shards"),
-        prevent_downgrade(std::move(downgrade_guard)),
         recovery(create_recovery(*this)),
         send_budget(runtime, options.send_bytes_per_second),
         insert_budget(options.insert_buffer_bytes),
@@ -50,8 +49,6 @@ struct NodeContext : NodeEnvironment {
   ReplicaOptions options;
   std::string data_directory;
   std::string shards_directory;
-  // See LocalLog.
-  std::function<void()> prevent_downgrade;
   ReplicaStatistics statistics;
   // Its constructor may use only the members above.
   std::unique_ptr<NodeRecovery> recovery;

@@ -62,14 +62,7 @@ Task<Result<HeldKeys>> Replica::serve_request(NodeId sender, ReadKeysRequest req
   return deduplicator_.serve_keys(sender, std::move(request));
 }
 
-Task<Result<Checkpoint>> Replica::serve_request(NodeId sender, ReadCheckpointRequest request) {
-  if (!request.reads_lost_parts && !core_.log.get_state().lost_parts.empty()) {
-    const Error error =
-        make_error(ErrorCode::kUnsupported,
-                   "node {} must be upgraded before it rebuilds shard {}, which has a lost part", sender, core_.shard);
-    if (outdated_nodes_.insert(sender).second) spdlog::warn("{}", error.message);
-    co_return error;
-  }
+Task<Result<Checkpoint>> Replica::serve_request(NodeId /*sender*/, ReadCheckpointRequest /*request*/) {
   co_return core_.log.get_chain().make_checkpoint();
 }
 
@@ -109,9 +102,7 @@ Task<Result<KeyFilter>> Replica::serve_request(NodeId /*sender*/, ReadKeyFilterR
 }
 
 Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaStatusRequest request) {
-  ReplicaStatus status = get_status(request.detail);
-  if (!request.reads_lost_parts && !core_.log.get_state().lost_parts.empty()) status.replicas.clear();
-  co_return status;
+  co_return get_status(request.detail);
 }
 
 Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/, InsertShardRequest request) {

@@ -68,8 +68,6 @@ class Replica {
   DeletionVerifier deletion_verifier_;
   std::unique_ptr<ShardRecovery> recovery_;
   Status open_status_;
-  // The nodes that were refused a checkpoint, so that each is reported once.
-  std::set<NodeId> outdated_nodes_;
   TaskScope tasks_;
 };
 

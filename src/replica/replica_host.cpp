@@ -12,9 +12,8 @@
 namespace wintrail {
 
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory,
-                         RecoveryFactory create_recovery, std::function<void()> prevent_downgrade)
-    : context_(std::make_shared<NodeContext>(environment, options, data_directory, create_recovery,
-                                             std::move(prevent_downgrade))),
+                         RecoveryFactory create_recovery)
+    : context_(std::make_shared<NodeContext>(environment, options, data_directory, create_recovery)),
       registry_(std::make_unique<ReplicaRegistry>(context_)),
       spread_controller_(std::make_unique<SpreadController>(*context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,

@@ -35,10 +35,9 @@ struct ShardDeletions {
 
 class ReplicaHost {
  public:
-  // environment.directory must have a map. Replicas live in `data_directory`/shards/<shard>. For
-  // `prevent_downgrade`, see LocalLog.
+  // environment.directory must have a map. Replicas live in `data_directory`/shards/<shard>.
   ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory,
-              RecoveryFactory create_recovery, std::function<void()> prevent_downgrade = {});
+              RecoveryFactory create_recovery);
   ~ReplicaHost();
 
   // The same as sending `request` to this node, without encoding it.

@@ -60,7 +60,7 @@ struct ReplicaStatus {
   RetentionSetting confirmed_retention;
   // See PartSet::is_incomplete_for_space.
   bool is_incomplete_for_space = false;
-  // Whether its log has given up a part. Absent from an earlier release, which cannot follow such a log.
+  // Whether its log has given up a part. Only release 0.3.0 reads this.
   std::optional<bool> has_lost_part;
   // See AbandonedBranches::describe_unreadable_part.
   std::string branch_problem;
@@ -81,8 +81,7 @@ struct ReplicaStatusRequest {
 
   ShardId shard;
   StatusDetail detail = StatusDetail::kSummary;
-  // See ReadCheckpointRequest. Without it, the reply names no replicas while the shard has a lost part, so that a
-  // replaced node of an earlier release keeps its files.
+  // Without it, a node of release 0.3.0 names no replicas while the shard has a lost part.
   bool reads_lost_parts = false;
 };
 
@@ -110,8 +109,8 @@ struct ReplicaStatistics {
   uint64_t scrubbed_byte_count = 0;
   uint64_t disk_error_count = 0;
   uint64_t masked_row_count = 0;  // By the entries that this node appended.
-  // See BlockQuarantine::report_incomplete_deletion.
-  std::vector<std::string> incomplete_deletions;
+  // See BlockQuarantine::report_unrepeated_deletion.
+  std::vector<std::string> unrepeated_deletions;
   PartTotals expired;  // By the entries that this node appended.
 };
 

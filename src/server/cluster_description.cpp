@@ -74,8 +74,8 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
                {"disk_problem", status->disk_problem ? repair_utf8(status->disk_problem->message) : ""},
                {"quarantined_blocks", status->quarantined_block_count},
                {"max_format_version", status->max_format_version}});
-  json::array& deletions = node["incomplete_deletions"].emplace_array();
-  for (const std::string& text : status->incomplete_deletions) deletions.emplace_back(repair_utf8(text));
+  json::array& deletions = node["unrepeated_deletions"].emplace_array();
+  for (const std::string& text : status->unrepeated_deletions) deletions.emplace_back(repair_utf8(text));
   // No shard lists a replica that has been replaced, and a listed one shows only its first problem.
   for (const ReplicaStatus& replica : status->replicas) {
     const bool is_listed = replica.shard.value < map.shards.size() &&

@@ -90,8 +90,8 @@ void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
                       statistics.redirected_fetch_count);
   metrics.add_counter("wintrail_rebuilds_total", "Rebuilds of lost replicas", statistics.rebuild_count);
   metrics.add_counter("wintrail_corrupt_parts_total", "Parts found damaged", statistics.corrupt_part_count);
-  metrics.add_gauge("wintrail_incomplete_deletions", "Deletions of abandoned histories that an operator must repeat",
-                    statistics.incomplete_deletions.size());
+  metrics.add_gauge("wintrail_unrepeated_deletions", "Deletions of abandoned histories that an operator must repeat",
+                    statistics.unrepeated_deletions.size());
   metrics.add_gauge("wintrail_quarantined_blocks", "Blocks of abandoned histories that await an operator",
                     statistics.quarantined_block_count);
   metrics.add_counter("wintrail_scrubbed_bytes_total", "Part bytes verified", statistics.scrubbed_byte_count);

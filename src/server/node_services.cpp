@@ -63,10 +63,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       network_(make_network(options, node, loop, directory, [this] { return list_expected_peers(); })),
       flow_control_(node, loop, *network_, [&directory] { return directory.get_map(); }),
       environment_{node, loop, file_system, *network_, store, directory, flow_control_},
-      replicas_(environment_, options.replica, options.data_directory, create_node_recovery,
-                [&file_system, path = options.data_directory] {
-                  raise_directory_format(file_system, path, kMinDirectoryFormat);
-                }),
+      replicas_(environment_, options.replica, options.data_directory, create_node_recovery),
       gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
       deletions_(environment_, replicas_, [this] { return disk_monitor_.find_problem(); }),
@@ -180,7 +177,7 @@ NodeStatus NodeServices::get_node_status() const {
                     .max_format_version = kClusterFormatVersion,
                     .disk_problem = disk_monitor_.find_problem(),
                     .quarantined_block_count = replicas_.get_statistics().quarantined_block_count};
-  status.incomplete_deletions = replicas_.get_statistics().incomplete_deletions;
+  status.unrepeated_deletions = replicas_.get_statistics().unrepeated_deletions;
   for (const ShardId shard : replicas_.list_shards()) {
     Result<ReplicaStatus> replica = replicas_.get_replica_status(shard, StatusDetail::kSummary);
     if (!replica) continue;

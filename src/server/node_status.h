@@ -30,7 +30,7 @@ struct NodeStatus {
   uint64_t quarantined_block_count = 0;
   std::optional<StoreIncarnation> reserved;  // Never set. Release 0.3.0 reads it.
   RecentInserts inserts;                     // Only in a reply.
-  std::vector<std::string> incomplete_deletions;
+  std::vector<std::string> unrepeated_deletions;
 };
 
 struct NodeStatusRequest {

@@ -89,7 +89,7 @@ void find_node_problems(const json::value& status, const json::value& node, Find
   if (get_count(node, "quarantined_blocks") > 0) {
     findings.add_finding("Nodes with quarantined lines; insert them with `wintrail admin recover-quarantine`", name);
   }
-  for (const json::value& report : get_array(node, "incomplete_deletions")) {
+  for (const json::value& report : get_array(node, "unrepeated_deletions")) {
     findings.add_finding(fmt::format("Deletions to repeat, as {} reports", name), report.as_string().c_str());
   }
   if (const std::string problem = get_text(node, "branch_problem"); !problem.empty()) {

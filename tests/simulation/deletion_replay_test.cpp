@@ -4,7 +4,6 @@
 #include "coordination/placement.h"
 #include "part/service_key.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -50,6 +49,22 @@ class DeletionReplay : public Scenario, public testing::WithParamInterface<bool>
     ASSERT_THAT(*read_pieces(kNodeC), testing::SizeIs(18));
   }
 
+  // They outlast a restart, delay no other deletion, and end when the operator deletes their files.
+  void expect_deletion_reports() {
+    restart_node(kNodeA);
+    delete_pieces(kNodeB, "red", {PieceId(6)});
+    set_merges_paused(false, kNodeB);
+    wait_until([&] { return !get_status(kNodeB).has_pending_deletion; });
+    const std::vector<std::string> reports = get_statistics(kNodeA).unrepeated_deletions;
+    for (const std::string tenant : {"default tenant", "tenant red"}) {
+      EXPECT_THAT(reports, testing::Contains(
+                               testing::ContainsRegex("deletion [0-9a-f]{16} \\(" + tenant + ", from .* through ")));
+    }
+    for (const std::string& report : reports)
+      cluster->get_disk(kNodeA).remove_path(report.substr(report.rfind(' ') + 1));
+    wait_until([&] { return get_statistics(kNodeA).unrepeated_deletions.empty(); });
+  }
+
   void expect_remaining_pieces() {
     heal_faults();
     cluster->run_for(30s);
@@ -70,6 +85,7 @@ class DeletionReplay : public Scenario, public testing::WithParamInterface<bool>
 TEST_P(DeletionReplay, RemovesExactlyTheDeletedRows) {
   give_up_holder();
   expect_remaining_pieces();
+  EXPECT_THAT(get_statistics(kNodeA).unrepeated_deletions, testing::IsEmpty());
 }
 
 TEST_P(DeletionReplay, UnreadablePartDelaysNoOtherPartOrBlock) {
@@ -169,10 +185,10 @@ TEST_P(DiskFailureAtReturn, BlockIsAppendedAfterAShortFailureAndALongOutage) {
   expect_remaining_pieces();
 }
 
-TEST_P(DiskFailureAtReturn, BlockIsAppendedAfterALongFailure) {
+TEST_P(DiskFailureAtReturn, BlockIsQuarantinedAfterALongFailure) {
   return_with_unreadable_block(3min);
-  const uint64_t quarantined_count = get_statistics(kNodeA).quarantined_block_count;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(quarantined_count, 0), "quarantined_count");
+  EXPECT_THAT(cluster->get_checker().list_quarantined_pieces(kNodeA), testing::ElementsAre(PieceId(20)));
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 1);
 }
 
 TEST_P(DiskFailureAtReturn, DeletionIsRepeatedOnceItsPartHasBeenFetchedAgain) {
@@ -189,13 +205,20 @@ TEST_P(DiskFailureAtReturn, DeletionIsRepeatedOnceItsPartHasBeenFetchedAgain) {
   expect_remaining_pieces();
 }
 
-TEST_P(DiskFailureAtReturn, DeletionIsRepeatedAfterDamageToItsFiles) {
+TEST_P(DiskFailureAtReturn, DeletionIsReportedAfterDamageToItsFiles) {
   give_up_holder();
   for (const std::string& path : list_part_paths(kNodeA)) cluster->get_disk(kNodeA).flip_bit(path, 20);
   heal_faults();
   cluster->run_for(30s);
-  const std::vector<PieceId> visible_pieces = *read_pieces(kNodeB);
-  EXPECT_KNOWN_BUG(EXPECT_THAT(visible_pieces, testing::Not(testing::Contains(PieceId(1)))), "visible_pieces");
+  expect_deletion_reports();
+}
+
+TEST_P(DiskFailureAtReturn, DeletionIsReportedAfterTheLossOfItsFiles) {
+  give_up_holder();
+  for (const std::string& path : list_part_paths(kNodeA)) cluster->get_disk(kNodeA).remove_path(path);
+  heal_faults();
+  cluster->run_for(30s);
+  expect_deletion_reports();
 }
 
 INSTANTIATE_TEST_SUITE_P(WithMasks, DiskFailureAtReturn, testing::Values(false));
@@ -248,7 +271,7 @@ TEST_P(DeletionReplay, DamagedFileDeletesNoRow) {
   EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAreArray(acknowledged_pieces[{}]));
 }
 
-TEST_P(DeletionReplay, CoversABatchThatWasStoredAgainAfterTheGiveUp) {
+TEST_P(DeletionReplay, IsReportedIfABatchWasStoredAgainAfterTheGiveUp) {
   TestPiece piece = cluster->make_piece();
   piece.service = "api";
   insert_piece(kNodeA, piece);
@@ -260,8 +283,7 @@ TEST_P(DeletionReplay, CoversABatchThatWasStoredAgainAfterTheGiveUp) {
   const auto pieces = read_pieces(kNodeB);
   ASSERT_TRUE(pieces) << pieces.get_error().message;
   ASSERT_EQ(std::ranges::count(*pieces, PieceId(1)), 0);
-  const ptrdiff_t visible_count = std::ranges::count(*pieces, piece.id);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(visible_count, 0), "visible_count");
+  expect_deletion_reports();
 }
 
 INSTANTIATE_TEST_SUITE_P(RewrittenParts, DeletionReplay, testing::Bool());

@@ -63,21 +63,6 @@ TEST_F(ExpiredDeletion, RetryStoresNothingAtAnyWriter) {
   for (const NodeId node : cluster->get_nodes()) EXPECT_THAT(list_part_paths(node), IsEmpty());
 }
 
-TEST_F(ExpiredDeletion, RetryStoresNothingAfterAnEarlierReleaseHasDroppedThePart) {
-  insert_piece(kNodeA, piece);
-  delete_piece();
-  cluster->run_for(15s);
-  // As release 1eb9553 writes it, without a key_change.
-  const StoreHead head = *cluster->get_store_head({});
-  const EncodedEntry entry = encode_entry(
-      {.previous = head.point, .type = EntryType::kDropRange, .part = {.blocks = {BlockNumber(1), BlockNumber(1)}}});
-  ASSERT_TRUE(cluster->run_call(LogStore(cluster->get_store(), {}).append_entry(head.epoch, entry, Position(0), 0s)));
-  wait_for_expiry(5s);
-  insert_piece(kNodeA, piece);
-  const std::vector<PieceId> stored_pieces = *read_pieces(kNodeA);
-  EXPECT_KNOWN_BUG(EXPECT_THAT(stored_pieces, IsEmpty()), "stored_pieces");
-}
-
 TEST_F(ExpiredDeletion, FormerGroupFindsTheKey) {
   insert_piece(kNodeA, piece);
   delete_piece();

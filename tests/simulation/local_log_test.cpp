@@ -46,26 +46,6 @@ TEST(LocalLog, FlippedBitBeforeTheLastAppendIsDamage) {
   }
 }
 
-TEST(LocalLog, RecoveryStateIsWrittenOnlyOnceADowngradeIsPrevented) {
-  MemoryFileSystem disk;
-  disk.create_directories("/data");
-  LocalLog log(disk, "/data", {}, [] { throw_failure(ErrorCode::kDiskFull, "no space for the format version"); });
-  LogFileHeader compatible_header = kHeader;
-  compatible_header.abandoned_parts.emplace_back();
-  compatible_header.unproven_parts.push_back({.branch_point = {.is_lower_bound = true}});
-  log.rewrite_file(compatible_header);
-  const std::string saved_bytes(*disk.find_contents("/data/log"));
-  std::vector<LogFileHeader> headers(4, kHeader);
-  headers[0].checkpoint.state.lost_parts.emplace_back();
-  headers[1].abandoned_deletions.emplace_back();
-  headers[2].abandoned_retention = {1, 1h};
-  headers[3].abandoned_parts = compatible_header.unproven_parts;
-  for (const LogFileHeader& header : headers) {
-    EXPECT_FALSE(capture_failure([&] { log.rewrite_file(header); }));
-    EXPECT_EQ(*disk.find_contents("/data/log"), saved_bytes);
-  }
-}
-
 TEST(LocalLog, AnyRecordAfterABadOneIsDamageInAFileOfAnEarlierRelease) {
   std::string bytes;
   append_record(bytes, '\1' + encode_value(kHeader));

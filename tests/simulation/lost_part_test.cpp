@@ -4,7 +4,6 @@
 #include "coordination/placement.h"
 #include "replica/log/log_messages.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -304,51 +303,6 @@ TEST_F(LostPart, HolderOfAMergedPartThatReturnsAfterATrimAppendsItsOtherBlocks) 
   EXPECT_EQ(get_statistics(kNodeA).rebuild_count, 1);
 }
 
-TEST_F(LostPart, HolderOfAnEarlierReleaseKeepsItsCopyAfterATrim) {
-  options.replica.log_retention_entries = 8;
-  stop_only_holder();
-  accept_loss();
-  insert_pieces(kNodeB, 100);
-  cluster->run_for(5s);
-  // An earlier release sends its request, and decodes the checkpoint, without the later fields.
-  auto checkpoint = cluster->run_call(cluster->run_on_node<Checkpoint>(
-      kNodeB, [](NodeProcess& process) { return call_node(*process.network, kNodeC, ReadCheckpointRequest{}); }));
-  if (checkpoint) checkpoint->state.lost_parts.clear();
-  for (const NodeId node : {kNodeB, kNodeC}) {
-    serve_requests<ReadCheckpointRequest>(*cluster->find_process(node)->network, [checkpoint](NodeId, auto) {
-      return [](Result<Checkpoint> reply) -> Task<Result<Checkpoint>> { co_return reply; }(checkpoint);
-    });
-  }
-  const auto has_copy = [&] {
-    return std::ranges::any_of(list_part_paths(kNodeA), [&](const std::string& path) {
-      return std::ranges::count(read_part_pieces(read_whole_file(cluster->get_disk(kNodeA), path)), lost_piece.id) > 0;
-    });
-  };
-  ASSERT_TRUE(has_copy());
-  cluster->start_node(kNodeA);
-  cluster->run_for(10s);
-  insert_pieces(kNodeB, 100);
-  cluster->run_for(10s);
-  EXPECT_TRUE(has_copy());
-  // A restart restores the handlers, as if A had been upgraded.
-  for (const NodeId node : cluster->get_nodes()) restart_node(node);
-  expect_acknowledged_pieces();
-}
-
-// Such a node deletes its files once every replica names the placed nodes, although it cannot apply ReplaceLostPart.
-TEST_F(LostPart, ReplacedHolderOfAnEarlierReleaseSeesNoReplacement) {
-  const auto read_replicas = [&](ReplicaStatusRequest request) {
-    const auto status = cluster->run_call(cluster->run_on_node<ReplicaStatus>(
-        kNodeB, [request](NodeProcess& process) { return call_node(*process.network, kNodeC, request); }));
-    return status->replicas;
-  };
-  stop_only_holder();
-  EXPECT_THAT(read_replicas({}), testing::SizeIs(3));
-  accept_loss();
-  EXPECT_THAT(read_replicas({}), testing::IsEmpty());
-  EXPECT_THAT(read_replicas({.reads_lost_parts = true}), testing::SizeIs(3));
-}
-
 TEST_F(LostPart, RecoveredSourceIsNotQuarantinedAfterARestart) {
   options.replica.merge_policy.fan_in = 2;
   stop_only_holder();
@@ -361,14 +315,16 @@ TEST_F(LostPart, RecoveredSourceIsNotQuarantinedAfterARestart) {
   expect_acknowledged_pieces();
 }
 
-TEST_F(LostPart, NewWriterAcceptsInsertsWithoutConsent) {
+TEST_F(LostPart, NewWriterRefusesInsertsUntilTheLossIsAccepted) {
   remove_every_copy();
   restart_node(kNodeA);
   cluster->run_for(10s);
-  const bool is_accepted = static_cast<bool>(try_insert(kNodeA, cluster->make_piece()));
+  const InsertReplies replies = try_insert(kNodeA, cluster->make_piece());
+  ASSERT_FALSE(replies);
+  EXPECT_FALSE(replies.get_error().is_outcome_unknown);
+  EXPECT_THAT(replies.get_error().message, testing::HasSubstr("no replica holds the batch keys"));
   accept_loss();
   insert_pieces(kNodeA, 1);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_accepted), "is_accepted");
 }
 
 }  // namespace

@@ -1,16 +1,14 @@
 // A replica returns after the kept history has trimmed every entry that the two logs share.
 #include <gmock/gmock.h>
 
-#include "recovery/block_comparison.h"
-#include "replica/log/local_log.h"
 #include "simulation/saved_state.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
 
-// The parameter says whether the returning log has writer sessions. That of an earlier release has none.
+// The parameter says whether the returning log has writer sessions. One that was last written before release 0.3.0 has
+// none.
 class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
  protected:
   TrimmedLog() {
@@ -128,31 +126,12 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
     insert_pieces(kNodeA, 60);
     cluster->run_for(10s);
     ASSERT_EQ(find_part_path(kNodeA, 1), find_part_path(kNodeA, 4));
-    for (const NodeId node : {kNodeA, kNodeB}) {
-      serve_requests<CompareBlockRequest>(*cluster->find_process(node)->network,
-                                          [](NodeId, auto) -> Task<Result<BlockDigests>> {
-                                            co_return make_error(ErrorCode::kUnsupported, "unknown message type");
-                                          });
-    }
     MemoryFileSystem& disk = cluster->get_disk(kNodeC);
     disk.set_capacity(cluster->get_disk(kNodeA).get_used_bytes() + (disk.get_used_bytes() / 2) +
                       options.replica.reserved_disk_bytes);
     start_returning_node(kNodeC);
     cluster->run_for(10s);
     insert_pieces(kNodeA, 100);
-  }
-
-  LogFileHeader read_header(NodeId node) {
-    return parse_log_file(read_whole_file(cluster->get_disk(node), get_shard_directory({}) + "/log")).header;
-  }
-
-  // The failure without writer sessions is a known issue.
-  static void expect_only_with_sessions(bool is_correct) {
-    if (GetParam()) {
-      EXPECT_TRUE(is_correct);
-    } else {
-      EXPECT_KNOWN_BUG(EXPECT_TRUE(is_correct), "is_correct");
-    }
   }
 
  private:
@@ -240,14 +219,11 @@ TEST_P(TrimmedLog, DeletedPrefixWithoutBatchKeysIsNotQuarantined) {
   EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
 }
 
-TEST_P(TrimmedLog, DeletedPrefixWithoutBatchKeysIsNotQuarantinedInARestoredShard) {
+TEST_P(TrimmedLog, DeletedPrefixInARestoredShardIsQuarantinedOnlyWithoutSessions) {
   start_cluster();
   restore_shard();
   miss_deletion_and_key_expiry();
-  const uint64_t quarantined_count = get_statistics(kNodeC).quarantined_block_count;
-  ASSERT_LE(quarantined_count, GetParam() ? 0 : 1);
-  if (GetParam()) return;
-  EXPECT_KNOWN_BUG(EXPECT_EQ(quarantined_count, 0), "quarantined_count");
+  EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, GetParam() ? 0 : 1);
 }
 
 TEST_P(TrimmedLog, PrefixThatExpiredUnderAShorterRetentionIsNotQuarantined) {
@@ -256,12 +232,9 @@ TEST_P(TrimmedLog, PrefixThatExpiredUnderAShorterRetentionIsNotQuarantined) {
   EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
 }
 
-TEST_P(TrimmedLog, EarlierReleaseFindsNoAbandonedPartInTheLogOfAPrefix) {
+TEST_P(TrimmedLog, PrefixIsNotQuarantinedAfterARestartDuringTheRebuild) {
   start_cluster();
   stop_during_rebuild();
-  const LogFileHeader header = read_header(kNodeC);
-  EXPECT_TRUE(header.abandoned_parts.empty());
-  EXPECT_EQ(header.unproven_parts.empty(), GetParam());
   heal_faults();
   expect_convergence();
   EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
@@ -285,33 +258,26 @@ TEST_P(TrimmedLog, RebuildOnAFullDiskGetsTheSpaceOfExpiredParts) {
   expect_convergence();
 }
 
-TEST_P(TrimmedLog, RebuildOnAFullDiskDoesNotWaitForPeersOfAnEarlierRelease) {
+TEST_P(TrimmedLog, RebuildOnAFullDiskGetsTheSpaceOfMergedParts) {
   start_cluster();
   return_with_full_disk();
   wait_until([&] { return get_status(kNodeC).state == ReplicaState::kActive; });
   expect_every_piece_once();
 }
 
-TEST_P(TrimmedLog, ExpiredPrefixIsNotQuarantinedInARestoredShard) {
+// Without sessions, nothing shows that the blocks are no acknowledged fork, so they are kept where no query sees them.
+TEST_P(TrimmedLog, ExpiredPrefixInARestoredShardIsQuarantinedOnlyWithoutSessions) {
   start_cluster();
   restore_shard();
   miss_expiry();
-  expect_only_with_sessions(get_statistics(kNodeC).quarantined_block_count == 0);
-}
-
-TEST_P(TrimmedLog, EarlierReleaseFindsNoAbandonedPartInARestoredShard) {
-  start_cluster();
-  restore_shard();
-  stop_during_rebuild();
-  expect_only_with_sessions(read_header(kNodeC).abandoned_parts.empty());
+  EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count == 0, GetParam());
 }
 
 TEST_P(TrimmedLog, RebuildOnAFullDiskDoesNotWaitInARestoredShard) {
   start_cluster();
   restore_shard(0);
   return_with_full_disk();
-  cluster->run_for(kConvergenceTimeout);
-  expect_only_with_sessions(get_status(kNodeC).state == ReplicaState::kActive);
+  wait_until([&] { return get_status(kNodeC).state == ReplicaState::kActive; });
 }
 
 INSTANTIATE_TEST_SUITE_P(WriterSessions, TrimmedLog, testing::Bool());

@@ -25,10 +25,8 @@ void AbandonedBranches::load_header(LogFileHeader& header) {
 }
 
 void AbandonedBranches::fill_header(LogFileHeader& header) const {
+  header.abandoned_parts = abandoned_parts_;
   header.abandoned_deletions = abandoned_deletions_;
-  for (const AbandonedPart& abandoned : abandoned_parts_) {
-    (is_probable_prefix(abandoned) ? header.unproven_parts : header.abandoned_parts).push_back(abandoned);
-  }
 }
 
 void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardState& kept,

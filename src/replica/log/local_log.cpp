@@ -27,14 +27,6 @@ bool contains_later_append(std::string_view bytes, bool has_append_markers) {
 
 }  // namespace
 
-bool has_recovery_state(const LogFileHeader& header) {
-  const ShardState& state = header.checkpoint.state;
-  return !state.lost_parts.empty() || !header.abandoned_deletions.empty() ||
-         header.abandoned_retention > state.retention ||
-         std::ranges::any_of(header.abandoned_parts,
-                             [](const AbandonedPart& abandoned) { return abandoned.branch_point.is_lower_bound; });
-}
-
 LogFileContents parse_log_file(std::string_view bytes) {
   LogFileContents contents;
   const auto header = consume_record(bytes);
@@ -83,7 +75,6 @@ bool LocalLog::prepare_missing_file() {
 }
 
 void LocalLog::rewrite_file(LogFileHeader header) {
-  if (prevent_downgrade_ && has_recovery_state(header)) prevent_downgrade_();
   header.genesis = genesis_;
   header.has_append_markers = true;
   std::string bytes;

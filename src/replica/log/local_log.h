@@ -2,7 +2,6 @@
 // entry (see common/record.h). It blocks, for worker threads, and throws Failure.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -60,8 +59,7 @@ struct LogFileHeader {
   bool has_append_markers = false;
   // See ShardLog::get_block_times.
   std::map<BlockNumber, Duration> block_ages;
-  // Abandoned parts that are probably a prefix of the log. An earlier release would take them for a fork, so it must
-  // not see them.
+  // Further abandoned parts. Only release 0.3.0 writes them.
   std::deque<AbandonedPart> unproven_parts;
   std::deque<AbandonedDeletions> abandoned_deletions;
   // See ShardLog::get_latest_retention.
@@ -69,10 +67,6 @@ struct LogFileHeader {
   // See ShardLog::list_predecessors.
   std::optional<FormerPlacement> former_placement;
 };
-
-// True if release 1eb9553, which drops the fields that it does not know, would lose or duplicate lines, or revive
-// deleted ones, after reading `header`.
-bool has_recovery_state(const LogFileHeader& header);
 
 struct LogFileContents {
   LogFileHeader header;
@@ -87,14 +81,8 @@ LogFileContents parse_log_file(std::string_view bytes);
 
 class LocalLog {
  public:
-  // `prevent_downgrade` runs before each header with has_recovery_state is written. It durably makes earlier releases
-  // refuse the data directory, or throws Failure.
-  LocalLog(FileSystem& file_system, std::string directory, ChainPoint genesis,
-           std::function<void()> prevent_downgrade = {})
-      : file_system_(file_system),
-        directory_(std::move(directory)),
-        genesis_(genesis),
-        prevent_downgrade_(std::move(prevent_downgrade)) {}
+  LocalLog(FileSystem& file_system, std::string directory, ChainPoint genesis)
+      : file_system_(file_system), directory_(std::move(directory)), genesis_(genesis) {}
 
   // A missing file reads as an empty log. So does another shard's, which is kept as `log.foreign`; only that needs free
   // space.
@@ -113,7 +101,6 @@ class LocalLog {
   FileSystem& file_system_;
   std::string directory_;
   ChainPoint genesis_;
-  std::function<void()> prevent_downgrade_;
   std::mutex mutex_;
   std::unique_ptr<WritableFile> file_;
   // Absent while the contents are undefined.

@@ -32,8 +32,7 @@ ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& direc
       shard_(shard),
       changed_(changed),
       file_(std::make_shared<LocalLog>(context.file_system, directory,
-                                       make_genesis_point(context.directory.get_map()->cluster_id, shard),
-                                       context.prevent_downgrade)),
+                                       make_genesis_point(context.directory.get_map()->cluster_id, shard))),
       branches_(context.runtime, *this, [this] { request_rewrite(); }) {}
 
 Task<Status> ShardLog::open_log(LogObserver& observer, bool has_retirement_record) {
@@ -202,8 +201,6 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
   if (entry.entry.type == EntryType::kReplaceLostPart) {
     const LoggedPart& lost = find_target_parts(get_state(), entry.entry.part.blocks).front();
     for (const LoggedPart& copy : observer_->list_copies(lost.blocks)) branches_.abandon_lost_copy(copy, lost);
-    // Only a rewrite keeps an earlier release, which cannot apply this entry, from opening the file.
-    request_rewrite();
   }
   chain_.append_entry(std::move(entry), std::max(context_.options.log_retention_entries, kMinKeptEntryCount));
   for (const NodeId node : get_state().previous_replicas) {
