@@ -279,7 +279,8 @@ TEST_F(RecoveryFailure, ReproducedMergeWithOtherBytesNeverGetsThePartsName) {
   expect_convergence();
   NodeProcess& proposer = *cluster->find_process(kNodeA);
   const ReplicaStatus status = *proposer.host->get_replica_status({}, StatusDetail::kParts);
-  const LoggedPart part = describe_merged_part(status.parts, PartId(7), {.checksum = 1, .byte_count = 100});
+  const LoggedPart part = describe_merged_part(
+      status.parts, PartId(7), {.checksum = 1, .byte_count = 100, .format_version = kPartFormatVersion});
 
   std::map<FileOperation, int> part_operation_counts;
   cluster->get_disk(kNodeB).set_fault_hook([&](FileOperation operation, const std::string& path) {
