@@ -37,7 +37,7 @@ The writers are gone, so random tests can no longer make such parts. The readers
 The plan was to write it at the raise, from the store. It is written at the first start instead, which is earlier and needs no gate, because 0.3.0 ignores the file. The position comes from a current replica, and only once two
 replicas have fsynced it: the store's head could be lost in a power cut, after which `restore-log` would ask for consent to a loss that never happened.
 
-The rule of the saved map did not become dead. It still covers a node until its file is complete, and so a cluster whose store was rolled back before the upgrade. It no longer applies otherwise, which removes its cost.
+The rule of the saved map did not become dead. It still covers a node until its file is complete, and so a cluster whose store was rolled back before the upgrade. It also covers a shard that was placed on the node during the inference: the first version skipped those, and a fork that arrived before the replica had opened gave a stale read. It no longer applies otherwise, which removes its cost.
 A quarter of the random seeds repeat the inference at each start, but keep the real records, so only scripted tests depend on the file. A planted bug that records a position 1,000 too high survived 600 seeds, and was not kept.
 What remains open is a node that saved a fork of the map while it still ran the older release.
 

@@ -203,7 +203,7 @@ Task<> Replica::run_replica() {
 Task<Result<EpochPosition>> Replica::open_files() {
   const auto retirement = co_await read_retirement(*context_, core_.shard);
   if (!retirement) co_return retirement;
-  const auto is_unknown = co_await has_unknown_retirements(*context_);
+  const auto is_unknown = co_await has_unknown_retirement(*context_, core_.shard);
   if (!is_unknown) co_return is_unknown.get_error();
   auto found = co_await core_.directory.scan_files();
   if (!found) co_return found.get_error();

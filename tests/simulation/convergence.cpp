@@ -77,7 +77,8 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster,
     for (const std::string& path : paths) {
       const auto contents = cluster.get_disk(node).find_contents(path);
       if (contents && !expected_paths.contains(path) && !path.starts_with(kQuarantineDirectory) &&
-          !path.ends_with("/inferred_retirements") && !is_retirement_record(cluster.get_options(), path, *contents))
+          path.find("/inferred_retirements") == std::string::npos &&
+          !is_retirement_record(cluster.get_options(), path, *contents))
         return fmt::format("node {} keeps {}", node, path);
     }
   }

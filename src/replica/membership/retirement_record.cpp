@@ -16,6 +16,7 @@ using ShardPositions = std::map<ShardId, EpochPosition>;
 
 struct InferredRetirements {
   bool is_complete = false;
+  // The default position for a shard that was placed here, perhaps by a fork of the map.
   ShardPositions positions;
 };
 
@@ -88,12 +89,14 @@ Task<Result<EpochPosition>> read_retirement(NodeContext& context, ShardId shard)
   co_return position;
 }
 
-Task<Result<bool>> has_unknown_retirements(NodeContext& context) {
+Task<Result<bool>> has_unknown_retirement(NodeContext& context, ShardId shard) {
   const auto inferred =
       co_await run_work(context.runtime, WorkClass::kDisk,
                         std::bind_front(read_inferred_file, std::ref(context.file_system), context.data_directory));
   if (!inferred) co_return inferred.get_error();
-  co_return *inferred ? !(*inferred)->is_complete : has_older_directory(context);
+  if (!*inferred) co_return has_older_directory(context);
+  const auto entry = (*inferred)->positions.find(shard);
+  co_return entry == (*inferred)->positions.end() ? !(*inferred)->is_complete : entry->second == EpochPosition();
 }
 
 Task<> infer_retirements(NodeContext& context) {
@@ -107,7 +110,8 @@ Task<> infer_retirements(NodeContext& context) {
     const size_t known_count = inferred->positions.size();
     inferred->is_complete = true;
     for (ShardId shard; shard.value < context.directory.get_map()->shards.size(); shard = shard + 1) {
-      if (context.is_placed_here(shard) || inferred->positions.contains(shard)) continue;
+      if (context.is_placed_here(shard)) inferred->positions.try_emplace(shard);
+      if (inferred->positions.contains(shard)) continue;
       const std::optional<EpochPosition> position = co_await find_durable_position(context, shard, candidates);
       if (position) inferred->positions[shard] = *position;
       inferred->is_complete &= position.has_value();

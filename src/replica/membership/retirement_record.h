@@ -19,7 +19,7 @@ Task<Status> record_retirement(NodeContext& context, ShardId shard, EpochPositio
 
 // Writes that file if the directory needs it. Ends once a replica of every shard has answered.
 Task<> infer_retirements(NodeContext& context);
-// Yields true until infer_retirements has ended, during which read_retirement may miss a retirement.
-Task<Result<bool>> has_unknown_retirements(NodeContext& context);
+// Yields true if read_retirement may miss a retirement from `shard`, because that file has no position for it.
+Task<Result<bool>> has_unknown_retirement(NodeContext& context, ShardId shard);
 
 }  // namespace wintrail
