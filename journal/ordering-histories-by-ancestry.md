@@ -29,7 +29,8 @@ where 0.3.0 guessed, and 5 s for each give-up.
 ## Retention
 
 `retention_version` was the time, so that a change after a rollback outranked one that the rollback had hidden. It is a counter now. A give-up lifts it by 2³². Within a lineage,
-one hidden change ties with the next, and the longer value wins. Two hidden changes would win with a shorter one, so a change waits until one shard has logged the previous.
+one hidden change ties with the next, and the longer value wins. Two hidden changes would win with a shorter one, so the version grows only once a shard has logged the previous.
+Until then a shortening is refused, and a lengthening keeps the version. Refusing both, as first written, would have kept an operator from undoing a mistaken shortening during an outage.
 Making lengthenings take larger steps was tried on paper, and fails because a hidden change can be a lengthening too.
 
 A give-up suspends the expiry even if two running replicas of each shard prove the retention. One rule is easier to operate, and errs towards keeping lines.
@@ -37,4 +38,7 @@ A give-up suspends the expiry even if two running replicas of each shard prove t
 ## Failures on the way
 
 - The first version decided again after the fence with the store marked as not matching. A shard at position 0 then lost its exemption from the count of complete logs; five scripted tests showed it.
+- Seeds found that the store "matches" a log that it has trimmed, also one of another lineage in the same epoch, so that `--keep-lineage` rewrote nothing. They also found that
+  a node whose saved map is unreadable for a moment took the store's, and then overwrote its own.
+- With a random offset, an ancestor's log can lie ahead of the live one in the same epoch, and then waits for `restore-log`. A give-up after another therefore starts above the map's epoch.
 - Eleven of the first 161 seeds lost lines of the kept history. The simulated operator had confirmed a retention of a few seconds; the product was right.

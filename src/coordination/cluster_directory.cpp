@@ -62,6 +62,10 @@ bool supersedes_map(const ClusterMap& map, const ClusterMap& known) {
   return reduced == known;
 }
 
+bool are_comparable(const ClusterMap& left, const ClusterMap& right) {
+  return get_lineage(left).descends_from(get_lineage(right)) || get_lineage(right).descends_from(get_lineage(left));
+}
+
 }  // namespace
 
 void save_cluster_map(FileSystem& file_system, const std::string& data_directory, const ClusterMap& map) {
@@ -251,11 +255,9 @@ Task<Status> ClusterDirectory::refresh_map() {
   if (stored->map) adopt_map(*stored->map);
   is_store_behind_ =
       known_map && (!stored->map || (!supersedes_map(*stored->map, *known_map) && *known_map != *stored->map));
-  if (stored->map) {
-    const bool is_comparable = get_lineage(*map_).descends_from(get_lineage(*stored->map)) ||
-                               get_lineage(*stored->map).descends_from(get_lineage(*map_));
-    conflicting_lineage_ = is_comparable ? std::nullopt : std::optional(get_lineage(*stored->map));
-  }
+  if (stored->map)
+    conflicting_lineage_ =
+        are_comparable(*map_, *stored->map) ? std::nullopt : std::optional(get_lineage(*stored->map));
   // A binary that knows other fields computes another checksum for the same map.
   if (map_ && stored->map == *map_ && stored->version_value) version_value_ = *stored->version_value;
   has_read_store_ = true;
@@ -303,6 +305,8 @@ void ClusterDirectory::load_map() {
     if (map->cluster_id == cluster_id_) {
       saved_shard_count_ = map->shards.size();
       saved_lineage_ = get_lineage(*map);
+      // The store's map has stood in during a read error, but must not replace one of another lineage.
+      if (map_ && !are_comparable(*map_, *map)) conflicting_lineage_ = get_lineage(*std::exchange(map_, nullptr));
       loaded_map_ = std::make_shared<const ClusterMap>(*map);
     }
     adopt_map(std::move(*map));

@@ -11,8 +11,6 @@ namespace {
 
 // No cluster has counted this many restores, so a higher count began as the Unix time of a give-up.
 constexpr uint32_t kMinTimedRestoreCount = 1'000'000;
-// More than the restores that only a given-up machine can have counted.
-constexpr uint32_t kRestoreCountPerGiveUp = 1000;
 
 bool contains_record(const ClusterMap& map, const ClusterMap& other, NodeId node) {
   if (node.value >= map.nodes.size() || node.value >= other.nodes.size()) return false;
@@ -44,7 +42,6 @@ void enter_lineage(ClusterMap& map, Lineage lineage) {
                  lineage.get_id(), get_lineage(map).get_id());
   map.lineage = std::move(lineage);
   map.format_version = kClusterFormatVersion;
-  map.restore_count += kRestoreCountPerGiveUp;
   map.is_expiry_suspended = true;
 }
 

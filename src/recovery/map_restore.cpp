@@ -11,6 +11,8 @@ namespace {
 
 // Longer than the delay before a node tries again to save its map.
 constexpr Duration kSaveTimeout = 8s;
+// More than the restores that only a given-up machine can have counted.
+constexpr uint32_t kRestoreCountPerGiveUp = 1000;
 
 // Yields the reply of each node of `map`.
 template <class Request>
@@ -58,7 +60,7 @@ ClusterMap make_chosen_map(const std::vector<ClusterMap>& maps, const Lineage& l
   }
   WINTRAIL_CHECK(chosen.has_value(), "no map has the lineage that {:016x} continues", lineage.get_id());
   chosen->lineage = get_lineage(*chosen);
-  chosen->restore_count = std::ranges::max(maps, {}, &ClusterMap::restore_count).restore_count;
+  chosen->restore_count = std::ranges::max(maps, {}, &ClusterMap::restore_count).restore_count + kRestoreCountPerGiveUp;
   chosen->epoch = std::ranges::max(maps, {}, &ClusterMap::epoch).epoch;
   // A log ignores a replica change from a map version below its own.
   chosen->version = std::ranges::max(maps, {}, &ClusterMap::version).version;
@@ -70,23 +72,24 @@ ClusterMap make_chosen_map(const std::vector<ClusterMap>& maps, const Lineage& l
 
 Task<Result<Epoch>> restore_cluster_map(NodeEnvironment environment, RestoreConsent consent, GiveUpId give_up_id) {
   ClusterDirectory& directory = environment.directory;
-  std::map<NodeId, ClusterMap> peer_maps = co_await collect_cluster_maps(environment);
+  PeerMaps peer_maps = co_await collect_cluster_maps(environment);
   const auto known_map = directory.get_map();
   // A given-up machine may have been removed before it returned.
   for (NodeId node; known_map && !consent.kept_lineages.empty() && node.value < known_map->nodes.size();
        node = node + 1) {
     if (known_map->nodes[node.value].state != NodeState::kRemoved) continue;
     auto reply = co_await call_node(environment.network, node, ClusterMapRequest{}, {.timeout = 1s});
-    if (reply && reply->cluster_id == known_map->cluster_id) peer_maps.insert_or_assign(node, std::move(*reply));
+    if (reply && reply->cluster_id == known_map->cluster_id)
+      peer_maps[node] = std::make_shared<const ClusterMap>(std::move(*reply));
   }
   const auto store_map = co_await directory.read_store_map();
   if (!store_map) co_return store_map.get_error();
-  if (known_map) peer_maps.insert_or_assign(environment.node, *known_map);
+  if (known_map) peer_maps[environment.node] = known_map;
   std::vector<ClusterMap> maps;
   std::vector<HeldLineage> held;
-  for (auto& [node, map] : peer_maps) {
-    held.push_back({get_lineage(map), get_node_name(map, node)});
-    if (std::ranges::count(maps, map) == 0) maps.push_back(std::move(map));
+  for (const auto& [node, map] : peer_maps) {
+    held.push_back({get_lineage(*map), get_node_name(*map, node)});
+    if (std::ranges::count(maps, *map) == 0) maps.push_back(*map);
   }
   if (*store_map) {
     held.push_back({get_lineage(**store_map), "the store"});
@@ -112,6 +115,7 @@ Task<Status> record_lineage(NodeEnvironment environment, RestoreConsent consent,
     if (!lineage.descends_from(get_lineage(map)) || (!map.has_newest_format() && map.nodes != known_map->nodes))
       throw_failure(ErrorCode::kConflict, "the cluster map changed during the restore; repeat the command");
     enter_lineage(map, lineage);
+    map.restore_count += kRestoreCountPerGiveUp;
     // An added shard starts in the map's epoch, which must differ from that of a given-up shard with its number.
     map.epoch = map.epoch + 1;
   });
@@ -132,6 +136,10 @@ Task<Status> publish_lineage(NodeEnvironment environment, RestoreConsent consent
   }
   co_await sleep_until(environment.runtime, lease_expiry_time);
   co_return Ok{};
+}
+
+bool has_completed_restore(const ClusterMap& map, uint32_t earlier_count) {
+  return map.restore_count > earlier_count && (map.restore_count - earlier_count) % kRestoreCountPerGiveUp != 0;
 }
 
 Task<Status> record_restore(NodeEnvironment environment, Epoch min_epoch, bool is_complete) {

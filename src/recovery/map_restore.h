@@ -17,6 +17,10 @@ Task<Status> record_lineage(NodeEnvironment environment, RestoreConsent consent,
 // Only then may a shard start a history of that lineage.
 Task<Status> publish_lineage(NodeEnvironment environment, RestoreConsent consent);
 
+// True if a run has restored every shard since the map had `earlier_count`. The record of a give-up alone does not
+// count.
+bool has_completed_restore(const ClusterMap& map, uint32_t earlier_count);
+
 // The last step, if any shard was restored. `is_complete` means that no shard failed.
 Task<Status> record_restore(NodeEnvironment environment, Epoch min_epoch, bool is_complete);
 

@@ -255,6 +255,9 @@ Result<RestoreDecision> decide_restore(const ShardSurvey& survey, const RestoreC
   decision.is_give_up = !consent.empty() &&
                         (plan.may_have_unseen_log() || !list_missing_nodes(survey, plan).empty() ||
                          selection->is_chosen || selection->is_abandoned || find_lost_source(survey, *selection, plan));
+  // The unseen log may be from an earlier give-up. Its holder rebuilds by itself only if its epoch is the lower one.
+  if (decision.is_give_up && get_lineage(*survey.map).kept_ids.size() > 1)
+    decision.epoch = std::max(decision.epoch, survey.map->epoch + 1);
   decision.may_lose_entries = may_give_up_move(survey, consent, plan);
   decision.has_rejected_history = selection->has_rejected_history;
   check_invariants(survey, consent, *selection, decision);

@@ -178,8 +178,9 @@ Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
   // The offset within the epoch tells the restores of one backup apart.
   const std::vector<EpochStart>& starts = kept.get_state().epoch_starts;
   uint64_t offset = starts.empty() ? 0 : starts.back().position.value % kPositionsPerEpoch;
-  // An unseen log may have used this epoch too.
-  if (may_have_unseen_log()) offset = shift_epoch_offset(offset, settings.lineage.get_id());
+  // An unseen log, or one of another lineage, may have used this epoch too.
+  if (may_have_unseen_log() || settings.lineage != find_log_lineage(starts))
+    offset = shift_epoch_offset(offset, settings.lineage.get_id());
   const Position position = std::max(Position(((settings.epoch.value - 1) * kPositionsPerEpoch) + offset),
                                      kept.get_state().head.position + 1);
   append_if_valid(

@@ -5,8 +5,8 @@
 
 namespace wintrail {
 
-Task<std::map<NodeId, ClusterMap>> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update) {
-  std::map<NodeId, ClusterMap> peer_maps;
+Task<PeerMaps> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update) {
+  PeerMaps peer_maps;
   size_t node_count = 0;
   // An adopted map may name further nodes, which may hold a still newer one.
   while (environment.directory.get_map() && environment.directory.get_map()->nodes.size() > node_count) {
@@ -20,8 +20,10 @@ Task<std::map<NodeId, ClusterMap>> collect_cluster_maps(NodeEnvironment environm
       calls.spawn_task(call_identified_node(environment.network, node, request, {}));
     while (auto answer = co_await calls.wait_for_result()) {
       auto& [node, reply] = *answer;
-      if (!reply || reply->nodes.empty() || reply->cluster_id != map->cluster_id) continue;
-      peer_maps.insert_or_assign(node, *reply);
+      // An empty reply stands for the same map.
+      if (reply && reply->nodes.empty()) peer_maps[node] = map;
+      if (!reply || reply->cluster_id != map->cluster_id) continue;
+      peer_maps[node] = std::make_shared<const ClusterMap>(*reply);
       environment.directory.adopt_map(std::move(*reply));
     }
   }

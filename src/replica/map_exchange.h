@@ -14,10 +14,12 @@ Task<std::pair<NodeId, Result<typename Request::Reply>>> call_identified_node(Ne
   co_return std::pair(node, co_await call_node(network, node, request, options));
 }
 
+using PeerMaps = std::map<NodeId, std::shared_ptr<const ClusterMap>>;
+
 // Offers this node's cluster map to every reachable node, and adopts the newest one that any of them holds. Yields the
-// maps that differed. With `sends_only_routing_update`, it only tells the others of the last routing change.
-Task<std::map<NodeId, ClusterMap>> collect_cluster_maps(NodeEnvironment environment,
-                                                        bool sends_only_routing_update = false);
+// map of each node that answered. With `sends_only_routing_update`, it only tells the others of the last routing
+// change.
+Task<PeerMaps> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update = false);
 
 // While the store cannot distribute this node's map, exchanges it with one peer a second. A node with an old disk knows
 // neither that its map is old nor the nodes that it could ask. Never returns.

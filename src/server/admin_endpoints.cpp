@@ -7,6 +7,7 @@
 #include "coordination/placement.h"
 #include "coordination/routing.h"
 #include "coordination/store_recovery.h"
+#include "recovery/map_restore.h"
 #include "recovery/restore_log.h"
 #include "replica/map_exchange.h"
 #include "replica/routing/routing_admin.h"
@@ -170,8 +171,8 @@ RestoreConsent parse_consent(const ClusterMap& map, const HttpRequest& request) 
 Task<Status> check_consent(NodeEnvironment environment, AdminPrecondition precondition, RestoreConsent consent) {
   if (precondition.process_times.empty()) throw_failure(ErrorCode::kBadRequest, "precondition is of another command");
   co_await collect_cluster_maps(environment);
-  if (environment.directory.get_map()->restore_count > precondition.restore_count) {
-    co_return make_error(ErrorCode::kConflict, "a restore has run");
+  if (has_completed_restore(*environment.directory.get_map(), precondition.restore_count)) {
+    co_return make_error(ErrorCode::kConflict, "a restore has completed");
   }
   co_return co_await check_outage_unchanged(environment, std::move(precondition.process_times), std::move(consent));
 }
@@ -181,7 +182,8 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
   RestoreConsent consent = parse_consent(*environment.directory.get_map(), request);
   const std::optional<AdminPrecondition> precondition = find_precondition(*environment.directory.get_map(), request);
   Status consent_status = Ok{};
-  if (precondition) consent_status = co_await check_consent(environment, *precondition, consent);
+  if (precondition && (consent.allows_data_loss || !consent.given_up_nodes.empty()))
+    consent_status = co_await check_consent(environment, *precondition, consent);
   // Without the consent, a repetition of the request that ended the outage still succeeds.
   if (!consent_status) consent = {.kept_lineages = consent.kept_lineages};
   (co_await ensure_store_exists(environment.runtime, store_client, store_endpoints)).throw_if_error();

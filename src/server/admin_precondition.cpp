@@ -49,6 +49,7 @@ std::string encode_precondition(const ClusterMap& map, std::optional<NodeCommand
   for (const NodeRecord& record : map.nodes) precondition.node_states.push_back(record.state);
   precondition.command_ids = std::move(command_ids);
   precondition.epoch = map.epoch;
+  precondition.retention = map.retention;
   precondition.process_times = std::move(process_times);
   return seal_cursor(CursorKind::kAdminPrecondition, encode_value(precondition));
 }

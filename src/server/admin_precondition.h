@@ -34,6 +34,7 @@ struct AdminPrecondition {
   std::optional<NodeCommandIds> command_ids;  // Absent if they were not read.
   Epoch epoch;
   ProcessTimes process_times;  // Empty if they were not collected.
+  std::optional<Duration> retention;
 };
 
 // As opaque text.

@@ -99,6 +99,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
 Status NodeServices::check_readiness() const {
   if (is_shutting_down_) return make_error(ErrorCode::kShuttingDown, "this node is shutting down");
   if (const Status format = check_format_version(*environment_.directory.get_map()); !format) return format;
+  if (const Status lineage = environment_.directory.check_lineage(); !lineage) return lineage;
   if (const Status health = gateway_.get_health().check_health(); !health) return health;
   const NodeStatus status = get_node_status();
   // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.

@@ -23,6 +23,8 @@ struct DeletionEstimate {
   PartTotals totals;
   size_t unknown_shard_count = 0;
   std::optional<Error> rollback_error;
+  // A shard has logged the map's setting.
+  bool is_setting_recorded = false;
 };
 
 Duration parse_retention(const HttpRequest& request) {
@@ -39,7 +41,7 @@ bool needs_confirmation(const ClusterMap& map, Duration retention) {
 }
 
 Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphore& permits, ShardId shard,
-                                           Duration retention) {
+                                           Duration retention, bool& is_setting_recorded) {
   const Semaphore::Permit permit = co_await permits.acquire_permit();
   const ReplicaSet replicas = get_placement(*environment.directory.get_map(), shard).replicas;
   for (const NodeId node : replicas) {
@@ -53,6 +55,8 @@ Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphor
           "shard {} may have a later retention than the store; if this persists, run wintrail admin restore-log",
           shard);
     }
+    is_setting_recorded |=
+        status && status->confirmed_retention.version == environment.directory.get_map()->retention_version;
     if (!status || status->state != ReplicaState::kActive || status->lacks_store_quorum) continue;
     // Its visible parts end before the first one that it has yet to fetch.
     if (status->pending_part_count > 0 && status->position < status->log_position) continue;
@@ -63,12 +67,12 @@ Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphor
 }
 
 Task<DeletionEstimate> estimate_deletion(NodeEnvironment environment, Duration retention) {
+  DeletionEstimate estimate;
   Semaphore permits(environment.runtime, kMaxConcurrentShards);
   TaskGroup<Result<PartTotals>> shards(environment.runtime);
   for (ShardId shard; shard.value < environment.directory.get_map()->shards.size(); shard = shard + 1) {
-    shards.spawn_task(sum_expired_parts(environment, permits, shard, retention));
+    shards.spawn_task(sum_expired_parts(environment, permits, shard, retention, estimate.is_setting_recorded));
   }
-  DeletionEstimate estimate;
   while (const auto totals = co_await shards.wait_for_result()) {
     if (*totals) {
       estimate.totals += **totals;
@@ -124,19 +128,28 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
   }
   // By default the request applies only to the setting that it found, since the estimate can take long.
   const std::optional<AdminPrecondition> precondition = find_precondition(*old_map, request);
-  const uint64_t expected_version = precondition ? precondition->retention_version : old_map->retention_version;
+  const RetentionSetting expected_setting =
+      precondition ? RetentionSetting{precondition->retention_version,
+                                      precondition->retention.value_or(old_map->get_retention_setting().duration)}
+                   : old_map->get_retention_setting();
   if (precondition && old_map->is_expiry_suspended && precondition->restore_count != old_map->restore_count)
     throw_failure(ErrorCode::kConflict, "a restore has run since this command began; repeat the command");
   const DeletionEstimate estimate = co_await estimate_deletion(environment, retention);
   if (estimate.rollback_error) throw Failure(*estimate.rollback_error);
   if (!is_dry_run) {
-    // A rollback can then hide only one version, which the next change takes again. The longer of the two applies.
-    if (old_map->retention_version > 0 && !(co_await wait_for_records(environment, /*needs_all=*/false)).empty()) {
-      throw_failure(ErrorCode::kNotEnoughReplicas,
-                    "no shard has recorded the present retention yet; repeat the command once a shard accepts inserts");
+    // The version stays at most one above a logged one, so that a change which a rollback hides cannot outrank the
+    // next.
+    bool is_recorded = old_map->retention_version == 0 || estimate.is_setting_recorded;
+    if (!is_recorded && is_shortening(*old_map, retention)) {
+      is_recorded = (co_await wait_for_records(environment, /*needs_all=*/false)).empty();
+      if (!is_recorded) {
+        throw_failure(
+            ErrorCode::kNotEnoughReplicas,
+            "no shard has recorded the present retention yet; repeat the command once a shard accepts inserts");
+      }
     }
     const auto edit_map = [&](ClusterMap& map) {
-      if (map.retention_version != expected_version) {
+      if (map.get_retention_setting() != expected_setting) {
         if (map.retention == retention) return;
         throw_failure(
             ErrorCode::kConflict,
@@ -151,8 +164,9 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
       }
       map.retention = retention;
       map.is_expiry_suspended = false;
-      // An unchanged value gets a new version too, which cancels every delayed request.
-      map.retention_version = get_next_retention_version(map);
+      // An unchanged value gets a new version too, which cancels every delayed request. Within a version, the longer
+      // value applies.
+      map.retention_version = get_next_retention_version(map) - (is_recorded ? 0 : 1);
     };
     (co_await environment.directory.update_map(edit_map)).throw_if_error();
     co_await collect_cluster_maps(environment);

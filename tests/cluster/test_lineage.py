@@ -41,9 +41,11 @@ def test_operator_chooses_between_incomparable_give_ups(tmp_path, keeps_first):
                    "status asks for a choice")
         response = send_request("GET", cluster.list_urls()[0], '/api/v1/query?query={service="operated"}')
         assert response.status == 503
+        assert send_request("GET", cluster.list_urls()[0], "/ready").status == 503
         refusal = run_restore_log(cluster, "--allow-data-loss")
         assert refusal.returncode != 0
         assert sorted(re.findall(r"lineage ([0-9a-f]{16}) is on", refusal.stderr)) == sorted([first_id, second_id])
+        assert f"lineage {second_id} is on node-1, node-2, the store" in refusal.stderr
         assert "16 hexadecimal digits" in run_restore_log(cluster, "--keep-lineage", "xyz").stderr
 
         cluster.run_text_command("admin", "restore-log", "--keep-lineage", first_id if keeps_first else second_id)
@@ -70,3 +72,20 @@ def test_give_up_suspends_the_expiry_until_the_retention_is_confirmed(tmp_path):
         assert "Resuming the expiry with a retention of 2s deletes 10 lines" in confirmation.stdout
         wait_until(lambda: not cluster.export_lines("operated"), "the lines expire")
         assert not cluster.get_status()["expiry_suspended"]
+
+
+def test_unlogged_retention_can_be_lengthened_but_not_shortened(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
+        def set_retention(retention):
+            return cluster.send_request("POST", "/api/v1/admin/set-retention", retention=retention, confirm="true")
+
+        cluster.wait_until_settled(lambda status: status["retention_seconds"])
+        cluster.insert_lines(1)
+        cluster.kill_processes("node-1", "node-2")
+        assert set_retention("2s").status == 200
+        assert b"no shard has recorded" in set_retention("1s").body
+        assert b"the retention is set" in set_retention("1d").body
+        cluster.run_cluster_command("start", "node-1", "node-2")
+        cluster.wait_until_settled(lambda status: status["retention_seconds"] == 86400)
+        time.sleep(3)
+        cluster.check_lines()

@@ -30,7 +30,10 @@ def test_fork_with_alias_rows_is_recovered(tmp_path):
             wait_until(lambda: cluster.run_text_command("admin", "restore-log", "--give-up", absent_node,
                                                         check=False).returncode == 0, "the log is restored")
             insert_lines(line_count)
+        lineage = cluster.get_status()["lineage"]
         cluster.run_cluster_command("start", "node-0")
+        wait_until(lambda: "--keep-lineage" in str(cluster.get_status()["problems"]), "status asks for a choice")
+        cluster.run_text_command("admin", "restore-log", "--keep-lineage", lineage)
         wait_until(lambda: len(cluster.export_lines("operated")) >= len(cluster.messages), "the fork is recovered")
         cluster.check_lines()
 

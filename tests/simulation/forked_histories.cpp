@@ -32,9 +32,11 @@ void ForkedHistories::run_round() {
   restart_cluster(first_absent_node, random_.draw_bool(0.5) ? old_store : StoreImage());
   History first = create_history(first_absent_node);
   if (has_failed()) return;
-  std::erase_if(first.pieces, [&](const AcknowledgedPiece& acknowledged) {
-    return !contains_node(map.shards[acknowledged.piece.shard.value].replicas, witness);
-  });
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    if (!contains_node(map.shards[shard.value].replicas, witness)) first.lost_shards.insert(shard);
+  }
+  std::erase_if(first.pieces,
+                [&](const auto& acknowledged) { return first.lost_shards.contains(acknowledged.piece.shard); });
 
   // Unless every other holder of the first give-up loses it, the second descends from it.
   const bool is_incomparable = random_.draw_bool(0.7);
@@ -62,7 +64,8 @@ void ForkedHistories::run_round() {
     if (random_.draw_bool(0.5)) inject_faults(consent);
   }
   restore_logs(consent, std::nullopt);
-  if (wait_until_solved(cluster_, [&] { return find_problem(second, first); })) check_positions(first);
+  give_up_lost_parts();
+  if (wait_until_solved(cluster_, [&] { return find_problem(second, first); })) check_positions(second, first);
 }
 
 NodeId ForkedHistories::draw_node(std::optional<NodeId> excluded_node) {
@@ -124,6 +127,13 @@ void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId>
     if (attempt == kMaxAttemptCount)
       cluster_.get_checker().report_violation("P3: restore-log keeps failing: {}", status.get_error().message);
   }
+}
+
+// The store may have returned to the first history, whose parts in a shard without the witness are gone.
+void ForkedHistories::give_up_lost_parts() {
+  cluster_.run_for(10s);
+  if (absl::StrContains(describe_replicas(cluster_), "cannot obtain part"))
+    restore_logs({.allows_data_loss = true}, std::nullopt);
 }
 
 // With `consent`, a restore-log runs among the faults.
@@ -198,14 +208,14 @@ std::optional<std::string> ForkedHistories::find_problem(const History& kept, co
   return std::nullopt;
 }
 
-// A position of the other history is refused, unless the kept log has the same entry there.
-void ForkedHistories::check_positions(const History& rejected) {
+// A position of the other history is refused, unless that history is an ancestor, or has the shard's only log.
+void ForkedHistories::check_positions(const History& kept, const History& rejected) {
   const ClusterMap map = cluster_.get_newest_map();
   for (const auto& [piece, position] : rejected.pieces) {
     const NodeId node = map.shards[piece.shard.value].replicas.front();
     const auto snapshot =
         cluster_.run_call(cluster_.read_shard(node, piece.shard, {.min_position = position, .timeout = 1s}));
-    if (snapshot && !get_node_lineage(node).has_kept(rejected.id))
+    if (snapshot && !kept.lost_shards.contains(piece.shard) && !get_node_lineage(node).has_kept(rejected.id))
       cluster_.get_checker().report_violation("P4: position {} of an abandoned history is accepted", position);
   }
 }

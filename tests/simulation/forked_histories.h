@@ -23,6 +23,8 @@ class ForkedHistories {
     GiveUpId id;
     std::vector<AcknowledgedPiece> pieces;
     StoreImage store_image;
+    // No log of it has survived in these shards.
+    std::set<ShardId> lost_shards;
   };
 
   bool has_failed() const { return cluster_.get_checker().get_violation().has_value(); }
@@ -31,10 +33,11 @@ class ForkedHistories {
   void restart_cluster(std::optional<NodeId> absent_node, const StoreImage& store_image);
   History create_history(NodeId absent_node);
   void restore_logs(RestoreConsent consent, std::optional<NodeId> absent_node);
+  void give_up_lost_parts();
   void inject_faults(std::optional<RestoreConsent> consent);
   void check_refusal(NodeId witness, const History& first, const History& second);
   std::optional<std::string> find_problem(const History& kept, const History& rejected);
-  void check_positions(const History& rejected);
+  void check_positions(const History& kept, const History& rejected);
   Result<std::vector<PieceId>> read_pieces(NodeId node, ShardId shard, ReadRequirement requirement = {});
 
   CheckedCluster& cluster_;

@@ -161,6 +161,19 @@ TEST_P(RepeatedGiveUp, ReplicasRefuseThePiecesOfAGatewayOfTheOtherHistory) {
   EXPECT_EQ(get_status(kNodeB).blocks.last, last_block);
 }
 
+TEST_P(RepeatedGiveUp, MapThatIsUnreadableAtTheStartIsNotOverwritten) {
+  cluster->get_disk(kNodeA).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
+    return path.ends_with("cluster_map") ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+  });
+  cluster->start_node(kNodeA);
+  cluster->run_for(5s);
+  cluster->get_disk(kNodeA).set_fault_hook({});
+  cluster->run_for(5s);
+  restart_node(kNodeA);
+  cluster->run_for(5s);
+  EXPECT_EQ(get_lineage_id(kNodeA), first_id);
+}
+
 TEST_P(RepeatedGiveUp, OperatorMayKeepTheEarlierHistory) {
   cluster->start_node(kNodeA);
   cluster->run_for(10s);

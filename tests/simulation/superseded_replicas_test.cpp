@@ -467,7 +467,7 @@ TEST_F(SupersededReplicas, TrimmedPrefixIsNotQuarantined) {
   EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
 }
 
-// Both restores start epoch 2 from the same log, so their EpochStart records are equal.
+// Both restores start from the same log. Only the maps of the other nodes know the first.
 TEST_F(SupersededReplicas, BranchOfAnEqualGiveUpIsAppended) {
   start_cluster();
   insert_pieces(kNodeA, 5);
