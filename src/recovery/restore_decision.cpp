@@ -85,6 +85,8 @@ bool holds_kept_history(const ShardSurvey& survey, const RestoreConsent& consent
                         const RestorePlan& plan) {
   const std::optional<StoreHead>& head = survey.store_head.head;
   if (!survey.is_store_matching || !head || selection.is_chosen || selection.is_abandoned) return false;
+  // The map of a rejected history had these changes. Only a rewrite copies them to this map.
+  if (!list_restorable_changes(*survey.map, plan.get_kept_chain().get_state().routing).empty()) return false;
   if (head->point == plan.get_kept_chain().get_state().head) return true;
   const auto has_store_epoch = [&](NodeId node) { return survey.reports.at(node).checkpoint.epoch == head->epoch; };
   if (selection.has_rejected_history && std::ranges::any_of(selection.rejected_nodes, has_store_epoch)) return false;
@@ -161,7 +163,9 @@ Result<RestoreDecision> decide_without_log(const ShardSurvey& survey, const Rest
   // With fewer than two replicas running, an empty log would serve nothing.
   if (routed && (!consent.allows_data_loss || missing_nodes.size() > 1)) {
     if (!selection.rejected_nodes.empty()) return make_unusable_log_error(survey, *selection.rejected_nodes.begin());
-    return make_error(ErrorCode::kNotEnoughReplicas, "no replica that answered has a local log");
+    return make_error(ErrorCode::kNotEnoughReplicas,
+                      "no replica that answered has a local log; check that the disks are mounted, or with two of the "
+                      "nodes running, pass --allow-data-loss to restart the shard empty");
   }
   const std::optional<StoreHead>& head = survey.store_head.head;
   RestoreDecision decision{.needs_start = !routed && missing_nodes.size() == 1 &&

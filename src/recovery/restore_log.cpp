@@ -261,10 +261,11 @@ class ShardRestore {
     if (request.epoch == Epoch(0)) survey_.is_store_matching = co_await does_store_match();
     survey_.store_head = *co_await store_.read_head_value();
     // A routing change that has only just been made must not be taken for a lost one.
-    const auto contradicts_map = [&](const auto& pair) {
-      return contradicts_routing(*directory.get_map(), pair.second.checkpoint.state.routing);
+    const auto is_ahead_of_map = [&](const auto& pair) {
+      const RoutingProgress progress = pair.second.checkpoint.state.routing.get_progress();
+      return std::max(progress.fence_version, progress.change_version) > directory.get_map()->get_routing_version();
     };
-    if (std::ranges::any_of(survey_.reports, contradicts_map)) (co_await directory.refresh_map()).throw_if_error();
+    if (std::ranges::any_of(survey_.reports, is_ahead_of_map)) (co_await directory.refresh_map()).throw_if_error();
     survey_.map = directory.get_map();
   }
 
