@@ -97,7 +97,9 @@ void CheckedCluster::check_give_up_delay(const EpochStart& start) {
   const GiveUpId id = start.lineage.get_id();
   if (id == GiveUpId()) return;
   last_restored_lineage_ = start.lineage;
-  if (start.is_give_up && get_time() < give_up_times_[id] + ClusterDirectory::kMapLeaseTime)
+  // A shard to which nothing is routed has the flag for its empty logs too, although every replica has been fenced.
+  if (start.is_give_up && !start.has_unknown_deletions &&
+      get_time() < give_up_times_[id] + ClusterDirectory::kMapLeaseTime)
     checker_.report_violation("P7: a log of give-up {:016x} starts within the map lease", id);
 }
 
