@@ -26,13 +26,13 @@ The first plan let upgraded replicas apply the new rule at once. An answer would
 and those of the other rule from the rest, which is wrong under both. So each request names its `LabelRules`. The gateway takes them from the
 format version, and keeps them for all pages of an answer. A deletion's scope carries those of its dry run.
 
-Before the raise, upgraded gateways could simply have asked every shard. That multiplies the cost of every query for as long as the upgrade lasts
-(see below), so they ask the group, and all shards only if a reply has an alias or a horizon. The remaining horizon is short: the
-last loss or expiry, plus the deduplication window. Unlike that of 0.3.0, it does not cover a line that is dated further ahead and has outlived its remote alias row.
-That needs an unfinished upgrade, the end of the line's retention, and a selector by the value that the raise renames.
+Before the raise, upgraded gateways ask every shard, and upgraded replicas make a gateway of 0.3.0 do so by an unbounded horizon.
+The first version asked the group, and all shards only if a reply had an alias or a short horizon, to spare every query the cost below for as long
+as the upgrade lasts. An independent test showed that it missed a line dated far ahead whose remote alias row had expired, which 0.3.0 found,
+and that it missed and then replayed a line of a partly stored batch. Nothing on the alias's shards tells that such a line exists, so no cheaper rule is exact.
 
-A gateway learns of the raise up to a second after another has stopped writing remote rows. It then omits a new line only from the selector
-that no longer matches that line, so no rule needs those rows.
+Remote alias rows are still written until the raise, for a gateway of 0.3.0 that happens to ask only replicas of 0.3.0. That pair keeps its release's misses.
+It can also miss a future-dated line whose remote row an upgraded node has stored or expired, since those no longer record the line's time.
 
 On five nodes with 12 shards, each answer through each gateway equalled that of a pure 0.3.0 cluster at every stage of a rolling upgrade, that of
 one of the two releases during the raise, and that of a pure 0.4.0 cluster afterwards. Tails that spanned the upgrade had each line once.

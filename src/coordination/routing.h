@@ -48,7 +48,7 @@ class ShardRouter {
     return get_version() == map.get_routing_version() && restore_count_ == map.restore_count;
   }
   uint32_t get_restore_count() const { return restore_count_; }
-  // Queries by LabelRules::kPrevious need them. See part/service_alias.h.
+  // The gateways of release 0.3.0 need them. See part/service_alias.h.
   bool needs_remote_alias_rows() const { return needs_remote_alias_rows_; }
   // The map may have further shards, to which nothing is routed yet.
   uint32_t get_shard_count() const { return tables_->layouts.back().shard_count; }

@@ -209,12 +209,11 @@ struct ShardQueryReply {
   // One encoded LogScanResult or CountScanResult for each scan, so that worker threads encode and decode them.
   std::vector<SharedBytes> results;
   ScanStatistics statistics;
-  // Set only by release 0.3.0. If it is not empty, it means an unbounded alias_horizon_ns.
-  std::vector<std::string> aliased_services;
-  std::optional<ChainHash> unconfirmed_hash;  // See Snapshot.
-  RoutingVersion fence_version;               // See Snapshot.
+  std::vector<std::string> reserved_services;  // Only release 0.3.0 uses it.
+  std::optional<ChainHash> unconfirmed_hash;   // See Snapshot.
+  RoutingVersion fence_version;                // See Snapshot.
   std::vector<FenceHorizon> fence_horizons;
-  // Under LabelRules::kPrevious, any shard can hold a match up to this timestamp.
+  // A gateway of release 0.3.0 asks every shard if its range starts at or before this timestamp.
   std::optional<int64_t> alias_horizon_ns;
   // For a log scan, whose later rounds may read newer snapshots. See removed_lines.h.
   BlockNumber first_block;

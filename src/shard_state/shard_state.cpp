@@ -129,14 +129,6 @@ LoggedPart describe_empty_replacement(const LoggedPart& lost, PartId id, const P
   return part;
 }
 
-std::optional<int64_t> find_loss_time(const ShardState& state) {
-  std::optional<int64_t> time_ns;
-  for (const LoggedPart& part : state.lost_parts) time_ns = std::max(time_ns, std::optional(part.max_insert_time_ns));
-  for (const EpochStart& start : state.epoch_starts)
-    time_ns = std::max(time_ns, std::optional(Duration(std::chrono::milliseconds(start.unix_time_ms)).count()));
-  return time_ns;
-}
-
 LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, const PartSummary& summary) {
   LoggedPart merged = sources.front();
   merged.id = id;

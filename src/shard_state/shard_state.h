@@ -58,9 +58,6 @@ ReplicaSet list_logged_nodes(const ShardState& state);
 // Returns the first restore that made `position` invalid, or null.
 const EpochStart* find_invalidating_restore(const ShardState& state, Position position);
 
-// Returns the latest insert time of the rows that a restore or a lost part may have removed.
-std::optional<int64_t> find_loss_time(const ShardState& state);
-
 // Logs that start with different `replicas` are forks of each other. The cluster's first shards pass none.
 ChainPoint make_genesis_point(ClusterId cluster, ShardId shard, const ReplicaSet& replicas = {});
 

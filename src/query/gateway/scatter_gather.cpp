@@ -102,7 +102,7 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
 
 Task<Status> ScatterGather::select_first_shards(const std::optional<std::vector<std::string>>& services) {
   if (options_.shard) co_return co_await add_shard(*options_.shard);
-  if (services) {
+  if (services && request_.label_rules == logql::LabelRules::kCurrent) {
     service_hashes_.emplace();
     add_services(*services);
   }
@@ -163,12 +163,6 @@ void ScatterGather::select_service_shards() {
 
 void ScatterGather::select_all_shards() {
   if (std::exchange(service_hashes_, std::nullopt)) select_service_shards();
-}
-
-bool ScatterGather::may_have_remote_aliases(const ShardQueryReply& reply) const {
-  return request_.label_rules == logql::LabelRules::kPrevious &&
-         (!reply.aliased_services.empty() ||
-          std::max(reply.alias_horizon_ns, get_map_()->restore_time_ns) >= min_timestamp_ns_);
 }
 
 // No line is stored under a new routing before a shard that the service has left shows the fence.
@@ -257,7 +251,6 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
                                reply->unconfirmed_hash, reply->unconfirmed_session);
     if (request_.log_scan) removed_lines_.add_reply(shard, min_unread_times[shard], *reply);
     // A later page of a log query reads the snapshots of the first.
-    if (is_first_reply && may_have_remote_aliases(*reply)) select_all_shards();
     if (is_first_reply &&
         (reply->fence_restore_count > router_.get_restore_count() || !get_map_()->lineage.has_id(reply->lineage_id)) &&
         !options_.shard) {

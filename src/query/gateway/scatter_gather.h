@@ -57,8 +57,6 @@ class ScatterGather {
   void add_services(const std::vector<std::string>& services);
   void select_service_shards();
   void select_all_shards();
-  // Takes a shard's first `reply`.
-  bool may_have_remote_aliases(const ShardQueryReply& reply) const;
   // Selects the shards that `fence_version` adds.
   Task<Status> follow_fence(RoutingVersion fence_version);
   // The same for the routing of a map with `restore_count` that knows the give-up `lineage_id`.

@@ -17,8 +17,7 @@ enum class Dialect : uint8_t { kNative, kLoki };
 // Which label a stored value gets if it conflicts with a built-in one. All shards of an answer must agree, so the
 // gateway chooses by the cluster's format version. The values are part of the wire format.
 enum class LabelRules : uint8_t {
-  // Those of release 0.3.0: it takes the built-in label's name. A selector then reads every shard if one of its
-  // service's has a remote alias row, or may have lost one.
+  // Those of release 0.3.0: it takes the built-in label's name. Every selector then reads every shard.
   kPrevious,
   // It gets a suffix, so that the dialect's routing label always equals the service.
   kCurrent,

@@ -2,7 +2,6 @@
 
 #include "common/checksum.h"
 #include "common/encoding.h"
-#include "part/key_window.h"
 #include "part/service_alias.h"
 #include "query/shard/open_granule.h"
 
@@ -15,8 +14,6 @@ constexpr uint64_t kPairOverheadBytes = 80;
 // These bound the memory of a search, whatever the parts hold.
 constexpr uint64_t kMaxPairBytes = uint64_t{2} << 20;
 constexpr size_t kMaxRunCount = 50'000;
-// A sender's clock may be ahead by this fraction of the insert times that the shard holds.
-constexpr int64_t kClockErrorDivisor = 8;
 
 // Each of `key_prefixes` is a GranuleFilter::tenant.
 void add_part_aliases(Slice& slice, const VisiblePart& visible, std::span<const std::string> key_prefixes,
@@ -89,17 +86,6 @@ AliasedServices find_aliased_services(Slice& slice, std::span<const std::string>
     }
   }
   return found;
-}
-
-std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_ns) {
-  std::optional<int64_t> insert_time_ns = snapshot.loss_time_ns;
-  if (snapshot.blocks.first > BlockNumber(1)) {
-    const int64_t expiry_ns = snapshot.parts.empty() ? now_ns : snapshot.parts.front().part.min_insert_time_ns;
-    insert_time_ns = std::max(insert_time_ns, std::optional(expiry_ns));
-  }
-  if (!insert_time_ns) return std::nullopt;
-  // A retry can store a line later than its remote alias row.
-  return *insert_time_ns + std::max(kKeyWindowTime.count(), (now_ns - *insert_time_ns) / kClockErrorDivisor);
 }
 
 }  // namespace wintrail

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -40,9 +39,5 @@ struct AliasedServices {
 
 // Throws Failure.
 AliasedServices find_aliased_services(Slice& slice, std::span<const std::string> aliases);
-
-// For LabelRules::kPrevious. A line on another shard can outlive its remote alias row. Returns the latest timestamp of
-// such a line, unless `snapshot` has neither expired nor lost a row.
-std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_ns);
 
 }  // namespace wintrail

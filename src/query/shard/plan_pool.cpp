@@ -12,7 +12,6 @@ PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query
   charge_.add_bytes(plan_bytes_);
   if (plan->services && !(plan->selects_routing_label && plan->label_rules == logql::LabelRules::kCurrent)) {
     auto [services, is_truncated] = find_aliased_services(slice, *plan->services);
-    slice.context.needs_all_shards |= !services.empty() || is_truncated || !plan->selects_routing_label;
     services.insert(plan->services->begin(), plan->services->end());
     plan->services.emplace(services.begin(), services.end());
     if (is_truncated) plan->services.reset();

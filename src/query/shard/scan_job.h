@@ -58,8 +58,6 @@ struct ScanContext {
   logql::LabelRules label_rules = logql::LabelRules::kCurrent;
   bool may_restart = false;  // A job may fail with kRestartCode.
   std::atomic<bool> is_cancelled = false;
-  // Under LabelRules::kPrevious, any shard may hold a match. Only a slice that runs alone changes it.
-  bool needs_all_shards = false;
   std::mutex statistics_mutex;
   ScanStatistics statistics;
   // Set by a job that may scan a granule once on each side of a cached result. It has the granules that `statistics`

@@ -183,12 +183,11 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                         .fence_version = snapshot->fence_version,
                         .unconfirmed_session = snapshot->unconfirmed_session};
   if (request.label_rules == logql::LabelRules::kCurrent) {
-    // Under the previous rules, a former shard's remote alias rows stand for lines of any time.
     reply.fence_horizons = snapshot->fence_horizons;
   } else {
-    reply.alias_horizon_ns = execution->context.needs_all_shards
-                                 ? INT64_MAX
-                                 : find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns());
+    // A gateway of release 0.3.0 then asks every shard too. It must not skip a former shard either, whose remote alias
+    // rows stand for lines of any time.
+    reply.alias_horizon_ns = INT64_MAX;
   }
   reply.fence_restore_count = snapshot->fence_restore_count;
   reply.lineage_id = snapshot->lineage_id;

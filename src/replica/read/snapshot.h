@@ -57,8 +57,6 @@ struct Snapshot {
   std::vector<FenceHorizon> fence_horizons;
   // Set with unconfirmed_hash. It identifies the blocks up to blocks.last after that entry has been trimmed.
   std::optional<WriterSession> unconfirmed_session;
-  // The log may have lost acknowledged rows that were inserted up to this time.
-  std::optional<int64_t> loss_time_ns;
 
   // Leaves out leading parts whose rows all precede `min_timestamp_ns`, which are most of a long retention's.
   std::span<const VisiblePart> find_parts_since(int64_t min_timestamp_ns) const {

@@ -97,7 +97,6 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
       snapshot->fence_horizons = list_fence_horizons(core_.log.get_state());
     }
     snapshot->tenant_mask_positions = core_.log.get_state().deletion_log.tenant_mask_positions;
-    snapshot->loss_time_ns = find_loss_time(core_.log.get_state());
     snapshot->fence_restore_count = core_.log.get_state().routing.fence_restore_count;
     snapshot->lineage_id = core_.context.directory.get_map()->lineage.get_id();
     snapshot->mask_horizons = core_.log.get_state().deletion_log.horizons;

@@ -140,13 +140,11 @@ TEST_F(OtherServiceLabelTest, TailStartsOnlyWithEveryShardAndReplaysNoLine) {
   EXPECT_EQ(poll_after_insert(start_tail().cursor), std::vector<int64_t>{500});
 }
 
-TEST_F(ChangingShardsTest, RoutingLabelNeedsOneShardAfterExpiryAndLoss) {
+TEST_F(ChangingShardsTest, RoutingLabelNeedsOneShardAfterExpiry) {
   cluster.insert_rows({make_alias_row("alias", "stored", "alias")});
   insert_aliased_line(1000);
   insert_lines(2000);
   expire_first_part();
-  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
-    cluster.get_node(index).snapshots[kAliasShard.value].loss_time_ns = cluster.clock.get_unix_time_ns();
   for (const LogScan& routed_scan :
        {scan, LogScan{.query = R"({service_name="alias"})", .limit = 1000, .dialect = logql::Dialect::kLoki}}) {
     const LogResult result = *query_logs(routed_scan);
@@ -166,17 +164,13 @@ class PreviousLabelRulesTest : public ChangingShardsTest {
     cluster.get_node(2).map = std::make_shared<const ClusterMap>(std::move(map));
   }
 
-  void insert_conflicting_stream() {
-    cluster.insert_rows({{1000, "stored", "", "conflict", {{std::string(kStreamLabelPrefix) + "service", "alias"}}},
-                         make_alias_row("alias", "stored", "alias"),
-                         make_alias_row("alias", "stored", "stored")});
+  void insert_conflicting_stream(int64_t timestamp_ns = 1000, bool has_remote_alias_row = true) {
+    cluster.insert_rows(
+        {{timestamp_ns, "stored", "", "conflict", {{std::string(kStreamLabelPrefix) + "service", "alias"}}},
+         make_alias_row("alias", "stored", "stored")});
+    if (has_remote_alias_row) cluster.insert_rows({make_alias_row("alias", "stored", "alias")});
   }
 };
-
-TEST_F(PreviousLabelRulesTest, SelectorNeedsOneShardWithoutAConflict) {
-  insert_lines(2000);
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-}
 
 TEST_F(PreviousLabelRulesTest, SelectorChangesItsMeaningAtTheRaise) {
   insert_conflicting_stream();
@@ -186,12 +180,31 @@ TEST_F(PreviousLabelRulesTest, SelectorChangesItsMeaningAtTheRaise) {
   set_format_version(kClusterFormatVersion);
   EXPECT_EQ(query_logs(scan)->lines.size(), 0);
   EXPECT_EQ(query_logs(stored_scan)->lines.size(), 1);
+  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
 }
 
-TEST_F(PreviousLabelRulesTest, LineIsFoundAfterItsRemoteAliasRowHasExpired) {
-  insert_conflicting_stream();
+TEST_F(PreviousLabelRulesTest, LineOfAnyTimeIsFoundAfterItsRemoteAliasRowHasExpired) {
+  const int64_t future_ns = cluster.clock.get_unix_time_ns() + Duration(1000h).count();
+  insert_conflicting_stream(future_ns);
   expire_first_part();
+  for (const int64_t min_ns : {int64_t{0}, future_ns}) {
+    scan.time_range.min_ns = min_ns;
+    EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  }
+}
+
+TEST_F(PreviousLabelRulesTest, LineOfAPartlyStoredBatchIsFoundAndNotReplayed) {
+  insert_conflicting_stream(1000, /*has_remote_alias_row=*/false);
   EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  const TailRequest tail{.query = scan.query, .cursor = start_tail().cursor};
+  insert_conflicting_stream(500);
+  EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->lines.size(), 1);
+}
+
+TEST_F(PreviousLabelRulesTest, ReplicaMakesAGatewayOfThePreviousReleaseAskEveryShard) {
+  const ShardQueryRequest request{.shard = kAliasShard, .timeout = 10s, .log_scan = scan};
+  const auto reply = cluster.run_query(call_node(cluster.get_node(2).context.network, NodeId(0), request));
+  EXPECT_EQ(reply->alias_horizon_ns, INT64_MAX);
 }
 
 TEST_F(PreviousLabelRulesTest, AnswerKeepsItsRulesAcrossTheRaise) {

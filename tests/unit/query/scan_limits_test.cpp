@@ -175,9 +175,7 @@ TEST(ScanTenantTest, AliasesAreResolvedWithinTheTenant) {
   shard.label_rules = logql::LabelRules::kPrevious;
   const LogScan scan{.query = R"({service="billing"})", .limit = 10};
   EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(testing::HasSubstr("own")));
-  EXPECT_TRUE(shard.needs_all_shards);
   EXPECT_THAT(shard.read_all_pages(scan, "third"), testing::IsEmpty());
-  EXPECT_FALSE(shard.needs_all_shards);
 }
 
 }  // namespace

@@ -181,7 +181,6 @@ SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slic
     cost += Duration(budget_ns - slice.remaining_ns);
     max_slice_cost = std::max(max_slice_cost, Duration(budget_ns - slice.remaining_ns));
   }
-  needs_all_shards = context.needs_all_shards;
   return *result;
 }
 

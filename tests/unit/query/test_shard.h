@@ -42,7 +42,6 @@ class TestShard {
   QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
   logql::LabelRules label_rules = logql::LabelRules::kCurrent;
   // Of the last scan.
-  bool needs_all_shards = false;
   ScanStatistics statistics;
   Duration max_slice_cost{};
   // Of all scans.
