@@ -6,8 +6,8 @@
 
 namespace wintrail {
 
-// Every replica would fail in the same way, after the same work.
-inline bool is_final_error(const Error& error) {
+// True if every replica would fail in the same way, after the same work.
+inline bool fails_on_every_replica(const Error& error) {
   return error.code == ErrorCode::kLimitExceeded || error.code == ErrorCode::kBadRequest ||
          error.code == ErrorCode::kConflict;
 }
@@ -31,7 +31,7 @@ Task<std::pair<ShardId, Result<typename Request::Reply>>> call_shard(NodeEnviron
     errors.clear();
     for (const NodeId node : ReplicaSet(get_placement(*environment.directory.get_map(), request.shard).replicas)) {
       auto reply = co_await call_node(environment.network, node, request, options);
-      if (reply || is_final_error(reply.get_error())) co_return {request.shard, std::move(reply)};
+      if (reply || fails_on_every_replica(reply.get_error())) co_return {request.shard, std::move(reply)};
       errors += fmt::format("; node {}: {}", node, reply.get_error().message);
     }
   }
