@@ -25,6 +25,9 @@ An outcome counts for 5 s. A piece is overdue 2 s before its deadline, which inc
 its shard has answered another since. Nodes share their outcomes, so that a monitor need not ask the gateway that the clients use. A node's own outcome
 counts first, because one gateway's broken link says nothing about another's inserts.
 
+**Queries.** The first repetition of the slow-link test then failed for them. The merged sources stayed on disk for 60 s, probably under the lease of an export, so the link stayed slow that long. Exports through it
+failed for up to 26 s on end, while the probes and small queries succeeded. So a round in which no replica answers a query, and a link to one has failed, now counts in the same way.
+
 ## The checker
 
 While failures and successes alternate, either value of a Boolean is contradicted. So status also reports `recent_insert_failure_count`, and is then not `healthy`.

@@ -161,7 +161,7 @@ class IngestGateway::Pipeline {
   }
 
   bool is_short_of_cpu() { return credits_.is_short_of_cpu(); }
-  const InsertOutcomes& get_outcomes() { return sender_.get_outcomes(); }
+  const RequestOutcomes& get_outcomes() { return sender_.get_outcomes(); }
 
   IngestStatistics get_statistics() const {
     IngestStatistics statistics = statistics_;
@@ -351,7 +351,7 @@ Task<Status> IngestGateway::wait_for_upload_credit(InsertRequest& request, BodyP
 
 bool IngestGateway::is_short_of_cpu() { return pipeline_->is_short_of_cpu(); }
 
-const InsertOutcomes& IngestGateway::get_outcomes() const { return pipeline_->get_outcomes(); }
+const RequestOutcomes& IngestGateway::get_outcomes() const { return pipeline_->get_outcomes(); }
 
 IngestStatistics IngestGateway::get_statistics() const { return pipeline_->get_statistics(); }
 

@@ -9,10 +9,10 @@
 #include <string>
 
 #include "flow_control/node_environment.h"
+#include "flow_control/request_outcomes.h"
 #include "http/http.h"
 #include "ingest/decode_queue.h"
 #include "ingest/gateway_health.h"
-#include "ingest/insert_outcomes.h"
 #include "shard_state/seal_policy.h"
 
 namespace wintrail {
@@ -77,7 +77,7 @@ class IngestGateway {
   // True while a CommitWindow holds back requests of some size.
   bool is_short_of_cpu();
   const GatewayHealth& get_health() const { return health_; }
-  const InsertOutcomes& get_outcomes() const;
+  const RequestOutcomes& get_outcomes() const;
   IngestStatistics get_statistics() const;
 
  private:

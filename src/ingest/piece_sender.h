@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/fair_budget.h"
-#include "ingest/insert_outcomes.h"
+#include "flow_control/request_outcomes.h"
 #include "ingest/piece_outbox.h"
 
 namespace wintrail {
@@ -41,7 +41,7 @@ class PieceSender {
 
   uint64_t get_resent_piece_count() const { return resent_piece_count_; }
   const WriterClient& get_client() const { return outbox_.get_client(); }
-  InsertOutcomes& get_outcomes() { return outcomes_; }
+  RequestOutcomes& get_outcomes() { return outcomes_; }
 
  private:
   class Delivery;
@@ -50,7 +50,7 @@ class PieceSender {
   Duration part_interval_;
   Duration request_timeout_;
   uint64_t resent_piece_count_ = 0;
-  InsertOutcomes outcomes_;
+  RequestOutcomes outcomes_;
   TimePoint next_slow_report_time_;
   PieceOutbox outbox_;
 };

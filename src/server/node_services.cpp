@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "query/gateway/query_gateway.h"
 #include "recovery/node_recovery.h"
 #include "server/admin_endpoints.h"
 #include "server/backup_endpoints.h"
@@ -74,7 +75,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       disk_monitor_(loop, file_system, options.data_directory, options.replica.reserved_disk_bytes),
       store_inspector_(loop, store_client, options.store),
       status_collector_(environment_, replicas_, store_inspector_, gateway_.get_outcomes(),
-                        [this] { return get_node_status(); }),
+                        query_engine_.get_gateway().get_outcomes(), [this] { return get_node_status(); }),
       start_time_(loop.get_time()) {
   serve_contact_reports(loop, *network_);
 }

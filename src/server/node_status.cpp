@@ -15,11 +15,13 @@ std::string_view get_replica_state_name(ReplicaState state) {
 }
 
 StatusCollector::StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector,
-                                 const InsertOutcomes& insert_outcomes, std::function<NodeStatus()> get_local_status)
+                                 const RequestOutcomes& insert_outcomes, const RequestOutcomes& query_outcomes,
+                                 std::function<NodeStatus()> get_local_status)
     : environment_(environment),
       replicas_(replicas),
       store_inspector_(store_inspector),
       insert_outcomes_(insert_outcomes),
+      query_outcomes_(query_outcomes),
       get_local_status_(std::move(get_local_status)),
       round_finished_(environment.runtime) {
   serve_requests<NodeStatusRequest>(environment_.network,
@@ -29,7 +31,7 @@ StatusCollector::StatusCollector(NodeEnvironment environment, ReplicaHost& repli
 Task<Result<NodeStatus>> StatusCollector::answer_request() const {
   NodeStatus status = get_local_status_();
   status.probe = co_await probe_node(environment_, replicas_, status.replicas);
-  status.inserts = insert_outcomes_.list_recent_inserts(environment_.runtime.get_time());
+  status.inserts = insert_outcomes_.list_recent_requests(environment_.runtime.get_time());
   co_return status;
 }
 
@@ -59,7 +61,8 @@ Task<> StatusCollector::run_round(std::shared_ptr<Round> round) {
   }
   round->report.store = co_await store_inspector_.inspect_store();
   while (!calls.empty()) co_await calls.wait_for_result();
-  round->report.own_inserts = insert_outcomes_.list_recent_inserts(environment_.runtime.get_time());
+  round->report.own_inserts = insert_outcomes_.list_recent_requests(environment_.runtime.get_time());
+  round->report.own_queries = query_outcomes_.list_recent_requests(environment_.runtime.get_time());
   boost::json::object status = describe_cluster(*map, round->report);
   status["served_by"] = map->nodes.at(environment_.node.value).name;
   round->json_text = boost::json::serialize(status) + '\n';

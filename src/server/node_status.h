@@ -10,7 +10,7 @@
 
 #include "coordination/store_inspector.h"
 #include "coordination/store_lease.h"
-#include "ingest/insert_outcomes.h"
+#include "flow_control/request_outcomes.h"
 #include "replica/replica_host.h"
 #include "server/node_probe.h"
 
@@ -29,7 +29,7 @@ struct NodeStatus {
   std::optional<NodeProbe> probe;  // Only in a reply, and not in that of a node that reads only format version 1.
   uint64_t quarantined_block_count = 0;
   std::optional<StoreIncarnation> reserved;  // Never set. Release 0.3.0 reads it.
-  RecentInserts inserts;                     // Only in a reply.
+  RecentRequests inserts;                    // Only in a reply.
   std::vector<std::string> unrepeated_deletions;
 };
 
@@ -45,7 +45,8 @@ struct ClusterReport {
   std::vector<std::optional<NodeStatus>> nodes;
   StoreHealth store;
   // Of the node that collected the report, once the others had answered.
-  RecentInserts own_inserts;
+  RecentRequests own_inserts;
+  RecentRequests own_queries;
 };
 
 // The body of /api/v1/status.
@@ -55,7 +56,8 @@ boost::json::object describe_cluster(const ClusterMap& map, const ClusterReport&
 class StatusCollector {
  public:
   StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector,
-                  const InsertOutcomes& insert_outcomes, std::function<NodeStatus()> get_local_status);
+                  const RequestOutcomes& insert_outcomes, const RequestOutcomes& query_outcomes,
+                  std::function<NodeStatus()> get_local_status);
 
   // Yields describe_cluster as JSON text. Concurrent callers share one round of requests.
   Task<std::string> collect_cluster_status();
@@ -73,7 +75,8 @@ class StatusCollector {
   NodeEnvironment environment_;
   ReplicaHost& replicas_;
   StoreInspector& store_inspector_;
-  const InsertOutcomes& insert_outcomes_;
+  const RequestOutcomes& insert_outcomes_;
+  const RequestOutcomes& query_outcomes_;
   std::function<NodeStatus()> get_local_status_;
   std::shared_ptr<Round> current_round_;
   Signal round_finished_;

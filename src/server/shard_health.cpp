@@ -98,6 +98,8 @@ ShardHealth judge_shard(const ClusterMap& map, const ClusterReport& report, Shar
       result.leading_replica = replica;
     }
   }
+  if (const auto query = report.own_queries.outcomes.find(shard); query != report.own_queries.outcomes.end())
+    result.serves_queries &= !query->second.error;
   if (result.insert_error || !result.serves_queries) result.health = Health::kUnavailable;
   return result;
 }

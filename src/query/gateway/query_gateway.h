@@ -17,6 +17,7 @@ class QueryGateway {
   QueryGateway(QueryContext& context, ClusterMapSource get_map);
 
   Runtime& get_runtime() const { return context_.runtime; }
+  const RequestOutcomes& get_outcomes() const { return client_.get_outcomes(); }
 
   // scan.limit is at most kMaxLineLimit. See LogQuery for `interval`. The result must not outlive the gateway.
   std::unique_ptr<LogQuery> start_log_query(LogScan scan, ReadOptions options, Duration interval = {});

@@ -31,6 +31,10 @@ bool has_removed_lines(const ShardQueryReply& reply, const SnapshotState& first_
   return reply.first_block > first_state.first_block || reply.tenant_mask_position > first_state.tenant_mask_position;
 }
 
+bool is_link_error(const Error& error) {
+  return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnreachable;
+}
+
 Error combine_errors(ShardId shard, const std::vector<Error>& errors) {
   Error combined = make_error(ErrorCode::kDataUnavailable, "no replica of shard {} can answer", shard);
   for (const ErrorCode code :
@@ -97,7 +101,10 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   while (true) {
     std::vector<Error> errors;
     request.timeout = deadline - context_.runtime.get_time();
-    if (auto result = co_await race_replicas(request, is_urgent, first_state, errors)) co_return std::move(*result);
+    if (auto result = co_await race_replicas(request, is_urgent, first_state, errors)) {
+      if (*result) outcomes_.record_success(request.shard, context_.runtime.get_time());
+      co_return std::move(*result);
+    }
     if (request.requirement.purpose == ReadPurpose::kTail && !errors.empty() &&
         std::ranges::count(errors, kUnknownPointCode, &Error::code) == std::ssize(errors)) {
       co_return make_error(ErrorCode::kBadRequest,
@@ -109,6 +116,12 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     const bool is_future_position = options.min_positions.contains(request.shard) &&
                                     std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;
     const bool is_overloaded = std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0;
+    // No probe notices a link that loses only long replies. A tail's cursor and a query's time limit are their own.
+    if (const TimePoint now = context_.runtime.get_time();
+        std::ranges::any_of(errors, is_link_error) && !is_future_position && !is_overloaded &&
+        request.requirement.purpose != ReadPurpose::kTail && now < deadline) {
+      outcomes_.record_failure(request.shard, ErrorCode::kDataUnavailable, now);
+    }
     const bool may_retry = is_overloaded ? is_continuation : context_.runtime.get_time() < retry_deadline;
     if (is_future_position || !may_retry) co_return combine_errors(request.shard, errors);
     // The query's time limit ends the retries of a continuation.

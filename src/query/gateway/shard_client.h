@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "coordination/cluster_map.h"
+#include "flow_control/request_outcomes.h"
 #include "query/gateway/progress_monitor.h"
 #include "query/requests.h"
 #include "query/shard/shard_server.h"
@@ -37,6 +38,8 @@ class ShardClient {
   // Does not wait for the reply. A lease also expires by itself.
   void end_lease(NodeId node, uint64_t lease_id) { tasks_.spawn_task(send_lease_end(node, lease_id)); }
 
+  const RequestOutcomes& get_outcomes() const { return outcomes_; }
+
  private:
   struct Attempt;
 
@@ -53,6 +56,7 @@ class ShardClient {
   QueryContext& context_;
   ClusterMapSource get_map_;
   ProgressMonitor monitor_;
+  RequestOutcomes outcomes_;
   TaskScope tasks_;
 };
 

@@ -161,6 +161,11 @@ TEST_F(StatusReportTest, ActiveReplicasThatCannotReadServeNoQueries) {
   EXPECT_THAT(format_report(), HasSubstr("! Queries fail for shards: 3\n"));
 }
 
+TEST_F(StatusReportTest, OwnLatestQueryOverridesTheProbes) {
+  report.own_queries.outcomes = {{ShardId(2), {}}, {ShardId(3), {1s, ErrorCode::kDataUnavailable}}};
+  EXPECT_THAT(format_report(), HasSubstr("! Queries fail for shards: 3\n"));
+}
+
 TEST_F(StatusReportTest, CoordinatorThatDoesNotVoteIsNamed) {
   for (const MemberState state : {MemberState::kUnreachable, MemberState::kLeaderless, MemberState::kLearner}) {
     report.store.members[1].state = state;

@@ -251,7 +251,7 @@ TEST_F(Gateway, OutcomeIsUnknownIfAnotherPieceWasStored) {
 }
 
 TEST_F(Gateway, ReportsEachShardsLatestOutcomeForFiveSeconds) {
-  const auto list_inserts = [&] { return gateway->get_outcomes().list_recent_inserts(runtime.get_time()); };
+  const auto list_inserts = [&] { return gateway->get_outcomes().list_recent_requests(runtime.get_time()); };
   failing_shard = ShardId(1);
   ASSERT_FALSE(insert_body(make_mixed_body()));
   EXPECT_EQ(list_inserts().outcomes.at(ShardId(0)).error, std::nullopt);
@@ -272,9 +272,9 @@ TEST_F(Gateway, ReportsAnOverduePieceBeforeItFails) {
   TaskGroup<Result<InsertResult>> inserts(runtime);
   start_inserts(inserts, 1);
   runtime.run_for(2900ms);
-  EXPECT_THAT(gateway->get_outcomes().list_recent_inserts(runtime.get_time()).outcomes, testing::IsEmpty());
+  EXPECT_THAT(gateway->get_outcomes().list_recent_requests(runtime.get_time()).outcomes, testing::IsEmpty());
   runtime.run_for(200ms);
-  EXPECT_THAT(gateway->get_outcomes().list_recent_inserts(runtime.get_time()).outcomes,
+  EXPECT_THAT(gateway->get_outcomes().list_recent_requests(runtime.get_time()).outcomes,
               ElementsAre(Pair(testing::_, testing::Field(&ShardOutcome::error, ErrorCode::kTimeout))));
 }
 

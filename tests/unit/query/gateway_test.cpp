@@ -49,6 +49,23 @@ TEST_F(GatewayTest, ServiceSelectorReadsOneGroup) {
   EXPECT_EQ(result->coverage.positions.size(), 2);
 }
 
+TEST_F(GatewayTest, ReportsAShardAsFailedOnlyWhileNoReplicaAnswers) {
+  const auto count_failed_shards = [&] {
+    const RecentRequests requests = cluster.get_gateway().get_outcomes().list_recent_requests(cluster.clock.get_time());
+    return std::ranges::count_if(requests.outcomes, [](const auto& pair) { return pair.second.error.has_value(); });
+  };
+  cluster.freeze_node(0);
+  ASSERT_TRUE(query_all_lines(cluster));
+  EXPECT_EQ(count_failed_shards(), 0);
+  cluster.freeze_node(1);
+  cluster.get_node(2).refusal = ErrorCode::kReplicaBehind;
+  ASSERT_FALSE(query_all_lines(cluster));
+  EXPECT_GT(count_failed_shards(), 0);
+  cluster.get_node(2).refusal.reset();
+  ASSERT_TRUE(query_all_lines(cluster));
+  EXPECT_EQ(count_failed_shards(), 0);
+}
+
 TEST_F(GatewayTest, FrozenReplicaCostsLessThan50Milliseconds) {
   cluster.freeze_node(0);
   EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);

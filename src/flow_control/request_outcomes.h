@@ -1,4 +1,4 @@
-// What this node's recent inserts got, which its status reports. For the event loop thread.
+// What this node's recent inserts or queries got from each shard, which its status reports. For the event loop thread.
 #pragma once
 
 #include <deque>
@@ -14,18 +14,18 @@ namespace wintrail {
 
 struct ShardOutcome {
   Duration age{};
-  // Absent if the shard acknowledged the piece. An overdue piece has kTimeout.
+  // Absent if the shard answered. An overdue piece has kTimeout.
   std::optional<ErrorCode> error;
 };
 
-struct RecentInserts {
+struct RecentRequests {
   // The latest outcome of each shard that has a recent one.
   std::map<ShardId, ShardOutcome> outcomes;
   // Of whole requests, including those that reached no shard.
   uint64_t failure_count = 0;
 };
 
-class InsertOutcomes {
+class RequestOutcomes {
  public:
   // Longer than the usual pause before a retry. An older failure may have outlived its cause.
   static constexpr Duration kMaxAge = 5s;
@@ -36,9 +36,9 @@ class InsertOutcomes {
   void record_overdue_piece(ShardId shard, TimePoint start_time, TimePoint now);
   void record_failed_request(TimePoint now);
 
-  // When `shard` last acknowledged a piece.
+  // When `shard` last answered.
   TimePoint get_success_time(ShardId shard) { return get_shard(shard).success_time; }
-  RecentInserts list_recent_inserts(TimePoint now) const;
+  RecentRequests list_recent_requests(TimePoint now) const;
 
  private:
   struct Shard {
