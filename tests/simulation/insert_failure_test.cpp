@@ -90,12 +90,15 @@ TEST_F(InsertFailure, RetryPastTheWindowIsStoredAgainRatherThanDropped) {
   options.replica.deduplication_time = 10s;
   start_cluster();
   const TestPiece piece = cluster->make_piece();
+  const TestPiece later_piece = cluster->make_piece();
   insert_piece(kNodeA, piece);
+  insert_piece(kNodeA, later_piece);
   cluster->run_for(20s);
-  // Time alone does not age a key out.
+  // Time alone does not age a key out. The retry renews only its own key.
   EXPECT_TRUE(try_insert(kNodeB, piece)->front().is_duplicate);
   insert_pieces(kNodeA, 5);
-  EXPECT_FALSE(try_insert(kNodeC, piece)->front().is_duplicate);
+  EXPECT_FALSE(try_insert(kNodeC, later_piece)->front().is_duplicate);
+  EXPECT_TRUE(try_insert(kNodeC, piece)->front().is_duplicate);
 }
 
 TEST_F(InsertFailure, RetryIsRecognizedAfterTheWritersClockJumpsForward) {
