@@ -12,8 +12,10 @@ that a collector has wrapped. Detecting it in every message would make `{"messag
 
 The first version only set the level, and `| json | level="WARN"` then found nothing: on a row without stream labels, the level is a
 stream label and renames the parsed one. Omitting the level where the spellings differ would miss most JSON loggers, and `pattern` can
-parse one from any text. So a row with a detected level gets the stream label that plain text has. Under `/loki`, its fields then count as
-structured metadata, which gives an ungrouped range aggregation more series.
+parse one from any text. The second version gave such a row the stream label that plain text has. A comparison with 0.3.0 showed what that cost under `/loki`:
+the fields became structured metadata, so an ungrouped count had one series for each `line_id`, and the row was no event, so `| json | __error__=""`
+dropped exactly the lines that had a level. The row now has an empty field `level` instead, which is neither a label nor shown, and only lets a parsed level keep its name.
+Replicas of 0.3.0 would ignore that mark, so detection waits for format version 4.
 
 ## The service
 

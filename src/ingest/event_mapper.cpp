@@ -175,14 +175,6 @@ std::string_view find_container_service(std::string_view container_name, const F
   return service;
 }
 
-// On a row with a stream label, the detected level does not hide a `level` that a query parses from the text. A
-// service that the sender did not name must not hide a parsed `service` either.
-Field make_service_label(std::string_view service, bool is_named) {
-  static const std::string kServicePath = std::string(kStreamLabelPrefix) + "service";
-  static const std::string kServiceNamePath = kServicePath + "_name";
-  return {is_named ? kServicePath : kServiceNamePath, service};
-}
-
 // A consumed field is marked by a null path, which no decoded path has.
 std::string_view consume_field(Field& field) {
   field.path = {};
@@ -217,7 +209,8 @@ EventMapper::EventMapper(const InsertRequest& request, RowSink& sink)
       custom_names_{request.parameters.timestamp_field, request.parameters.service_field,
                     request.parameters.level_field, request.parameters.message_field},
       has_custom_names_(std::ranges::any_of(custom_names_, [](std::string_view name) { return !name.empty(); })),
-      names_containers_by_pod_label_(request.names_containers_by_pod_label) {}
+      names_containers_by_pod_label_(request.names_containers_by_pod_label),
+      detects_wrapped_levels_(request.format_version >= 4) {}
 
 void EventMapper::add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service) {
   if (has_custom_names_ || !add_canonical_event(event)) add_aliased_event(event, line_number, fallback_service);
@@ -244,7 +237,8 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
   Row row;
   row.level = take_level(event);
   row.message = take_message(event);
-  const bool detects_level = row.level.empty() && candidates_[kLevelRole].field == nullptr && is_collected_line(event);
+  const bool detects_level = detects_wrapped_levels_ && row.level.empty() && candidates_[kLevelRole].field == nullptr &&
+                             is_collected_line(event);
   if (detects_level) row.level = normalize_level(detect_line_level(row.message));
   row.service = take_service(event, fallback_service);
   const std::optional<int64_t> timestamp_ns = take_timestamp(event, line_number);
@@ -252,9 +246,8 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
   event.rename_reserved_fields();
   // Queries take the fields for the line of a row that has no message, so an empty message is marked.
   if (row.message.empty() && candidates_[kMessageRole].field != nullptr) event.add_field("message", "");
-  if (detects_level && !row.level.empty()) {
-    event.fields.insert(event.fields.begin(), make_service_label(row.service, row.service != kUnknownService));
-  }
+  // A detected level is marked likewise, so that it does not hide a `level` that a query parses from the message.
+  if (detects_level && !row.level.empty()) event.add_field("level", "");
   row.fields = event.fields;
   sink_.add_row(row, timestamp_ns);
 }
@@ -263,7 +256,11 @@ void EventMapper::add_text(std::string_view text, std::span<const Field> fields,
   Row row{.service = default_service_.empty() ? fallback_service : default_service_, .message = text, .fields = fields};
   if (!fields.empty()) return sink_.add_row(row, std::nullopt);
   if (!are_texts_equal(text_label_.value, row.service)) {
-    text_label_ = make_service_label(row.service, !default_service_.empty());
+    // On a row with a stream label, the detected level does not hide a `level` that a query parses from the text. A
+    // service that the sender did not name must not hide a parsed `service` either.
+    static const std::string kServicePath = std::string(kStreamLabelPrefix) + "service";
+    static const std::string kServiceNamePath = kServicePath + "_name";
+    text_label_ = {default_service_.empty() ? kServiceNamePath : kServicePath, row.service};
     sink_.start_stream(row.service, {&text_label_, 1});
   }
   row.level = normalize_level(detect_line_level(text));

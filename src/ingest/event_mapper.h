@@ -59,6 +59,7 @@ class EventMapper {
   std::array<std::string_view, kNoRole> custom_names_;
   bool has_custom_names_ = false;
   bool names_containers_by_pod_label_;
+  bool detects_wrapped_levels_;  // Release 0.3.0 does not know the mark of a detected level.
   // The one field of the sink's stream of text lines. Its value is empty until the first line.
   Field text_label_;
   std::array<Candidate, kNoRole> candidates_;

@@ -121,6 +121,22 @@ def test_detected_level_of_a_wrapped_line_does_not_hide_a_parsed_one(cluster):
         assert response.parse_json()["data"]["result"], query
 
 
+def test_wrapped_line_with_a_detected_level_stays_an_event(cluster):
+    events = [{"service": "envelope", "log": text, "stream": "stderr", "line_id": str(index), "service_name": "other"}
+              for index, text in enumerate(["ERROR first", "ERROR second", "third"])]
+    cluster.send_request("POST", "/api/v1/insert", "\n".join(map(json.dumps, events))).require_success()
+
+    def count_by_series(query):
+        response = cluster.send_request("GET", "/loki/api/v1/query", query=query).require_success()
+        return sorted(int(series["value"][1]) for series in response.parse_json()["data"]["result"])
+
+    assert count_by_series('count_over_time({service_name="envelope"}[1h])') == [1, 2]
+    assert count_by_series('sum by (level) (count_over_time({service_name="envelope"}[1h]))') == [1, 2]
+    for stages in ['json | __error__=""', 'json | log=~".+"', 'json output="stream" | output="stderr"']:
+        assert count_by_series(f'sum(count_over_time({{service_name="envelope"}} | {stages} [1h]))') == [3], stages
+    assert len(cluster.run_command("query", '{service="envelope", service_name="other"}').stdout.splitlines()) == 3
+
+
 def test_warning_names_the_line_of_the_input(cluster):
     result = cluster.run_command("insert", "--service", "warned", stdin=b'{\n "msg": "a"\n}\n{"msg":}\n')
     assert b"standard input:4: warning" in result.stderr

@@ -17,7 +17,8 @@ enum class Dialect : uint8_t { kNative, kLoki };
 // Which label a stored value gets if it conflicts with a built-in one. All shards of an answer must agree, so the
 // gateway chooses by the cluster's format version. The values are part of the wire format.
 enum class LabelRules : uint8_t {
-  // Those of release 0.3.0: it takes the built-in label's name. Every selector then reads every shard.
+  // Those of release 0.3.0: it takes the built-in label's name. Every selector then reads every shard. Also, the Loki
+  // dialect parses only the message of an event, and lists fields as labels.
   kPrevious,
   // It gets a suffix, so that the dialect's routing label always equals the service.
   kCurrent,

@@ -56,6 +56,11 @@ inline std::string_view get_routing_label(logql::Dialect dialect) {
   return dialect == logql::Dialect::kNative ? kServiceLabel : kServiceAliasLabel;
 }
 
+// See LogLine::is_event.
+inline bool has_events(logql::Dialect dialect, logql::LabelRules rules) {
+  return dialect == logql::Dialect::kLoki && rules == logql::LabelRules::kCurrent;
+}
+
 // False if a native line shows no renamed member under the label name `name`. See shown_fields.h.
 bool may_be_renamed_label(std::string_view name);
 

@@ -53,6 +53,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, logql::LabelRules rules)
   fields_ = row.fields;
   sample_label_ = {};
   has_stream_labels_ = has_non_ascii_names_ = has_error_ = is_level_removed_ = are_line_labels_hidden_ = false;
+  is_level_detected_ = false;
   is_message_derived_ = has_derived_text(row);
   derived_text_.clear();
   labels_.clear();
@@ -60,7 +61,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, logql::LabelRules rules)
   storage_->arena.release();
   text_bytes_ = row.message.size();
   for (const Field& field : row.fields) load_label(field);
-  is_event_ = dialect == Dialect::kLoki && !has_stream_labels_ && !row.fields.empty();
+  is_event_ = has_events(dialect, rules) && !has_stream_labels_ && !row.fields.empty();
   if (has_stream_labels_) rename_conflicting_fields();
   rename_reserved_labels(rules);
   WorkGuard::add_input_bytes(text_bytes_);
@@ -77,6 +78,7 @@ void LogLine::load_label(const Field& field) {
   text_bytes_ += field.path.size() + field.value.size();
   has_stream_labels_ |= label.origin == Origin::kStream;
   if (label.value.empty() && get_label_source(label.name) != LabelSource::kField) {
+    is_level_detected_ |= field.path == kLevelLabel;
     return empty_built_in_fields_.push_back(label);
   }
   if (dialect_ == Dialect::kNative && label.name == kLevelLabel) label.value = level_;
@@ -232,7 +234,7 @@ bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bo
   }
   const bool is_implicit_stream_label =
       !has_stream_labels_ && ((name == kServiceLabel && !service_.empty() && service_ != kPlaceholderService) ||
-                              (name == kLevelLabel && !level_.empty() && !is_event_));
+                              (name == kLevelLabel && !level_.empty() && !is_event_ && !is_level_detected_));
   const bool is_renamed = is_implicit_stream_label || (existing != nullptr && existing->origin != Origin::kStage);
   if (is_renamed) {
     name = store_text(name_buffer_.assign(name).append(kConflictSuffix));

@@ -183,6 +183,8 @@ class LogLine {
   bool has_error_ = false;  // A stage has set __error__, but a later one may have removed it.
   bool is_message_derived_ = false;
   bool is_event_ = false;
+  // An empty field `level` marks that the level comes from the message, so that a parsed one keeps its name.
+  bool is_level_detected_ = false;
   bool is_level_removed_ = false;
   bool are_line_labels_hidden_ = false;  // The built-in `message` and `timestamp`.
 

@@ -125,7 +125,7 @@ class PlanBuilder {
     bool has_columns = !has_options && !is_message_changed_ &&
                        (plan_.parsers.empty() || (extractions.empty() && plan_.parsers[0]->paths.empty()));
     ColumnParser parser{.source = source, .cleans_values = plan_.dialect == logql::Dialect::kLoki};
-    parser.reads_events = plan_.dialect == logql::Dialect::kLoki && source == ColumnSource::kJsonMessage;
+    parser.reads_events = has_events(plan_.dialect, plan_.label_rules) && source == ColumnSource::kJsonMessage;
     for (auto [name, path] : extractions) {
       has_columns &= RE2::FullMatch(path, *kPlainPath) && RE2::FullMatch(name, *kPlainPath) && name != kErrorLabel;
       if (source == ColumnSource::kJsonMessage) std::ranges::replace(path, '.', kPathSeparator);
@@ -246,6 +246,7 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   const bool has_routing_name = name == get_routing_label(dialect);
   label.is_routing_label = has_routing_name && label_rules == logql::LabelRules::kCurrent;
   label.ignores_other_services = label.is_routing_label || (has_routing_name && dialect == logql::Dialect::kNative);
+  label.has_events = has_events(name_dialect, label_rules);
   label.ignores_stream_fields = name == kServiceAliasLabel;
   std::ranges::copy_if(parsers, std::back_inserter(label.parsers), [&](const auto& parser) {
     return parser->paths.empty() || parser->paths.contains(name) || name == kErrorLabel;

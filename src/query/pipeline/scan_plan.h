@@ -38,6 +38,7 @@ struct LabelReference {
   bool is_routing_label = false;        // No stored label with another value replaces the row's service.
   bool ignores_other_services = false;  // No field with another value does.
   bool ignores_stream_fields = false;   // A field of a row with stream labels and a service gets kConflictSuffix.
+  bool has_events = false;              // See LogLine::is_event.
   // Of the stored name that a native line may show as `name`, which ends with kRawSuffix.
   std::optional<NameCode> raw_source_code;
 };

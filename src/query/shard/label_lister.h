@@ -20,6 +20,7 @@ class LabelLister {
  private:
   void add_name(std::string_view name);
   bool is_listed(std::string_view built_in_name, bool has_stream_labels) const;
+  bool lists_fields() const;
   void add_service_name(bool has_stream_labels);
 
   GranuleScanner& scanner_;

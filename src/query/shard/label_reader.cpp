@@ -46,6 +46,18 @@ LabelColumn remove_displaced_fields(OpenGranule& granule, const LabelColumn& col
   return is_changed ? LabelColumn{{EntryKind::kRow, codes}, column.values} : column;
 }
 
+// True on the records with a key for whose path `is_selected` holds.
+std::span<bool> read_key_presence(OpenGranule& granule, auto is_selected) {
+  GranuleReader& reader = granule.get_reader();
+  const std::span<const FieldKey> keys = reader.read_field_keys();
+  const std::span presence = granule.allocate_array<bool>(reader.read_entry_row_counts(EntryKind::kRecord).size());
+  for (uint32_t record = 0; record < presence.size(); ++record) {
+    presence[record] =
+        std::ranges::any_of(reader.read_record_keys(record), [&](uint32_t key) { return is_selected(keys[key].path); });
+  }
+  return presence;
+}
+
 }  // namespace
 
 LabelColumn get_absent_column() { return kAbsentColumn; }
@@ -61,13 +73,7 @@ LabelColumn read_stored_column(OpenGranule& granule, const ColumnKey& key) {
 EntryValues<bool> read_stream_presence(OpenGranule& granule) {
   static constexpr bool kFalse = false;
   if (!granule.get_index().traits.has_stream_label) return {{}, {&kFalse, 1}};
-  GranuleReader& reader = granule.get_reader();
-  const std::span<const FieldKey> keys = reader.read_field_keys();
-  const std::span presence = granule.allocate_array<bool>(reader.read_entry_row_counts(EntryKind::kRecord).size());
-  for (uint32_t record = 0; record < presence.size(); ++record) {
-    presence[record] = std::ranges::any_of(reader.read_record_keys(record),
-                                           [&](uint32_t key) { return is_stream_label(keys[key].path); });
-  }
+  const std::span presence = read_key_presence(granule, [](std::string_view path) { return is_stream_label(path); });
   if (std::ranges::find(presence, false) == presence.end()) return {{}, presence.first(1)};
   return {EntryKind::kRecord, presence};
 }
@@ -196,9 +202,13 @@ LabelColumn LabelReader::read_built_in_column(bool is_stream_role) {
     is_hidden = read_stream_presence(granule_);
     if (!is_hidden->scope) return kAbsentColumn;
   }
-  // A parsed level also keeps its name on an event.
-  if (is_stream_role && label_.name == kLevelLabel && label_.dialect == logql::Dialect::kLoki)
+  // A parsed level also keeps its name on an event, and beside a detected level.
+  if (is_stream_role && label_.name == kLevelLabel && label_.has_events) {
     is_hidden = read_field_presence(granule_);
+  } else if (is_stream_role && label_.name == kLevelLabel && index.traits.has_level_key) {
+    const auto hides_level = [](std::string_view path) { return is_stream_label(path) || path == kLevelLabel; };
+    is_hidden = {EntryKind::kRecord, read_key_presence(granule_, hides_level)};
+  }
   const bool is_service = label_.source == LabelSource::kService;
   const std::span<const ServiceRun> runs = granule_.get_runs();
   const std::span values =

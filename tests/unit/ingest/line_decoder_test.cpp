@@ -128,20 +128,24 @@ TEST(LineDecoder, DetectsTheLevelOfText) {
   expect_rows({{"[CRITICAL] a", "arrival|unknown_service|fatal|[CRITICAL] a|#service_name='unknown_service'"}});
 }
 
-TEST(LineDecoder, DetectsTheLevelOfALineThatACollectorHasWrapped) {
-  expect_rows({
-      {R"({"log":"01:00:00 ERROR db down\n"})",
-       "arrival|unknown_service|error|01:00:00 ERROR db down|#service_name='unknown_service'"},
-      {R"({"service":"s","log":"{\"level\":\"WARN\"}"})", R"(arrival|s|warn|{"level":"WARN"}|#service='s')"},
+TEST(LineDecoder, DetectsTheLevelOfALineThatACollectorHasWrappedOnceTheFormatIsRaised) {
+  const std::vector<LineCase> cases = {
+      {R"({"log":"01:00:00 ERROR db down\n"})", "arrival|unknown_service|error|01:00:00 ERROR db down|level=''"},
+      {R"({"service":"s","log":"{\"level\":\"WARN\"}"})", R"(arrival|s|warn|{"level":"WARN"}|level='')"},
       {R"({"service":"s","message":"level=debug a","kubernetes":{"pod_name":"p"}})",
-       "arrival|s|debug|level=debug a|#service='s'|kubernetes/pod_name='p'"},
+       "arrival|s|debug|level=debug a|kubernetes/pod_name='p'|level=''"},
       {R"({"service":"s","message":"[ERROR] a","log":{"offset":1}})",
-       "arrival|s|error|[ERROR] a|#service='s'|log/offset=1"},
-      {R"({"service":"s","message":"INFO a","stream":"stderr"})", "arrival|s|info|INFO a|#service='s'|stream='stderr'"},
+       "arrival|s|error|[ERROR] a|log/offset=1|level=''"},
+      {R"({"service":"s","message":"INFO a","stream":"stderr"})", "arrival|s|info|INFO a|stream='stderr'|level=''"},
       {R"({"log":"ERROR a","level":"info"})", "arrival|unknown_service|info|ERROR a"},
       {R"({"log":""})", "arrival|unknown_service|||message=''"},
       {R"({"message":"no error found"})", "arrival|unknown_service||no error found"},
-  });
+  };
+  for (const auto& [line, expected_row] : cases) {
+    EXPECT_THAT(format_rows(decode_request({.body = line, .format_version = kClusterFormatVersion})),
+                ElementsAre(expected_row));
+  }
+  expect_rows({{R"({"log":"ERROR a"})", "arrival|unknown_service||ERROR a"}});
 }
 
 TEST(LineDecoder, GenericContainerNameYieldsToAPodLabelOnlyInANewCluster) {

@@ -30,6 +30,40 @@ TEST(IdIndexShortcutTest, FindsEveryWordOfADerivedLine) {
   }
 }
 
+TEST(IndexShortcutTest, AParsedLevelKeepsItsNameOnlyBesideADetectedOne) {
+  TestShard shard;
+  for (int index = 0; index < 100; ++index) {
+    const std::string message = fmt::format(R"({{"level":"WARNING","id":{}}})", index);
+    shard.insert_rows({{1, "api", "warn", message, {{"level", ""}}}, {2, "api", "error", message, {{"pod", "p"}}}});
+  }
+  for (int round = 0; round < 2; ++round, shard.merge_all_parts()) {
+    for (const char* query : {"{} | json | level=`WARNING`", "{} | json | level=`error`", "{level=`warn`}"})
+      expect_line_count(shard, query, 100);
+    expect_line_count(shard, "{} | json | level=`warn`", 0);
+  }
+}
+
+TEST(IndexShortcutTest, LokiDialectKeepsThePreviousRulesForEventsUntilTheRaise) {
+  TestShard shard;
+  for (int index = 0; index < 50; ++index) {
+    shard.insert_rows({{1, "api", "error", "text", {{"level_raw", "ERROR"}}},
+                       {2, "api", "info", fmt::format(R"({{"level":"debug","id":{}}})", index), {{"pod", "p"}}}});
+  }
+  for (int round = 0; round < 2; ++round, shard.merge_all_parts()) {
+    for (const logql::LabelRules rules : {logql::LabelRules::kPrevious, logql::LabelRules::kCurrent}) {
+      shard.label_rules = rules;
+      const size_t previous_count = rules == logql::LabelRules::kPrevious ? 50 : 0;
+      for (const char* query : {"{} | json | level=`error`", "{} | json | level=`info`", "{} | json | __error__!=``"})
+        expect_line_count(shard, query, previous_count, logql::Dialect::kLoki);
+      const CountScan names{.query = "{}",
+                            .time_range = {1, 2},
+                            .labels = {.mode = LabelSelection::Mode::kLabelNames},
+                            .dialect = logql::Dialect::kLoki};
+      EXPECT_EQ(shard.run_scan(names).size(), previous_count > 0 ? 4 : 2);
+    }
+  }
+}
+
 TEST(IndexShortcutTest, ADetectedLevelFieldPrecedesTheLevelInEveryFormat) {
   for (const uint32_t format_version : {1U, kPartFormatVersion}) {
     for (const char* const name : {"detected_level", "detected.level"}) {

@@ -273,6 +273,7 @@ class ScanGenerator {
     if (random.draw_bool(field_rate_)) row.fields.push_back({"took", draw_duration()});
     if (random.draw_bool(field_rate_)) row.fields.push_back({"user", fmt::format("u{}", random.draw_index(400))});
     if (random.draw_bool(0.2)) row.fields.push_back({"trace_id", draw_id()});
+    if (has_name_conflicts && random.draw_bool(0.3)) row.fields.push_back({"level", ""});
     if (!draw_irregular()) return;
     row.fields.push_back({draw_text({"host", "status", "http.code", "http\377code", "状態", "地域", "pod",
                                      "host_extracted", "__error__"}),
