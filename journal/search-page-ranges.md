@@ -23,6 +23,7 @@ timestamps still appear in a link; only an upper bound on blocks could exclude t
 ## Live
 The list holds 1,000 lines, so a larger backlog would only pass through it. The tail now reports `has_more`, and the page reads the newest
 lines afresh after a full answer. It does not jump after a short one, because that backlog is of huge lines or slow scans, on which a history would fail too.
+In one run at 5,000 lines a second, on four shared cores, the top line was 0.3 to 0.7 s old in six samples.
 Until the list is full the totals count it, since the node's count is up to 5 s old and omits lines outside the range.
 
 ## Surrounding lines

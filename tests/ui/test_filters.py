@@ -143,10 +143,12 @@ def test_a_repeated_key_shows_and_copies_both_values(cluster, open_search, brows
     cluster.run_command("insert", stdin=f'{{"service":"repeated","message":"m",{members}}}'.encode())
     open_search(query='{service="repeated"}')
     browser.click_element(".line summary")
-    browser.wait_for_texts('[data-label="tag"] .field-value', ["first", "second"])
-    assert browser.get_texts('[data-label="_1_x"] .field-value') == ['",{', '[1,{"y":1,"y":2}]']
+    browser.wait_for_texts('[data-label^="tag"] :is(.field-name, .field-value)',
+                           ["tag_raw", "first", "tag", "second"])
+    assert browser.get_texts('[data-label^="_1_x"] .field-value') == ['",{', '[1,{"y":1,"y":2}]']
     browser.click_element(".copy-json")
-    assert browser.read_clipboard().endswith(f"{members}}}")
+    shown_members = members.replace('"tag"', '"tag_raw"', 1).replace('"x"', '"x_raw"', 1)
+    assert browser.read_clipboard().endswith(f"{shown_members}}}")
     browser.click_button("Surrounding lines")
     browser.wait_for_texts("#context :is(.message, [role=status])", ["m", ""])
 

@@ -36,7 +36,8 @@ def delete_from_every_endpoint(environment: Environment) -> None:
         mark = _SECRET if index % 3 == 0 else "public"
         cluster.insert(encode_lines([{"service": service, "level": "error", "message": mark, "owner": mark, mark: 1,
                                       "trace_id": "4bf92f3577b34da6"} for service in ["api", mark]]))
-    stream = {"stream": {"service": "api", "owner": _SECRET}, "values": [[str(time.time_ns()), "pushed"]]}
+    stream = {"stream": {"service": "api", "owner": _SECRET, _SECRET: "1"},
+              "values": [[str(time.time_ns()), "pushed"]]}
     cluster.post("/loki/api/v1/push", json.dumps({"streams": [stream]}).encode(), {"Content-Type": "application/json"})
     time.sleep(3)
     cluster.run_client("admin", "merges", "pause")

@@ -21,7 +21,8 @@ READS: list[tuple[str, dict[str, str]]] = [
         "{}", '{service="api"}', '{service!="none"}', '{level="error"}', '{trace_id="4bf92f3577b34da6"}',
         r"{} |~ any_field(`\b4bf92f3577b34da6\b`)", _COUNT, 'sum by (service) (count_over_time({level="error"}[1h]))']),
     ("/api/v1/tail", {"query": "{}", "history": "100"}), ("/api/v1/fields", {}), ("/api/v1/fields/owner/values", {}),
-    ("/api/v1/fields/service/values", {}), ("/loki/api/v1/labels", {}), ("/loki/api/v1/label/service/values", {}),
+    ("/api/v1/fields/service/values", {}), ("/loki/api/v1/labels", {"since": "3h"}),
+    ("/loki/api/v1/label/service/values", {}),
     ("/loki/api/v1/query", {"query": _COUNT}), ("/loki/api/v1/series", {"match[]": _SELECTOR}),
     *((f"/loki/api/v1/{path}", {"query": _SELECTOR}) for path in [
         "query_range", "index/volume", "index/volume_range", "detected_fields", "detected_field/owner/values"])]
@@ -44,6 +45,11 @@ def _create_body(index: int) -> bytes:
 def isolate_tenants(environment: Environment) -> None:
     cluster, recorder = environment.create_deployment(3, 2, "--merge-fan-in 3"), environment.recorder
     client, urls, line_count = cluster.client, cluster.urls, _create_body(0).count(b"\n")
+    for index, tenant in enumerate(_TENANTS):
+        # Only stream labels are listed. This line is before the range of every other read.
+        stream = {"stream": {f"mark{index}x": "1"}, "values": [[str(time.time_ns() - 7200 * 10**9), "pushed"]]}
+        client.send("POST", urls[0], "/loki/api/v1/push", json.dumps({"streams": [stream]}).encode(),
+                    {"X-Scope-OrgID": tenant, "Content-Type": "application/json"}).require_success()
     for batch_count in [1, 2]:
         for index, tenant in enumerate(_TENANTS):
             response = client.send("POST", urls[0], "/api/v1/insert", _create_body(index),
@@ -52,9 +58,8 @@ def isolate_tenants(environment: Environment) -> None:
         for path, parameters in READS:
             for tenant_index, tenant in enumerate(_TENANTS):
                 response = read_path(client, urls[1], tenant, path, parameters)
-                expected_owners = [] if path.endswith("/labels") else [tenant_index]  # No stream label has a mark.
                 recorder.expect_equal("TEN1", f"owners in {path} {parameters} of {tenant}: {response.body[:99]!r}", [
-                    index for index in range(len(_TENANTS)) if b"mark%dx" % index in response.body], expected_owners)
+                    index for index in range(len(_TENANTS)) if b"mark%dx" % index in response.body], [tenant_index])
         for tenant, expected in [*((tenant, line_count * batch_count) for tenant in _TENANTS), ("absent", 0)]:
             totals = [sum(series["values"][0][1] for series in read_path(client, urls[2], tenant, "/api/v1/query", {
                 "query": f"sum(count_over_time({selector}[1h]))"}).parse_json()["series"])
