@@ -86,14 +86,15 @@ class BackupRun {
  private:
   // Sets number_ and inherited_numbers_, and checks that the location is this cluster's.
   void read_predecessor() {
-    std::vector<BackupEntry> entries = repository_.list_backups();
-    number_ = entries.empty() ? 1 : entries.back().number + 1;
+    // A tombstone comes last if a user or a lifecycle rule has removed the manifests after it.
+    number_ = repository_.get_next_number();
+    const std::vector<BackupEntry> entries = repository_.list_backups();
     for (const BackupEntry& entry : std::views::reverse(entries)) {
       const auto manifest = capture_failure([&] { return repository_.read_manifest(entry); });
       // A damaged backup must not prevent its replacement.
       if (!manifest && manifest.get_error().code == ErrorCode::kNotFound) continue;
       check_same_cluster(*manifest);
-      if (entry != entries.back()) return;
+      if (entry != entries.back() || entry.number + 1 != number_) return;
       for (const StoredFile& stored : manifest->list_files()) {
         inherited_numbers_[format_object_name({stored.shard, stored.file})] = stored.backup_number;
       }

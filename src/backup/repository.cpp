@@ -27,12 +27,20 @@ std::string format_object_name(const StoredFile& stored) {
   return stored.backup_number == 0 ? name : fmt::format("{}-{}", name, stored.backup_number);
 }
 
-std::vector<BackupEntry> BackupRepository::list_backups() const {
+std::vector<BackupEntry> BackupRepository::list_backups() const { return list_entries(/*includes_tombstones=*/false); }
+
+uint32_t BackupRepository::get_next_number() const {
+  const std::vector<BackupEntry> entries = list_entries(/*includes_tombstones=*/true);
+  return entries.empty() ? 1 : entries.back().number + 1;
+}
+
+std::vector<BackupEntry> BackupRepository::list_entries(bool includes_tombstones) const {
   static const RE2 pattern(R"(manifests/(\d{8})-[0-9a-f]{16}-\d+)");
   std::vector<BackupEntry> entries;
   for (const auto& [name, byte_count] : store_->list_objects("manifests", retry_timeout_)) {
     BackupEntry entry{.object_name = name};
-    if (byte_count != kTombstone.size() && RE2::FullMatch(name, pattern, &entry.number)) entries.push_back(entry);
+    if (byte_count == kTombstone.size() && !includes_tombstones) continue;
+    if (RE2::FullMatch(name, pattern, &entry.number)) entries.push_back(entry);
   }
   return entries;
 }

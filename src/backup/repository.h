@@ -37,6 +37,8 @@ class BackupRepository {
   std::string get_location() const { return store_->get_location(); }
   // Oldest first, without the pruned ones. The newest is never pruned.
   std::vector<BackupEntry> list_backups() const;
+  // Above the number of every manifest and tombstone.
+  uint32_t get_next_number() const;
   // The newest by default.
   BackupEntry find_backup(std::optional<uint32_t> number) const;
   Manifest read_manifest(const BackupEntry& entry) const;
@@ -66,6 +68,7 @@ class BackupRepository {
   void verify_contents(const Manifest& manifest, const TransferOptions& options) const;
 
  private:
+  std::vector<BackupEntry> list_entries(bool includes_tombstones) const;
   // Tells a cut download from a short object: returns kUnreachable if the object has more than `byte_count` bytes.
   Status check_download_length(const std::string& name, uint64_t byte_count, Duration retry_timeout) const;
   static void report_damage(const std::vector<std::string>& problems);

@@ -204,6 +204,18 @@ TEST(OverlappingRuns, PruningRemovesTheFilesOfADiscardedRun) {
   EXPECT_EQ(repository.list_files().size(), 1);
 }
 
+TEST(OverlappingRuns, NumberFollowsTheTombstonesIfAUserHasRemovedTheLastManifest) {
+  Objects objects;
+  const BackupRepository repository(std::make_unique<MemoryStore>(objects));
+  create_backup(repository, make_options({1}));
+  const BackupResult second = create_backup(repository, make_options({1}));
+  apply_pruning(repository, plan_pruning(repository, second, 1));
+  objects.erase(second.entry.object_name);
+  const BackupResult result = create_backup(repository, make_options({1}));
+  EXPECT_THAT(repository.list_backups(), testing::ElementsAre(result.entry));
+  repository.verify_contents(result.manifest, {});
+}
+
 TEST(OverlappingRuns, StoreWithoutConditionalWritesKeepsEachRunsManifestAndRefusesPruning) {
   Objects objects;
   auto store = std::make_unique<MemoryStore>(objects);
