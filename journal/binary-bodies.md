@@ -23,5 +23,14 @@ protobuf needs three control characters. A short text before a gzip file counted
 A magic number starts a stream if its first frame, or its first 256 KiB, decompress. Buffering the whole stream for its checksum
 would take unbounded memory. Text after a quoted header can decode under that header's Huffman tables for a while, but not for that long.
 A gzip header with a file name accepts any text, so a stream must also yield output. The node searches only bodies that have invalid
-UTF-8, and probes at most 16 headers. xz and bzip2 would need two more libraries, so a request with their headers is refused, and
-`insert` stores the bytes as text and fails at its end, so that one quotation cannot end a live pipe.
+UTF-8, and probes at most 16 headers. xz and bzip2 would need two more libraries, so a request with their headers is refused, and so is
+the batch of `insert` that has one. At first `insert` stored the bytes as text and failed at its end, so that one quotation could not end a live pipe.
+That left garbage that only a deletion removes, and a raw quotation of damaged gzip ends a pipe anyway. `--format text` keeps that behaviour.
+
+## False refusals found later
+
+A comparison with 0.3.0 on 1,220 bodies found no new refusal in 15 encodings, but two in logs that quote bytes. Each lost a whole batch.
+
+- A short batch whose first line quotes a TLS handshake was `binary`. Now a body is text if half of its lines of ten bytes or more are clean.
+- A line that quotes a whole gzip response was taken for `cat app.log*`. A stream is now a quotation if it starts within a line, and a line break or a
+  quote follows it. Joined files look like that only if the first lacks its last newline and the third starts with such a byte.

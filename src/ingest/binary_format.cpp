@@ -1,6 +1,7 @@
 #include "ingest/binary_format.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <re2/re2.h>
 
 #include <bitset>
@@ -15,6 +16,8 @@ namespace {
 
 // Every binary format has a byte that is not printable ASCII this early, while a log line starts with plain text.
 constexpr size_t kPrefixBytes = 32;
+// Random bytes between two newlines are almost never clean text of this length.
+constexpr size_t kMinTextLineBytes = 10;
 // Bounds the time for a body that quotes many headers.
 constexpr int kMaxProbeCount = 16;
 constexpr std::string_view kXzOrBzip2Pattern =
@@ -82,6 +85,26 @@ bool has_many_control_characters(std::string_view sample) {
   return 25 * control_count >= sample.size() && kinds.count() >= (is_mostly_invalid ? 3 : 8);
 }
 
+// True if at least half of the lines are clean text, as in a log whose first line quotes some binary data.
+bool has_mostly_text_lines(std::string_view sample) {
+  int text_line_surplus = 0;
+  bool has_text_line = false;
+  for (const absl::string_view piece : absl::StrSplit(absl::string_view(sample.data(), sample.size()), '\n')) {
+    const std::string_view line(piece.data(), piece.size());
+    if (line.size() < kMinTextLineBytes) continue;
+    const bool is_text = is_valid_utf8(line) && std::ranges::none_of(line, is_binary_control);
+    has_text_line |= is_text;
+    text_line_surplus += is_text ? 1 : -1;
+  }
+  return has_text_line && text_line_surplus >= 0;
+}
+
+// A file that `cat` has joined to others is not both preceded by some of a line and followed by that line's end.
+bool is_quoted_stream(std::string_view body, size_t offset, size_t frame_size) {
+  return offset > 0 && body[offset - 1] != '\n' && frame_size > 0 &&
+         body.substr(offset + frame_size, 1).find_first_of("\r\n\"'") == 0;
+}
+
 std::optional<size_t> find_match(std::string_view text, const RE2& pattern) {
   re2::StringPiece match;
   if (!pattern.Match({text.data(), text.size()}, 0, text.size(), RE2::UNANCHORED, &match, 1)) return std::nullopt;
@@ -101,11 +124,11 @@ std::string_view find_binary_format(std::string_view bytes) {
   if (const std::string_view format = find_signature(sample); !format.empty()) return format;
   const auto is_plain = [](char byte) { return absl::ascii_isascii(byte) && !is_binary_control(byte); };
   if (std::ranges::all_of(sample.substr(0, kPrefixBytes), is_plain)) return {};
-  if (is_utf16(sample)) return "UTF-16";
+  if (is_utf16(sample) && !has_mostly_text_lines(sample)) return "UTF-16";
   if (const std::string_view format = find_serialization_format(bytes); !format.empty()) return format;
   // A compressed file may follow a short text.
   const size_t text_size = std::min(find_stream_header(sample), find_compressed_data(sample).value_or(sample.size()));
-  return has_many_control_characters(sample.substr(0, text_size)) ? "binary" : "";
+  return has_many_control_characters(sample.substr(0, text_size)) && !has_mostly_text_lines(sample) ? "binary" : "";
 }
 
 void refuse_binary_body(std::string_view body) {
@@ -123,7 +146,11 @@ std::optional<size_t> find_compressed_data(std::string_view text) {
 void refuse_embedded_stream(std::string_view body, bool is_whole_input) {
   size_t offset = find_stream_header(body);
   for (int probe_count = 0; offset < body.size() && probe_count < kMaxProbeCount; ++probe_count) {
-    if (probe_stream(body.substr(offset)) == StreamProbe::kValid) throw_embedded_stream(body, offset);
+    size_t frame_size = 0;
+    if (probe_stream(body.substr(offset), &frame_size) == StreamProbe::kValid &&
+        !is_quoted_stream(body, offset, frame_size)) {
+      throw_embedded_stream(body, offset);
+    }
     offset += 1 + find_stream_header(body.substr(offset + 1));
   }
   static const RE2 kHeader(std::string(kXzOrBzip2Pattern), RE2::Latin1);

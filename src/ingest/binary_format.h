@@ -17,8 +17,8 @@ void refuse_binary_body(std::string_view body);
 
 // Returns the offset of the first xz or bzip2 header, or of a gzip or zstd header that starts a line.
 std::optional<size_t> find_compressed_data(std::string_view text);
-// Throws Failure(kBadRequest) if `body` has a valid gzip or zstd stream after text, as from `cat app.log*`. Unless the
-// body is only a batch of an input, a header of xz or bzip2 counts too.
+// Throws Failure(kBadRequest) if `body` has a valid gzip or zstd stream after text, as from `cat app.log*`, that no
+// line quotes. Unless the body is only a batch of an input, a header of xz or bzip2 counts too.
 void refuse_embedded_stream(std::string_view body, bool is_whole_input);
 
 }  // namespace wintrail

@@ -76,7 +76,7 @@ size_t find_stream_header(std::string_view bytes) {
   return offset;
 }
 
-StreamProbe probe_stream(std::string_view bytes) {
+StreamProbe probe_stream(std::string_view bytes, size_t* frame_size) {
   const Compression compression = bytes.starts_with('\x1f') ? Compression::kGzip : Compression::kZstd;
   const auto decompressor = make_stream_decompressor(compression, /*allows_long_window=*/false);
   std::string_view input = bytes.substr(0, kMaxProbeInputBytes);
@@ -84,7 +84,10 @@ StreamProbe probe_stream(std::string_view bytes) {
   for (size_t output_bytes = 0; output_bytes < kMaxProbeOutputBytes;) {
     const Result<size_t> byte_count = decompressor->decompress_bytes(input, output);
     if (!byte_count) return StreamProbe::kInvalid;
-    if (decompressor->is_between_frames()) break;
+    if (decompressor->is_between_frames()) {
+      if (frame_size != nullptr) *frame_size = input.data() - bytes.data();
+      break;
+    }
     output_bytes += *byte_count;
     if (!input.empty() || *byte_count == output.size()) continue;
     if (bytes.size() < kMaxProbeInputBytes)

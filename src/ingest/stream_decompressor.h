@@ -30,7 +30,7 @@ size_t find_stream_header(std::string_view bytes);
 enum class StreamProbe : uint8_t { kValid, kInvalid, kHeaderOnly, kTruncated };
 
 // `bytes` start at a result of find_stream_header. Tells a stream, whose first frame or first 256 KiB are valid, from
-// text that quotes a header.
-StreamProbe probe_stream(std::string_view bytes);
+// text that quotes a header. Sets `frame_size`, unless it is null, if the first frame ends within that limit.
+StreamProbe probe_stream(std::string_view bytes, size_t* frame_size = nullptr);
 
 }  // namespace wintrail

@@ -74,6 +74,18 @@ TEST(BinaryFormat, TextWithInvalidBytesOrControlCharactersIsAccepted) {
   }
 }
 
+TEST(BinaryFormat, FirstLineThatQuotesBinaryDataDoesNotRefuseTheOthers) {
+  SeededRandom random(3);
+  std::string bytes(300, '\0');
+  for (char& byte : bytes) byte = static_cast<char>(random.draw_bits());
+  std::erase(bytes, '\n');
+  const std::string gzip = "\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0"s;
+  for (const std::string& line : {"bad request \"" + bytes + "\" 400\n", R"({"msg":")" + bytes + "\"}\n",
+                                  repeat_text("w\0"s, 100) + "\n", "the body of the response is " + gzip + "\n"}) {
+    EXPECT_EQ(decode_rows(line + "GET /index.html 200\n").size(), 2U) << line;
+  }
+}
+
 TEST(BinaryFormat, LinesWithAFewRandomBytesAreAccepted) {
   SeededRandom random(2);
   for (int iteration = 0; iteration < 200'000; ++iteration) {
@@ -96,7 +108,11 @@ TEST(BinaryFormat, CompressedDataAfterTextIsRefusedUnlessItOnlyQuotesAHeader) {
                                      {"xz",
                                       "\xfd"
                                       "7zXZ\0\0\x04"s}}) {
-    EXPECT_THAT(get_decode_error({.body = text + stream + "\nlast"}).message, HasSubstr("line 2 holds "s + name));
+    for (const std::string& body : {text + stream, text + stream + "last\n", text + stream + stream}) {
+      EXPECT_THAT(get_decode_error({.body = body}).message, HasSubstr("line 2 holds "s + name));
+    }
+    EXPECT_THAT(get_decode_error({.body = text + "\n" + stream + "\nlast"}).message,
+                HasSubstr("line 3 holds "s + name));
     EXPECT_EQ(decode_rows(text + stream.substr(0, 6) + " and more text\nlast").size(), 3U) << name;
   }
 }
