@@ -46,8 +46,21 @@ An input's end decides its last records, and a grown input may decide them diffe
 ## Under a user's key
 
 Only the size cuts. A signal would cut a last batch that a repeated run stores again, and dropping it would lose the lines of a
-pipe that cannot be repeated, so it is saved to a file. What is lost with `batch_log`: a run whose producer ended early without a
-signal, followed by a complete run under the same key, duplicates the first one's last batch, as a grown file always did.
+pipe that cannot be repeated, so it is saved to a file. A producer that ends early without a signal still leaves a short last
+batch, and so does a file that grows later. The options were:
+
+| Option | Verdict |
+|---|---|
+| Ask the cluster | It keeps only a hash of the key and the body together, so it cannot find a batch by its key alone. |
+| Save each run's resume key, and apply it to the next run | It would skip lines that went to another cluster or tenant, and refuse every other input under the key. |
+| Repeat the recorded cuts, as `batch_log` did | Exact, but it brings back the waits, the lock and the line checksums. |
+| **Claim each batch in a file, and refuse another body** | Chosen. The refusal prints a key that repeats the claimed batch, so the existing resumption stores the rest. |
+
+A claim is named by the key, the line number and the first line, so another input under a constant key passes. Each run writes its own file and then reads the
+others, which needs no lock. Claims also cover grown files and a changed `--batch-size`, which 0.3.0 duplicated. Two machines share no claims, as they shared no `batch_log`.
+
+Across the client's upgrade, the `batch_log` of 0.3.0 tells that it sent a pipe in other batches, so that run is refused. For a file it left no record, and the cluster
+cannot be asked. Only the bodies of 0.3.0 would be recognised, which takes its whole second framer. So a file of objects that span lines remains an upgrade step.
 
 A first line that resembles a broken array now holds a pipe for up to 1 MiB. Deciding at the end of each line that does not end
 like an element was rejected: `[{"msg":"a` with a raw line break would become text instead of an error. `insert` names `--format` after 3 s.

@@ -175,14 +175,15 @@ size_t BatchReader::limit_line_count(size_t byte_count) const {
 LineBatch BatchReader::take_batch(size_t byte_count) {
   LineBatch batch{.body = records_.substr(0, byte_count),
                   .first_line_number = next_line_number_,
+                  .start_offset = taken_offset_,
                   .end_offset = taken_offset_ + byte_count,
                   .final_records = final_records_};
   records_.erase(0, byte_count);
   taken_offset_ += byte_count;
   checksum_.append(batch.body);
   batch.checksum = static_cast<uint32_t>(checksum_.get_value());
-  batch.is_cut_by_stop = options_.is_cut_by_size && is_stopped_ && is_at_end_ && records_.empty() &&
-                         taken_offset_ > options_.resume_point.get_sent_offset();
+  batch.is_repeated = taken_offset_ <= options_.resume_point.get_sent_offset();
+  batch.is_cut_by_stop = options_.is_cut_by_size && is_stopped_ && is_at_end_ && records_.empty() && !batch.is_repeated;
   const uint64_t line_count = std::ranges::count(batch.body, '\n');
   next_line_number_ += line_count;
   // The body then equals the input, as in release 0.3.0, and so has the same key. Without any line feed, a node would

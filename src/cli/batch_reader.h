@@ -21,12 +21,14 @@ struct FinalRecordsStart {
 struct LineBatch {
   std::string body;
   uint64_t first_line_number = 1;
-  // See ResumePoint. The checksum covers all records before the offset.
+  // See ResumePoint. The checksum covers all records before the end.
+  uint64_t start_offset = 0;
   uint64_t end_offset = 0;
   uint32_t checksum = 0;
   std::optional<FinalRecordsStart> final_records;  // Set once the input has ended.
   // Under BatchOptions::is_cut_by_size, a stop has cut this batch, so a repeated run would store its lines again.
   bool is_cut_by_stop = false;
+  bool is_repeated = false;  // BatchOptions::resume_point has cut it.
 };
 
 struct BatchOptions {

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "cli/batch_claims.h"
 #include "cli/batch_reader.h"
 #include "cli/client_actions.h"
 #include "cli/input_progress.h"
@@ -66,6 +67,9 @@ class Uploader {
     if (options_.paths.empty()) options_.paths = {"-"};
     if (options_.save_directory.empty()) options_.save_directory = get_default_save_directory();
     key_ = parse_resume_key(options_.idempotency_key, options_.save_directory);
+    if (!key_.base.empty()) {
+      claims_ = std::make_shared<BatchClaims>(key_.base + encode_value(options_.decoding), loop.draw_random());
+    }
     if (key_.base.empty()) key_.base = fmt::format("{:016x}{:016x}", loop.draw_random(), loop.draw_random());
     for (const std::string& path : options_.paths) measure_input(path);
   }
@@ -136,7 +140,7 @@ class Uploader {
       explain_wait(*reader, **batch);
       if ((*batch)->body.empty()) continue;
       if ((*batch)->is_cut_by_stop) co_return save_interrupted_batch(input_name, **batch);
-      check_for_compressed_data(input_name, **batch);
+      if (!check_for_compressed_data(input_name, **batch)) co_return;
 
       // Lines without a timestamp are ordered by their arrival time, so their batches must not overtake each other.
       const bool is_json = contains_json_line((*batch)->body);
@@ -146,9 +150,44 @@ class Uploader {
         is_concurrent = *co_await run_work(loop_, WorkClass::kDecode, check_timestamps);
       }
       co_await limit_uploads(is_concurrent ? options_.concurrency - 1 : 0);
-      if (error_) co_return;
+      if (error_ || (claims_ && !co_await claim_batch(input_index, reader->get_input(), **batch))) co_return;
       uploads_.spawn_task(upload_batch(input_index, input_name, std::move(**batch), is_json));
     }
+  }
+
+  // Returns false, and records the error, if the batch would store lines of another run again.
+  Task<bool> claim_batch(size_t input_index, const InputStream& input, LineBatch batch) {
+    const std::string location =
+        fmt::format("the lines from {}:{} on were not stored", input.get_name(), batch.first_line_number);
+    const int64_t now_seconds = Duration(loop_.get_unix_time_ns()) / 1s;
+    const std::string log_name =
+        fmt::format("{}/{}/{}/{}", key_.base, input_index, options_.batch_bytes, encode_value(options_.decoding));
+    if (differs_from_previous_release(log_name, batch, now_seconds)) {
+      record_error(make_error(ErrorCode::kBadRequest,
+                              "{}, because release 0.3.0 has sent other batches under this key; repeat the run with "
+                              "that release's wintrail, or use another key for another input",
+                              location));
+      co_return false;
+    }
+    const auto write_claim = [=, claims = claims_, batch = std::move(batch)] {
+      return claims->claim_batch(input_index, batch, now_seconds);
+    };
+    const Result<std::optional<BatchClaim>> other_claim = co_await run_work(loop_, WorkClass::kDecode, write_claim);
+    if (!other_claim && !input.is_regular_file() && !std::exchange(has_explained_claims_, true)) {
+      print_diagnostic(fmt::format("warning: {}; if this pipe ends early, a repeated run stores its last lines again",
+                                   other_claim.get_error().message));
+    }
+    if (!other_claim || !*other_claim) co_return true;
+    // The printed key then repeats the other run's batch, and goes on after it.
+    const BatchClaim& claim = **other_claim;
+    progress_.at(input_index)
+        .record_attempt({.end_offset = claim.end_offset, .final_records = claim.final_records},
+                        claim.first_attempt_seconds);
+    record_error(make_error(ErrorCode::kBadRequest,
+                            "{}, because another run with this key has sent some of them in a different batch; its "
+                            "input was shorter or longer, or its flags differed. Use another key for another input",
+                            location));
+    co_return false;
   }
 
   // Tells once why the lines of a pipe are not being stored.
@@ -183,14 +222,24 @@ class Uploader {
                             path ? "those that were read are saved in " + *path : path.get_error().message));
   }
 
-  // The run fails only at its end, because a log may quote such bytes, and its later lines must still be stored.
-  void check_for_compressed_data(const std::string& input_name, const LineBatch& batch) {
+  // Returns false, and records the error, if the batch must not be stored. A log may only quote such bytes, so declared
+  // text is stored, and the run fails at its end.
+  bool check_for_compressed_data(const std::string& input_name, const LineBatch& batch) {
     const std::optional<size_t> offset = binary_input_error_ ? std::nullopt : find_compressed_data(batch.body);
-    if (!offset) return;
-    binary_input_error_ = make_error(
-        ErrorCode::kBadRequest,
-        "{}:{}: compressed data that is damaged, or neither gzip nor zstd, follows text, and was stored as text",
+    if (!offset) return true;
+    Error error = make_error(
+        ErrorCode::kBadRequest, "{}:{}: compressed data that is damaged, or neither gzip nor zstd, follows text, ",
         input_name, batch.first_line_number + std::count(batch.body.data(), &batch.body[*offset], '\n'));
+    if (options_.format == InputFormat::kText) {
+      error.message += "and was stored as text";
+      binary_input_error_ = error;
+      return true;
+    }
+    error.message += fmt::format(
+        "so the lines from {} on were not stored; decompress it first, or pass --format text if the log only quotes it",
+        batch.first_line_number);
+    record_error(error);
+    return false;
   }
 
   Task<> finish_input(const BatchReader& reader) {
@@ -248,6 +297,7 @@ class Uploader {
       co_return Ok{};
     }
     if (!error.is_outcome_unknown) progress.record_refusal(batch.end_offset);
+    if (!error.is_outcome_unknown && claims_) claims_->release_batch(input_index, batch);
     error.message = fmt::format("{} {}: {}", location,
                                 error.is_outcome_unknown ? "may not be stored" : "was not stored", error.message);
     record_error(error);
@@ -360,6 +410,7 @@ class Uploader {
   ApiClient client_;
   InsertCommandOptions options_;
   ResumeKey key_;
+  std::shared_ptr<BatchClaims> claims_;  // Null without --idempotency-key.
   TimePoint start_time_;
   std::shared_ptr<BatchReader> reader_;       // Of the current input.
   std::map<size_t, InputProgress> progress_;  // By the index of each input that has been opened.
@@ -374,6 +425,7 @@ class Uploader {
   // Since when lines have waited in the reader.
   TimePoint wait_start_time_;
   bool has_explained_wait_ = false;
+  bool has_explained_claims_ = false;
   bool has_saved_batch_ = false;
   bool is_interrupted_ = false;
   std::optional<Error> error_;

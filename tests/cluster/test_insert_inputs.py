@@ -67,8 +67,19 @@ def test_other_compressed_data_after_text_fails_the_command_and_the_request(clus
     response = cluster.send_request("POST", "/api/v1/insert", content, service=module.__name__)
     assert response.status == 400 and b"line 2 holds" in response.body
     result = cluster.run_command("insert", "--service", module.__name__, stdin=content, expected_exit_code=2)
-    assert b"standard input:2: compressed data" in result.stderr
+    assert b"standard input:2: compressed data" in result.stderr and not list_values(cluster, module.__name__)
+    cluster.run_command("insert", "--service", module.__name__, "--format", "text", stdin=content, expected_exit_code=2)
     assert {"first", "last"} < set(list_values(cluster, module.__name__))
+
+
+@pytest.mark.parametrize("module", [lzma, bz2])
+def test_run_that_refuses_compressed_data_resumes_with_its_text(cluster, module):
+    service = f"resumed-{module.__name__}"
+    arguments = ["insert", "--service", service, "--batch-size", "8"]
+    refusal = cluster.run_command(*arguments, stdin=b"first\nsecond\n" + module.compress(b"rotated\n"),
+                                  expected_exit_code=2)
+    cluster.run_command(*arguments, "--idempotency-key", find_key(refusal.stderr), stdin=b"first\nsecond\nrotated\n")
+    assert list_values(cluster, service) == ["first", "second", "rotated"]
 
 
 @pytest.mark.parametrize("first_line", [b"first\n", b"first"])
