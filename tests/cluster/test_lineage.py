@@ -72,20 +72,3 @@ def test_give_up_suspends_the_expiry_until_the_retention_is_confirmed(tmp_path):
         assert "Resuming the expiry with a retention of 2s deletes 10 lines" in confirmation.stdout
         wait_until(lambda: not cluster.export_lines("operated"), "the lines expire")
         assert not cluster.get_status()["expiry_suspended"]
-
-
-def test_unlogged_retention_can_be_lengthened_but_not_shortened(tmp_path):
-    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
-        def set_retention(retention):
-            return cluster.send_request("POST", "/api/v1/admin/set-retention", retention=retention, confirm="true")
-
-        cluster.wait_until_settled(lambda status: status["retention_seconds"])
-        cluster.insert_lines(1)
-        cluster.kill_processes("node-1", "node-2")
-        assert set_retention("2s").status == 200
-        assert b"no shard has recorded" in set_retention("1s").body
-        assert b"the retention is set" in set_retention("1d").body
-        cluster.run_cluster_command("start", "node-1", "node-2")
-        cluster.wait_until_settled(lambda status: status["retention_seconds"] == 86400)
-        time.sleep(3)
-        cluster.check_lines()

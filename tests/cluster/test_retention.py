@@ -53,3 +53,20 @@ def test_selector_asks_only_its_group_after_lines_have_expired(tmp_path):
         cluster.send_request("POST", "/api/v1/insert", line).require_success()
         wait_until(lambda: not send_query("stored")["lines"], "the line expires")
         assert [len(send_query(service)["positions"]) for service in ["stored", "alias"]] == [2, 2]
+
+
+def test_unlogged_retention_can_be_lengthened_but_not_shortened(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1]) as cluster:
+        def set_retention(retention):
+            return cluster.send_request("POST", "/api/v1/admin/set-retention", retention=retention, confirm="true")
+
+        cluster.wait_until_settled(lambda status: status["retention_seconds"])
+        cluster.insert_lines(1)
+        cluster.kill_processes("node-1", "node-2")
+        assert set_retention("2s").status == 200
+        assert b"no shard has recorded" in set_retention("1s").body
+        assert b"the retention is set" in set_retention("1d").body
+        cluster.run_cluster_command("start", "node-1", "node-2")
+        cluster.wait_until_settled(lambda status: status["retention_seconds"] == 86400)
+        time.sleep(3)
+        cluster.check_lines()

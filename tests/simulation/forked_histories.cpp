@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "coordination/placement.h"
+#include "replica/log/log_messages.h"
 #include "simulation/convergence.h"
 #include "simulation/routed_client.h"
 
@@ -33,7 +34,11 @@ void ForkedHistories::run_round() {
   History first = create_history(first_absent_node);
   if (has_failed()) return;
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    if (!contains_node(map.shards[shard.value].replicas, witness)) first.lost_shards.insert(shard);
+    // A log that the first history has not extended is a prefix of the second's, and follows it.
+    const bool may_be_prefix = shard != ShardId(0) && std::ranges::none_of(first.pieces, [&](const auto& acknowledged) {
+                                 return acknowledged.piece.shard == shard;
+                               });
+    if (may_be_prefix || !contains_node(map.shards[shard.value].replicas, witness)) first.lost_shards.insert(shard);
   }
   std::erase_if(first.pieces,
                 [&](const auto& acknowledged) { return first.lost_shards.contains(acknowledged.piece.shard); });
@@ -163,6 +168,11 @@ void ForkedHistories::check_refusal(NodeId witness, const History& first, const 
     if (get_node_lineage(node).get_id() != (node == witness ? first.id : second.id))
       checker.report_violation("lineage: node {} has adopted a map that does not descend from its own", node);
   }
+  const auto checkpoint = cluster_.run_call(cluster_.run_on_node<Checkpoint>(witness, [witness](NodeProcess& process) {
+    return call_node(*process.network, witness, ReadCheckpointRequest{});
+  }));
+  if (!checkpoint || find_history_id(checkpoint->state.epoch_starts) != first.id)
+    checker.report_violation("lineage: node {} has replaced its log by one that does not descend from it", witness);
   // The witness cannot know whether the other history's later lines are the live ones.
   if (cluster_.get_store().get_image().contains("map") &&
       cluster_.find_process(witness)->directory->is_store_behind() &&
@@ -196,9 +206,11 @@ std::optional<std::string> ForkedHistories::find_problem(const History& kept, co
   }
   for (const NodeId node : cluster_.get_nodes()) {
     for (const std::string& path : cluster_.get_disk(node).list_file_paths()) {
-      if (path.starts_with(kQuarantineDirectory) && path.ends_with(".part"))
-        std::ranges::copy(read_part_pieces(*cluster_.get_disk(node).find_contents(path)),
-                          std::inserter(stored_pieces, stored_pieces.end()));
+      if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
+      // Nothing repairs a file that an earlier round has damaged there.
+      const auto pieces =
+          capture_failure([&] { return read_part_pieces(*cluster_.get_disk(node).find_contents(path)); });
+      if (pieces) stored_pieces.insert(pieces->begin(), pieces->end());
     }
   }
   for (const auto& [piece, position] : rejected.pieces) {

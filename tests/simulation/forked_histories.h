@@ -23,7 +23,7 @@ class ForkedHistories {
     GiveUpId id;
     std::vector<AcknowledgedPiece> pieces;
     StoreImage store_image;
-    // No log of it has survived in these shards.
+    // No log of it may have survived in these shards.
     std::set<ShardId> lost_shards;
   };
 
