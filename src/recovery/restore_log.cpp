@@ -349,6 +349,7 @@ class ClusterRestore {
 
   std::vector<ShardRestoreReport> list_reports() const {
     std::vector<ShardRestoreReport> reports;
+    reports.reserve(previews_.size());
     for (const auto& [shard, preview] : previews_) reports.push_back(preview.report);
     return reports;
   }
