@@ -23,7 +23,7 @@ a node of 0.3.0 cannot call a node that cannot call it.
 
 A node of 0.3.0 follows the rules of 0.1.0 while the map has version 1, so there a node talks only to its own release. Raising in two steps, first to 2,
 was rejected: it serves only a cluster that runs three releases. Not starting the replicas before the raise was rejected too, because a lost node holds the raise back,
-and retiring it needs them, as does `restore-log`. So only the routes that handle lines are refused. `confirm_format_version` went with the last request whose meaning depended on the version.
+and retiring it needs them, as does `restore-log`. So only the routes that handle lines are refused. With a node absent from the start, `replace-node` did not end within a minute; `restore-log --give-up` did, so the manual names that. `confirm_format_version` went with the last request whose meaning depended on the version.
 
 Since no code protects a downgrade to 0.2.0 any more, every data directory gets format version 3 at its first start. 0.3.0 opens that.
 

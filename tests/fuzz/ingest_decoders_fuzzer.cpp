@@ -11,13 +11,9 @@
 namespace wintrail {
 namespace {
 
-void check_field(const Field& field, uint32_t format_version) {
-  const bool is_label = format_version > 1 && is_stream_label(field.path);
+void check_field(const Field& field) {
+  const bool is_label = is_stream_label(field.path);
   std::string path(field.path.substr(is_label ? kStreamLabelPrefix.size() : 0));
-  const std::string_view first_key = field.path.substr(0, field.path.find(kPathSeparator));
-  WINTRAIL_CHECK(format_version > 1 || (first_key != "timestamp" && first_key != "service" && first_key != "level" &&
-                                        first_key != "message"),
-                 "field {} collides with a core field", first_key);
   std::ranges::replace(path, kPathSeparator, '.');
   WINTRAIL_CHECK(is_valid_utf8(path) && is_valid_utf8(field.value), "a field is not valid UTF-8");
   if (field.type == FieldType::kString) return;
@@ -26,7 +22,7 @@ void check_field(const Field& field, uint32_t format_version) {
   WINTRAIL_CHECK(!error || error == boost::json::error::exponent_overflow, "invalid JSON value {}", field.value);
 }
 
-void check_batch(const DecodedBatch& batch, uint32_t format_version) {
+void check_batch(const DecodedBatch& batch) {
   uint64_t row_count = 0;
   for (const DecodedPiece& piece : batch.pieces) {
     visit_batch_rows(piece.rows, [&](const Row& row) {
@@ -35,7 +31,7 @@ void check_batch(const DecodedBatch& batch, uint32_t format_version) {
       WINTRAIL_CHECK(is_valid_service(row.service), "invalid service of {} bytes", row.service.size());
       WINTRAIL_CHECK(is_valid_utf8(row.service) && is_valid_utf8(row.level) && is_valid_utf8(row.message),
                      "a core field is not valid UTF-8");
-      for (const Field& field : row.fields) check_field(field, format_version);
+      for (const Field& field : row.fields) check_field(field);
     });
   }
   WINTRAIL_CHECK(row_count == batch.report.line_count, "{} rows for {} lines", row_count, batch.report.line_count);
@@ -50,7 +46,7 @@ std::string describe_json_line(std::string line, const ShardRouter& router) {
   const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 17); });
   if (!batch || (batch->report.warning_count > 0 && batch->report.warnings.back().message.ends_with("message")))
     return {};
-  check_batch(*batch, request.format_version);
+  check_batch(*batch);
   std::string text;
   visit_batch_rows(batch->pieces.at(0).rows, [&](const Row& row) {
     text = fmt::format("{}\n{}\n{}\n{}", row.timestamp_ns, row.service, row.level, row.message);
@@ -80,12 +76,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                         .compression = data[0] < 0xd8   ? Compression::kNone
                                        : data[0] < 0xe0 ? Compression::kLz4
                                                         : static_cast<Compression>(1 + (data[0] >> 3 & 3)),
-                        .body = std::string(body),
-                        .format_version = (data[0] & 0xc0) == 0x80 ? 1U : 2U};
+                        .body = std::string(body)};
   if (request.format == BodyFormat::kLokiProtobuf) snappy::Compress(body.data(), body.size(), &request.body);
   const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(2)});
   const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 16); });
-  if (batch) check_batch(*batch, request.format_version);
+  if (batch) check_batch(*batch);
   if (request.format == BodyFormat::kLines) compare_scanner_with_cursor(body, router);
   return 0;
 }

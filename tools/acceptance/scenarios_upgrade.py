@@ -227,7 +227,7 @@ def refuse_older_release(environment: Environment) -> None:
 
 
 @register_on_request
-def retire_node_before_the_raise(environment: Environment) -> None:
+def give_up_node_before_the_raise(environment: Environment) -> None:
     """`--previous-binary` is a build of 0.1.0, and one node never returns from the stop of the cluster."""
     cluster = _create_previous_cluster(environment, "", shard_count=2)
     client, = environment.create_model_clients(cluster, [""])
@@ -236,13 +236,12 @@ def retire_node_before_the_raise(environment: Environment) -> None:
     cluster.kill("node-0", "node-1", "node-2")
     cluster.binaries.clear()
     cluster.start("node-0", "node-1")
-    cluster.add_machine()
-    client.urls = cluster.urls = [cluster.get_url(index) for index in [0, 1, 3]]
-    for command in ["replace-node node-2 node-3", "remove-node node-2"]:
-        environment.recorder.expect_equal("OP30", f"a query before {command}", cluster.client.get(
-            cluster.urls[0], "/api/v1/query", query="{}").status, 503)
-        environment.recorder.expect_at_most("OP30", f"seconds until {command} succeeds", poll_until(
-            lambda: cluster.run_client("admin", *command.split()).returncode == 0, 60), 60)
+    client.urls = cluster.urls = cluster.urls[:2]
+    time.sleep(5)
+    environment.recorder.expect_equal("OP30", "a query before the give-up", cluster.create_client().get(
+        cluster.urls[0], "/api/v1/query", query="{}").status, 503)
+    environment.recorder.expect_equal("OP30", "exit status of the give-up", cluster.run_client(
+        "admin", "restore-log", "--give-up", "node-2").returncode, 0)
     _wait_for_format_version(cluster, environment)
     client.run_round()
     client.audit_tenant()
