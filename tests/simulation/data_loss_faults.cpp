@@ -130,6 +130,8 @@ Task<> FaultInjector::fork_last_block() {
   for (int count = 0; count < 300 && !has_forked; ++count) co_await sleep_for(cluster_.get_clock(), 10ms);
   if (!has_forked) co_return;
   co_await insert_block(nodes[1]);
+  // A longer branch is known to be the acknowledged one, and the holder of the other recovers its block later.
+  if (random_.draw_bool(0.4)) (void)co_await cluster_.insert_at_writer(nodes[1], cluster_.make_piece());
 
   cluster_.print_trace("fault: node {} and the store go back, and node {} has another last block", lost_node_,
                        nodes[0]);

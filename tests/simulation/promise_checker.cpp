@@ -129,6 +129,9 @@ bool PromiseChecker::check_entry(ShardId shard, const EncodedEntry& entry) {
     if (added == nullptr) return;
     if (entry.entry.type == EntryType::kCreatePart) check_created_block(shard, *added);
     if (entry.entry.type == EntryType::kMergeParts) check_merged_part(shard, *added);
+    shards_[shard.value].has_fence_or_deletion |= entry.entry.type == EntryType::kFenceRouting ||
+                                                  entry.entry.type == EntryType::kMaskRows ||
+                                                  entry.entry.type == EntryType::kConfirmDeletion;
     if (entry.entry.type == EntryType::kDropRange) check_dropped_blocks(*added);
     if (entry.entry.key_renewal) renewal_times_[added] = cluster_.get_time();
     update_part_holders(shard);
@@ -288,11 +291,16 @@ std::set<PieceId> PromiseChecker::list_quarantined_pieces(NodeId node) const {
   return pieces;
 }
 
+// Within the fault model, a restored log has every acknowledged piece; see check_restore. The holder of another branch
+// cannot know that, so it still quarantines a block that a fence or a deletion keeps it from appending.
 void PromiseChecker::check_quarantines() {
   if (has_consent_) return;
   for (const NodeId node : cluster_.get_nodes()) {
-    for (const PieceId id : list_quarantined_pieces(node))
+    for (const PieceId id : list_quarantined_pieces(node)) {
+      const auto& blocks = pieces_[id].blocks;
+      if (!blocks.empty() && shards_[blocks.front()->shard.value].has_fence_or_deletion) continue;
       report_violation("P8: node {} has quarantined piece {}, although no node was given up", node, id);
+    }
   }
 }
 

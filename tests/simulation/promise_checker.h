@@ -98,6 +98,7 @@ class PromiseChecker {
   };
   struct ShardRecord {
     LogModel model;
+    bool has_fence_or_deletion = false;
     ModelBlock* last_acknowledged_block = nullptr;
     std::map<std::pair<Position, std::optional<ChainHash>>, const ModelBlock*> reported_positions;
   };
