@@ -14,4 +14,4 @@ The first design was built, and the others were rejected on reading.
 | Quarantine a block that is older than an eighth of the retention | Quarantined files never expire. |
 | Mask its rows when they are due | A mask belongs to a deletion, so each block would take one of the 512 logged deletions, and stay pending while any node is down. |
 
-**Test.** `KnownRecoveryBugs.AppendedBlockExpiresByItsFirstInsertTime` is expected to fail.
+**Test.** It takes a give-up, so it is a stated limit: `ReturningBlock.RetentionOfAnAppendedBlockStartsAtItsAppend`.

@@ -283,7 +283,8 @@ std::set<PieceId> PromiseChecker::list_quarantined_pieces(NodeId node) const {
   std::set<PieceId> pieces;
   for (const std::string& path : cluster_.get_disk(node).list_file_paths()) {
     if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
-    // A damaged file has no readable piece.
+    // Nothing can append a part that fails its checksums. A fault may also damage a file here.
+    if (path.find("-damaged-") != std::string::npos) continue;
     if (const auto ids =
             capture_failure([&] { return read_part_pieces(*cluster_.get_disk(node).find_contents(path)); }))
       pieces.insert(ids->begin(), ids->end());
