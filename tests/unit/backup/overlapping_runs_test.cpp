@@ -231,6 +231,17 @@ TEST(OverlappingRuns, StoreWithoutConditionalWritesKeepsEachRunsManifestAndRefus
   EXPECT_EQ(repository.read_manifest(first.entry).start_time_ns, first.manifest.start_time_ns);
 }
 
+TEST(OverlappingRuns, ManifestOfAnEarlierReleasesKilledRunDoesNotHideTheCompleteBackup) {
+  Objects objects;
+  const BackupRepository repository(std::make_unique<MemoryStore>(objects));
+  const BackupResult complete = create_backup(repository, make_options({1}));
+  Manifest incomplete = complete.manifest;
+  incomplete.shards[0].files[0].id = PartId(8);
+  repository.commit_manifest(complete.entry.number, incomplete, /*is_exclusive=*/false);
+  ASSERT_NE(repository.list_backups().back(), complete.entry);
+  EXPECT_EQ(repository.find_backup(std::nullopt), complete.entry);
+}
+
 TEST(OverlappingRuns, FilesOfAnEarlierReleaseAreReusedAndPruned) {
   Objects objects;
   const BackupRepository repository(std::make_unique<MemoryStore>(objects));
