@@ -44,4 +44,5 @@ What remains open is a node that saved a fork of the map while it still ran the 
 ## Positions of a shard that 0.2.0 added after a restore
 
 Both clusters counted from 0, so no rule can tell their positions apart. After the raise, such a shard appends a `StartEpoch` that refuses all of them, and then looks like a shard that a later release added.
+The first version checked the live map at all times, and a tester (a model) showed that a repeated `restore-log` made any cluster match. It now checks only the map from before the raise, and only a log without a `StartEpoch`, so it misses a shard that `restore-log` has rewritten since.
 Its own tails end once. Adding an offset wherever a position leaves or enters the API was rejected, because that touches every cursor and scope.

@@ -16,16 +16,13 @@ inline Position select_first_position(const ClusterMap& map, ShardId shard) {
 }
 
 // Release 0.2.0 started every added shard at position 0. Returns the start that refuses all positions of such a log,
-// because those of the two clusters cannot be told apart. It waits for the raise, since it ends the shard's tails.
-inline std::optional<EpochStart> find_missing_start(const ClusterMap& map, ShardId shard, const ShardState& state) {
-  constexpr uint64_t kMaxRacingEntryCount = 1000;
-  const Position position = select_first_position(map, shard);
-  if (!map.has_newest_format() || position == map.first_position ||
-      std::ranges::count(state.epoch_starts, Position(0), &EpochStart::last_valid_position) > 0) {
+// because those of the two clusters cannot be told apart. `old_map` is from before the raise: an interrupted
+// restore-log also raises the epoch, and must not end a shard's tails later.
+inline std::optional<EpochStart> find_missing_start(const ClusterMap& old_map, ShardId shard, const ShardState& state) {
+  const Position position = select_first_position(old_map, shard);
+  if (shard.value >= old_map.shards.size() || position == old_map.first_position || !state.epoch_starts.empty())
     return std::nullopt;
-  }
-  // Inserts may take the next positions before this entry.
-  return EpochStart{.position = std::max(position, state.head.position + kMaxRacingEntryCount)};
+  return EpochStart{.position = position};
 }
 
 }  // namespace wintrail

@@ -76,7 +76,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                         .compression = data[0] < 0xd8   ? Compression::kNone
                                        : data[0] < 0xe0 ? Compression::kLz4
                                                         : static_cast<Compression>(1 + (data[0] >> 3 & 3)),
-                        .body = std::string(body)};
+                        .body = std::string(body),
+                        .format_version = (data[0] & 0xc0) == 0x80 ? 2U : kClusterFormatVersion};
   if (request.format == BodyFormat::kLokiProtobuf) snappy::Compress(body.data(), body.size(), &request.body);
   const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(2)});
   const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 16); });

@@ -585,6 +585,7 @@ TEST_P(AddedShard, ReplicaReplacesItsEmptyLogWhenTheShardIsAddedAgainOnOtherNode
 }
 
 TEST_F(Routing, ShardThatAnEarlierReleaseAddedAfterItsRestoreRefusesAnOldPosition) {
+  options.format_version = 2;
   start_with_two_shards();
   // 1eb9553 starts an added shard at position 0 even in a restored cluster, so the map's epoch is raised afterwards.
   ASSERT_TRUE(add_shards(3));
@@ -594,6 +595,12 @@ TEST_F(Routing, ShardThatAnEarlierReleaseAddedAfterItsRestoreRefusesAnOldPositio
   const Position old_position = get_status(replica, ShardId(2)).position;
   ASSERT_GT(old_position, Position(0));
   ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { map.epoch = Epoch(2); })));
+  cluster->run_for(5s);
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  cluster->run_for(10s);
+  EXPECT_TRUE(read_pieces(replica, ShardId(2), {.min_position = old_position}));
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeB, [](ClusterMap& map) { map.format_version = kClusterFormatVersion; })));
   for (int index = 0; index < 20; ++index) {
     const auto batch = client->make_batch(services);
     ASSERT_TRUE(insert_batch(kNodeB, batch));
@@ -619,6 +626,20 @@ TEST_F(Routing, ShardThatAnEarlierReleaseAddedAfterItsRestoreRefusesAnOldPositio
       EXPECT_EQ(pieces.get_error().code, ErrorCode::kLogDiverged);
     }
   }
+}
+
+TEST_F(Routing, AddedShardKeepsItsPositionsAfterAnInterruptedRestore) {
+  start_with_two_shards();
+  ASSERT_TRUE(add_shards(3));
+  ASSERT_TRUE(insert_batch(kNodeB, client->make_batch(services)));
+  const NodeId replica = cluster->get_newest_map().shards[2].replicas[0];
+  const Position position = get_status(replica, ShardId(2)).position;
+  ASSERT_GT(position, Position(0));
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { map.epoch = Epoch(2); })));
+  cluster->run_for(5s);
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  cluster->run_for(10s);
+  EXPECT_TRUE(read_pieces(replica, ShardId(2), {.min_position = position}));
 }
 
 TEST_F(Routing, MapThatLacksAShardDeletesNoReplica) {

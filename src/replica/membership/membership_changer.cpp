@@ -30,8 +30,16 @@ bool is_map_behind_log(const ClusterMap& map, ShardId shard, const ShardState& s
   return map.version <= state.map_version || !list_unplaced_replicas(map, shard, state).empty();
 }
 
+// Only a process that has seen the raise appends it. Every replica runs at that time.
+std::optional<EpochStart> find_start_to_append(const ShardCore& core) {
+  const ClusterDirectory& directory = core.context.directory;
+  const auto& old_map = directory.get_loaded_map();
+  if (!old_map || old_map->has_newest_format() || !directory.get_map()->has_newest_format()) return std::nullopt;
+  return find_missing_start(*old_map, core.shard, core.log.get_state());
+}
+
 Task<> append_missing_start(ShardCore& core, Quorum& quorum) {
-  const auto start = find_missing_start(*core.context.directory.get_map(), core.shard, core.log.get_state());
+  const auto start = find_start_to_append(core);
   if (start && co_await quorum.propose_entry(core.log.get_state().head,
                                              {.type = EntryType::kStartEpoch, .epoch_start = start})) {
     spdlog::info(
@@ -62,8 +70,7 @@ Task<> MembershipChanger::follow_placement() {
 bool MembershipChanger::has_work() const {
   return core_.check_proposal() &&
          (needs_map_repair() || find_next_replicas() || !core_.log.get_state().previous_replicas.empty() ||
-          is_move_finished() ||
-          find_missing_start(*core_.context.directory.get_map(), core_.shard, core_.log.get_state()));
+          is_move_finished() || find_start_to_append(core_));
 }
 
 bool MembershipChanger::needs_map_repair() const {
