@@ -34,6 +34,7 @@ class ObservedShipper:
         self.expected_counts = Counter()
         self.is_dropping = False
         self.has_dropped = threading.Event()
+        self.is_acknowledged = threading.Event()
         self.failure = None
         # A shipper may block its writer during the outage.
         self.writer = ThreadPoolExecutor(1)
@@ -42,9 +43,13 @@ class ObservedShipper:
         self.send_lines = start(Shipper(name, directory, self.proxy.server_port, input_port, exit_stack))
 
     def filter_response(self, status):
-        if status < 300 and self.is_dropping:
+        if status >= 300:
+            return
+        if self.is_dropping:
+            self.is_acknowledged.clear()
             self.has_dropped.set()
             raise ConnectionResetError
+        self.is_acknowledged.set()
 
     def write_lines(self, lines):
         self.expected_counts.update(lines)
@@ -63,6 +68,9 @@ class ObservedShipper:
             time.sleep(0.5)
             if poll_until(lambda: count_missing_lines() < missing_count, TIMEOUT_SECONDS, 0.5) == math.inf:
                 self.compare_lines()
+        # Otherwise the next step could drop the response to this step's retry instead of that to its own batch.
+        if not self.failure and not self.is_acknowledged.wait(TIMEOUT_SECONDS):
+            self.failure = f"no retry was acknowledged within {TIMEOUT_SECONDS} s"
         self.compare_lines()
 
     def compare_lines(self):
