@@ -1,6 +1,7 @@
 #include "query/pipeline/stages.h"
 
 #include <absl/container/inlined_vector.h>
+#include <absl/strings/ascii.h>
 #include <re2/re2.h>
 
 #include <set>
@@ -217,6 +218,13 @@ ParserHints make_parser_hints(const logql::LogQuery& query) {
   for (const logql::Stage& stage : query.stages) std::visit(HintCollector{hints}, stage);
   std::ranges::sort(hints.names);
   hints.names.erase(std::ranges::unique(hints.names).begin(), hints.names.end());
+  // A second suffix, or a number, depends on which other names are taken, also by parsed labels.
+  const auto depends_on_other_labels = [](std::string_view name) {
+    return may_be_renamed_label(name) &&
+           (absl::ascii_isdigit(name.back()) || may_be_renamed_label(name.substr(0, name.rfind('_'))));
+  };
+  if (query.dialect == logql::Dialect::kNative && std::ranges::any_of(hints.names, depends_on_other_labels))
+    hints.is_complete = false;
   const auto keep_spelling = [&](std::string_view name) {
     hints.unfolded_names.emplace(name);
     if (name.ends_with(kConflictSuffix))

@@ -64,6 +64,17 @@ TEST(IndexShortcutTest, LokiDialectKeepsThePreviousRulesForEventsUntilTheRaise) 
   }
 }
 
+TEST(IndexShortcutTest, CountFindsAFieldWhoseShownNameDependsOnAParsedLabel) {
+  for (const auto& [message, name] :
+       {std::pair("host_raw=p", "host_raw_raw"), std::pair("host_raw=p host_raw_raw=q", "host_raw_1")}) {
+    TestShard shard;
+    shard.insert_rows({{1, "api", "", message, {{"host", "hidden"}, {"host", "last"}}}});
+    const std::string query = fmt::format("{{}} | logfmt | {}=`hidden`", name);
+    expect_line_count(shard, query, 1);
+    EXPECT_EQ(shard.run_scan(CountScan{.query = query, .time_range = {1, 2}}).size(), 1) << name;
+  }
+}
+
 TEST(IndexShortcutTest, ADetectedLevelFieldPrecedesTheLevelInEveryFormat) {
   for (const uint32_t format_version : {1U, kPartFormatVersion}) {
     for (const char* const name : {"detected_level", "detected.level"}) {
