@@ -25,7 +25,7 @@ NDJSON is stored as a message and fields, so `| json` failed on the message.
 | Document only the shippers' Loki outputs | Leaves stored events unusable for dashboards. |
 | Make the whole event the line under `/loki` | Line filters lose the message indexes, and existing answers change. |
 | Record at ingest that a row was JSON, and its message's key | Exact, but changes the rows of a body across an upgrade, and does nothing for stored rows. |
-| Let `json` read a row with fields and no stream labels as an event (chosen) | Works on stored rows. An event without any field still looks like text. |
+| Let `json` read a row with a field or a level, and no stream labels, as an event (chosen) | Works on stored rows. An event with neither looks like the text that 0.1.0 stored. The first version required a field, and so failed on the plainest event. |
 
 The first version made every field tell series apart. The documented shippers wrap the raw line with a unique `line_id`, which would have given one series for each line,
 so fields beside a JSON message do not count. That form also showed that a parsed `level` must keep its name on an event, or `| json | level="ERROR"` finds nothing.

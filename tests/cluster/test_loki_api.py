@@ -152,6 +152,20 @@ def test_json_gives_the_same_answers_for_events_as_for_their_pushed_text(tenant,
         assert tenant.get_vector(query.replace("LOG", f'{{service_name="{service}"}}')) == expected, service
 
 
+@pytest.mark.parametrize("query", ['sum by (level) (count_over_time(LOG | json [1h]))',
+                                   'sum(count_over_time(LOG | json | __error__="" | level="error" [1h]))',
+                                   'sum by (msg) (count_over_time(LOG | json | level="info" [1h]))',
+                                   'sum by (text) (count_over_time(LOG | json text="msg", level | level="info" [1h]))'])
+def test_json_reads_an_event_without_fields(tenant, query):
+    events = [{"msg": "request done", "level": level} for level in ("info", "error", "error", "ERROR")]
+    tenant.insert_events(events)
+    tenant.push_stream({"service_name": "pushed"}, [(LINE_NS + index, json.dumps(event))
+                                                    for index, event in enumerate(events)])
+    pushed, inserted = (tenant.get_vector(query.replace("LOG", f'{{service_name="{service}"}}'))
+                        for service in ("pushed", "api"))
+    assert pushed and inserted == pushed
+
+
 @pytest.mark.parametrize("query, expected", [
     ('{ a = "b",c!~`d` }|="x"!="y"|json!="z" # note', '{a="b", c!~`d`} |= "x" != "y" | json != "z"'),
     ("sum by(a)(rate( {a=`b`}[ 5m ] offset -1h ))>-1", "sum by (a) (rate({a=`b`}[5m] offset -1h)) > -1"),

@@ -61,7 +61,8 @@ void LogLine::load_row(const Row& row, Dialect dialect, logql::LabelRules rules)
   storage_->arena.release();
   text_bytes_ = row.message.size();
   for (const Field& field : row.fields) load_label(field);
-  is_event_ = has_events(dialect, rules) && !has_stream_labels_ && !row.fields.empty();
+  // Release 0.1.0 stored plain text without a stream label, but also without a field or a level.
+  is_event_ = has_events(dialect, rules) && !has_stream_labels_ && (!row.fields.empty() || !row.level.empty());
   if (has_stream_labels_) rename_conflicting_fields();
   rename_reserved_labels(rules);
   WorkGuard::add_input_bytes(text_bytes_);

@@ -203,9 +203,8 @@ LabelColumn LabelReader::read_built_in_column(bool is_stream_role) {
     if (!is_hidden->scope) return kAbsentColumn;
   }
   // A parsed level also keeps its name on an event, and beside a detected level.
-  if (is_stream_role && label_.name == kLevelLabel && label_.has_events) {
-    is_hidden = read_field_presence(granule_);
-  } else if (is_stream_role && label_.name == kLevelLabel && index.traits.has_level_key) {
+  if (is_stream_role && label_.name == kLevelLabel && label_.has_events) return kAbsentColumn;
+  if (is_stream_role && label_.name == kLevelLabel && index.traits.has_level_key) {
     const auto hides_level = [](std::string_view path) { return is_stream_label(path) || path == kLevelLabel; };
     is_hidden = {EntryKind::kRecord, read_key_presence(granule_, hides_level)};
   }

@@ -49,13 +49,29 @@ LabelColumn mark_empty_messages(OpenGranule& granule, const LabelColumn& column)
   return mark_undecided_rows(granule, column, granule.get_reader().find_empty_message_rows());
 }
 
+// True on the rows that have a field, a stream label or a level.
+EntryValues<bool> read_member_presence(OpenGranule& granule) {
+  static constexpr bool kTrue = true;
+  const auto& levels = granule.get_index().levels;
+  if (std::ranges::count(levels, "") == 0) return {{}, {&kTrue, 1}};
+  GranuleReader& reader = granule.get_reader();
+  const std::span presence = granule.allocate_array<bool>(reader.read_entry_row_counts(EntryKind::kRecord).size());
+  for (uint32_t record = 0; record < presence.size(); ++record)
+    presence[record] = !reader.read_record_keys(record).empty();
+  const EntryValues<bool> has_fields{EntryKind::kRecord, presence};
+  if (levels.size() == 1 || std::ranges::count(presence, false) == 0) return has_fields;
+  return granule.combine_entries(has_fields, EntryValues<uint8_t>{EntryKind::kRow, reader.read_level_indexes()},
+                                 [&](bool has_field, uint8_t level) { return has_field || !levels[level].empty(); });
+}
+
 // See LogLine::is_event.
 EntryValues<bool> read_event_presence(OpenGranule& granule) {
   static constexpr bool kFalse = false;
   const EntryValues<bool> has_stream_labels = read_stream_presence(granule);
   if (!has_stream_labels.scope && has_stream_labels.values[0]) return {{}, {&kFalse, 1}};
-  return granule.combine_entries(read_field_presence(granule), has_stream_labels,
-                                 [](bool has_field, bool has_stream_label) { return has_field && !has_stream_label; });
+  return granule.combine_entries(
+      read_member_presence(granule), has_stream_labels,
+      [](bool has_member, bool has_stream_label) { return has_member && !has_stream_label; });
 }
 
 // Returns a text that a logfmt pair contains if its key has the label name `name` and it has a value.
@@ -66,14 +82,6 @@ std::string get_required_pair_text(std::string_view name) {
 }
 
 }  // namespace
-
-EntryValues<bool> read_field_presence(OpenGranule& granule) {
-  GranuleReader& reader = granule.get_reader();
-  const std::span presence = granule.allocate_array<bool>(reader.read_entry_row_counts(EntryKind::kRecord).size());
-  for (uint32_t record = 0; record < presence.size(); ++record)
-    presence[record] = !reader.read_record_keys(record).empty();
-  return {EntryKind::kRecord, presence};
-}
 
 bool has_plain_path(const ColumnKey& key) {
   const auto is_plain = [](char byte) { return byte == kPathSeparator || absl::ascii_isgraph(byte); };

@@ -17,8 +17,6 @@ bool has_plain_path(const ColumnKey& key);
 
 // Has kUndecidedValue on the rows from which `parser` may take the label `name` although no column has it.
 LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser, const std::string& name);
-// True on the rows that have a field or a stream label.
-EntryValues<bool> read_field_presence(OpenGranule& granule);
 // Has kUndecidedValue on the events from which `parser` may take the label `name` although their message lacks it.
 LabelColumn find_event_member_rows(OpenGranule& granule, const ColumnParser& parser, const std::string& name);
 // The __error__ that `parser` sets.

@@ -134,7 +134,7 @@ TEST(LokiStageTest, BuiltInNamesHideNoPushedOrParsedName) {
 TEST(LokiStageTest, RowWithoutStreamLabelsHasItsServiceAndLevelInstead) {
   for (const Dialect dialect : {Dialect::kNative, Dialect::kLoki}) {
     EXPECT_EQ(run_stages("| logfmt", {0, "api", "info", "service=a level=b"}, dialect),
-              "service_extracted=a; level_extracted=b");
+              dialect == Dialect::kLoki ? "service_extracted=a; level=b" : "service_extracted=a; level_extracted=b");
     EXPECT_EQ(run_stages("| logfmt", {0, "unknown_service", "", "service=a level=b"}, dialect), "service=a; level=b");
   }
 }

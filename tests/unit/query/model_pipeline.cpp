@@ -132,7 +132,7 @@ std::optional<std::vector<Member>> start_parser(ModelLine& line, bool is_json) {
 }
 
 bool is_event(const ModelLine& line) {
-  return line.query.is_loki && line.row.stream.empty() && !line.row.fields.empty();
+  return line.query.is_loki && line.row.stream.empty() && (!line.row.fields.empty() || !line.row.level.empty());
 }
 
 void add_event_members(ModelLine& line) {
