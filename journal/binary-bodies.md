@@ -31,6 +31,6 @@ That left garbage that only a deletion removes, and a raw quotation of damaged g
 
 A comparison with 0.3.0 on 1,220 bodies found no new refusal in 15 encodings, but two in logs that quote bytes. Each lost a whole batch.
 
-- A short batch whose first line quotes a TLS handshake was `binary`. Now a body is text if half of its lines of ten bytes or more are clean.
+- A short batch whose first line quotes a TLS handshake was `binary`. Now a body is text if half of its lines of six bytes or more are clean.
 - A line that quotes a whole gzip response was taken for `cat app.log*`. A stream is now a quotation if it starts within a line, and a line break or a
   quote follows it. Joined files look like that only if the first lacks its last newline and the third starts with such a byte.

@@ -17,7 +17,7 @@ namespace {
 // Every binary format has a byte that is not printable ASCII this early, while a log line starts with plain text.
 constexpr size_t kPrefixBytes = 32;
 // Random bytes between two newlines are almost never clean text of this length.
-constexpr size_t kMinTextLineBytes = 10;
+constexpr size_t kMinTextLineBytes = 6;
 // Bounds the time for a body that quotes many headers.
 constexpr int kMaxProbeCount = 16;
 constexpr std::string_view kXzOrBzip2Pattern =

@@ -82,7 +82,7 @@ TEST(BinaryFormat, FirstLineThatQuotesBinaryDataDoesNotRefuseTheOthers) {
   const std::string gzip = "\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0"s;
   for (const std::string& line : {"bad request \"" + bytes + "\" 400\n", R"({"msg":")" + bytes + "\"}\n",
                                   repeat_text("w\0"s, 100) + "\n", "the body of the response is " + gzip + "\n"}) {
-    EXPECT_EQ(decode_rows(line + "GET /index.html 200\n").size(), 2U) << line;
+    EXPECT_EQ(decode_rows(line + "GET / 200\n").size(), 2U) << line;
   }
 }
 
