@@ -21,7 +21,7 @@ where 0.3.0 guessed, and 5 s for each give-up.
 | Only a give-up's `StartEpoch` has an id | A give-up that reached one disk, and was then overwritten by a plain restore, would outrank the later history when that disk returns. Every restore records the map's lineage, and each report carries its node's, so that a run which missed a map is refused. |
 | `StartEpoch` has only the last id | A node can lose its map and keep its log. With the whole lineage in the log, that history is still offered. |
 | A later id always wins | Two given-up voters can go on if the store is rolled back before they see the give-up. Two unfenced running voters are therefore offered as a choice. |
-| The raise writes a root record | Maps of format version 2 need an order too. The timed `restore_count` serves as the id, by equality only. Two such maps are incomparable even if one does descend from the other, which costs a needless choice after two give-ups under 0.3.0. For that reason a plain restore leaves a timed count alone until the raise. |
+| The raise writes a root record | Maps of format version 2 need an order too. The timed `restore_count` serves as the id. Two such maps are incomparable even if one does descend from the other, which costs a needless choice after two give-ups under 0.3.0. Equality alone stopped every upgraded node when a node of 0.3.0 ran a plain restore, which adds 1. A map therefore also knows the three counts before its own. |
 | Give-ups under format version 2 | 0.3.0 drops the lineage when it rewrites the map, so they would need the clock. The give-up raises the version instead, without the given-up nodes, and is refused while another node runs 0.3.0. |
 | The peer handshake carries the id | Connections outlive a give-up, and the simulator has no handshake. Pieces and query replies carry it instead. |
 | The clock as the epoch's offset | It orders nothing there, but a wrong clock repeats a value as easily as a random one. With the id, a position of the other history can lie ahead of the log. A request for it then times out instead of being refused, until the choice starts a higher epoch. |

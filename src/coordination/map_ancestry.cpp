@@ -11,6 +11,8 @@ namespace {
 
 // No cluster has counted this many restores, so a higher count began as the Unix time of a give-up.
 constexpr uint32_t kMinTimedRestoreCount = 1'000'000;
+// Each later restore added 1 to that time. A further give-up added more, because the store takes 4 s to restart.
+constexpr uint32_t kMaxCountedRestores = 3;
 
 bool contains_record(const ClusterMap& map, const ClusterMap& other, NodeId node) {
   if (node.value >= map.nodes.size() || node.value >= other.nodes.size()) return false;
@@ -33,8 +35,11 @@ bool lacks_replica(const ClusterMap& map, const ClusterMap& other) {
 }  // namespace
 
 Lineage get_lineage(const ClusterMap& map) {
-  const bool has_timed_give_up = map.lineage.kept_ids.empty() && map.restore_count >= kMinTimedRestoreCount;
-  return has_timed_give_up ? Lineage{{GiveUpId(map.restore_count)}} : map.lineage;
+  if (!map.lineage.kept_ids.empty() || map.restore_count < kMinTimedRestoreCount) return map.lineage;
+  Lineage lineage;
+  for (uint64_t count = map.restore_count - kMaxCountedRestores; count <= map.restore_count; ++count)
+    lineage.kept_ids.emplace_back(count);
+  return lineage;
 }
 
 void enter_lineage(ClusterMap& map, Lineage lineage) {

@@ -44,12 +44,17 @@ bool is_running_voter(NodeId node, const LogReport& report) {
 Result<Lineage> select_lineage(const std::vector<HeldLineage>& held, const RestoreConsent& consent, GiveUpId new_id) {
   std::map<GiveUpId, Lineage> lineages;
   for (const HeldLineage& entry : held) lineages.emplace(entry.lineage.get_id(), entry.lineage);
+  const auto list_descendants = [&](const Lineage& lineage) {
+    return lineages | std::views::values | std::views::filter([&lineage](const Lineage& other) {
+             return other != lineage && other.descends_from(lineage);
+           });
+  };
+  // Lineages from before format version 4 know only their last ancestors, so a descendant counts only if it is a
+  // choice.
+  const auto is_latest = [&](const Lineage& lineage) { return list_descendants(lineage).empty(); };
   Choices choices;
   for (const HeldLineage& entry : held) {
-    const auto is_descendant = [&](const Lineage& other) {
-      return other != entry.lineage && other.descends_from(entry.lineage);
-    };
-    if (std::ranges::none_of(lineages | std::views::values, is_descendant))
+    if (std::ranges::none_of(list_descendants(entry.lineage), is_latest))
       choices[entry.lineage.get_id()].insert(entry.holder);
   }
   const Result<GiveUpId> kept_id = choose_history(choices, consent);

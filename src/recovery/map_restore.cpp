@@ -147,9 +147,7 @@ Task<Status> record_restore(NodeEnvironment environment, Epoch min_epoch, bool i
   const Status status = co_await environment.directory.update_map([&](ClusterMap& map) {
     // A rollback can leave the map intact, and the cluster's epoch must show that restore too.
     map.epoch = std::max(map.epoch, min_epoch);
-    // Before format version 4, the count may be the id of a give-up; see get_lineage.
-    if (is_complete && (map.has_newest_format() || get_lineage(map) == Lineage()))
-      raise_restore_count(map, restore_count);
+    if (is_complete) raise_restore_count(map, restore_count);
   });
   if (status) co_await collect_cluster_maps(environment);
   co_return status;

@@ -124,6 +124,11 @@ TEST_F(MapVerification, TimesOfEarlierGiveUpsOrderNothing) {
   EXPECT_TRUE(is_older(live_map, maps[0]));
   EXPECT_FALSE(is_older(maps[0], maps[1]));
   EXPECT_FALSE(is_older(maps[1], maps[0]));
+  // The previous release has counted a restore without a give-up.
+  ClusterMap counted_map = maps[0];
+  ++counted_map.restore_count;
+  EXPECT_TRUE(is_successor(counted_map, maps[0]));
+  EXPECT_FALSE(is_older(counted_map, maps[0]));
   // The raise and a later restore keep the id of that give-up.
   ClusterMap restored_map = maps[0];
   restored_map.format_version = kClusterFormatVersion;

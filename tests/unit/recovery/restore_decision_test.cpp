@@ -192,6 +192,13 @@ TEST_F(SmallStates, EveryDecisionKeepsTheInvariants) {
   EXPECT_GT(refusal_count, 5000);
 }
 
+TEST(SelectLineage, OffersAnAncestorThatTheLatestLineageHasForgotten) {
+  const std::vector<HeldLineage> held{
+      {make_lineage({"12"}), "a"}, {make_lineage({"23"}), "b"}, {make_lineage({"34"}), "c"}};
+  EXPECT_FALSE(select_lineage(held, {}, get_id('9')));
+  EXPECT_EQ(*select_lineage(held, {.kept_lineages = {get_id('4')}}, get_id('9')), make_lineage({"349", "12"}));
+}
+
 TEST(SelectLineage, KeepsTheDescendantOrTheChoiceInEverySubset) {
   const auto knows = [](const TestLineage& lineage, const TestLineage& other) {
     return std::ranges::all_of(other.kept + other.abandoned, [&](char give_up) {
