@@ -93,6 +93,14 @@ Task<> FaultInjector::hide_acknowledged_entries() {
   }
 }
 
+Task<> FaultInjector::insert_block(NodeId writer, TestPiece shared_piece) {
+  TaskGroup<InsertReplies> calls(cluster_.get_clock());
+  calls.spawn_task(cluster_.insert_at_writer(writer, shared_piece));
+  if (random_.draw_bool(0.8)) calls.spawn_task(cluster_.insert_at_writer(writer, cluster_.make_piece()));
+  while (co_await calls.wait_for_result()) {
+  }
+}
+
 // One replica appends a block that no peer learns of, and the store loses it. The other two acknowledge a block with
 // some of the same batches, and then one of them loses that. Either block may have been acknowledged, for all that
 // remains.
@@ -102,13 +110,6 @@ Task<> FaultInjector::fork_last_block() {
   std::erase(nodes, lost_node_);
   if (random_.draw_bool(0.5)) std::ranges::reverse(nodes);
   const TestPiece shared_piece = cluster_.make_piece();
-  const auto insert_block = [&](NodeId writer) -> Task<> {
-    TaskGroup<InsertReplies> calls(cluster_.get_clock());
-    calls.spawn_task(cluster_.insert_at_writer(writer, shared_piece));
-    if (random_.draw_bool(0.8)) calls.spawn_task(cluster_.insert_at_writer(writer, cluster_.make_piece()));
-    while (co_await calls.wait_for_result()) {
-    }
-  };
   const size_t image_count = save_disk_image();
   bool has_forked = false;
   const absl::Cleanup end_interception = [this] { cluster_.intercept_transactions({}); };
@@ -126,10 +127,10 @@ Task<> FaultInjector::fork_last_block() {
     return TransactionDelays{.request = kStoreLeaseTime + 2s};
   });
   TaskScope calls;
-  calls.spawn_task(insert_block(nodes[0]));
+  calls.spawn_task(insert_block(nodes[0], shared_piece));
   for (int count = 0; count < 300 && !has_forked; ++count) co_await sleep_for(cluster_.get_clock(), 10ms);
   if (!has_forked) co_return;
-  co_await insert_block(nodes[1]);
+  co_await insert_block(nodes[1], shared_piece);
   // A longer branch is known to be the acknowledged one, and the holder of the other recovers its block later.
   if (random_.draw_bool(0.4)) (void)co_await cluster_.insert_at_writer(nodes[1], cluster_.make_piece());
 

@@ -78,6 +78,8 @@ class FaultInjector {
   void replace_store(const StoreImage& image);
   Task<> hide_acknowledged_entries();
   Task<> fork_last_block();
+  // Usually with a new piece besides `shared_piece`.
+  Task<> insert_block(NodeId writer, TestPiece shared_piece);
   Task<> revive_replaced_replicas();
   Task<> fork_cluster_map(NodeId node);
   Task<> give_up_awaited_nodes(NodeId node);
