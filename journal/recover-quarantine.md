@@ -17,7 +17,10 @@ An operator had to export a quarantined block, find the lines that queries lacke
 Equal lines keep their number: the first ones in the file count as the stored ones, and chunks are inserted in order. The command compares again after the confirmation, and refuses
 to use a comparison that is over 30 minutes old, because another run's key lasts an hour. It compares once more at the end.
 
+A tester (a model) found that the first version recovered three of four lines if two blocks held an equal one. Files that share no batch key now each need stored lines of
+their own, and their keys are part of the digest.
+
 ## Limits
 
 A line without a timestamp that a retry has stored counts as absent. A line counts as stored if another batch stored one that is equal in everything, the timestamp included.
-The command holds 32 bytes for each line of one file, and a hash table of their checksums.
+The command holds a hash table of the checksums of all lines.

@@ -32,17 +32,66 @@ struct Line {
   LineState state = LineState::kAbsent;
 };
 
+// Two files hold copies of the same lines only if they have one of these in common: the batch keys, or without any, the
+// file's name.
+std::set<BatchKey> read_file_keys(const std::string& path) {
+  std::set<BatchKey> keys;
+  (void)capture_failure([&] {
+    const std::unique_ptr<FileSystem> file_system = make_posix_file_system();
+    const PartInput input(read_part_salt(*file_system->open_file(path)), *file_system, path);
+    for (const BlockKeys& block : read_batch_keys(input, 0, INT64_MAX))
+      keys.insert(block.keys.begin(), block.keys.end());
+  });
+  keys.erase(BatchKey{});
+  if (keys.empty()) keys.insert(compute_batch_key("", path.substr(path.rfind('/') + 1)));
+  return keys;
+}
+
+// The lines of the earlier files of a run. Equal lines of different batches are separate events, so each needs a stored
+// line of its own.
+class EarlierLines {
+ public:
+  // Returns the number of lines of each checksum of `lines` in the files that share none of `keys`, and adds the file.
+  absl::flat_hash_map<uint64_t, uint64_t> add_file(const std::set<BatchKey>& keys, std::span<const Line> lines) {
+    std::set<size_t> related_files;
+    for (const BatchKey& key : keys) {
+      if (key_files_.contains(key)) related_files.insert(key_files_.at(key));
+    }
+    absl::flat_hash_map<uint64_t, uint64_t> counts;
+    for (const Line& line : lines) {
+      const auto files = line_files_.find(line.checksum);
+      if (files == line_files_.end() || counts.contains(line.checksum)) continue;
+      counts[line.checksum] =
+          std::ranges::count_if(files->second, [&](size_t file) { return !related_files.contains(file); });
+    }
+    if (!related_files.empty()) return counts;
+    for (const BatchKey& key : keys) key_files_[key] = file_count_;
+    for (const Line& line : lines) line_files_[line.checksum].push_back(file_count_);
+    ++file_count_;
+    return counts;
+  }
+
+ private:
+  size_t file_count_ = 0;
+  std::map<BatchKey, size_t> key_files_;
+  // A file index for each line, by checksum.
+  absl::flat_hash_map<uint64_t, std::vector<size_t>> line_files_;
+};
+
 class QuarantinedFile {
  public:
   // Reads the lines up to any damage.
-  QuarantinedFile(EventLoop& loop, ApiClient& client, std::string path)
+  QuarantinedFile(EventLoop& loop, ApiClient& client, std::string path, EarlierLines& earlier_lines)
       : loop_(loop), client_(client), path_(std::move(path)) {
+    const std::set<BatchKey> keys = read_file_keys(path_);
+    digest_ = compute_checksum(encode_value(keys));
     std::string buffer;
     read_status_ = visit_lines([&](const Row& row) {
       const Line& line = lines_.emplace_back(compute_row_checksum(row, buffer), row.timestamp_ns,
                                              &*services_.emplace(row.service).first);
       digest_ = compute_checksum(encode_value(std::pair(digest_, line.checksum)));
     });
+    earlier_counts_ = earlier_lines.add_file(keys, lines_);
   }
 
   const Status& get_read_status() const { return read_status_; }
@@ -62,6 +111,8 @@ class QuarantinedFile {
       for (size_t index = 0; index < search.checksums.size(); ++index)
         stored_counts[search.checksums[index]] = result.row_counts.at(index);
     }
+    for (const auto& [checksum, count] : earlier_counts_)
+      stored_counts[checksum] -= std::min(stored_counts[checksum], count);
     may_lack_deletions_ = result.may_lack_deletions;
     covered_counts_.clear();
     for (Line& line : lines_) {
@@ -104,8 +155,8 @@ class QuarantinedFile {
     return text;
   }
 
-  // A chunk's key depends only on the file's lines. So every run, on any copy of the block, stores each piece under the
-  // same key, and a piece that another run has stored since the search is a duplicate.
+  // A chunk's key depends only on the file's lines and keys. So every run, on any copy of the block, stores each piece
+  // under the same key, and a piece that another run has stored since the search is a duplicate.
   void insert_lines(LineState state) {
     if (count_lines(state) == 0) return;
     RowBatchBuilder builder;
@@ -170,6 +221,7 @@ class QuarantinedFile {
   std::set<std::string> services_;
   // In file order.
   std::vector<Line> lines_;
+  absl::flat_hash_map<uint64_t, uint64_t> earlier_counts_;
   uint64_t digest_ = 0;
   TimePoint search_time_;
   // The number of absent lines in the range of each deletion, by its id.
@@ -192,8 +244,9 @@ ExitCode run_recover_quarantine(const ConnectionOptions& connection, const Recov
 
   ExitCode exit_code = ExitCode::kSuccess;
   uint64_t due_line_count = 0;
+  EarlierLines earlier_lines;
   for (const std::string& path : options.paths) {
-    QuarantinedFile file(loop, client, path);
+    QuarantinedFile file(loop, client, path, earlier_lines);
     file.compare_with_cluster();
     write_output(file.describe_lines());
     due_line_count += count_due_lines(file);
@@ -206,8 +259,9 @@ ExitCode run_recover_quarantine(const ConnectionOptions& connection, const Recov
     require_confirmation(fmt::format("Insert {} lines?", format_count(due_line_count)));
 
   // The preview may be old by now, and an earlier file may hold the same lines.
+  earlier_lines = {};
   for (const std::string& path : options.paths) {
-    QuarantinedFile file(loop, client, path);
+    QuarantinedFile file(loop, client, path, earlier_lines);
     file.compare_with_cluster();
     if (due_line_count > 0 && count_due_lines(file) > 0) {
       for (const LineState state : inserted_states) file.insert_lines(state);

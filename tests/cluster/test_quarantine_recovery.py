@@ -57,13 +57,15 @@ def test_lines_return_once_with_their_tenants_labels_and_fields(tmp_path):
 
         def insert_only_copies():
             for tenant in TENANTS:
-                # Equal lines must keep their number.
+                # Equal lines must keep their number, within a block and across blocks.
+                for _ in range(2):
+                    cluster.run_command("insert", "--tenant", tenant, stdin=json.dumps(event).encode())
                 body = 3 * (json.dumps(event) + "\n").encode() + b"".join(make_lines(name, 5) for name in "abcdefgh")
                 cluster.run_command("insert", "--tenant", tenant, stdin=body)
                 cluster.send_request("POST", "/loki/api/v1/push", json.dumps({"streams": [stream]}).encode(), {
                     "Content-Type": "application/json", "X-Scope-OrgID": tenant}).require_success()
                 expected[tenant] = read_lines(cluster, tenant), read_streams(cluster, tenant)
-                assert len(expected[tenant][0]) == 44 and len(expected[tenant][1]) == 1
+                assert len(expected[tenant][0]) == 46 and len(expected[tenant][1]) == 1
 
         def check_lines():
             assert {tenant: (read_lines(cluster, tenant), read_streams(cluster, tenant))
@@ -74,7 +76,7 @@ def test_lines_return_once_with_their_tenants_labels_and_fields(tmp_path):
         cluster.run_text_command("admin", "add-shards", "--total", 4, "--shards-per-group", 2)
         # The key lookup of this batch makes shard 0 log its fence.
         cluster.insert_lines(1)
-        paths = return_node_0(cluster, 4)
+        paths = return_node_0(cluster, 8)
         wait_until(lambda: "recover-quarantine" in cluster.run_text_command("status", check=False).stdout,
                    "status names the command")
 
