@@ -46,3 +46,17 @@ What remains open is a node that saved a fork of the map while it still ran the 
 Both clusters counted from 0, so no rule can tell their positions apart. After the raise, such a shard appends a `StartEpoch` that refuses all of them, and then looks like a shard that a later release added.
 The first version checked the live map at all times, and a tester (a model) showed that a repeated `restore-log` made any cluster match. It now checks only the map from before the raise, and only a log without a `StartEpoch`, so it misses a shard that `restore-log` has rewritten since.
 Its own tails end once. Adding an offset wherever a position leaves or enters the API was rejected, because that touches every cursor and scope.
+
+## The rolling upgrade from 0.3.0
+
+The `upgrade` fault scenario ran four times on four cores of a host with a load average of 50 to 65. No run lost or duplicated a line, or gave a wrong answer.
+
+| Run | Longest acknowledgement | Failed queries |
+|---|--:|--:|
+| 1 | 28 s | 25, and 12 violations of the health check |
+| 2 | 25 s | 7 |
+| 3 | 1.1 s | 0 |
+| 4 | 1.7 s | 0 |
+| Control: 0.3.0 to itself, at a load average of 39 | 0.7 s | 0 |
+
+Run 1 stalled with one node upgraded, and run 2 just after the raise. In both, the gateway's link window had no room, which late round trips on a starved host cause. That explanation is not proven.
