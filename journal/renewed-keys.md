@@ -29,3 +29,6 @@ in one request to etcd. The first plan copied the limit of 4,096 from `DropRange
 
 **A wrong first version** renewed only the omission keys that the retry itself named. Once their source has lost its rows, a retry no longer names them, so the piece's key would have outlived them, and a later retry
 been acknowledged without those rows. The replica now derives the candidates from the routing history.
+
+**A race that the simulator found** (seed 11439 of `cec2cbeb`, not in the first 2,500). One replica renewed a key while the writer, whose index had just dropped it, built a part with it. The append compared only the last
+block, which a renewal does not change. It now also looks for its keys among the renewed ones.

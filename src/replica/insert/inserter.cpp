@@ -266,7 +266,8 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
     if (!status) break;
     if (log.get_state().routing.get_fence_version() < fence_version) {
       status = co_await routing_log_.append_fence(fence_version, deadline);
-    } else if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
+    } else if (const std::pair head(log.get_generation(), log.get_state().blocks.last);
+               checked != head || has_renewed_key(pieces)) {
       checked = head;
       lost_round_count += has_built ? 1 : 0;
       const bool had_duplicates = remove_duplicates(pieces);
@@ -299,6 +300,13 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
   error.is_outcome_unknown |= has_lost_conflict_;
   if (proposal && !error.is_outcome_unknown) core_.parts.discard_unlogged_part(proposal->part.id);
   fail_pieces(std::move(pieces), error);
+}
+
+bool Inserter::has_renewed_key(const Pieces& pieces) const {
+  const RenewedKeys& keys = core_.log.get_state().renewed_keys;
+  return !keys.empty() && deduplicator_.is_complete() && std::ranges::any_of(pieces, [&](const Piece& piece) {
+    return keys.contains(piece.batch.key) && deduplicator_.find_block(piece.batch.key);
+  });
 }
 
 bool Inserter::remove_duplicates(Pieces& pieces) {
@@ -357,8 +365,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   NodeContext& context = core_.context;
   const auto lock = co_await core_.follower.lock_appends();
   const ShardState& state = core_.log.get_state();
-  if (state.blocks.last != checked_block || !state.previous_replicas.empty() || !quorum_.is_staged(proposal) ||
-      state.routing.get_fence_version() != pieces.front().fence_version) {
+  if (state.blocks.last != checked_block || has_renewed_key(pieces) || !state.previous_replicas.empty() ||
+      !quorum_.is_staged(proposal) || state.routing.get_fence_version() != pieces.front().fence_version) {
     co_return false;
   }
   LoggedPart& part = proposal.part;

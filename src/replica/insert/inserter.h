@@ -85,6 +85,8 @@ class Inserter {
   Task<> commit_buffer();
   Status check_fence(RoutingVersion version, uint32_t restore_count) const;
   Task<> commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count);
+  // Another replica can renew a key that has just expired here, without adding a block.
+  bool has_renewed_key(const Pieces& pieces) const;
   // Answers the pieces that are stored already, and keeps the rest. Returns true if it removed any.
   bool remove_duplicates(Pieces& pieces);
   // The same for the pieces whose keys may have been forgotten. Call it after remove_duplicates.
