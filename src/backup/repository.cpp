@@ -86,7 +86,10 @@ std::optional<Manifest> BackupRepository::find_manifest(const BackupEntry& entry
 
 bool BackupRepository::supports_exclusive_creation() const {
   const auto create_probe = [&] { return store_->create_object(kProbeName, "probe\n", retry_timeout_); };
-  const auto is_refused = capture_failure([&] { return !create_probe() || !create_probe(); });
+  const auto is_refused = capture_failure([&] {
+    if (!create_probe()) return true;
+    return !create_probe();
+  });
   return (is_refused || is_refused.get_error().code != ErrorCode::kUnsupported) && *is_refused;
 }
 
@@ -98,7 +101,7 @@ std::optional<BackupEntry> BackupRepository::commit_manifest(uint32_t number, co
     store_->write_object(name, bytes.size(), [&] { return std::string(bytes); }, retry_timeout_);
     return BackupEntry{.number = number, .object_name = name};
   }
-  const BackupEntry entry{.number = number, .object_name = format_manifest_name(number)};
+  BackupEntry entry{.number = number, .object_name = format_manifest_name(number)};
   if (store_->create_object(entry.object_name, bytes, retry_timeout_)) return entry;
   // The object may be from an attempt of this run whose response was lost.
   const std::optional<Manifest> stored_manifest = find_manifest(entry);

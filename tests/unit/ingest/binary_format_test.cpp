@@ -1,5 +1,6 @@
 #include "ingest/binary_format.h"
 
+#include <fmt/format.h>
 #include <zstd.h>
 
 #include "decoding.h"
@@ -108,10 +109,11 @@ TEST(BinaryFormat, CompressedDataAfterTextIsRefusedUnlessItOnlyQuotesAHeader) {
                                      {"xz",
                                       "\xfd"
                                       "7zXZ\0\0\x04"s}}) {
-    for (const std::string& body : {text + stream, text + stream + "last\n", text + stream + stream}) {
+    const std::string text_and_stream = text + stream;
+    for (const std::string& body : {text_and_stream, text_and_stream + "last\n", text_and_stream + stream}) {
       EXPECT_THAT(get_decode_error({.body = body}).message, HasSubstr("line 2 holds "s + name));
     }
-    EXPECT_THAT(get_decode_error({.body = text + "\n" + stream + "\nlast"}).message,
+    EXPECT_THAT(get_decode_error({.body = fmt::format("{}\n{}\nlast", text, stream)}).message,
                 HasSubstr("line 3 holds "s + name));
     EXPECT_EQ(decode_rows(text + stream.substr(0, 6) + " and more text\nlast").size(), 3U) << name;
   }
