@@ -2,7 +2,6 @@
 
 import math
 
-import pytest
 from deployed_cluster import make_deployment
 from harness import poll_until
 from local_cluster import wait_until
@@ -11,13 +10,28 @@ from operated_cluster import COORDINATORS, NODES
 BASE_PORT = 13020
 
 
-@pytest.mark.parametrize("flags", [[], ["--set", "node.store_prefix=/logs/"]])
-def test_two_replicas_serve_after_the_bootstrap_without_the_third(tmp_path, flags):
+def test_two_replicas_serve_after_the_bootstrap_without_the_third(tmp_path):
     with make_deployment(tmp_path, BASE_PORT) as deployment:
-        deployment.initialize(*flags)
+        deployment.initialize()
         deployment.start_processes(*COORDINATORS, *NODES[:2])
         deployment.run_cluster_command("bootstrap")
         wait_until(lambda: deployment.run_text_command("query", "{}", check=False).returncode == 0, "a query succeeds")
+        deployment.insert_lines(2)
+        deployment.check_lines()
+
+
+def test_first_start_under_another_store_prefix_waits_for_the_third_replica(tmp_path):
+    """Coordinators write the heartbeat only under the default prefix, so this store counts as external."""
+    with make_deployment(tmp_path, BASE_PORT) as deployment:
+        deployment.initialize("--set", "node.store_prefix=/logs/")
+        deployment.start_processes(*COORDINATORS, *NODES[:2])
+        deployment.run_cluster_command("bootstrap")
+        wait_until(lambda: "no answer from node-2" in deployment.run_text_command("status", check=False).stdout,
+                   "the status names the third node")
+        assert "no replica of shard" in deployment.run_text_command("query", "{}", check=False).stderr
+        deployment.start_processes(NODES[2])
+        deployment.wait_until_healthy()
+        deployment.kill_processes(NODES[2])
         deployment.insert_lines(2)
         deployment.check_lines()
 
