@@ -10,7 +10,8 @@ install(FILES completions/wintrail.zsh DESTINATION ${CMAKE_INSTALL_DATADIR}/zsh/
 install(FILES completions/wintrail.fish DESTINATION ${CMAKE_INSTALL_DATADIR}/fish/vendor_completions.d)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES wintrail.sysusers DESTINATION lib/sysusers.d RENAME wintrail.conf)
-install(DIRECTORY examples ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY examples ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal ${PROJECT_SOURCE_DIR}/monitoring
+        DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 # These two are linked statically, so their licences must accompany the programs.
 install(FILES /usr/share/doc/libre2-dev/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright.re2 OPTIONAL)

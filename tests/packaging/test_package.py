@@ -1,6 +1,7 @@
 """The Debian package, unpacked outside the checkout."""
 
 import os
+import re
 import subprocess
 import tomllib
 from pathlib import Path
@@ -35,6 +36,14 @@ def root(package, tmp_path, monkeypatch):
 def test_package_declares_its_dependencies(package):
     dependencies = run_command("dpkg-deb", "--field", package, "Depends")
     assert "etcd-server" in dependencies and "libssl3" in dependencies
+
+
+def test_installed_manual_has_no_dead_link(root):
+    directory = root / "usr/share/doc/wintrail"
+    pages = [*directory.glob("*.md"), *directory.glob("docs/**/*.md")]
+    links = [(page, target) for page in pages for target in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())]
+    assert len(links) > 100
+    assert [(page.name, target) for page, target in links if not (page.parent / target).exists()] == []
 
 
 def test_installed_programs_run_the_main_job(root):
