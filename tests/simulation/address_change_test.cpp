@@ -79,6 +79,20 @@ TEST_F(AddressChange, PausedReplicasAnswerWithoutTheStoreWhileAllRun) {
   for (const NodeId node : cluster->get_nodes()) EXPECT_TRUE(read_pieces(node));
 }
 
+TEST_F(Scenario, ReplicaThatIsFarBehindConfirmsTheAddressesWithoutTheStore) {
+  options.replica.log_retention_entries = 10;
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 50);
+  cluster->get_store().set_quorum(false);
+  cluster->start_node(kNodeC);
+  cluster->run_for(20s);
+  ASSERT_FALSE(get_status(kNodeC).is_voting);
+  EXPECT_TRUE(read_pieces(kNodeA));
+}
+
 // To A and B, this equals a partition behind which the operator has replaced them.
 TEST_F(AddressChange, TwoReplicasDoNotAnswerWithoutTheStoreAndTheThird) {
   cluster->get_store().set_quorum(false);

@@ -150,10 +150,13 @@ Task<bool> LogFollower::confirm_addresses_with_peers() {
   const ReplicaSet nodes = list_logged_nodes(log_.get_state());
   TaskGroup<Result<LogExchange>> calls(context_.runtime);
   for (const NodeId node : nodes) {
-    if (node != context_.node) calls.spawn_task(exchange_logs(node));
+    if (node == context_.node) continue;
+    // A peer that is too far behind to exchange entries still knows the addresses.
+    const SyncLogRequest request{log_.get_shard(), log_.make_request_exchange(node)};
+    calls.spawn_task(call_node(context_.network, node, request, {.timeout = kPeerTimeout}));
   }
   while (const auto reply = co_await calls.wait_for_result()) {
-    if (!*reply || (*reply)->fenced_epoch > log_.get_epoch() ||
+    if (!*reply || std::max((*reply)->epoch, (*reply)->fenced_epoch) > log_.get_epoch() ||
         has_other_address((*reply)->addresses, *context_.directory.get_map(), nodes)) {
       co_return false;
     }
