@@ -24,7 +24,8 @@ A conflicting value gets a suffix. The other name keeps its meaning and asks eve
 
 The first plan let upgraded replicas apply the new rule at once. An answer would then have had the lines of one rule from some shards,
 and those of the other rule from the rest, which is wrong under both. So each request names its `LabelRules`. The gateway takes them from the
-format version, and keeps them for all pages of an answer. A deletion's scope carries those of its dry run.
+format version, and keeps them for all pages of an answer. A deletion's scope carries those of its dry run. Cursors at first did not,
+and a page after the raise repeated 7 of 60 tied lines, because a cursor's ordinal counts matches. A page's cursor now keeps its rules, and a tail's does until it has finished its blocks.
 
 Before the raise, upgraded gateways ask every shard, and upgraded replicas make a gateway of 0.3.0 do so by an unbounded horizon.
 The first version asked the group, and all shards only if a reply had an alias or a short horizon, to spare every query the cost below for as long

@@ -23,6 +23,8 @@ struct PageCursor {
   // Of after.shard when the page was read, so that the cursor is refused if restore-log has renumbered after.block.
   Position position;
   TieHistory tie_history;  // Of `after`.
+  // Those of the first page, which apply to all.
+  logql::LabelRules label_rules = logql::LabelRules::kPrevious;
 };
 
 std::string encode_cursor(const PageCursor& cursor);

@@ -29,6 +29,8 @@ struct ReadOptions {
   Duration elapsed_time{};
   // The caller aggregates the series, so only memory limits their number.
   bool is_intermediate = false;
+  // Those of a cursor, whose ordinal counts their matches. By default, the format version decides.
+  std::optional<logql::LabelRules> label_rules;
 };
 
 // What an answer reflects, and what it cost.
@@ -143,6 +145,8 @@ struct TailCursor {
   // any count but 0 makes the replica find that key by its tie_history.
   uint64_t passed_tie_count = 0;
   std::vector<uint64_t> passed_line_counts;  // The same for each hash of that backlog's tie_history.
+  // Those of the last scan, whose matches the ordinals of `after` and `backlogs` count.
+  logql::LabelRules label_rules = logql::LabelRules::kPrevious;
 };
 
 struct TailRequest {

@@ -84,6 +84,7 @@ LogScan make_log_scan(const QueryParameters& parameters, LineFormat format, Read
     Position& min_position = options.min_positions[cursor.after.shard];
     min_position = std::max(min_position, cursor.position);
   }
+  options.label_rules = cursor.label_rules;
   scan.is_forward = cursor.is_forward;
   scan.after = std::move(cursor.after);
   scan.tie_history = std::move(cursor.tie_history);
@@ -111,7 +112,7 @@ Task<HttpResponse> serve_log_query(QueryGateway& gateway, LogScan scan, ReadOpti
       const auto position = read_positions.find(last_key.shard);
       cursor = encode_cursor(PageCursor{last_key, scan.time_range, scan.is_forward,
                                         position == read_positions.end() ? Position(0) : position->second,
-                                        query.get_tie_history()});
+                                        query.get_tie_history(), query.get_label_rules()});
     }
     return format_cursor(cursor) + format_statistics(query.get_coverage()) +
            format_coverage(query.get_coverage(), allows_partial);

@@ -20,6 +20,7 @@ class LogQuery {
   // After the last page: true if lines follow the first scan.limit.
   bool has_more() const { return reader_->has_more(); }
   const TieHistory& get_tie_history() const { return reader_->get_tie_history(); }
+  logql::LabelRules get_label_rules() const { return reader_->get_shards().get_label_rules(); }
   // The positions are known after the first page, and the statistics after the last.
   const Coverage& get_coverage() const { return coverage_; }
 

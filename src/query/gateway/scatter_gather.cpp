@@ -83,7 +83,7 @@ Task<bool> ScatterGather::keep_snapshots() {
 Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tail) {
   request_ = std::move(request);
   request_.tenant = options_.tenant;
-  request_.label_rules = select_label_rules(*get_map_());
+  request_.label_rules = options_.label_rules.value_or(select_label_rules(*get_map_()));
   // A tail would later read a shard that its cursor does not name from the first block.
   min_timestamp_ns_ = is_tail ? INT64_MIN : find_min_timestamp(request_);
   std::vector<std::string> queries;

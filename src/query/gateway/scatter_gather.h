@@ -43,6 +43,7 @@ class ScatterGather {
   // The time limit does not count the time that a client takes to read a page.
   void restart_time_limit();
 
+  logql::LabelRules get_label_rules() const { return request_.label_rules; }
   Runtime& get_runtime() const { return context_.runtime; }
   const std::shared_ptr<QueryMemory>& get_memory() const { return memory_; }
   // Of each shard's first reply, except for the statistics.

@@ -174,6 +174,7 @@ Task<std::optional<Result<TailResult>>> TailReader::read_history_pages(const Tai
   } while (!reader.is_finished());
   std::ranges::reverse(result.lines);
   for (const auto& [shard, end] : reader.get_shards().get_snapshot_ends()) result.cursor.shards.push_back(end);
+  result.cursor.label_rules = reader.get_shards().get_label_rules();
   co_return result;
 }
 
@@ -189,7 +190,9 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
                .tie_history = backlog != nullptr ? backlog->tie_history : cursor.tie_history,
                .keeps_oversized_lines = true};
   if (cursor.max_row_count > 0) limit_rows(cursor, scan);
-  ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
+  ReadOptions options{.tenant = request.tenant};
+  if (cursor.after || !cursor.backlogs.empty()) options.label_rules = cursor.label_rules;
+  ScatterGather shards(context_, client_, get_map_, std::move(options));
   Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true);
   for (const TailCursor::Shard& shard : cursor.shards) {
     if (status) status = co_await shards.add_shard(shard.shard);
@@ -220,6 +223,7 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
   }
 
   TailResult result{.lines = std::move(*lines), .memory = reader.get_shards().get_memory()};
+  result.cursor.label_rules = reader.get_shards().get_label_rules();
   const bool is_fast = scan_time < context_.options.timeout / 8;
   for (const auto& [shard_id, end] : reader.get_shards().get_snapshot_ends()) {
     TailCursor::Shard& shard = result.cursor.shards.emplace_back(find_shard_cursor(cursor, shard_id));

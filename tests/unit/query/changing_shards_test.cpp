@@ -213,6 +213,29 @@ TEST_F(PreviousLabelRulesTest, AnswerKeepsItsRulesAcrossTheRaise) {
   EXPECT_EQ(stream_timestamps(scan, [this] { set_format_version(kClusterFormatVersion); })->size(), 101);
 }
 
+TEST_F(PreviousLabelRulesTest, TailKeepsItsRulesUntilItHasFinishedItsBlocks) {
+  cluster.get_node(2).context.options.page_bytes = 4 << 20;
+  std::vector<TestRow> rows;
+  for (int index = 0; index < 30; ++index) {
+    const TestField label{std::string(kStreamLabelPrefix) + "service", index % 3 == 0 ? "other" : "stored"};
+    rows.push_back({1000, "stored", "", std::to_string(index), {label}});
+  }
+  rows.push_back(make_alias_row("other", "stored", "stored"));
+  cluster.insert_rows(rows);
+  TailRequest tail{.query = R"({service="stored"})", .cursor = TailCursor(), .limit = 10, .wait = 0s};
+  const auto count_new_lines = [&] {
+    const TailResult result = *cluster.run_query(cluster.get_gateway().tail_logs(tail));
+    tail.cursor = result.cursor;
+    return result.lines.size();
+  };
+  ASSERT_EQ(count_new_lines(), 10);
+  set_format_version(kClusterFormatVersion);
+  tail.limit = 100;
+  EXPECT_EQ(count_new_lines(), 10);
+  cluster.insert_rows(rows);
+  EXPECT_EQ(count_new_lines(), 30);
+}
+
 TEST_F(OtherServiceLabelTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
   insert_lines(2000);
   insert_aliased_line(1000);
