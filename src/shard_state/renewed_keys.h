@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/ids.h"
+#include "shard_state/expired_keys.h"
 
 namespace wintrail {
 
@@ -25,6 +26,8 @@ struct RenewedKey {
   // The key expires as if it were in this block, and had this insert time.
   BlockNumber renewal_block;
   int64_t renewal_time_ns = 0;
+  // The block has expired in a part with deleted rows, which a retry must not store again.
+  bool guards_deletion = false;
 
   bool operator==(const RenewedKey&) const = default;
   bool is_in_window(const KeyWindow& window) const {
@@ -42,9 +45,16 @@ struct KeyRenewal {
   std::map<BatchKey, BlockNumber> blocks;
 };
 
-inline void apply_renewal(RenewedKeys& keys, const KeyRenewal& renewal, BlockNumber last_block) {
+inline void apply_renewal(RenewedKeys& keys, const KeyRenewal& renewal, BlockNumber last_block,
+                          const ExpiredKeys& expired_keys) {
+  for (const auto& [key, block] : renewal.blocks) {
+    RenewedKey& renewed = keys[key];
+    const auto expired = expired_keys.find(key);
+    const bool guards_deletion = (renewed.guards_deletion && renewed.block == block) ||
+                                 (expired != expired_keys.end() && expired->second.block == block);
+    renewed = {block, last_block, renewal.time_ns, guards_deletion};
+  }
   std::erase_if(keys, [&](const auto& pair) { return !pair.second.is_in_window(renewal.window); });
-  for (const auto& [key, block] : renewal.blocks) keys[key] = {block, last_block, renewal.time_ns};
 }
 
 }  // namespace wintrail

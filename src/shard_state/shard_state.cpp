@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "shard_state/deletion_fold.h"
+#include "shard_state/lost_parts.h"
 
 namespace wintrail {
 namespace {
@@ -89,6 +90,15 @@ auto erase_target_parts(ShardState& state, BlockRange range) {
   const auto parts = find_target_parts(state, range);
   const auto begin = state.parts.begin() + (parts.data() - state.parts.data());
   return state.parts.erase(begin, begin + std::ssize(parts));
+}
+
+// Call this before the parts of `range` are dropped.
+void mark_deletion_guards(ShardState& state, BlockRange range) {
+  for (auto& [key, renewed] : state.renewed_keys) {
+    const BlockRange block{renewed.block, renewed.block};
+    if (!range.contains(block) || find_lost_part(state, renewed.block) != nullptr) continue;
+    renewed.guards_deletion = std::ranges::any_of(find_target_parts(state, block), &LoggedPart::get_deleted_row_count);
+  }
 }
 
 }  // namespace
@@ -179,6 +189,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
     case EntryType::kDropRange:
       // Release 0.3.0 would trust outdated records in a checkpoint, but tolerates their absence.
       state.reserved_alias_records.clear();
+      mark_deletion_guards(state, entry.part.blocks);
       if (!entry.part.blocks.empty()) erase_target_parts(state, entry.part.blocks);
       state.blocks.first = entry.part.blocks.last + 1;
       if (entry.key_change) apply_key_change(state.expired_keys, *entry.key_change);
@@ -216,7 +227,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       state.retention = *entry.retention;
       break;
     case EntryType::kRenewKeys:
-      apply_renewal(state.renewed_keys, *entry.key_renewal, state.blocks.last);
+      apply_renewal(state.renewed_keys, *entry.key_renewal, state.blocks.last, state.expired_keys);
       break;
   }
   state.head = encoded.point;

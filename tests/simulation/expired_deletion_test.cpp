@@ -84,6 +84,16 @@ TEST_F(ExpiredDeletion, FormerGroupFindsTheKey) {
   EXPECT_TRUE(filter->may_contain_key(key));
 }
 
+TEST_F(ExpiredDeletion, KeyOutlastsTheWindowWhileItIsRetried) {
+  insert_piece(kNodeA, piece);
+  delete_piece();
+  for (int round = 0; round < 4; ++round) {
+    cluster->run_for(20min);
+    insert_pieces(kNodeA, 1);
+    expect_ignored_retry(kNodeA);
+  }
+}
+
 TEST_F(ExpiredDeletion, KeyIsForgottenAfterTheWindow) {
   insert_piece(kNodeA, piece);
   delete_piece();
@@ -95,10 +105,14 @@ TEST_F(ExpiredDeletion, KeyIsForgottenAfterTheWindow) {
 }
 
 TEST_F(ExpiredDeletion, IdleShardForgetsTheKeyAfterTheWindow) {
-  insert_piece(kNodeA, piece);
+  // A retry renews its key, so another piece of the same part shows that the keys last for the window.
+  const TestPiece other_piece = cluster->make_piece();
+  // The first piece is sealed by itself.
+  ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, {cluster->make_piece(), other_piece, piece})));
   delete_piece();
   cluster->run_for(59min);
-  expect_ignored_retry(kNodeA);
+  EXPECT_TRUE(try_insert(kNodeA, other_piece)->front().is_duplicate);
+  EXPECT_THAT(*read_pieces(kNodeA), IsEmpty());
   const uint64_t drop_count = count_entries(EntryType::kDropRange);
   cluster->run_for(2min);
   insert_piece(kNodeA, piece);

@@ -64,6 +64,32 @@ TEST_F(LongRetries, RenewAKeyOnceInAQuarterOfTheWindowAndUntilTheyEnd) {
   EXPECT_FALSE(try_insert(kNodeA, piece)->front().is_duplicate);
 }
 
+TEST_F(LongRetries, ThatOutlastTheRetentionStoreNoDeletedLine) {
+  options.replica.retention = 3 * kWindow;
+  start_cluster();
+  cluster->disable_checks();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  delete_pieces(kNodeA, "red", {piece.id});
+  retry_for(kNodeA, piece, 6 * kWindow);
+  retry_for(kNodeB, piece, 2 * kWindow);
+  EXPECT_THAT(*read_pieces(kNodeA), testing::Not(testing::Contains(piece.id)));
+  insert_for(kNodeA, 2 * kWindow);
+  EXPECT_FALSE(try_insert(kNodeA, piece)->front().is_duplicate);
+}
+
+TEST_F(LongRetries, ThatOutlastTheRetentionStoreOtherLinesAgain) {
+  options.replica.retention = 3 * kWindow;
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  retry_for(kNodeA, piece, 2 * kWindow);
+  for (int round = 0; try_insert(kNodeA, piece)->front().is_duplicate; ++round) {
+    ASSERT_LT(round, 60);
+    insert_for(kNodeA, 1s);
+  }
+}
+
 TEST_F(LongRetries, OfManyBatchesShareTheirEntries) {
   start_cluster();
   std::vector<TestPiece> pieces(600);

@@ -88,6 +88,9 @@ std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
     block = renewed->second.block;
   // The rows of a dropped or lost block are gone, so a retry must store them again, unless some had been deleted.
   if (block && *block >= state.blocks.first && find_lost_part(state, *block) == nullptr) return block;
+  if (const auto guard = state.renewed_keys.find(key);
+      guard != state.renewed_keys.end() && guard->second.guards_deletion)
+    return guard->second.block;
   const auto expired = state.expired_keys.find(key);
   return expired == state.expired_keys.end() ? std::nullopt : std::optional(expired->second.block);
 }
@@ -140,7 +143,7 @@ Duration Deduplicator::get_max_retry_age(BlockNumber last_block) const {
   forgotten_time_ns =
       std::min(forgotten_time_ns, std::ranges::max(parts | std::views::transform(&LoggedPart::max_insert_time_ns)));
   const Duration window = core_.context.options.deduplication_time;
-  // The margin covers the retry's own upload and waits, and the drift of its client's clock.
+  // The margin covers the retry's own upload and transit, and the drift of its client's clock.
   return std::max(window, Duration(core_.log.get_time_bounds().min_time_ns - forgotten_time_ns)) - (window / 16);
 }
 

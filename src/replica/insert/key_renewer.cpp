@@ -49,7 +49,7 @@ Task<bool> KeyRenewer::propose_renewal() {
   while (!retried_keys_.empty() && renewal.blocks.size() < kMaxRenewalKeyCount) {
     const BatchKey key = retried_keys_.extract(retried_keys_.begin()).value();
     const std::optional<BlockNumber> block = deduplicator_.find_block(key);
-    if (!block || *block < state.blocks.first) continue;
+    if (!block) continue;
     const auto renewed = state.renewed_keys.find(key);
     const bool is_renewed = renewed != state.renewed_keys.end() && renewed->second.block == *block;
     const int64_t time_ns = is_renewed ? renewed->second.renewal_time_ns : deduplicator_.get_insert_time_ns(*block);
