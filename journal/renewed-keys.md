@@ -32,3 +32,11 @@ been acknowledged without those rows. The replica now derives the candidates fro
 
 **A race that the simulator found** (seed 11439 of `cec2cbeb`, not in the first 2,500). One replica renewed a key while the writer, whose index had just dropped it, built a part with it. The append compared only the last
 block, which a renewal does not change. It now also looks for its keys among the renewed ones.
+
+## Found on real processes
+
+- **A deleted line returned** when its batch was retried until its part expired, because a key counted only while its block existed or was in `expired_keys`. Holding
+  the part back would let one client suspend retention. Instead a `DropRange` marks the renewed keys of parts with deleted rows, and so does the renewal of an expired key.
+  A renewal that is appended after the `DropRange` of its block marks nothing, so it acknowledges no retry whose rows have only expired.
+- **The age of a retry stood still** while the request waited in the gateway and the writer, and the margin of a sixteenth of the window was meant to cover that. With a
+  window of 10 s and an outage of 11 s, 57 of 160 batches were stored twice. Each wait is now added to the age.

@@ -47,6 +47,11 @@ std::vector<FormerGroup> list_holders(const RoutedBatch& batch, const std::vecto
 
 Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOptions options) {
   const TimePoint deadline = environment_.runtime.get_time() + kRoutingTimeout;
+  auto update_retry_age = [&, time = environment_.runtime.get_time()]() mutable {
+    if (batch.retry_age == 0s) return;
+    const TimePoint now = environment_.runtime.get_time();
+    batch.retry_age += now - std::exchange(time, now);
+  };
   BatchReceipt receipt;
   bool may_have_stored = false;
   Status status = Ok{};
@@ -59,12 +64,14 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
   }
   while (status) {
     key_finder_.follow_epoch();
+    update_retry_age();
     if (std::vector<FormerGroup> groups = list_groups_to_check(batch); !groups.empty()) {
       const auto timer = start_slow_lookup_timer(environment_.runtime, [&options] {
         if (options.on_transferred) std::exchange(options.on_transferred, nullptr)(0s);
       });
       status = co_await remove_stored_rows(batch, std::move(groups), receipt, deadline);
       if (!status) break;
+      update_retry_age();
     }
     // A later delivery is a resend, so that it does not wait for a second part interval.
     const auto replies = co_await sender_.send_pieces(

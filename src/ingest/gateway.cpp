@@ -94,7 +94,7 @@ class IngestGateway::Pipeline {
         dated_keys_(runtime_, kDatedKeyDuration),
         undated_keys_(runtime_, kUndatedKeyDuration),
         max_request_bytes_(options.max_request_bytes),
-        min_retry_age_(options.deduplication_time / 2),
+        min_retry_age_((options.deduplication_time / 2) - kMaxRefusalDelay - options.request_timeout),
         body_budget_(options.buffer_bytes / 2),
         piece_budget_(options.buffer_bytes / 2),
         report_budget_(std::make_shared<FairBudget>(options.buffer_bytes / 4)),
@@ -181,6 +181,7 @@ class IngestGateway::Pipeline {
   Task<Result<InsertResult>> store_batch(InsertRequest request, bool& is_admitted) {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
 
+    const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
     const uint64_t body_bytes = std::min(estimate_body_bytes(request), max_request_bytes_);
     const uint64_t byte_count = body_bytes + kRequestOverheadBytes;
     const Flow flow = select_flow(request, byte_count);
@@ -196,7 +197,7 @@ class IngestGateway::Pipeline {
     request.format_version = directory_.get_map()->format_version;
     request.names_containers_by_pod_label = directory_.get_map()->names_containers_by_pod_label;
     const BodyFormat format = request.format;
-    const Duration retry_age = request.retry_age >= min_retry_age_ ? request.retry_age : 0s;
+    Duration retry_age = request.retry_age >= min_retry_age_ ? request.retry_age : 0s;
     const bool is_sender_waiting = request.is_sender_waiting;
     const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
     ShardRouter router = batch_router_.get_router();
@@ -223,6 +224,7 @@ class IngestGateway::Pipeline {
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
     traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
+    advance_retry_age(retry_age, runtime_.get_time() - start_time);
     auto receipt = co_await batch_router_.send_batch(
         {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); },
@@ -319,7 +321,7 @@ class IngestGateway::Pipeline {
   BatchKeyPool dated_keys_;
   BatchKeyPool undated_keys_;
   uint64_t max_request_bytes_;
-  // Every shard knows the key of a younger retry, which therefore needs no further lookups.
+  // Every shard knows the key of a younger retry, even after its waits here, so it needs no further lookups.
   Duration min_retry_age_;
   // These outlive decoder_ and sender_, which hold reservations.
   FairBudget body_budget_;

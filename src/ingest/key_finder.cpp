@@ -1,5 +1,7 @@
 #include "ingest/key_finder.h"
 
+#include "replica/insert/insert_messages.h"
+
 namespace wintrail {
 namespace {
 
@@ -47,10 +49,13 @@ Task<Status> KeyFinder::store_position(KeyLookup lookup, TimePoint deadline, std
   MachineHealth& health = environment_.flow_control.health;
   bool is_first_attempt = true;
   std::optional<NodeId> overdue_node;
+  TimePoint attempt_time = runtime.get_time();
   while (environment_.directory.has_quorum()) {
     // The writer and then the standby have the key index in memory.
     for (const NodeId node : health.rank_replicas(lookup.shard, ReplicaUse::kInsert)) {
-      const TimePoint due_time = std::min(deadline, runtime.get_time() + kFirstReplicaTimeout);
+      const TimePoint now = runtime.get_time();
+      advance_retry_age(lookup.retry_age, now - std::exchange(attempt_time, now));
+      const TimePoint due_time = std::min(deadline, now + kFirstReplicaTimeout);
       const std::optional<KeyLookupResult> result =
           co_await queue_lookup(node, lookup).wait_until(is_first_attempt ? due_time : deadline);
       if (std::exchange(is_first_attempt, false) && !result) overdue_node = node;

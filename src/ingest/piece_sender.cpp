@@ -154,6 +154,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     // When the last attempt failed. kNoDeadline if it may still be in progress at its replica.
     TimePoint refusal_time = kNoDeadline;
     uint32_t attempt_count = 0;
+    TimePoint last_attempt_time;
     bool is_transferred = false;
     bool may_be_stored = false;
     // A pause may have failed the first attempt, so its writer gets the next one too if it is responsive by then.
@@ -211,6 +212,8 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     }
     piece.tried_nodes.push_back(*node);
     piece.next_attempt_time = kNoDeadline;
+    advance_retry_age(piece.request.retry_age, now - (piece.attempt_count > 0 ? piece.last_attempt_time : start_time_));
+    piece.last_attempt_time = now;
     if (piece.attempt_count++ > 0) ++sender_.resent_piece_count_;
     ++active_attempt_count_;
     sender_.outbox_.send_piece(

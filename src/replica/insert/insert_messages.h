@@ -43,6 +43,11 @@ struct InsertPieceRequest {
   GiveUpId lineage_id;
 };
 
+// An age of zero marks a piece that is no retry, and stays zero.
+inline void advance_retry_age(Duration& retry_age, Duration wait_time) {
+  if (retry_age > 0s) retry_age += wait_time;
+}
+
 // True for the error of a piece whose shard has logged a later fence. No replica will take the piece.
 inline bool is_stale_routing(const Error& error) { return error.code == ErrorCode::kConflict; }
 

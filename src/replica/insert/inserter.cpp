@@ -136,7 +136,7 @@ void Inserter::buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submi
     const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
     if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
       buffer_.push_back({std::move(piece.batch), submission, &call, call.get_deadline(), index, piece.fence_version,
-                         piece.restore_count, piece.retry_age});
+                         piece.restore_count, piece.retry_age > 0s ? now - piece.retry_age : kNoDeadline});
       seal_policy_.record_piece(
           {now, regular_seal_time, byte_count, arrival.is_resent, piece.is_sender_waiting, arrival.age});
       continue;
@@ -328,12 +328,15 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
 }
 
 bool Inserter::refuse_old_retries(Pieces& pieces) {
-  if (std::ranges::all_of(pieces, [](const Piece& piece) { return piece.retry_age == 0s; })) return false;
+  if (std::ranges::all_of(pieces, [](const Piece& piece) { return piece.first_attempt_time == kNoDeadline; }))
+    return false;
   const Duration max_age = deduplicator_.get_max_retry_age(core_.log.get_state().blocks.last);
   // By key, because a repeated piece is acknowledged with the first one's rows.
   std::map<BatchKey, Duration> ages;
   for (const Piece& piece : pieces) {
-    if (piece.retry_age > max_age) ages[piece.batch.key] = piece.retry_age;
+    if (piece.first_attempt_time == kNoDeadline) continue;
+    const Duration age = core_.context.get_time() - piece.first_attempt_time;
+    if (age > max_age) ages[piece.batch.key] = age;
   }
   std::erase_if(pieces, [&](const Piece& piece) {
     const auto age = ages.find(piece.batch.key);

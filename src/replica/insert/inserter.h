@@ -69,7 +69,8 @@ class Inserter {
     uint32_t outcome_index = 0;
     RoutingVersion fence_version;
     uint32_t restore_count = 0;
-    Duration retry_age{};
+    // When InsertPieceRequest::retry_age was zero, or kNoDeadline for a piece that is no retry.
+    TimePoint first_attempt_time = kNoDeadline;
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
     bool has_omitted_rows = false;  // See InsertPieceReply.

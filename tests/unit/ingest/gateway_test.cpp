@@ -321,6 +321,13 @@ TEST_F(Gateway, KeepsTheKeyOfAFailedKeylessBatchForAnHourOnlyIfItIsDated) {
   EXPECT_EQ(count_deduplicated_lines(dated_body + "undated\n", 121s), 0U);
 }
 
+TEST_F(Gateway, AddsItsOwnWaitToTheAgeOfARetry) {
+  scripts[0].delay = 700ms;
+  scripts[0].error = Error{ErrorCode::kReplicaStarting};
+  ASSERT_TRUE(runtime.run_task(gateway->insert_batch({.body = "a", .idempotency_key = "key", .retry_age = 1h})));
+  EXPECT_GE(attempts.back().request.pieces.at(0).retry_age, 1h + 700ms);
+}
+
 TEST_F(Gateway, PiecesOfAllShardsOfANodeShareACallAndKeepTheirOwnOutcomes) {
   TaskGroup<Result<InsertResult>> inserts(runtime);
   start_inserts(inserts, 128);
