@@ -34,8 +34,8 @@ the acknowledged [block], and no block can be appended behind a fence that it pr
 If the head has moved, the proposer now asks a peer again while it holds the append lock. Refusing a moved head was rejected, because a busy shard might never log its fence.
 A fence also breaks a tie between logs of equal length. It must not outrank length: a lone fence would then beat an acknowledged replica change.
 
-By reading, one case remains. An unacknowledged block that two further entries without a part accompany, such as expiries that waited for the same lock, outranks an acknowledged
-[block, fence]. The holder then appends or quarantines that block. No test has built it.
+One case remained. An unacknowledged block that two further entries without a part accompany, such as expiries that waited for the same lock, outranked an acknowledged
+[block, fence]. So a fence does outrank length in a branch that also has a block. Only a unit test builds that state.
 
 ## The simulator
 

@@ -43,7 +43,7 @@ RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports, const std::set<Nod
   }
   // Entries of an older epoch were kept or abandoned by the restore that ended it. Within the fault model only one
   // branch was acknowledged. Only that one can have deleted files, have logged a ConfirmRouting, or have staged a
-  // second block or a merge of its first.
+  // second block or a merge of its first, or have both a block and a fence.
   const auto rank_chain = [&](const auto& pair) {
     const LogChain& chain = pair.second;
     const ShardState& state = chain.get_state();
@@ -53,6 +53,7 @@ RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports, const std::set<Nod
                       are_parts_held(chain), state.routing.confirmed.fence_version,
                       state.routing.confirmed.change_version, state.blocks.last,
                       state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(),
+                      has_contested_block(chain) ? state.routing.get_fence_version() : RoutingVersion(),
                       state.head.position, state.routing.get_fence_version());
   };
   const auto best = std::ranges::max_element(chains_, {}, rank_chain);
@@ -263,6 +264,15 @@ bool RestorePlan::is_extended(const LogChain& chain) const {
     const LogChain& other = pair.second;
     return other.get_epoch() == chain.get_epoch() && other.get_state().head.position > head.position &&
            other.relate_point(head) != ChainRelation::kForked;
+  });
+}
+
+bool RestorePlan::has_contested_block(const LogChain& chain) const {
+  return std::ranges::any_of(chains_, [&](const auto& pair) {
+    const LogChain& other = pair.second;
+    const auto fork_point = chain.find_shared_point(other);
+    return other.get_epoch() == chain.get_epoch() && fork_point && *fork_point != other.get_state().head &&
+           chain.find_last_block(fork_point->position) < chain.get_state().blocks.last;
   });
 }
 

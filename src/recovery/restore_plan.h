@@ -75,6 +75,8 @@ class RestorePlan {
   std::optional<ChainPoint> find_agreed_point(Epoch epoch) const;
   bool contains_current_quorum(const LogChain& chain) const;
   bool is_extended(const LogChain& chain) const;
+  // True if `chain` has a block after its fork from another log.
+  bool has_contested_block(const LogChain& chain) const;
   bool are_parts_held(const LogChain& chain) const { return list_lost_ranges(chain).empty(); }
   std::vector<BlockRange> list_lost_ranges(const LogChain& chain) const;
   std::vector<Branch> list_branches() const;

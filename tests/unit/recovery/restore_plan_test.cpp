@@ -64,6 +64,36 @@ TEST(RestorePlan, PrefersTheForkWhosePartsStillExist) {
   EXPECT_EQ(restore_state(reports).blocks, make_range(1, 6));
 }
 
+LogChain append_fence(LogChain chain) {
+  const RoutingEntry routing{.progress = {.fence_version = RoutingVersion(1)}};
+  chain.append_entry(
+      encode_entry({.previous = chain.get_state().head, .type = EntryType::kFenceRouting, .routing = routing}), 100);
+  return chain;
+}
+
+LogChain append_retention_changes(LogChain chain, uint64_t entry_count) {
+  for (uint64_t version = 1; version <= entry_count; ++version) {
+    LogEntry entry{.previous = chain.get_state().head, .type = EntryType::kSetRetention};
+    entry.retention = {version, 1h};
+    chain.append_entry(encode_entry(entry), 100);
+  }
+  return chain;
+}
+
+// A second voter has seen that branch, and its block could not be appended to the other.
+TEST(RestorePlan, PrefersTheForkWithABlockAndAFenceToALongerOne) {
+  const LogChain longer = append_retention_changes(extend_chain(make_base(), 1, 2), 2);
+  for (const LogChain& fenced :
+       {append_fence(extend_chain(make_base(), 1, 1)), extend_chain(append_fence(make_base()), 1, 1)}) {
+    EXPECT_EQ(make_plan({longer, LogChain(), fenced}).get_source(), NodeId(2));
+  }
+}
+
+TEST(RestorePlan, PrefersALongerForkToOneWithOnlyAFence) {
+  EXPECT_EQ(make_plan({append_fence(make_base()), LogChain(), append_retention_changes(make_base(), 2)}).get_source(),
+            NodeId(2));
+}
+
 TEST(RestorePlan, PrefersTheNewestEpoch) {
   EXPECT_EQ(make_plan({extend_chain(make_base(), 9), extend_chain(make_empty_chain(2), 5)}).get_source(), NodeId(1));
 }
