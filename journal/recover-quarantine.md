@@ -20,6 +20,9 @@ to use a comparison that is over 30 minutes old, because another run's key lasts
 A tester (a model) found that the first version recovered three of four lines if two blocks held an equal one. Files that share no batch key now each need stored lines of
 their own, and their keys are part of the digest.
 
+That fix identified a file without keys by its name, and so duplicated whole blocks: 72 lines, when two holders returned and only one had merged them. The name has the insert time and id of the
+holder's part. Such a file is now identified by the shard and block number in its name. Two files that neither keys nor names can compare count as possible copies of each other.
+
 ## Limits
 
 A line without a timestamp that a retry has stored counts as absent. A line counts as stored if another batch stored one that is equal in everything, the timestamp included.

@@ -1,6 +1,7 @@
 #include "cli/quarantine_recovery.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <re2/re2.h>
 
 #include "cli/terminal.h"
 #include "common/timestamp.h"
@@ -32,48 +33,63 @@ struct Line {
   LineState state = LineState::kAbsent;
 };
 
-// Two files hold copies of the same lines only if they have one of these in common: the batch keys, or without any, the
-// file's name.
-std::set<BatchKey> read_file_keys(const std::string& path) {
+// What shows whether two files hold copies of the same lines. Either member may be empty.
+struct FileIdentity {
   std::set<BatchKey> keys;
+  // SHARD-BLOCK of the name TIME-SHARD-BLOCK-PART. The rest differs between holders that have merged the block or not.
+  std::string block;
+
+  bool is_comparable(const FileIdentity& other) const {
+    return (!keys.empty() && !other.keys.empty()) || (!block.empty() && !other.block.empty());
+  }
+};
+
+FileIdentity read_file_identity(const std::string& path) {
+  FileIdentity identity;
   (void)capture_failure([&] {
     const std::unique_ptr<FileSystem> file_system = make_posix_file_system();
     const PartInput input(read_part_salt(*file_system->open_file(path)), *file_system, path);
     for (const BlockKeys& block : read_batch_keys(input, 0, INT64_MAX))
-      keys.insert(block.keys.begin(), block.keys.end());
+      identity.keys.insert(block.keys.begin(), block.keys.end());
   });
-  keys.erase(BatchKey{});
-  if (keys.empty()) keys.insert(compute_batch_key("", path.substr(path.rfind('/') + 1)));
-  return keys;
+  identity.keys.erase(BatchKey{});
+  RE2::PartialMatch(path, R"(\d-(\d+-\d+)-[0-9a-f]{16}\.part$)", &identity.block);
+  return identity;
 }
 
 // The lines of the earlier files of a run. Equal lines of different batches are separate events, so each needs a stored
 // line of its own.
 class EarlierLines {
  public:
-  // Returns the number of lines of each checksum of `lines` in the files that share none of `keys`, and adds the file.
-  absl::flat_hash_map<uint64_t, uint64_t> add_file(const std::set<BatchKey>& keys, std::span<const Line> lines) {
+  // Returns the number of lines of each checksum of `lines` in the files that are known to hold other batches, and adds
+  // the file.
+  absl::flat_hash_map<uint64_t, uint64_t> add_file(const FileIdentity& identity, std::span<const Line> lines) {
     std::set<size_t> related_files;
-    for (const BatchKey& key : keys) {
+    for (const BatchKey& key : identity.keys) {
       if (key_files_.contains(key)) related_files.insert(key_files_.at(key));
     }
+    if (block_files_.contains(identity.block)) related_files.insert(block_files_.at(identity.block));
+    const auto has_other_batches = [&](size_t file) {
+      return !related_files.contains(file) && identity.is_comparable(identities_[file]);
+    };
     absl::flat_hash_map<uint64_t, uint64_t> counts;
     for (const Line& line : lines) {
       const auto files = line_files_.find(line.checksum);
       if (files == line_files_.end() || counts.contains(line.checksum)) continue;
-      counts[line.checksum] =
-          std::ranges::count_if(files->second, [&](size_t file) { return !related_files.contains(file); });
+      counts[line.checksum] = std::ranges::count_if(files->second, has_other_batches);
     }
     if (!related_files.empty()) return counts;
-    for (const BatchKey& key : keys) key_files_[key] = file_count_;
-    for (const Line& line : lines) line_files_[line.checksum].push_back(file_count_);
-    ++file_count_;
+    for (const BatchKey& key : identity.keys) key_files_[key] = identities_.size();
+    if (!identity.block.empty()) block_files_[identity.block] = identities_.size();
+    for (const Line& line : lines) line_files_[line.checksum].push_back(identities_.size());
+    identities_.push_back(identity);
     return counts;
   }
 
  private:
-  size_t file_count_ = 0;
+  std::vector<FileIdentity> identities_;
   std::map<BatchKey, size_t> key_files_;
+  std::map<std::string, size_t> block_files_;
   // A file index for each line, by checksum.
   absl::flat_hash_map<uint64_t, std::vector<size_t>> line_files_;
 };
@@ -83,15 +99,15 @@ class QuarantinedFile {
   // Reads the lines up to any damage.
   QuarantinedFile(EventLoop& loop, ApiClient& client, std::string path, EarlierLines& earlier_lines)
       : loop_(loop), client_(client), path_(std::move(path)) {
-    const std::set<BatchKey> keys = read_file_keys(path_);
-    digest_ = compute_checksum(encode_value(keys));
+    const FileIdentity identity = read_file_identity(path_);
+    digest_ = compute_checksum(identity.keys.empty() ? identity.block : encode_value(identity.keys));
     std::string buffer;
     read_status_ = visit_lines([&](const Row& row) {
       const Line& line = lines_.emplace_back(compute_row_checksum(row, buffer), row.timestamp_ns,
                                              &*services_.emplace(row.service).first);
       digest_ = compute_checksum(encode_value(std::pair(digest_, line.checksum)));
     });
-    earlier_counts_ = earlier_lines.add_file(keys, lines_);
+    earlier_counts_ = earlier_lines.add_file(identity, lines_);
   }
 
   const Status& get_read_status() const { return read_status_; }
@@ -155,8 +171,8 @@ class QuarantinedFile {
     return text;
   }
 
-  // A chunk's key depends only on the file's lines and keys. So every run, on any copy of the block, stores each piece
-  // under the same key, and a piece that another run has stored since the search is a duplicate.
+  // A chunk's key depends only on the file's lines and identity. So every run, on any copy of the block, stores each
+  // piece under the same key, and a piece that another run has stored since the search is a duplicate.
   void insert_lines(LineState state) {
     if (count_lines(state) == 0) return;
     RowBatchBuilder builder;

@@ -93,6 +93,26 @@ def test_lines_return_once_with_their_tenants_labels_and_fields(tmp_path):
         check_lines()
 
 
+def test_block_without_batch_keys_returns_once_from_two_holders(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
+        line = json.dumps({"timestamp": int(time.time()), "service": "api", "message": "m"}).encode()
+
+        # A block that follows a given-up routing change is quarantined without its keys.
+        def insert_only_copies():
+            cluster.run_command("admin", "add-shards", "--total", 2)
+            for _ in range(2):
+                cluster.run_command("insert", stdin=line)
+
+        give_up_node_0(cluster, insert_only_copies)
+        paths = return_node_0(cluster, 2)
+        # A holder that has merged the blocks names its files after the merged part's insert time and id.
+        copies = [shutil.copy(path, tmp_path / "1-{}-{}-00000000000000ab.part".format(*path.name.split("-")[1:3]))
+                  for path in paths]
+        renamed_copy = shutil.copy(paths[0], tmp_path / "copy.part")
+        recover(cluster, "--yes", renamed_copy, *paths, *copies)
+        assert len(cluster.export_lines("api")) == 2
+
+
 def test_deleted_lines_return_only_on_request(tmp_path):
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1), NODE_FLAGS) as cluster:
         now_s = int(time.time())
