@@ -1,9 +1,18 @@
-"""Each cluster leaves about 400 MB of etcd's preallocated logs, so only a failure keeps its directory."""
+"""The order of the test files, and the removal of their directories.
+
+Each cluster leaves about 400 MB of etcd's preallocated logs, so only a failure keeps its directory.
+"""
 
 import os
 import shutil
 
 import pytest
+
+# A worker runs whole files, so one of several minutes that started last would leave the other workers idle.
+SLOW_FILE_PATTERNS = ["faults/test_*_scenarios.py", "faults/test_random_faults.py", "cluster/test_backup.py",
+                      "cluster/test_coordinators.py", "cluster/test_diverged_store.py",
+                      "cluster/test_store_recovery.py", "cluster/test_tail_completeness.py", "ui/test_outages.py",
+                      "ui/test_sessions.py"]
 
 obsolete_paths = []
 
@@ -12,6 +21,12 @@ def pytest_configure():
     """With either variable, pytest diffs the whole operands of a failed ==, which can take hours."""
     for name in ("CI", "BUILD_NUMBER"):
         os.environ.pop(name, None)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """The sort is stable, so the tests of a file keep their order."""
+    items.sort(key=lambda item: not any(map(item.path.match, SLOW_FILE_PATTERNS)))
 
 
 @pytest.fixture(scope="module", autouse=True)
