@@ -32,7 +32,7 @@ add_test(NAME load_simulation_known_bug_other-host-query-flood
          COMMAND wintrail-load-simulator other-host-query-flood --shrink 5 --shards-per-group 6)
 set_tests_properties(load_simulation_known_bug_other-host-query-flood
                      PROPERTIES PASS_REGULAR_EXPRESSION "overload[^\n]*FAILED.*queries: [^\n]*short of CPU")
-# This seed misses min_goodput by under 1%. If a change makes it pass, try others before closing the issue.
-add_test(NAME load_simulation_known_bug_new-agents-full-size COMMAND wintrail-load-simulator new-agents --seed 8)
+# This seed misses min_goodput by 6%. If a change makes it pass, try others before closing the issue.
+add_test(NAME load_simulation_known_bug_new-agents-full-size COMMAND wintrail-load-simulator new-agents --seed 4)
 set_tests_properties(load_simulation_known_bug_new-agents-full-size
                      PROPERTIES PASS_REGULAR_EXPRESSION "overload[^\n]*FAILED")
