@@ -107,7 +107,10 @@ def test_kill_during_a_saved_backlog_duplicates_lines_only_with_omelasticsearch(
             wait_until_all_stored(cluster, "after-drain", 1)
         wait_until(has_duplicate_or_every_line, "the backlog is drained")
     counts = count_stored_lines(cluster, service)
-    assert counts == Counter(range(line_count)) if uses_omprog else max(counts.values()) == 2
+    if uses_omprog:
+        assert counts == Counter(range(line_count))
+    else:
+        assert max(counts.values()) > 1  # In about half of the runs, one line is stored three times.
 
 
 @contextmanager
