@@ -13,6 +13,8 @@ from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
 
 BASE_PORT = 15000
 DELETE_PATH = "/api/v1/admin/delete"
+LOKI_DELETE_PATH = "/loki/api/v1/delete"
+FORM_HEADERS = {"Content-Type": "application/x-www-form-urlencoded"}
 
 
 @pytest.fixture(scope="module")
@@ -28,6 +30,14 @@ def insert_lines(cluster, service, count, first_index=0):
 
 def list_indexes(cluster, service):
     return sorted(int(line["index"]) for line in cluster.export_lines(service))
+
+
+def make_form(cluster, path, service):
+    """The native form has no `end`, so that only its scope protects later lines."""
+    form = {"query": f'{{service="{service}"}}'}
+    if path == LOKI_DELETE_PATH:
+        return form | {"start": 1700000000, "end": time.time_ns()}
+    return form | {"scope": cluster.send_request("POST", path, dry_run="true", **form).parse_json()["scope"]}
 
 
 def test_line_that_arrives_during_the_confirmation_prompt_stays(cluster):
@@ -47,17 +57,15 @@ def test_line_that_arrives_during_the_confirmation_prompt_stays(cluster):
     assert list_indexes(cluster, "prompt") == [3, 4]
 
 
-@pytest.mark.parametrize("path", [DELETE_PATH, "/loki/api/v1/delete"])
+@pytest.mark.parametrize("path", [DELETE_PATH, LOKI_DELETE_PATH])
 def test_request_whose_input_has_ended_does_not_start(cluster, path):
     service = path.split("/")[1]
     insert_lines(cluster, service, 2)
-    form = {"query": f'{{service="{service}"}}', "start": 1700000000, "end": time.time_ns()}
-    if path == DELETE_PATH:
-        form["scope"] = cluster.send_request("POST", path, dry_run="true", **form).parse_json()["scope"]
+    form = make_form(cluster, path, service)
     with closing(cluster.open_connection("node-2")) as connection:
         cluster.send_signal(signal.SIGSTOP, "node-2")
         try:
-            connection.request("POST", path, urlencode(form), {"Content-Type": "application/x-www-form-urlencoded"})
+            connection.request("POST", path, urlencode(form), FORM_HEADERS)
             # Unlike a close, this causes no reset, like a client at the end of a slow link.
             connection.sock.shutdown(socket.SHUT_WR)
             cluster.run_command("insert", stdin=make_lines(service, 2, 2))
@@ -68,6 +76,30 @@ def test_request_whose_input_has_ended_does_not_start(cluster, path):
     assert list_indexes(cluster, service) == [0, 1, 2, 3]
     assert cluster.send_request("POST", path, **form).status in (200, 204)
     assert list_indexes(cluster, service) == [2, 3]
+
+
+@pytest.mark.parametrize("path", [DELETE_PATH, LOKI_DELETE_PATH])
+def test_request_that_runs_after_its_repetition_deletes_no_later_line(cluster, path):
+    service = "paused-" + path.split("/")[1]
+    insert_lines(cluster, service, 5)
+    form = make_form(cluster, path, service)
+    # The connection stays open, like that of a proxy whose client has timed out.
+    with closing(cluster.open_connection("node-2")) as connection:
+        cluster.send_signal(signal.SIGSTOP, "node-2")
+        try:
+            connection.request("POST", path, urlencode(form), FORM_HEADERS)
+            assert cluster.send_request("POST", path, **form).status in (200, 204)
+            for index in range(5, 25):
+                insert_lines(cluster, service, 1, index)
+        finally:
+            cluster.send_signal(signal.SIGCONT, "node-2")
+        late_status = connection.getresponse().status
+    cluster.wait_until_healthy()
+    # A node that has just resumed may be unavailable, and the request must run to prove anything.
+    if late_status == 503:
+        late_status = cluster.send_request("POST", path, name="node-2", **form).status
+    assert late_status in (200, 204)
+    assert list_indexes(cluster, service) == list(range(5, 25))
 
 
 def test_pending_work_names_the_first_replica_while_it_is_down(cluster):
