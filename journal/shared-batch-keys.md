@@ -35,7 +35,15 @@ If the head has moved, the proposer now asks a peer again while it holds the app
 A fence also breaks a tie between logs of equal length. It must not outrank length: a lone fence would then beat an acknowledged replica change.
 
 One case remained. An unacknowledged block that two further entries without a part accompany, such as expiries that waited for the same lock, outranked an acknowledged
-[block, fence]. So a fence does outrank length in a branch that also has a block. Only a unit test builds that state.
+[block, fence]. So a fence does outrank length in a branch that also has a block.
+`LongerForkBesideAFence` builds that state with one rollback, from a renewal and a deletion's entry. Before the change, its acknowledged block ended in the quarantine.
+
+| Other option | Verdict |
+|---|---|
+| Ask a peer again before every entry without a part | Tried. It shortens the isolated branch, but a mask that was staged earlier still joins it, as a merge could. Every renewal could also hold the append lock for a peer's timeout of 1 s. |
+| Append the blocks that precede a branch's last fence to the longer branch | Tried, and it passed the test. It does nothing for a block after a fence, so the ranking is needed anyway. |
+
+Beside a peer that never answers the fence's proposer, the slowest acknowledgement took 1.43 s at a part interval of 1 s (`FenceBesideASilentPeer`, virtual time).
 
 ## The simulator
 

@@ -131,6 +131,25 @@ TEST_F(LongRetries, WithTheirAgeAreRefusedOnceTheKeyMayBeForgotten) {
   expect_convergence();
 }
 
+TEST_F(LongRetries, AgeWhileTheWriterReadsTheirRows) {
+  start_cluster();
+  set_merges_paused(true);
+  TestPiece piece = cluster->make_piece();
+  // insert_batch offers such a piece instead of pushing it.
+  while (compute_piece_key(piece.id).low % 2 != 0) piece = cluster->make_piece();
+  const TimePoint start_time = cluster->get_time();
+  insert_piece(kNodeA, piece);
+  cluster->run_for(kWindow);
+  insert_pieces(kNodeA, options.replica.deduplication_blocks + 1);
+  cluster->intercept_messages([](const NetworkMessage& message) {
+    return message.type == MessageType::kReadRows && message.is_reply ? 800ms : 0ms;
+  });
+  piece.retry_age = cluster->get_time() - start_time;
+  const InsertReplies replies = cluster->run_call(cluster->insert_batch(kNodeB, {piece}));
+  ASSERT_FALSE(replies);
+  EXPECT_EQ(replies.get_error().code, ErrorCode::kRetryTooOld);
+}
+
 TEST_F(LongRetries, WithTheirAgeAreStoredAfterAnOutageOfAnyLength) {
   start_cluster();
   insert_for(kNodeA, 2 * kWindow);
@@ -158,6 +177,45 @@ TEST_F(LongRetries, RefusalOfOnePieceAcknowledgesNoCopyOfItInTheSameSeal) {
   EXPECT_EQ(wait_for_insert(first).get_error().code, ErrorCode::kRetryTooOld);
   EXPECT_EQ(wait_for_insert(second).get_error().code, ErrorCode::kRetryTooOld);
 }
+
+// The parameter is the replica that renews the key. The writer's append conflicts with another replica's renewal, and
+// waits for the append lock behind its own.
+class RenewalDuringACommit : public LongRetries, public testing::WithParamInterface<NodeId> {};
+
+TEST_P(RenewalDuringACommit, MakesThePieceADuplicate) {
+  start_cluster();
+  set_merges_paused(true);
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  insert_pieces(kNodeA, options.replica.deduplication_blocks);
+  // The key stays in the window until the next block.
+  cluster->run_for(2 * kWindow);
+  ASSERT_TRUE(try_insert(GetParam(), piece)->front().is_duplicate);
+  bool has_proposed = false;
+  cluster->intercept_messages([&](const NetworkMessage& message) {
+    const bool is_proposal = message.type == MessageType::kSyncLog && !message.is_reply && message.sender == GetParam();
+    return is_proposal && !std::exchange(has_proposed, true) ? 800ms : 0ms;
+  });
+  wait_until([&] { return has_proposed; });
+  insert_pieces(kNodeA, 1);
+  bool has_sent_renewal = false;
+  cluster->intercept_transactions([&](NodeId /*node*/, const Transaction& transaction) {
+    has_sent_renewal |= appends_entry(transaction);
+    return TransactionDelays{.request = appends_entry(transaction) ? 500ms : 0ms};
+  });
+  wait_until([&] { return has_sent_renewal; });
+  const size_t part_count = list_part_paths(kNodeC).size();
+  const PendingInsert retry = start_insert(cluster->insert_at_writer(kNodeA, piece));
+  // A stages a part only if its check has missed the key.
+  wait_until([&] { return list_part_paths(kNodeC).size() > part_count; });
+  ASSERT_EQ(count_entries(EntryType::kRenewKeys), 0U);
+  EXPECT_TRUE(wait_for_insert(retry)->front().is_duplicate);
+  EXPECT_EQ(count_entries(EntryType::kRenewKeys), 1U);
+  heal_faults();
+  expect_convergence();
+}
+
+INSTANTIATE_TEST_SUITE_P(Renewers, RenewalDuringACommit, testing::Values(kNodeA, kNodeB));
 
 // The service starts in shard 0.
 class LongRetriesAcrossARoutingChange : public LongRetries {

@@ -13,6 +13,10 @@ inline constexpr NodeId kNodeB{1};
 inline constexpr NodeId kNodeC{2};
 inline constexpr NodeId kNodeD{3};
 
+inline bool appends_entry(const Transaction& transaction) {
+  return std::ranges::any_of(transaction.puts, [](const KeyValue& put) { return put.key.starts_with("log/"); });
+}
+
 class Scenario : public testing::Test {
  protected:
   // The result of a call that runs in the background.

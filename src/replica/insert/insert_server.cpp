@@ -54,9 +54,11 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
       co_return Error{status.get_error().code, status.get_error().message};
     }
   }
+  const Duration wait_time = request.hold_time + (context_.get_time() - start_time);
+  for (InsertPieceRequest& piece : request.pieces) advance_retry_age(piece.retry_age, wait_time);
   // A busy service's offer is late by design.
   const bool is_busy = request.offer && request.offer->flow.service_hash != 0;
-  const Duration age = is_busy ? 0s : request.hold_time + (context_.get_time() - start_time);
+  const Duration age = is_busy ? 0s : wait_time;
   const InsertCallId id = request.id;
   const auto call = std::make_shared<InsertCall>(context_.runtime, request.pieces.size(),
                                                  deadline - context_.get_time(), context_.options.part_interval);

@@ -56,7 +56,8 @@ Task<Status> RoutingLog::append_fence(RoutingVersion version, TimePoint deadline
 }
 
 Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<KeyLookup> lookups) {
-  const TimePoint deadline = core_.context.get_time() + kLookupTimeout;
+  const TimePoint start_time = core_.context.get_time();
+  const TimePoint deadline = start_time + kLookupTimeout;
   const RoutingVersion version = std::ranges::max(lookups, {}, &KeyLookup::fence_version).fence_version;
   while (!has_final_keys(version)) {
     if (const Status status = co_await finalize_keys(version, deadline); !status) co_return status.get_error();
@@ -67,6 +68,7 @@ Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<Key
     const auto block = deduplicator_.find_block(lookups[index].key);
     // A later piece with this key lacks the services that have left.
     if (!block || find_block_version(get_routing().fences, *block) >= lookups[index].end_version) {
+      advance_retry_age(lookups[index].retry_age, core_.context.get_time() - start_time);
       if (is_too_old(lookups[index]))
         results[index].error = deduplicator_.make_old_retry_error(lookups[index].retry_age);
       continue;
