@@ -45,6 +45,7 @@ class AsioStreamAdapter {
       : stream_(stream), executor_{&stream.get_loop()}, send_timeout_(send_timeout) {}
 
   executor_type get_executor() const { return executor_; }
+  bool has_timed_out() const { return has_timed_out_; }
 
   template <class Buffers, class Handler>
   void async_read_some(const Buffers& buffers, Handler handler) {
@@ -90,6 +91,7 @@ class AsioStreamAdapter {
   Task<> write_ranges(std::vector<std::string_view> ranges, size_t byte_count, Handler handler) {
     const TransferDeadline deadline{stream_.get_loop().get_time() + send_timeout_, send_timeout_, 1};
     const bool is_written = co_await stream_.write_all(ranges, deadline);
+    has_timed_out_ = !is_written && stream_.get_loop().get_time() >= deadline.time && !stream_.is_reset();
     complete_operation(std::move(handler), is_written ? std::optional(byte_count) : std::nullopt);
   }
 
@@ -103,6 +105,7 @@ class AsioStreamAdapter {
   executor_type executor_;
   Duration send_timeout_;
   bool is_detached_ = false;
+  bool has_timed_out_ = false;
   TaskScope scope_;
 };
 
@@ -157,8 +160,10 @@ class BeastWebSocket final : public WebSocket {
   }
 
  private:
-  static Status convert_to_status(bool is_sent) {
-    return is_sent ? Status(Ok{}) : make_error(ErrorCode::kCancelled, "the WebSocket is closed");
+  Status convert_to_status(bool is_sent) const {
+    if (is_sent) return Ok{};
+    if (socket_.next_layer().has_timed_out()) return make_error(ErrorCode::kTimeout, "timeout while sending");
+    return make_error(ErrorCode::kCancelled, "the WebSocket is closed");
   }
 
   // The operation owns `buffer_owner`, because it outlives a cancelled caller.

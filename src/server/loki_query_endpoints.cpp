@@ -196,15 +196,21 @@ Task<Status> send_tail_message(WebSocket& socket, TailResult result, LineFormat 
 }
 
 // A Failure becomes the reason in the close frame, which clients print.
-Task<> stream_tail(QueryGateway& gateway, TailRequest request, TailResult result, WebSocket& socket) {
+Task<> stream_tail(TailRecords& records, QueryGateway& gateway, TailRequest request, uint64_t client_host_hash,
+                   TailResult result, WebSocket& socket) {
+  std::optional<TailRecorder> recorder;
+  if (request.resumes_by_timestamp) recorder.emplace(records, request, client_host_hash);
   while (true) {
     request.cursor = result.cursor;
-    if (!co_await send_tail_message(socket, std::move(result), request.format)) co_return;
+    if (recorder) recorder->prepare_message(result);
+    const Status status = co_await send_tail_message(socket, std::move(result), request.format);
+    if (recorder) recorder->record_send_status(status);
+    if (!status) co_return;
     result = *co_await poll_with_retries(gateway, request);
   }
 }
 
-Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
+Task<HttpResponse> serve_tail(TailRecords& records, QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   TailRequest tail{.query = parameters.get_query(),
                    .format = get_line_format(request),
@@ -223,10 +229,11 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
     history.last_omitted_line = std::move(history.lines.front());
     history.lines.erase(history.lines.begin());
   }
-  co_return HttpResponse{
-      .run_web_socket = [&gateway, tail = std::move(tail), history = std::move(history)](WebSocket& socket) mutable {
-        return stream_tail(gateway, tail, std::move(history), socket);
-      }};
+  co_return HttpResponse{.run_web_socket = [&records, &gateway, tail = std::move(tail),
+                                            host_hash = request.client_host_hash,
+                                            history = std::move(history)](WebSocket& socket) mutable {
+    return stream_tail(records, gateway, tail, host_hash, std::move(history), socket);
+  }};
 }
 
 }  // namespace
@@ -257,10 +264,10 @@ Task<HttpResponse> make_loki_metric_response(MetricResult result, MetricRequest 
   co_return co_await make_loki_list_response(std::move(body), std::move(coverage));
 }
 
-void add_loki_query_routes(Routes& routes, QueryGateway& gateway) {
+void add_loki_query_routes(Routes& routes, QueryGateway& gateway, TailRecords& tail_records) {
   add_query_route(routes, "/loki/api/v1/query", gateway, serve_instant_query);
   add_query_route(routes, "/loki/api/v1/query_range", gateway, serve_range_query);
-  add_query_route(routes, "/loki/api/v1/tail", gateway, serve_tail);
+  add_query_route(routes, "/loki/api/v1/tail", gateway, std::bind_front(serve_tail, std::ref(tail_records)));
 }
 
 }  // namespace wintrail

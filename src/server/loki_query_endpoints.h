@@ -4,11 +4,12 @@
 #include "query/gateway/query_gateway.h"
 #include "server/router.h"
 #include "server/streamed_json.h"
+#include "server/tail_records.h"
 
 namespace wintrail {
 
 // query, query_range and tail.
-void add_loki_query_routes(Routes& routes, QueryGateway& gateway);
+void add_loki_query_routes(Routes& routes, QueryGateway& gateway, TailRecords& tail_records);
 // Labels, series, volumes and detected fields.
 void add_loki_metadata_routes(Routes& routes, QueryGateway& gateway);
 void add_loki_info_routes(Routes& routes, QueryGateway& gateway);

@@ -212,7 +212,9 @@ Task<Ok> Node::drain_requests(TimePoint deadline) {
   const TimePoint close_time = loop_.get_time() + options_.shutdown_delay;
   co_await services_->drain_inserts();
   co_await sleep_until(loop_, close_time);
+  services_->get_tail_records().begin_shutdown();
   co_await server_->stop_gracefully(deadline);
+  co_await services_->get_tail_records().wait_until_written();
   co_return Ok{};
 }
 

@@ -67,6 +67,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       replicas_(environment_, options.replica, options.data_directory, create_node_recovery),
       gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
+      tail_records_(loop, file_system, options.data_directory),
       deletions_(environment_, replicas_, [this] { return disk_monitor_.find_problem(); }),
       self_repair_(node, loop, *network_, directory, options.repair, [this] { return get_repair_health(); }),
       settings_negotiator_(
@@ -85,7 +86,7 @@ NodeServices::~NodeServices() { network_->stop_serving(); }
 Routes NodeServices::make_routes(HttpClient& store_client) {
   Routes routes = {{{"GET"}, "/", Right::kNone, std::bind_front(get_root, std::cref(options_.ingest))}};
   add_ui_routes(routes);
-  add_query_routes(routes, query_engine_);
+  add_query_routes(routes, query_engine_, tail_records_);
   for (Route& route : routes) route.handler = pace_responses(flow_control_.link, std::move(route.handler));
   add_status_routes(routes, replicas_, status_collector_);
   add_admin_routes(routes, environment_, self_repair_, store_client, options_.store.endpoints);

@@ -12,6 +12,7 @@
 #include "server/node_options.h"
 #include "server/node_status.h"
 #include "server/router.h"
+#include "server/tail_records.h"
 
 namespace wintrail {
 
@@ -31,6 +32,7 @@ class NodeServices {
   std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const { return network_->list_tls_contexts(); }
   LinkWindow& get_link() { return flow_control_.link; }
   IngestGateway& get_gateway() { return gateway_; }
+  TailRecords& get_tail_records() { return tail_records_; }
   void collect_metrics(MetricSet& metrics) const;
   // Makes gateways choose other writers, and returns when every piece that this node has accepted is answered.
   Task<> drain_inserts();
@@ -47,6 +49,7 @@ class NodeServices {
   ReplicaHost replicas_;
   IngestGateway gateway_;
   QueryEngine query_engine_;
+  TailRecords tail_records_;
   DeletionService deletions_;
   SelfRepair self_repair_;
   SettingsNegotiator settings_negotiator_;

@@ -203,13 +203,13 @@ Task<HttpResponse> serve_field_values(QueryGateway& gateway, HttpRequest request
 
 }  // namespace
 
-void add_query_routes(Routes& routes, QueryEngine& engine) {
+void add_query_routes(Routes& routes, QueryEngine& engine, TailRecords& tail_records) {
   QueryGateway& gateway = engine.get_gateway();
   add_query_route(routes, "/api/v1/query", gateway, serve_query);
   add_query_route(routes, "/api/v1/tail", gateway, serve_tail);
   add_query_route(routes, "/api/v1/fields", gateway, serve_fields);
   add_query_route(routes, "/api/v1/fields/*/values", gateway, serve_field_values);
-  add_loki_query_routes(routes, gateway);
+  add_loki_query_routes(routes, gateway, tail_records);
   add_loki_metadata_routes(routes, gateway);
   add_loki_info_routes(routes, gateway);
 }

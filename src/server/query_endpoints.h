@@ -3,10 +3,11 @@
 
 #include "query/engine.h"
 #include "server/router.h"
+#include "server/tail_records.h"
 
 namespace wintrail {
 
-// `engine` must outlive `routes`.
-void add_query_routes(Routes& routes, QueryEngine& engine);
+// `engine` and `tail_records` must outlive `routes`.
+void add_query_routes(Routes& routes, QueryEngine& engine, TailRecords& tail_records);
 
 }  // namespace wintrail

@@ -127,7 +127,7 @@ Task<Result<TailResult>> TailReader::start_tail(TailRequest request) {
     Result<TailResult> tied = co_await read_history(request, {start_ns, start_ns}, 1);
     if (!tied) co_return tied;
     if (!tied->lines.empty()) {
-      // A reconnection is indistinguishable from a first connection, so the lines at start_ns are sent again.
+      // The request may be a first connection, so the lines at start_ns are included.
       TailCursor cursor = std::move(tied->cursor);
       cursor.after = LineKey{.timestamp_ns = start_ns};
       for (TailCursor::Shard& shard : cursor.shards) shard.first_block = BlockNumber(1);
