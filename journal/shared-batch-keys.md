@@ -43,6 +43,9 @@ One case remained. An unacknowledged block that two further entries without a pa
 | Ask a peer again before every entry without a part | Tried. It shortens the isolated branch, but a mask that was staged earlier still joins it, as a merge could. Every renewal could also hold the append lock for a peer's timeout of 1 s. |
 | Append the blocks that precede a branch's last fence to the longer branch | Tried, and it passed the test. It does nothing for a block after a fence, so the ranking is needed anyway. |
 
+**A wrong guess.** The peer that agrees with a fence need not have saved the block, so it seemed that it could restart without it and confirm another branch. A script could not build that state:
+a replica that restarts after the rollback does not start while the isolated one is down, and one that restarts earlier reads the block from the store.
+
 Beside a peer that never answers the fence's proposer, the slowest acknowledgement took 1.43 s at a part interval of 1 s (`FenceBesideASilentPeer`, virtual time).
 
 ## The simulator

@@ -8,6 +8,7 @@
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
 #include "simulation/forked_histories.h"
+#include "simulation/late_retry_client.h"
 #include "simulation/routed_client.h"
 
 namespace wintrail {
@@ -46,6 +47,8 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   replica.fetch_chunk_bytes = random.draw_element({300, 2'000, 1 << 20});
   if (random.draw_bool(0.3)) replica.deduplication_blocks = 4;
   if (random.draw_bool(0.3)) replica.deduplication_time = 8s;
+  // A key is forgotten only once it has left both windows.
+  if (replica.deduplication_time == 8s && options.seed % 2 == 0) replica.deduplication_blocks = 4;
   replica.merge_policy = {.fan_in = random.draw_element({2U, 3U, 6U, 24U}),
                           .idle_time = random.draw_element<Duration>({1s, 10s}),
                           .max_part_bytes = random.draw_element<uint64_t>({6'000, 1 << 30})};
@@ -118,7 +121,10 @@ class SeededRun {
     }
     generators_.spawn_task(follow_tail(draw_shard()));
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
-    if (cluster_.get_options().replica.deduplication_time < 1min) generators_.spawn_task(generate_long_retries());
+    if (cluster_.get_options().replica.deduplication_time < 1min) {
+      generators_.spawn_task(generate_long_retries());
+      generators_.spawn_task(late_retry_client_.generate_attempts(calls_));
+    }
     cluster_.run_until([this] { return !injector_.is_replacing_replicas(); }, 40s);
     cluster_.run_for(random_.draw_duration(3s, 20s));
     injector_.stop_round();
@@ -134,6 +140,7 @@ class SeededRun {
     if (!has_converged) return;
     cluster_.record_repair();
     routed_client_.check_stored_pieces();
+    late_retry_client_.check_stored_pieces();
     check_service();
   }
 
@@ -291,6 +298,7 @@ class SeededRun {
   std::vector<std::vector<TestPiece>> routed_batches_;
   SeededRandom deletion_random_;
   SeededRandom retry_random_;
+  LateRetryClient late_retry_client_{cluster_, routed_client_, retry_random_.draw_bits()};
   std::vector<std::vector<TestPiece>> sent_batches_;
   Positions acknowledged_positions_;
   std::map<ShardId, ReadRequirement> tail_cursors_;
