@@ -25,6 +25,11 @@ def cluster(tmp_path_factory):
         yield started_cluster
 
 
+def wait_until_spool_is_sent(work_directory):
+    """The batches of one file are inserted concurrently, so its last line may be stored before earlier ones."""
+    wait_until(lambda: not any(work_directory.glob("spool/*.ndjson")), "the spool is empty")
+
+
 @pytest.mark.parametrize("uses_omprog", [True, False])
 def test_lost_response_duplicates_lines_only_with_omelasticsearch(cluster, tmp_path, uses_omprog):
     opening, regrouped, last = (f"{name}-{uses_omprog}" for name in ("opening", "regrouped", "closing"))
@@ -164,6 +169,7 @@ def test_stop_of_rsyslog_discards_only_a_burst_that_exceeds_its_queue(cluster, t
     with run_rsyslog(get_node_port(cluster), tmp_path, configuration_path=configuration_path):
         send_syslog_lines(f"after-{service}", 1)  # It follows the lines in the spool.
         wait_until_all_stored(cluster, f"after-{service}", 1)
+        wait_until_spool_is_sent(tmp_path)
     counts = count_stored_lines(cluster, service)
     assert set(counts.values()) == {1}
     assert len(counts) == line_count if queue_size > line_count else queue_size // 2 <= len(counts) < line_count
@@ -184,6 +190,7 @@ def test_rsyslog_stores_lines_once_if_its_program_is_signalled(cluster, tmp_path
             os.kill(int(program_id), signal_number)
             send_syslog_lines(f"after-{service}", 1)
             wait_until_all_stored(cluster, f"after-{service}", 1)
+            wait_until_spool_is_sent(tmp_path)
             assert count_stored_lines(cluster, service) == Counter(range(line_count))
 
 
