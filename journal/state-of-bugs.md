@@ -35,7 +35,7 @@ Bug 109 has been fixed since, and the rows of 1, 9, 31, 32, 43, 62 and 121 have 
 | 96, [bootstrap-with-node-down](bug-bootstrap-with-node-down.md) | With an external etcd, a late first start needs all three replicas. | Only argued |
 | 98, [routing-history-outgrows-store](bug-routing-history-outgrows-store.md) | The routing history is capped, not pruned. | Not tried |
 | 104, [slow-acknowledgements-under-overload](bug-slow-acknowledgements-under-overload.md) | All of it: a clone slows its source's queries. | Tried |
-| 105, [collapse-when-short-of-cpu](bug-collapse-when-short-of-cpu.md) | `new-agents` misses its limit by under 1% with one seed of twelve. | Not tried |
+| 105, [collapse-when-short-of-cpu](bug-collapse-when-short-of-cpu.md) | `new-agents` misses its limit by 6% with two seeds of ten. | Not tried |
 | 108, [fast-clock-delays-expiry](bug-fast-clock-delays-expiry.md) | Downtime or an absent node extends the retention. | Tried |
 | 114, [deletion-refuses-cursor](bug-deletion-refuses-cursor.md) | Rare cursors are refused, and deleted lines return after two losses. | No fix possible for the second; otherwise not tried |
 | 120, [memory-grows-with-lines](bug-memory-grows-with-lines.md) | All of it: memory grows with each part. | Not tried |
