@@ -32,11 +32,13 @@ Result<GiveUpId> choose_history(const Choices& choices, const RestoreConsent& co
       choices.size(), fmt::join(descriptions, "; "));
 }
 
-// True if the replica may still be acknowledging entries.
-bool is_running_voter(NodeId node, const LogReport& report) {
+// True if the replica may still be acknowledging entries. The fence of the run that keeps its history does not count.
+bool is_running_voter(NodeId node, const LogReport& report, const RestoreConsent& consent) {
   const ShardState& state = report.checkpoint.state;
-  return !report.provenance.last_current_position && report.fenced_epoch <= report.checkpoint.epoch &&
-         state.previous_replicas.empty() && contains_node(state.replicas, node);
+  const bool is_fenced = report.fenced_epoch > report.checkpoint.epoch &&
+                         !consent.kept_lineages.contains(find_history_id(state.epoch_starts));
+  return !report.provenance.last_current_position && !is_fenced && state.previous_replicas.empty() &&
+         contains_node(state.replicas, node);
 }
 
 }  // namespace
@@ -119,7 +121,7 @@ Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, con
     // Two voters that no restore has fenced may have gone on after the give-up, on a store that was rolled back.
     const bool is_running =
         std::ranges::count_if(candidates, [&](NodeId other) {
-          return find_history_id(get_starts(other)) == id && is_running_voter(other, reports.at(other));
+          return find_history_id(get_starts(other)) == id && is_running_voter(other, reports.at(other), consent);
         }) >= 2;
     if (!is_superseded || is_running) choices[id].insert(get_node_name(map, node));
   }

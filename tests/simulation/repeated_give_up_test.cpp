@@ -435,6 +435,37 @@ TEST_F(SuccessiveGiveUps, NeedNeitherAChoiceNorAgreeingClocks) {
   EXPECT_EQ(cluster->get_newest_map().lineage.kept_ids.size(), 2);
 }
 
+// B and C never see their give-up, because the store is rolled back before they reach it again.
+TEST_F(SuccessiveGiveUps, OperatorMayKeepTheHistoryThatGivenUpVotersHaveContinued) {
+  start_cluster();
+  cluster->disable_checks();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  const StoreImage old_store = cluster->get_store().get_image();
+  isolate_node(kNodeA);
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->get_store().cut_off_node(node);
+  cluster->roll_back_store({});
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true})));
+  cluster->run_for(5s);
+  cluster->kill_node(kNodeA);
+  cluster->roll_back_store(old_store);
+  cluster->get_store().reconnect_nodes();
+  cluster->run_for(15s);
+  insert_pieces(kNodeB, 3);
+  heal_faults();
+  // No block is recovered, so the result is the kept log alone.
+  for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
+  cluster->run_for(15s);
+  const Status refusal = cluster->run_call(cluster->restore_logs(kNodeB));
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("lineage 0000000000000000 is on node-1, node-2"));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.kept_lineages = {GiveUpId()}})));
+  cluster->run_for(30s);
+  for (const NodeId node : cluster->get_nodes())
+    EXPECT_THAT(*read_pieces(node), testing::ElementsAreArray(acknowledged_pieces[{}]));
+}
+
 // The first give-up drops the history of A and B, and the second reinstates it. No insert follows either.
 TEST_F(SuccessiveGiveUps, ReinstatedHistorySurvivesAFurtherDiskLoss) {
   start_cluster();
