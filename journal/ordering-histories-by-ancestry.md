@@ -42,3 +42,6 @@ A give-up suspends the expiry even if two running replicas of each shard prove t
   a node whose saved map is unreadable for a moment took the store's, and then overwrote its own.
 - With a random offset, an ancestor's log can lie ahead of the live one in the same epoch, and then waits for `restore-log`. A give-up after another therefore starts above the map's epoch.
 - Eleven of the first 161 seeds lost lines of the kept history. The simulated operator had confirmed a retention of a few seconds; the product was right.
+- A choice of two running voters was overridden. The decision after the fence no longer saw them as running, took the descendant as the only history, and quarantined the chosen one's lines.
+  No test had chosen that side. Random give-ups on real processes found it.
+- The real network has no address for a removed node, and none for a node that only the other history knows. Such a node's history is offered only by a `restore-log` that runs on it, which its message now says.

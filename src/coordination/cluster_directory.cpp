@@ -145,7 +145,7 @@ Status ClusterDirectory::check_lineage() const {
   return make_error(
       ErrorCode::kLogDiverged,
       "this node's history (lineage {0:016x}) and the store's (lineage {1:016x}) are from different give-ups; "
-      "to keep the store's, run: wintrail admin restore-log --keep-lineage {1:016x}",
+      "to keep the store's, run: wintrail admin restore-log --keep-lineage {1:016x} --url URL_OF_THIS_NODE",
       get_lineage(*map_).get_id(), conflicting_lineage_->get_id());
 }
 
@@ -255,9 +255,14 @@ Task<Status> ClusterDirectory::refresh_map() {
   if (stored->map) adopt_map(*stored->map);
   is_store_behind_ =
       known_map && (!stored->map || (!supersedes_map(*stored->map, *known_map) && *known_map != *stored->map));
-  if (stored->map)
+  if (stored->map) {
+    const bool had_conflict = conflicting_lineage_.has_value();
     conflicting_lineage_ =
         are_comparable(*map_, *stored->map) ? std::nullopt : std::optional(get_lineage(*stored->map));
+    // The status of the other nodes omits this one if their map has removed it, or has never had it.
+    if (const Status status = check_lineage(); !status && !had_conflict)
+      spdlog::error("{}", status.get_error().message);
+  }
   // A binary that knows other fields computes another checksum for the same map.
   if (map_ && stored->map == *map_ && stored->version_value) version_value_ = *stored->version_value;
   has_read_store_ = true;

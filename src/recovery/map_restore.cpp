@@ -74,14 +74,6 @@ Task<Result<Epoch>> restore_cluster_map(NodeEnvironment environment, RestoreCons
   ClusterDirectory& directory = environment.directory;
   PeerMaps peer_maps = co_await collect_cluster_maps(environment);
   const auto known_map = directory.get_map();
-  // A given-up machine may have been removed before it returned.
-  for (NodeId node; known_map && !consent.kept_lineages.empty() && node.value < known_map->nodes.size();
-       node = node + 1) {
-    if (known_map->nodes[node.value].state != NodeState::kRemoved) continue;
-    auto reply = co_await call_node(environment.network, node, ClusterMapRequest{}, {.timeout = 1s});
-    if (reply && reply->cluster_id == known_map->cluster_id)
-      peer_maps[node] = std::make_shared<const ClusterMap>(std::move(*reply));
-  }
   const auto store_map = co_await directory.read_store_map();
   if (!store_map) co_return store_map.get_error();
   if (known_map) peer_maps[environment.node] = known_map;

@@ -20,7 +20,8 @@ def give_up_node(cluster, absent_node, running_nodes=NODES, erased_nodes=()):
     """Restarts the cluster without `absent_node` on an empty store, and returns the new lineage."""
     cluster.kill_processes(*COORDINATORS, *running_nodes)
     cluster.erase_disks(*COORDINATORS, *erased_nodes)
-    cluster.run_cluster_command("start", *COORDINATORS, *[node for node in NODES if node != absent_node])
+    nodes = [node["name"] for node in cluster.list_processes("node") if node["name"] != absent_node]
+    cluster.run_cluster_command("start", *COORDINATORS, *nodes)
     wait_until(lambda: run_restore_log(cluster, "--give-up", absent_node).returncode == 0, "the log is restored")
     return cluster.get_status()["lineage"]
 
@@ -54,6 +55,25 @@ def test_operator_chooses_between_incomparable_give_ups(tmp_path, keeps_first):
         cluster.check_lines()
         late_choice = run_restore_log(cluster, "--keep-lineage", second_id if keeps_first else first_id)
         assert "cannot be kept" in late_choice.stderr
+
+
+def test_removed_node_logs_the_command_that_recovers_its_history(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ("--shards", 1, "--nodes", 4), NODE_FLAGS) as cluster:
+        cluster.insert_lines(1)
+        wait_until(lambda: list(cluster.directory.glob("node-2/shards/0/*.part")), "node-2 holds the first part")
+        give_up_node(cluster, "node-2")
+        cluster.insert_lines(1)
+        second_id = give_up_node(cluster, "node-0", running_nodes=["node-0", "node-1", "node-3"],
+                                 erased_nodes=["node-1", "node-3"])
+        cluster.run_text_command("admin", "replace-node", "node-0", "node-3")
+        cluster.wait_until_settled()
+        cluster.run_text_command("admin", "remove-node", "node-0")
+        cluster.run_cluster_command("start", "node-0")
+
+        wait_until(lambda: f"--keep-lineage {second_id} --url" in cluster.read_log("node-0"), "node-0 logs the command")
+        cluster.run_text_command("admin", "restore-log", "--keep-lineage", second_id, "--url", cluster.list_urls()[0])
+        wait_until(lambda: len(cluster.export_lines("operated")) == 20, "the other history's lines are appended")
+        cluster.check_lines()
 
 
 def test_give_up_suspends_the_expiry_until_the_retention_is_confirmed(tmp_path):

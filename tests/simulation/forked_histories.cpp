@@ -67,6 +67,10 @@ void ForkedHistories::run_round() {
     consent.kept_lineages = {second.id};
     cluster_.count_event("keep lineage");
     if (random_.draw_bool(0.5)) inject_faults(consent);
+    if (is_removed(witness)) {
+      cluster_.count_event("keep lineage on a removed node");
+      (void)cluster_.run_call(cluster_.restore_logs(witness, consent));
+    }
   }
   restore_logs(consent, std::nullopt);
   give_up_lost_parts();
@@ -77,6 +81,10 @@ NodeId ForkedHistories::draw_node(std::optional<NodeId> excluded_node) {
   ReplicaSet nodes = cluster_.get_nodes();
   std::erase(nodes, excluded_node);
   return random_.draw_element(nodes);
+}
+
+bool ForkedHistories::is_removed(NodeId node) {
+  return !contains_node(list_present_nodes(*cluster_.find_process(draw_node(node))->directory->get_map()), node);
 }
 
 Lineage ForkedHistories::get_node_lineage(NodeId node) const {
@@ -154,9 +162,8 @@ void ForkedHistories::inject_faults(std::optional<RestoreConsent> consent) {
 // Until the operator has chosen, neither history replaces the other.
 void ForkedHistories::check_refusal(NodeId witness, const History& first, const History& second) {
   PromiseChecker& checker = cluster_.get_checker();
-  // A removed node is asked only once the operator names a lineage.
-  if (!contains_node(list_present_nodes(*cluster_.find_process(draw_node(witness))->directory->get_map()), witness))
-    return;
+  // No other node can call a removed one, so the operator sends the choice to it.
+  if (is_removed(witness)) return;
   const Status status =
       cluster_.run_call(cluster_.restore_logs(draw_node(std::nullopt), {.allows_data_loss = random_.draw_bool(0.5)}));
   for (const GiveUpId id : {first.id, second.id}) {

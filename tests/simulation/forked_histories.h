@@ -29,6 +29,8 @@ class ForkedHistories {
 
   bool has_failed() const { return cluster_.get_checker().get_violation().has_value(); }
   NodeId draw_node(std::optional<NodeId> excluded_node);
+  // By the map of another node.
+  bool is_removed(NodeId node);
   Lineage get_node_lineage(NodeId node) const;
   void restart_cluster(std::optional<NodeId> absent_node, const StoreImage& store_image);
   History create_history(NodeId absent_node);
