@@ -3,6 +3,7 @@
 
 #include "coordination/placement.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -142,6 +143,36 @@ class SupersededReplicas : public Scenario {
     cluster->run_for(10s);
   }
 
+  // B stops after it has saved the forked map, and before it has written a log.
+  void restart_retired_node_after_it_saves_the_fork() {
+    cluster->get_disk(kNodeB).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
+      return path.find("/shards/") != std::string::npos ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+    });
+    cluster->start_node(kNodeB);
+    cluster->run_for(10s);
+    cluster->kill_node(kNodeB);
+    cluster->get_disk(kNodeB).set_fault_hook({});
+    cluster->start_node(kNodeB);
+    cluster->run_for(10s);
+    ASSERT_TRUE(cluster->get_replica_status(kNodeB));
+  }
+
+  // Leaves B stopped.
+  void replace_successors_too() {
+    options.node_count = 7;
+    replace_two_replicas();
+    cluster->kill_node(kNodeB);
+    move_replica(kNodeD, NodeId(5));
+    move_replica(kNodeE, NodeId(6));
+    wait_until([&] { return !cluster->get_replica_status(kNodeD) && !cluster->get_replica_status(kNodeE); });
+    cluster->run_for(2s);
+  }
+
+  size_t count_omitted_pieces() {
+    const auto pieces = read_pieces(kNodeA);
+    return pieces ? acknowledged_pieces[{}].size() - pieces->size() : 0;
+  }
+
   DiskImage old_disk;
   StoreImage old_store;
 };
@@ -224,22 +255,20 @@ TEST_F(SupersededReplicas, NodeRetiredByAnEarlierReleaseIsNoEmptyDiskAfterItHasS
   replace_two_replicas();
   upgrade_retired_node(kNodeB);
   fork_map_on_machine_a();
-  // B stops after it has saved the forked map, and before it has written a log.
-  cluster->get_disk(kNodeB).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
-    return path.find("/shards/") != std::string::npos ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
-  });
-  cluster->start_node(kNodeB);
-  cluster->run_for(10s);
-  cluster->kill_node(kNodeB);
-  cluster->get_disk(kNodeB).set_fault_hook({});
-  cluster->start_node(kNodeB);
-  cluster->run_for(10s);
-  ASSERT_TRUE(cluster->get_replica_status(kNodeB));
+  restart_retired_node_after_it_saves_the_fork();
   expect_old_replicas_to_wait();
   heal_faults();
   cluster->run_for(10s);
   EXPECT_EQ(restore_logs(), "");
   expect_convergence();
+}
+
+TEST_F(SupersededReplicas, NodeThatIsUpgradedOnlyAfterTheForkIsNoEmptyDisk) {
+  fork_map_without_retirement_record();
+  // The checker would report the stale read as an ordinary failure.
+  cluster->disable_checks();
+  restart_retired_node_after_it_saves_the_fork();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(count_omitted_pieces(), 0), "count_omitted_pieces");
 }
 
 TEST_F(SupersededReplicas, UpgradedNodeThatNeverHeldTheShardTakesItLater) {
@@ -279,13 +308,7 @@ TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItStartsAfterAPowerCutWithoutT
 }
 
 TEST_F(SupersededReplicas, RestoreWaitsIfTheSuccessorsOfAnUnrecordedRetirementHaveRetiredToo) {
-  options.node_count = 7;
-  replace_two_replicas();
-  cluster->kill_node(kNodeB);
-  move_replica(kNodeD, NodeId(5));
-  move_replica(kNodeE, NodeId(6));
-  wait_until([&] { return !cluster->get_replica_status(kNodeD) && !cluster->get_replica_status(kNodeE); });
-  cluster->run_for(2s);
+  replace_successors_too();
   for (const NodeId node : {kNodeD, kNodeE}) upgrade_retired_node(node);
   remove_retirement_record(kNodeB);
   cluster->start_node(kNodeB);
@@ -297,6 +320,23 @@ TEST_F(SupersededReplicas, RestoreWaitsIfTheSuccessorsOfAnUnrecordedRetirementHa
   expect_old_replicas_to_wait();
   EXPECT_THAT(restore_logs(), HasSubstr("retired from shard 0"));
   expect_old_replicas_to_wait();
+}
+
+TEST_F(SupersededReplicas, RestoreWaitsIfRetiredSuccessorsAreUpgradedOnlyAfterTheFork) {
+  replace_successors_too();
+  // The checker would report the stale read as an ordinary failure.
+  cluster->disable_checks();
+  fork_map_on_machine_a();
+  for (int count = 0; count < 10; ++count) set_merges_paused(count % 2 == 0);
+  for (const NodeId node : {kNodeB, kNodeD, kNodeE}) {
+    remove_retirement_record(node);
+    cluster->start_node(node);
+  }
+  cluster->run_for(10s);
+  expect_old_replicas_to_wait();
+  (void)restore_logs();
+  cluster->run_for(10s);
+  EXPECT_KNOWN_BUG(EXPECT_EQ(count_omitted_pieces(), 0), "count_omitted_pieces");
 }
 
 TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItLetsAPeerRestartWithoutTheStore) {
