@@ -46,6 +46,8 @@ class ApiClient {
   Task<std::string> send_request(HttpRequest request, RetryPolicy policy,
                                  std::function<void(const std::string&)> parse_body = {});
   bool has_remote_url() const;
+  // Empty if none was named.
+  const std::string& get_tenant() const { return tenant_; }
 
  private:
   Task<Result<HttpResponse>> send_attempt(std::string url, HttpRequest request, Duration timeout,

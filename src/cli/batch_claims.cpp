@@ -1,5 +1,6 @@
 #include "cli/batch_claims.h"
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
@@ -36,11 +37,15 @@ Result<BatchClaim> read_claim(const fs::path& path) {
 
 BatchClaims::BatchClaims(std::string context, uint64_t run_id) : context_(std::move(context)), run_id_(run_id) {}
 
-// The first line that is not blank tells another input under the same key, which is no conflict.
+// The first line that is not blank tells another input under the same key, which is no conflict. Another run
+// may have sent the blank lines before it as a batch of their own, so they do not count.
 fs::path BatchClaims::get_claim_path(size_t input_index, const LineBatch& batch) const {
   const std::string_view body = batch.body;
-  const std::string_view start = body.substr(0, body.find_first_of("\r\n", body.find_first_not_of(" \t\r\n")));
-  const std::string name = fmt::format("{}/{}/{}/{}", context_, input_index, batch.first_line_number, start);
+  const std::string_view blank_prefix = body.substr(0, body.find_first_not_of(" \t\r\n"));
+  const std::string_view text = body.substr(blank_prefix.size());
+  const uint64_t line_number = batch.first_line_number + std::ranges::count(blank_prefix, '\n');
+  const std::string name =
+      fmt::format("{}/{}/{}/{}", context_, input_index, line_number, text.substr(0, text.find_first_of("\r\n")));
   return get_claim_directory() / fmt::format("{:016x}/{:016x}", compute_checksum(name), run_id_);
 }
 

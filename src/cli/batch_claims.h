@@ -20,7 +20,7 @@ struct BatchClaim {
 
 class BatchClaims {
  public:
-  // `context` holds the key and the decoding parameters. `run_id` differs in each run.
+  // `context` holds the tenant, the key and the decoding parameters. `run_id` differs in each run.
   BatchClaims(std::string context, uint64_t run_id);
 
   // Returns another run's claim if that has a different body, and then claims nothing. Of two concurrent runs, at least

@@ -15,6 +15,7 @@
 #include "ingest/batch_decoder.h"
 #include "ingest/binary_format.h"
 #include "runtime/async.h"
+#include "server/access_control.h"
 #include "server/positions.h"
 #include "server/responses.h"
 
@@ -68,7 +69,9 @@ class Uploader {
     if (options_.save_directory.empty()) options_.save_directory = get_default_save_directory();
     key_ = parse_resume_key(options_.idempotency_key, options_.save_directory);
     if (!key_.base.empty()) {
-      claims_ = std::make_shared<BatchClaims>(key_.base + encode_value(options_.decoding), loop.draw_random());
+      const std::string_view tenant = client_.get_tenant().empty() ? kDefaultTenantName : client_.get_tenant();
+      claims_ = std::make_shared<BatchClaims>(
+          fmt::format("{}/{}{}", tenant, key_.base, encode_value(options_.decoding)), loop.draw_random());
     }
     if (key_.base.empty()) key_.base = fmt::format("{:016x}{:016x}", loop.draw_random(), loop.draw_random());
     for (const std::string& path : options_.paths) measure_input(path);

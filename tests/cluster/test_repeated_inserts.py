@@ -102,3 +102,20 @@ def test_pipe_of_the_previous_release_is_repeated_only_with_equal_batches(cluste
     (directory / f"{name}-{int(time.time()) // 3600}").write_text(f"{record}\n")
     result = insert_under_key(cluster, f"upgraded-{exit_code}", content, expected_exit_code=exit_code)
     assert (b"release 0.3.0" in result.stderr) == (exit_code == 2)
+
+
+def test_run_for_another_tenant_is_no_repetition(cluster):
+    insert_under_key(cluster, "tenants", TEXT[:8], "--tenant", "other")
+    insert_under_key(cluster, "tenants", TEXT[:14], WINTRAIL_TENANT="third")
+    insert_under_key(cluster, "tenants", TEXT)
+    insert_under_key(cluster, "tenants", TEXT[:8], "--tenant", "default", expected_exit_code=2)
+    insert_under_key(cluster, "tenants", TEXT, WINTRAIL_TENANT="other", expected_exit_code=2)
+    assert list_messages(cluster, "tenants") == LINES
+
+
+def test_blank_lines_before_a_claimed_line_do_not_hide_its_claim(cluster):
+    content = b"first\n\n\nsecond\nthird\n"
+    insert_under_key(cluster, "blank", content, "--batch-size", "6")  # The blank lines are a batch of their own.
+    refusal = insert_under_key(cluster, "blank", content, expected_exit_code=2)
+    insert_under_key(cluster, "blank", content, key=find_key(refusal), expected_exit_code=2)
+    assert list_messages(cluster, "blank") == ["first", "second", "third"]
