@@ -3,7 +3,6 @@
 
 #include "coordination/placement.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -265,10 +264,8 @@ TEST_F(SupersededReplicas, NodeRetiredByAnEarlierReleaseIsNoEmptyDiskAfterItHasS
 
 TEST_F(SupersededReplicas, NodeThatIsUpgradedOnlyAfterTheForkIsNoEmptyDisk) {
   fork_map_without_retirement_record();
-  // The checker would report the stale read as an ordinary failure.
-  cluster->disable_checks();
   restart_retired_node_after_it_saves_the_fork();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(count_omitted_pieces(), 0), "count_omitted_pieces");
+  EXPECT_EQ(count_omitted_pieces(), 0);
 }
 
 TEST_F(SupersededReplicas, UpgradedNodeThatNeverHeldTheShardTakesItLater) {
@@ -324,8 +321,6 @@ TEST_F(SupersededReplicas, RestoreWaitsIfTheSuccessorsOfAnUnrecordedRetirementHa
 
 TEST_F(SupersededReplicas, RestoreWaitsIfRetiredSuccessorsAreUpgradedOnlyAfterTheFork) {
   replace_successors_too();
-  // The checker would report the stale read as an ordinary failure.
-  cluster->disable_checks();
   fork_map_on_machine_a();
   for (int count = 0; count < 10; ++count) set_merges_paused(count % 2 == 0);
   for (const NodeId node : {kNodeB, kNodeD, kNodeE}) {
@@ -336,7 +331,7 @@ TEST_F(SupersededReplicas, RestoreWaitsIfRetiredSuccessorsAreUpgradedOnlyAfterTh
   expect_old_replicas_to_wait();
   (void)restore_logs();
   cluster->run_for(10s);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(count_omitted_pieces(), 0), "count_omitted_pieces");
+  EXPECT_EQ(count_omitted_pieces(), 0);
 }
 
 TEST_F(SupersededReplicas, DiskFromBeforeAMoveOntoItLetsAPeerRestartWithoutTheStore) {

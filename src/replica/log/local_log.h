@@ -38,7 +38,7 @@ struct AbandonedDeletions {
   std::vector<BlockRange> lost_ranges;
 };
 
-// A shard's replicas in a cluster map that did not place it on this node.
+// The nodes that may have taken a shard over from this one, and the version of the map that named them.
 struct FormerPlacement {
   ReplicaSet replicas;
   uint64_t map_version = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordination/placement.h"
 #include "replica/log/initial_log.h"
 
 namespace wintrail {
@@ -15,14 +16,16 @@ constexpr size_t kMaxReplyEntryCount = 1024;
 constexpr uint64_t kMinKeptEntryCount = 8;
 constexpr Duration kSaveRetryDelay = 500ms;
 
+// For a node that may have retired without a record. Its saved map may be a fork that hides that retirement, and its
+// successors may have retired in turn, so any node may hold the shard.
 std::optional<FormerPlacement> find_former_placement(NodeContext& context, ShardId shard) {
   const auto& map = context.directory.get_loaded_map();
   // A shard to which nothing is routed may have been added again, and then its former replicas hold no line.
-  if (!map || shard.value >= std::min<size_t>(map->shards.size(), context.get_router().get_shard_count()) ||
-      contains_node(map->shards[shard.value].replicas, context.node)) {
+  if (!map || shard.value >= std::min<size_t>(map->shards.size(), context.get_router().get_shard_count()))
     return std::nullopt;
-  }
-  return FormerPlacement{map->shards[shard.value].replicas, map->version};
+  ReplicaSet nodes = list_present_nodes(*map);
+  std::erase_if(nodes, [&](NodeId node) { return node == context.node || map->nodes[node.value].is_gateway_only; });
+  return FormerPlacement{std::move(nodes), map->version};
 }
 
 }  // namespace

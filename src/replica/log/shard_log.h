@@ -83,8 +83,7 @@ class ShardLog {
   ReplicaSet list_peers() const;
   // The retiring nodes, while this log is incomplete and a move to this node is in progress. The node may have held the
   // shard before and deleted its log, so their logs must answer for it. An earlier release deleted a log without a
-  // retirement record. So the replicas in the node's saved map must answer too, if that map did not place the shard
-  // here and is later than this log.
+  // retirement record. So until infer_retirements has ended, every storage node in the saved map must answer too.
   ReplicaSet list_predecessors() const;
 
   // Ends is_incomplete without making the replica current.
