@@ -23,6 +23,10 @@ prefer the refusal, which names `allow_stale`.
 
 **What remains.** Three old processes that are all replaced, and still reach each other but not the store, agree with each other. Refusing them would stop every query in each outage of the store.
 
+Two old processes also regain the lease from a store that has lost their replacement, and then answer stale. Granting no lease while the store lacks the node's map
+closed that for a wiped store, but not for a rollback. It also ended queries after the loss of the store and one disk, which is within the fault model
+(`StoreLoss.RefusesInsertsAndDeletesNothingUntilRestored`), so it was not kept.
+
 ## The external store
 
 Nodes no longer write a heartbeat, and ignore one that a node of 0.3.0 writes. That deletes the tracking of connection times in the HTTP client, the
