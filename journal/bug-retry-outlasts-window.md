@@ -28,4 +28,6 @@ soon after a routing change. [Renewal](renewed-keys.md) keeps a client that neve
 in the cluster. Once most waits counted, 3 of 4,000 did. In two of them the retry had waited for a paused gateway, and the third had network faults. No node measures that transit, so the check
 excuses a batch that may have been in transit for longer than the margin, which is 225 s by default. The waits in the gateway's outbox, for the writer's buffer and for a former group's keys now count too.
 
+One seed in 13,000 also crashed a writer. A duplicate's confirmation failed without waiting and reset the key index, which the check of another piece's age then read. The ages are now checked first.
+
 **Tests.** `tests/simulation/long_retry_test.cpp` and `tests/cluster/test_late_retries.py`.

@@ -270,8 +270,7 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
                checked != head || has_renewed_key(pieces)) {
       checked = head;
       lost_round_count += has_built ? 1 : 0;
-      const bool had_duplicates = remove_duplicates(pieces);
-      if ((!refuse_old_retries(pieces) && !had_duplicates) || !proposal) continue;
+      if (!remove_duplicates(pieces) || !proposal) continue;
       core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
       if (lost_round_count >= kYieldRoundCount && competitor_) co_return yield_pieces(std::move(pieces));
     } else if (!proposal) {
@@ -320,11 +319,13 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
     }
   }
   std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
+  // This needs the index, which a confirmation resets if it fails at once.
+  const bool had_old_retries = refuse_old_retries(pieces);
   // The first copy may never have been confirmed, so a duplicate is acknowledged under the same condition.
   for (auto& [block, duplicates] : duplicates_by_block) {
     tasks_.spawn_task(confirm_pieces(std::move(duplicates), {block, block}, true));
   }
-  return !duplicates_by_block.empty();
+  return had_old_retries || !duplicates_by_block.empty();
 }
 
 bool Inserter::refuse_old_retries(Pieces& pieces) {

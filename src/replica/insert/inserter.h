@@ -88,9 +88,9 @@ class Inserter {
   Task<> commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count);
   // Another replica can renew a key that has just expired here, without adding a block.
   bool has_renewed_key(const Pieces& pieces) const;
-  // Answers the pieces that are stored already, and keeps the rest. Returns true if it removed any.
+  // Answers the pieces that are or may be stored already, and keeps the rest. Returns true if it removed any.
   bool remove_duplicates(Pieces& pieces);
-  // The same for the pieces whose keys may have been forgotten. Call it after remove_duplicates.
+  // The step of remove_duplicates for the pieces whose keys may have been forgotten.
   bool refuse_old_retries(Pieces& pieces);
   Task<Result<Proposal>> build_proposal(const Pieces& pieces);
   // Yields false after a conflict, or if the proposal must be checked or staged again.
