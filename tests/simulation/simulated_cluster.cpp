@@ -145,20 +145,6 @@ void SimulatedCluster::halt_and_crash(NodeId node, std::function<void()> crash) 
   clock_.post_callback(std::move(crash));
 }
 
-void SimulatedCluster::save_machine(NodeId node) {
-  pause_node(node);
-  network_.swap_saved_endpoint(node);
-  saved_machine_ = std::exchange(machines_.at(node.value), std::make_unique<Machine>(random_.draw_bits()));
-  get_disk(node).restore_image(saved_machine_->disk.take_image());
-}
-
-void SimulatedCluster::restore_machine(NodeId node) {
-  kill_node(node);
-  network_.swap_saved_endpoint(node);
-  std::swap(saved_machine_, machines_.at(node.value));
-  resume_node(node);
-}
-
 void SimulatedCluster::set_work_delays(NodeId node, const WorkDelays& delays) {
   Machine& machine = *machines_.at(node.value);
   machine.work_delays = delays;

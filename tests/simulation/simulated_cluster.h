@@ -89,9 +89,6 @@ class SimulatedCluster {
   void halt_and_crash(NodeId node, std::function<void()> crash);
   // The store loses every write after `image`, because a coordinator starts on an old disk while another keeps running.
   void roll_back_store(const StoreImage& image);
-  // Keeps the running node's memory and disk, and leaves it stopped on a copy of the disk. restore_machine must follow.
-  void save_machine(NodeId node);
-  void restore_machine(NodeId node);
   // Both last across restarts.
   void set_work_delays(NodeId node, const WorkDelays& delays);
   void set_wall_clock_offset(NodeId node, Duration offset);
@@ -138,7 +135,6 @@ class SimulatedCluster {
   std::vector<NodeId> nodes_;
   std::vector<ReplicaStatistics> ended_statistics_;
   std::vector<std::unique_ptr<Machine>> machines_;
-  std::unique_ptr<Machine> saved_machine_;
   TaskScope surviving_coordinator_;
   TaskScope restarting_coordinator_;
 };

@@ -134,10 +134,6 @@ std::unique_ptr<Network> SimulatedNetwork::attach_node(NodeId node, Runtime& run
 
 void SimulatedNetwork::stop_serving(NodeId node) { endpoints_.at(node)->stop_serving(); }
 
-void SimulatedNetwork::swap_saved_endpoint(NodeId node) {
-  endpoints_.insert(std::exchange(saved_endpoint_, endpoints_.extract(node)));
-}
-
 void SimulatedNetwork::set_silent(NodeId node, bool is_silent) {
   if (is_silent) {
     silent_nodes_.insert(node);

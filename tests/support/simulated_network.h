@@ -46,8 +46,6 @@ class SimulatedNetwork {
   std::unique_ptr<Network> attach_node(NodeId node, Runtime& runtime);
   // Cancels the node's running handlers and drops its handlers, so that the objects which they use can be destroyed.
   void stop_serving(NodeId node);
-  // Exchanges the node's Network with one that is not attached. Either may be absent.
-  void swap_saved_endpoint(NodeId node);
 
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
@@ -72,7 +70,6 @@ class SimulatedNetwork {
   NetworkConditions conditions_;
   Interceptor interceptor_;
   std::map<NodeId, Endpoint*> endpoints_;
-  std::map<NodeId, Endpoint*>::node_type saved_endpoint_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
   std::set<NodeId> silent_nodes_;
   uint64_t next_id_ = 1;
