@@ -40,7 +40,8 @@ replicas have fsynced it: the store's head could be lost in a power cut, after w
 The rule of the saved map did not become dead. It still covers a node until its file is complete, and so a cluster whose store was rolled back before the upgrade. It also covers a shard that was placed on the node during the inference: the first version skipped those, and a fork that arrived before the replica had opened gave a stale read. It no longer applies otherwise, which removes its cost.
 A quarter of the random seeds repeat the inference at each start, but keep the real records, so only scripted tests depend on the file. A planted bug that records a position 1,000 too high survived 600 seeds, and was not kept.
 That first left a node open that had saved a fork of the map while it still ran the older release, and the tests had been reordered to avoid it. A reviewer (a model) restored their order.
-The saved map cannot be trusted to name the successors, so the rule now asks every storage node. It applies only to a node without a log whose file is incomplete, so that costs almost nothing.
+The saved map cannot be trusted to name the successors, so the rule now asks every storage node. It applies only to a node without a log whose file is incomplete.
+The first version took each node without a replica for a retired one, and ten of 31,551 seeds then left a new shard waiting for `restore-log`.
 Nothing can repair a second history that had already started under the older release.
 
 ## Positions of a shard that 0.2.0 added after a restore

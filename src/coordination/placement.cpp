@@ -42,6 +42,12 @@ void append_shards(ClusterMap& map, uint32_t shard_count, const std::set<NodeId>
   map.shards = planner.append_shards(shard_count);
 }
 
+std::vector<NodeId> list_storage_nodes(const ClusterMap& map) {
+  std::vector<NodeId> nodes = list_present_nodes(map);
+  std::erase_if(nodes, [&](NodeId node) { return map.nodes[node.value].is_gateway_only; });
+  return nodes;
+}
+
 std::vector<NodeId> list_present_nodes(const ClusterMap& map) {
   std::vector<NodeId> nodes;
   for (NodeId node; node.value < map.nodes.size(); node = node + 1) {

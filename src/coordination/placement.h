@@ -53,6 +53,8 @@ void append_shards(ClusterMap& map, uint32_t shard_count, const std::set<NodeId>
 
 // The nodes that have not been removed, in ascending order.
 std::vector<NodeId> list_present_nodes(const ClusterMap& map);
+// The same without the nodes that are only gateways.
+std::vector<NodeId> list_storage_nodes(const ClusterMap& map);
 // Throws kNotFound unless a node that has not been removed has this name.
 NodeId find_node(const ClusterMap& map, std::string_view name);
 // True if a node had this name, and none has it now.

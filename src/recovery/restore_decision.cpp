@@ -23,12 +23,6 @@ ReplicaSet list_silent_nodes(const ShardSurvey& survey, ReplicaSet nodes) {
   return nodes;
 }
 
-ReplicaSet list_storage_nodes(const ClusterMap& map) {
-  ReplicaSet nodes = list_present_nodes(map);
-  std::erase_if(nodes, [&](NodeId node) { return map.nodes[node.value].is_gateway_only; });
-  return nodes;
-}
-
 // If not, add-shards was interrupted, and the shard has never held a line.
 bool is_routed(const ShardSurvey& survey) { return survey.shard.value < ShardRouter(*survey.map).get_shard_count(); }
 

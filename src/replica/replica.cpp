@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordination/placement.h"
 #include "replica/membership/retirement_record.h"
 #include "replica/parts/disk_repair.h"
 #include "replica/removal/row_masker.h"
@@ -75,7 +76,8 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
                    core_.log.get_quorum_durable_position(), core_.start_verifier.get_run_id()};
   report.lacks_evidence = core_.start_verifier.lacks_evidence();
   report.retirement = core_.start_verifier.get_retirement();
-  report.predecessors = core_.log.list_predecessors();
+  report.predecessors =
+      core_.log.may_have_retired() ? list_storage_nodes(*context_->directory.get_map()) : core_.log.list_predecessors();
   for (const PartFileStatus& file : core_.parts.list_files()) report.held_parts.insert(file.id);
   for (const LoggedPart& part : request.key_parts) {
     const VisiblePart held{part, core_.parts.find_file(part.id)};

@@ -38,7 +38,7 @@ struct AbandonedDeletions {
   std::vector<BlockRange> lost_ranges;
 };
 
-// The nodes that may have taken a shard over from this one, and the version of the map that named them.
+// A shard's replicas in the saved map of a node that may have retired without a record; none if it is among them.
 struct FormerPlacement {
   ReplicaSet replicas;
   uint64_t map_version = 0;

@@ -44,6 +44,8 @@ struct LogExchange {
   AddressChecksums addresses;
   // A restart would find its log missing or incomplete. An earlier release does not tell.
   bool lacks_saved_log = false;
+  // See ShardLog.
+  bool may_have_retired = false;
 };
 
 // Also serves as the freshness probe.

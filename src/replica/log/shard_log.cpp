@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "coordination/placement.h"
 #include "replica/log/initial_log.h"
 
 namespace wintrail {
@@ -16,16 +15,13 @@ constexpr size_t kMaxReplyEntryCount = 1024;
 constexpr uint64_t kMinKeptEntryCount = 8;
 constexpr Duration kSaveRetryDelay = 500ms;
 
-// For a node that may have retired without a record. Its saved map may be a fork that hides that retirement, and its
-// successors may have retired in turn, so any node may hold the shard.
 std::optional<FormerPlacement> find_former_placement(NodeContext& context, ShardId shard) {
   const auto& map = context.directory.get_loaded_map();
   // A shard to which nothing is routed may have been added again, and then its former replicas hold no line.
   if (!map || shard.value >= std::min<size_t>(map->shards.size(), context.get_router().get_shard_count()))
     return std::nullopt;
-  ReplicaSet nodes = list_present_nodes(*map);
-  std::erase_if(nodes, [&](NodeId node) { return node == context.node || map->nodes[node.value].is_gateway_only; });
-  return FormerPlacement{std::move(nodes), map->version};
+  const ReplicaSet& replicas = map->shards[shard.value].replicas;
+  return FormerPlacement{contains_node(replicas, context.node) ? ReplicaSet() : replicas, map->version};
 }
 
 }  // namespace
@@ -119,12 +115,14 @@ ReplicaSet ShardLog::list_predecessors() const {
   if (!is_incomplete()) return {};
   const ShardPlacement& placement = context_.get_placement(shard_);
   ReplicaSet nodes = placement.incoming_replica == context_.node ? placement.retiring_replicas : ReplicaSet();
-  // A move onto this node that followed the former placement has logged a later map version.
-  if (former_placement_ && get_state().map_version <= former_placement_->map_version &&
-      (get_epoch() == Epoch(0) || contains_node(list_logged_nodes(get_state()), context_.node))) {
-    std::ranges::copy(former_placement_->replicas, std::back_inserter(nodes));
-  }
+  if (may_have_retired()) std::ranges::copy(former_placement_->replicas, std::back_inserter(nodes));
   return nodes;
+}
+
+bool ShardLog::may_have_retired() const {
+  // A move onto this node that followed the former placement has logged a later map version.
+  return is_incomplete() && former_placement_ && get_state().map_version <= former_placement_->map_version &&
+         (get_epoch() == Epoch(0) || contains_node(list_logged_nodes(get_state()), context_.node));
 }
 
 void ShardLog::mark_complete() {
@@ -242,7 +240,8 @@ LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_cou
           .store_incarnation = context_.directory.get_store_lease().get_incarnation(),
           .stored_position = get_stored_position(),
           .predecessors = list_predecessors(),
-          .lacks_saved_log = !is_saved_complete_};
+          .lacks_saved_log = !is_saved_complete_,
+          .may_have_retired = may_have_retired()};
 }
 
 std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const LogExchange& exchange) {

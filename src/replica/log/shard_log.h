@@ -82,9 +82,12 @@ class ShardLog {
   // The other nodes of the logged replica set.
   ReplicaSet list_peers() const;
   // The retiring nodes, while this log is incomplete and a move to this node is in progress. The node may have held the
-  // shard before and deleted its log, so their logs must answer for it. An earlier release deleted a log without a
-  // retirement record. So until infer_retirements has ended, every storage node in the saved map must answer too.
+  // shard before and deleted its log, so their logs must answer for it. With may_have_retired, so must the replicas in
+  // the node's saved map.
   ReplicaSet list_predecessors() const;
+  // True if an earlier release may have deleted this node's log without a retirement record. The saved map may be a
+  // fork that hides the successors, so every storage node must show that it has no later log.
+  bool may_have_retired() const;
 
   // Ends is_incomplete without making the replica current.
   void mark_complete();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordination/placement.h"
 #include "replica/log/give_up.h"
 #include "replica/log/initial_log.h"
 
@@ -146,18 +147,25 @@ Task<StartVerifier::PeerSurvey> StartVerifier::survey_peers(ReplicaSet peers) {
   TaskGroup<Ok> calls(context_.runtime);
   std::set<NodeId> asked_nodes{context_.node};
   survey.predecessors = log_.list_predecessors();
+  survey.needs_every_node = log_.may_have_retired();
+  const auto ask_nodes = [&](const ReplicaSet& nodes, bool has_held_shard) {
+    for (const NodeId node : nodes) {
+      if (asked_nodes.insert(node).second) calls.spawn_task(survey_peer(node, has_held_shard, survey));
+    }
+  };
+  ask_nodes(peers, /*has_held_shard=*/true);
   do {
     // One of any two current voters has recorded every change that superseded them.
-    if (peers.empty() && calls.empty() && survey.current_voter_count < 2) peers = survey.predecessors;
-    for (const NodeId peer : std::exchange(peers, {})) {
-      if (asked_nodes.insert(peer).second) calls.spawn_task(survey_peer(peer, survey));
-    }
+    if (!calls.empty() || survey.current_voter_count >= 2) continue;
+    ask_nodes(ReplicaSet(survey.predecessors), /*has_held_shard=*/true);
+    if (calls.empty() && survey.needs_every_node)
+      ask_nodes(list_storage_nodes(*context_.directory.get_map()), /*has_held_shard=*/false);
   } while (co_await calls.wait_for_result());
   std::ranges::sort(survey.silent_nodes);
   co_return survey;
 }
 
-Task<Ok> StartVerifier::survey_peer(NodeId peer, PeerSurvey& survey) {
+Task<Ok> StartVerifier::survey_peer(NodeId peer, bool has_held_shard, PeerSurvey& survey) {
   const auto reply = co_await follower_.sync_with_peer(peer);
   const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
   bool is_incomplete = false;
@@ -168,11 +176,12 @@ Task<Ok> StartVerifier::survey_peer(NodeId peer, PeerSurvey& survey) {
     is_incomplete = reply->epoch == Epoch(0) || reply->is_incomplete;
     survey.retirement = std::max(survey.retirement, reply->retirement);
     std::ranges::copy(reply->predecessors, std::back_inserter(survey.predecessors));
+    survey.needs_every_node |= reply->may_have_retired;
     survey.has_other_address |=
         has_other_address(reply->addresses, *context_.directory.get_map(), list_logged_nodes(log_.get_state()));
     survey.current_voter_count += reply->is_current && contains_node(get_voters(log_.get_state()), peer) ? 1 : 0;
   } else if (code == ErrorCode::kNotReplica) {
-    survey.has_retired_node = true;
+    survey.has_retired_node |= has_held_shard;
   } else if (code == ErrorCode::kReplicaLost) {
     ++survey.log_count;
   } else if (code == ErrorCode::kReplicaBehind || code == ErrorCode::kLogDiverged) {

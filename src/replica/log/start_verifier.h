@@ -30,6 +30,8 @@ class StartVerifier {
   struct PeerSurvey {
     // See ShardLog::list_predecessors.
     ReplicaSet predecessors;
+    // See ShardLog::may_have_retired.
+    bool needs_every_node = false;
     ReplicaSet silent_nodes;
     // A node holds no replica. It may have deleted the only record of the changes that superseded this log's voters.
     bool has_retired_node = false;
@@ -50,7 +52,7 @@ class StartVerifier {
   Task<> finish_start();
   ReplicaSet list_possible_confirmers() const;
   Task<PeerSurvey> survey_peers(ReplicaSet peers);
-  Task<Ok> survey_peer(NodeId peer, PeerSurvey& survey);
+  Task<Ok> survey_peer(NodeId peer, bool has_held_shard, PeerSurvey& survey);
   Task<bool> find_store_evidence();
   Task<> maintain_store_evidence();
   Task<bool> record_store_evidence(StoreIncarnation incarnation);
