@@ -1,5 +1,36 @@
 # What the correctness fixes cost in speed
 
+## Release 0.4.0 against 0.3.0
+
+The fixes cost no CPU that this benchmark can show. `ebc1ab7` and `065597b` ran alternately without warm-ups, on one 32-vCPU AMD EPYC VM (Zen 3), with the
+[command for ingest with queries and failures](../docs/performance.md#ingest-with-queries-and-failures). Both used the script and the generator of `065597b`.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| Release | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 |
+| Lines per server CPU-second | 125,169 | 129,399 | 128,521 | 136,541 | 138,329 | 132,893 |
+| Bytes per line in each replica | 34.69 | 34.80 | 34.81 | 34.97 | 34.42 | 34.92 |
+| Acknowledgement p99, ms | 1,567 | 1,530 | 1,407 | 1,372 | 1,548 | 1,532 |
+| Acknowledgement maximum, ms | 6,287 | 13,106 | 10,817 | 10,836 | 11,101 | 10,426 |
+| The same for requests whose own gateway failed | 2,807 | 2,945 | 2,827 | 2,795 | 2,752 | 2,694 |
+| Inserts refused with 503 and retried | 667 | 2,387 | 2,120 | 2,180 | 2,478 | 2,142 |
+| Newest-N p99, ms | 114 | 92 | 99 | 77 | 91 | 94 |
+| One service's aggregation or search p99, ms | 168 | 154 | 153 | 127 | 136 | 162 |
+| Cross-service p99, ms | 650 | 620 | 664 | 571 | 579 | 688 |
+| Id lookup median, ms | 17 | 17 | 16 | 14 | 14 | 15 |
+| Largest node, resident MB | 2,224 | 2,218 | 2,258 | 2,094 | 2,122 | 2,160 |
+| Generator's lag p99, ms | 486 | 419 | 309 | 295 | 488 | 444 |
+| Seconds that the vCPUs waited for the host | 12 | 38 | 21 | 8 | 8 | 11 |
+
+- Every run acknowledged and audited 360,008,500 lines, and checked about 89,000 answers. None lost or duplicated a line, gave a wrong answer or failed a query.
+- The median of 0.4.0 is 3.4% higher, but the runs of 0.3.0 differ by 10.5%, and the pairs by +3.4%, +6.2% and -3.9%. That is no gain, and it could hide a cost of a few percent.
+  We had expected about 140,000 of 0.3.0, which no run reached.
+- The median of the stored bytes is 0.7% higher, and the ranges just overlap.
+- Both releases miss the 2.5 s for acknowledgements and the 50 ms for newest-N queries in every run. The refusals that we saw were `overloaded`, for lack of a gateway's credit.
+  Servers and generator together used about 21 of the 32 vCPUs on average.
+
+## Earlier releases
+
 **Method.** Six nodes with 60 shards on one otherwise idle 32-vCPU AMD EPYC VM, and
 `wintrail-bench run --rate 1e6 --query-rate 200 --duration 30s`. `1eb9553` and `f1f5a7b` ran alternately, three times each.
 
