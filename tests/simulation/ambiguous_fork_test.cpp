@@ -43,6 +43,7 @@ class AmbiguousFork : public Scenario, public testing::WithParamInterface<NodeId
     for (const PendingInsert& insert : start_block(GetParam(), acknowledged_block))
       ASSERT_TRUE(wait_for_insert(insert));
     ASSERT_EQ(get_status(GetParam()).blocks.last, BlockNumber(2));
+    acknowledged_part_id = cluster->get_replica_status(GetParam(), {}, StatusDetail::kParts)->parts.back().id;
     cluster->roll_back_store(old_store);
     wait_until([&] { return get_status(isolated_node).blocks.last == BlockNumber(2); });
     cluster->intercept_transactions({});
@@ -69,6 +70,7 @@ class AmbiguousFork : public Scenario, public testing::WithParamInterface<NodeId
   TestPiece shared;
   TestPiece acknowledged;
   TestPiece unacknowledged;
+  PartId acknowledged_part_id;
 };
 
 TEST_P(AmbiguousFork, RestoreAppendsTheBatchesThatTheKeptBlockLacks) {
@@ -91,6 +93,20 @@ TEST_P(AmbiguousFork, RestoreFailsUntilTheHolderHasWrittenTheMissingBatches) {
   }
   EXPECT_FALSE(cluster->run_call(cluster->restore_logs(kNodeC)));
   for (const NodeId node : {kNodeA, kNodeC}) cluster->get_disk(node).set_fault_hook({});
+  expect_every_piece_once();
+}
+
+TEST_P(AmbiguousFork, RestoreWaitsForABlockThatHadAReadError) {
+  fork_log({shared, acknowledged}, {shared, unacknowledged});
+  cluster->run_for(5s);
+  cluster->get_disk(GetParam()).set_fault_hook([](FileOperation operation, const std::string& path) {
+    const bool fails = operation == FileOperation::kRead && path.ends_with(".part");
+    return fails ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+  });
+  cluster->find_process(GetParam())->host->report_suspect_part({}, acknowledged_part_id);
+  wait_until([&] { return get_statistics(GetParam()).corrupt_part_count > 0; });
+  EXPECT_FALSE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  cluster->get_disk(GetParam()).set_fault_hook({});
   expect_every_piece_once();
 }
 

@@ -139,7 +139,8 @@ void PartSet::record_inspection(PartId id) {
 void PartSet::quarantine_part(const VisiblePart& part, bool may_be_intact) {
   const auto held = logged_.find(part.part.blocks);
   if (held == logged_.end() || held->second.file != part.file) return;
-  quarantined_[part.part.id] = {held->second, context_.get_time() + (may_be_intact ? kMaxReadErrorTime : 0s)};
+  quarantined_[part.part.id] = {held->second, context_.get_time() + (may_be_intact ? kMaxReadErrorTime : 0s),
+                                may_be_intact};
   logged_ranges_.erase(part.part.id);
   logged_.erase(held);
   const auto targets = find_target_parts(log_.get_state(), part.part.blocks);
@@ -159,6 +160,14 @@ std::vector<HeldPart> PartSet::list_quarantined_parts(BlockRange range) const {
   std::vector<HeldPart> parts;
   for (const auto& [id, quarantined] : quarantined_) {
     if (range.contains(quarantined.held.part.blocks)) parts.push_back(quarantined.held);
+  }
+  return parts;
+}
+
+std::vector<HeldPart> PartSet::list_unreadable_parts() const {
+  std::vector<HeldPart> parts;
+  for (const auto& [id, quarantined] : quarantined_) {
+    if (quarantined.had_read_error) parts.push_back(quarantined.held);
   }
   return parts;
 }

@@ -76,6 +76,8 @@ class PartSet : public LogObserver {
   void release_from_quarantine(const HeldPart& held);
   // Those that lie inside `range`.
   std::vector<HeldPart> list_quarantined_parts(BlockRange range) const;
+  // Those that failed with a read error, and so may be intact.
+  std::vector<HeldPart> list_unreadable_parts() const;
 
   // Deletes what the rules above allow. `has_matched_store`: no append in flight can be far past the log's head.
   // `are_peers_complete`: two other replicas hold every block that is missing here.
@@ -120,6 +122,7 @@ class PartSet : public LogObserver {
     HeldPart held;
     // Until this time the file counts as possibly intact.
     TimePoint recovery_deadline;
+    bool had_read_error = false;
   };
   // Orders by first block, and an enclosing range before the ranges inside it.
   struct RangeOrder {

@@ -33,6 +33,18 @@ Task<> PartVerifier::verify_held_part(PartId id, ReadPacer pacer) {
   parts_.quarantine_part(*part, /*may_be_intact=*/code == ErrorCode::kDiskFailure);
 }
 
+Task<Status> PartVerifier::recheck_unreadable_parts() {
+  for (const HeldPart& held : parts_.list_unreadable_parts()) {
+    const Status status = co_await verify_file({held.part, held.file});
+    if (status) {
+      parts_.release_from_quarantine(held);
+    } else if (status.get_error().code == ErrorCode::kDiskFailure && parts_.may_recover_blocks(held.part.blocks)) {
+      co_return status;
+    }
+  }
+  co_return Ok{};
+}
+
 Task<Status> PartVerifier::verify_file(VisiblePart part, ReadPacer pacer) {
   const PartSummary& summary = part.part.summary;
   const auto checksum = std::make_shared<StreamingChecksum>();

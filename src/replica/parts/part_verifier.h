@@ -21,6 +21,9 @@ class PartVerifier {
   void report_suspect_file(const LoggedPart& part);
   // Verifies a held logged part, and quarantines it on a failure.
   Task<> verify_held_part(PartId id, ReadPacer pacer = {});
+  // Reads the parts that had a read error again, and releases the intact ones. Fails while such an error may still
+  // pass.
+  Task<Status> recheck_unreadable_parts();
   Task<Status> verify_file(VisiblePart part, ReadPacer pacer = {});
 
  private:
