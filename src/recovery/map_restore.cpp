@@ -70,7 +70,8 @@ ClusterMap make_chosen_map(const std::vector<ClusterMap>& maps, const Lineage& l
 
 }  // namespace
 
-Task<Result<Epoch>> restore_cluster_map(NodeEnvironment environment, RestoreConsent consent, GiveUpId give_up_id) {
+Task<Result<MapRestoreResult>> restore_cluster_map(NodeEnvironment environment, RestoreConsent consent,
+                                                   GiveUpId give_up_id) {
   ClusterDirectory& directory = environment.directory;
   PeerMaps peer_maps = co_await collect_cluster_maps(environment);
   const auto known_map = directory.get_map();
@@ -79,7 +80,9 @@ Task<Result<Epoch>> restore_cluster_map(NodeEnvironment environment, RestoreCons
   if (known_map) peer_maps[environment.node] = known_map;
   std::vector<ClusterMap> maps;
   std::vector<HeldLineage> held;
+  MapRestoreResult result{.previous_epoch = known_map ? known_map->epoch : Epoch(0)};
   for (const auto& [node, map] : peer_maps) {
+    result.source_nodes.insert(node);
     held.push_back({get_lineage(*map), get_node_name(*map, node)});
     if (std::ranges::count(maps, *map) == 0) maps.push_back(*map);
   }
@@ -96,7 +99,7 @@ Task<Result<Epoch>> restore_cluster_map(NodeEnvironment environment, RestoreCons
   }
   if (const Status status = co_await directory.restore_map(std::move(maps)); !status) co_return status.get_error();
   co_await collect_cluster_maps(environment);
-  co_return known_map ? known_map->epoch : Epoch(0);
+  co_return result;
 }
 
 Task<Status> record_lineage(NodeEnvironment environment, RestoreConsent consent, Lineage lineage) {

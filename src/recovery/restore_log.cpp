@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "coordination/placement.h"
 #include "coordination/routing.h"
 #include "recovery/branch_recovery.h"
 #include "recovery/history_selection.h"
@@ -34,6 +35,8 @@ struct ShardPreview {
   bool may_lose_routing = false;
   // Those of the logs that the cluster map does not descend from.
   std::vector<HeldLineage> unknown_lineages;
+  // The nodes that have answered with a log.
+  ReplicaSet log_holders;
 };
 
 // Collects what decide_restore needs, and carries its decision out. Its coroutines throw Failure.
@@ -52,6 +55,7 @@ class ShardRestore {
     const ClusterMap& map = *survey_.map;
     ShardPreview preview{{shard_}};
     for (const auto& [node, report] : survey_.reports) {
+      if (report.checkpoint.epoch != Epoch(0)) preview.log_holders.push_back(node);
       const Lineage lineage = find_log_lineage(report.checkpoint.state.epoch_starts);
       // If the node's map has it, this run has missed that map, and is refused.
       if (!get_lineage(map).descends_from(lineage) && get_lineage(map).descends_from(report.map_lineage))
@@ -311,8 +315,12 @@ class ClusterRestore {
         permits_(environment.runtime, kMaxConcurrentShards) {}
 
   Task<std::vector<ShardRestoreReport>> run_restore() {
-    const Epoch previous_epoch = *co_await restore_cluster_map(environment_, consent_, give_up_id_);
-    co_await visit_shards(&ClusterRestore::preview_shard);
+    const Epoch previous_epoch = co_await preview_cluster();
+    if (find_late_node()) co_await preview_cluster();
+    if (const auto node = find_late_node()) {
+      throw_failure(ErrorCode::kConflict, "{} has sent its log but not its cluster map; repeat the command",
+                    get_node_name(*environment_.directory.get_map(), *node));
+    }
     if (co_await adopt_log_lineages()) co_await visit_shards(&ClusterRestore::preview_shard);
     const bool is_give_up = has_preview(&ShardPreview::is_give_up);
     // The record outranks the maps of the absent machines, so their routing changes must be lost in every shard or
@@ -352,6 +360,25 @@ class ClusterRestore {
     reports.reserve(previews_.size());
     for (const auto& [shard, preview] : previews_) reports.push_back(preview.report);
     return reports;
+  }
+
+  // Restores the map, and previews its shards. Yields the cluster's epoch before that.
+  Task<Epoch> preview_cluster() {
+    MapRestoreResult result = *co_await restore_cluster_map(environment_, consent_, give_up_id_);
+    map_source_nodes_.merge(result.source_nodes);
+    co_await visit_shards(&ClusterRestore::preview_shard);
+    co_return result.previous_epoch;
+  }
+
+  // A node that began to answer after the maps were merged. It is not missing, so nothing stops the restore, whose
+  // record would then outrank the only map with the newest shards. After a give-up, select_logs checks that.
+  std::optional<NodeId> find_late_node() const {
+    if (has_recorded_give_up()) return std::nullopt;
+    for (const NodeId node : list_present_nodes(*environment_.directory.get_map())) {
+      const auto has_log = [node](const auto& pair) { return contains_node(pair.second.log_holders, node); };
+      if (!map_source_nodes_.contains(node) && std::ranges::any_of(previews_, has_log)) return node;
+    }
+    return std::nullopt;
   }
 
   // A log can outlive every map that records its give-up. Yields true if the map has changed.
@@ -400,6 +427,7 @@ class ClusterRestore {
   RestoreConsent consent_;
   GiveUpId give_up_id_;
   Semaphore permits_;
+  std::set<NodeId> map_source_nodes_;
   std::map<ShardId, ShardPreview> previews_;
 };
 
