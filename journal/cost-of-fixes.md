@@ -29,6 +29,27 @@ The fixes cost no CPU that this benchmark can show. `ebc1ab7` and `065597b` ran 
 - Both releases miss the 2.5 s for acknowledgements and the 50 ms for newest-N queries in every run. The refusals that we saw were `overloaded`, for lack of a gateway's credit.
   Servers and generator together used about 21 of the 32 vCPUs on average.
 
+The later `486f392` also changes the insert path, so we repeated the comparison with it and `--duration 75`, on another VM of that kind, whose host was busier.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| Release | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 |
+| Lines per server CPU-second | 116,929 | 145,232 | 133,329 | 119,315 | 125,832 | 129,164 |
+| Bytes per line in each replica | 37.41 | 39.23 | 38.47 | 37.72 | 38.16 | 38.87 |
+| Acknowledgement p99, ms | 2,241 | 1,868 | 1,868 | 7,217 | 2,079 | 2,253 |
+| Acknowledgement maximum, ms | 13,317 | 10,465 | 10,690 | 16,099 | 10,970 | 13,248 |
+| Inserts refused with 503 and retried | 2,505 | 1,952 | 1,942 | 2,954 | 2,588 | 2,905 |
+| Newest-N p99, ms | 346 | 99 | 89 | 861 | 168 | 191 |
+| One service's aggregation or search p99, ms | 434 | 165 | 132 | 1,059 | 228 | 259 |
+| Cross-service p99, ms | 605 | 387 | 461 | 1,669 | 518 | 496 |
+| Seconds that the vCPUs waited for the host | 13 | 1 | 34 | 134 | 83 | 41 |
+
+- Each run audited 150,003,000 lines, again without a loss, a duplicate, a wrong answer or a failed query. The medians of the first row of figures differ by 2.6%, well within either range.
+- Run 4 also missed both 1 s limits for queries. Its vCPUs waited longest for the host, and the generator itself was up to 5.6 s late from second 50 on.
+- **The long acknowledgements follow the end of the freeze.** One node is killed at second 25, and another is frozen at 50 and resumed at 65. In the five other runs, no insert
+  at a working gateway took over 2.3 s before second 65. The maximum of that second is 10 to 13 s, and it falls over the next nine. We suspect that the resumed node's gateway has
+  too little credit for the clients that return to it, which retry `overloaded` at the same node. That was not traced, and is not fixed.
+
 ## Earlier releases
 
 **Method.** Six nodes with 60 shards on one otherwise idle 32-vCPU AMD EPYC VM, and
