@@ -10,7 +10,9 @@ namespace wintrail {
 void StepTimes::record_step(std::string_view name, TimePoint now) {
   if (std::ranges::count(steps_, name, &Step::name) == 0) steps_.push_back({name});
   Step& step = *std::ranges::find(steps_, name, &Step::name);
-  step.time += now - std::exchange(last_time_, now);
+  const Duration time = now - std::exchange(last_time_, now);
+  step.time += time;
+  totals_[name] += time;
   ++step.count;
 }
 

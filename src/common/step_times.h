@@ -1,8 +1,9 @@
-// Where an operation spent its time, for the log line of one that was slow.
+// Where operations spend their time, for the metrics and for the log line of one that was slow.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -10,12 +11,15 @@
 
 namespace wintrail {
 
+// The time of all operations of a kind, by step.
+using StepTotals = std::map<std::string_view, Duration>;
+
 // The time of one operation, by step.
 class StepTimes {
  public:
-  explicit StepTimes(TimePoint start_time) : last_time_(start_time) {}
+  StepTimes(TimePoint start_time, StepTotals& totals) : last_time_(start_time), totals_(totals) {}
 
-  // Adds the time since the previous call to the step `name`, which must outlive this object.
+  // Adds the time since the previous call to the step `name`, which must outlive the totals.
   void record_step(std::string_view name, TimePoint now);
   Duration get_total_time() const;
   // Such as "building 0.012 s, staging 0.650 s (2 times)".
@@ -29,6 +33,7 @@ class StepTimes {
   };
 
   TimePoint last_time_;
+  StepTotals& totals_;
   absl::InlinedVector<Step, 4> steps_;
 };
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/step_times.h"
 #include "rpc/network.h"
 #include "shard_state/logged_part.h"
 #include "shard_state/retention_policy.h"
@@ -93,6 +94,7 @@ struct ReplicaStatistics {
   uint64_t sent_bytes[kTransferPurposeCount] = {};
   uint64_t received_bytes[kTransferPurposeCount] = {};
   uint64_t sealed_part_count = 0;
+  StepTotals commit_step_times;
   uint64_t inserted_row_count = 0;
   uint64_t duplicate_piece_count = 0;
   uint64_t refused_piece_count = 0;

@@ -78,6 +78,10 @@ void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
                         labels);
   }
   metrics.add_counter("wintrail_parts_sealed_total", "Parts made from inserts", statistics.sealed_part_count);
+  for (const auto& [step, time] : statistics.commit_step_times) {
+    metrics.add_counter("wintrail_commit_step_seconds_total", "Time from the seal of parts to their acknowledgement",
+                        convert_to_seconds(time), {{"step", std::string(step)}});
+  }
   metrics.add_counter("wintrail_rows_written_total", "Lines in sealed parts", statistics.inserted_row_count);
   metrics.add_counter("wintrail_duplicate_pieces_total", "Pieces already stored", statistics.duplicate_piece_count);
   metrics.add_counter("wintrail_refused_pieces_total", "Pieces that a writer refused", statistics.refused_piece_count);

@@ -37,6 +37,11 @@ def read_counters(path: str, row_name: str) -> list[int]:
     return [int(field) for field in row[row.index(row_name) + 1:]]
 
 
+def read_stall_seconds(resource: str) -> float:
+    """Return how long at least one task has waited for the resource."""
+    return int(Path("/proc/pressure", resource).read_text().split()[4].removeprefix("total=")) / 1e6
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--interface", default="eth0")
@@ -50,6 +55,9 @@ def main() -> None:
         disk = read_counters("/proc/diskstats", arguments.disk)
         print(json.dumps({"time": round(time.time(), 1), **sample_processes(),
                           "busy_seconds": (sum(cpu[:7]) - cpu[3] - cpu[4]) / TICKS_PER_SECOND,
+                          "softirq_seconds": cpu[6] / TICKS_PER_SECOND, "idle_seconds": cpu[3] / TICKS_PER_SECOND,
+                          "iowait_seconds": cpu[4] / TICKS_PER_SECOND,
+                          "cpu_stall_seconds": read_stall_seconds("cpu"), "io_stall_seconds": read_stall_seconds("io"),
                           "steal_seconds": cpu[7] / TICKS_PER_SECOND,
                           "received_bytes": network[0], "sent_bytes": network[8], "sent_packets": network[9],
                           "opened_connections": tcp[4], "connections": tcp[8], "retransmissions": tcp[11],

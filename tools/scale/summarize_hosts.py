@@ -12,6 +12,9 @@ Sample = dict[str, Any]
 # The label, the keys of a cumulative counter in a sample, and its unit.
 RATES = [("wintrail cores", ("wintrail", "cpu_seconds"), 1), ("etcd cores", ("etcd", "cpu_seconds"), 1),
          ("busy cores", ("busy_seconds",), 1), ("stolen cores", ("steal_seconds",), 1),
+         ("softirq cores", ("softirq_seconds",), 1), ("iowait cores", ("iowait_seconds",), 1),
+         ("idle cores", ("idle_seconds",), 1), ("share stalled on CPU", ("cpu_stall_seconds",), 1),
+         ("share stalled on I/O", ("io_stall_seconds",), 1),
          ("received MB/s", ("received_bytes",), 1e6), ("sent MB/s", ("sent_bytes",), 1e6),
          ("sent packets/s", ("sent_packets",), 1), ("retransmissions/s", ("retransmissions",), 1),
          ("disk read MB/s", ("disk_read_bytes",), 1e6), ("disk write MB/s", ("disk_written_bytes",), 1e6),

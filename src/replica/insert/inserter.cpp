@@ -198,7 +198,7 @@ Task<> Inserter::wait_for_first_piece() {
     // A new writer loads the keys while its buffer fills. The commit reports a failure.
     const TimePoint start_time = core_.context.get_time();
     if (!deduplicator_.is_complete()) (void)co_await deduplicator_.complete_index();
-    report_slow_step("loading keys", start_time);
+    record_step("loading keys", start_time);
     follow_start_time_.reset();
   }
 }
@@ -247,7 +247,7 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
   bool has_built = false;
   int lost_round_count = 0;
   has_lost_conflict_ = false;
-  StepTimes times(context.get_time());
+  StepTimes times(context.get_time(), context.statistics.commit_step_times);
   const absl::Cleanup report_slow_commit = [&times, shard = core_.shard] {
     if (times.get_total_time() >= kSlowCommitTime)
       spdlog::info("shard {}: slow commit: {}", shard, times.format_steps());
@@ -401,7 +401,7 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
   const TimePoint start_time = core_.context.get_time();
   const Status status =
       co_await quorum_.confirm_blocks(blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
-  report_slow_step("confirming", start_time);
+  record_step("confirming", start_time);
   if (!status) {
     // If the block is lost everywhere, a new index leaves its keys out after the retry period, and a retry is stored.
     if (are_duplicates && !core_.parts.holds_blocks(blocks)) deduplicator_.reset_index();
@@ -435,8 +435,9 @@ void Inserter::yield_pieces(Pieces pieces) {
   fail_pieces(std::move(pieces), error, competitor_);
 }
 
-void Inserter::report_slow_step(std::string_view step, TimePoint start_time) const {
+void Inserter::record_step(std::string_view step, TimePoint start_time) const {
   const Duration time = core_.context.get_time() - start_time;
+  core_.context.statistics.commit_step_times[step] += time;
   if (time >= kSlowCommitTime)
     spdlog::info("shard {}: slow commit: {} {:.3f} s", core_.shard, step, convert_to_seconds(time));
 }

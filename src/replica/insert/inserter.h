@@ -99,7 +99,7 @@ class Inserter {
   void fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer = std::nullopt);
   // Redirects `pieces` and the buffered ones to the competitor.
   void yield_pieces(Pieces pieces);
-  void report_slow_step(std::string_view step, TimePoint start_time) const;
+  void record_step(std::string_view step, TimePoint start_time) const;
   size_t count_unmerged_parts() const;
 
   ShardCore& core_;
