@@ -1,0 +1,157 @@
+#include "ingest/admission.h"
+
+#include <bit>
+
+#include "ingest/decompressor.h"
+
+namespace wintrail {
+namespace {
+
+// How long an upload pauses for the credit of its size class while its own flow has some.
+constexpr Duration kMaxClassPause = 500ms;
+
+uint64_t estimate_body_bytes(const InsertRequest& request) {
+  const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
+  return estimate_decompressed_size(request.body, is_snappy ? Compression::kSnappy : request.compression);
+}
+
+uint64_t get_sender_service_hash(const InsertRequest& request) {
+  return request.sender_service_hash ? *request.sender_service_hash : 0;
+}
+
+// Services are unknown before decoding. A connection mostly repeats its services. A new one, or one that a proxy shares
+// between services, tells less, but a storm's requests are still alike in size, so each power of two is a flow.
+Flow select_flow(const InsertRequest& request, uint64_t byte_count) {
+  const std::string& named_service = request.parameters.default_service;
+  const uint64_t service_hash =
+      named_service.empty() ? get_sender_service_hash(request) : compute_checksum(named_service);
+  return {hash_tenant(request.tenant), service_hash + std::bit_width(byte_count)};
+}
+
+Error make_credit_error() {
+  return {ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
+}
+
+}  // namespace
+
+Error make_buffer_error(std::string_view buffer_name) {
+  return make_error(ErrorCode::kOverloaded, "this node's buffer for {} is full, or this sender has used up its share",
+                    buffer_name);
+}
+
+Admission::Admission(NodeEnvironment environment, const IngestOptions& options, const GatewayHealth& health)
+    : runtime_(environment.runtime),
+      link_(environment.flow_control.link),
+      health_(health),
+      max_request_bytes_(options.max_request_bytes),
+      body_budget_(options.buffer_bytes / 2),
+      row_budget_(options.buffer_bytes / 2),
+      credits_(runtime_,
+               {options.part_interval, [&health] { return health.is_loop_late(); },
+                [&directory = environment.directory] { return directory.has_quorum(); }, options.has_query_flood}) {}
+
+// A paused upload holds no credit, because its client may be slow. So it polls instead of queueing.
+Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
+  const uint64_t upload_bytes = progress.declared_bytes.value_or(progress.received_bytes);
+  const uint64_t byte_count = upload_bytes + kRequestOverheadBytes;
+  const Flow flow = select_flow(request, byte_count);
+  const TimePoint start_time = runtime_.get_time();
+  const TimePoint deadline = start_time + get_max_credit_wait(request, upload_bytes) - request.credit_wait_time;
+  bool has_credit = false;
+  for (Duration max_delay = 10ms;; max_delay = std::min<Duration>(2 * max_delay, 500ms)) {
+    // Queued requests take their class's credit before any poll sees it, so only a body can get its turn there.
+    const bool has_waited = request.credit_wait_time + (runtime_.get_time() - start_time) >= kMaxClassPause;
+    has_credit = (has_waited ? credits_.has_flow_credit(flow) : credits_.has_credit(flow, byte_count)) &&
+                 has_row_buffer(request, byte_count);
+    if (has_credit || runtime_.get_time() >= deadline) break;
+    const Duration delay(runtime_.draw_random() % max_delay.count());
+    co_await sleep_until(runtime_, std::min(deadline, runtime_.get_time() + delay));
+  }
+  const bool is_first_step = progress.received_bytes == 0;
+  if (upload_bytes > kBodyStepBytes && (has_credit || !is_first_step)) {
+    // A body with one throttled step is as late as one with many, so the guarantee covers all of it if it can.
+    if (!request.is_upload_guaranteed || !progress.declared_bytes) {
+      request.is_upload_guaranteed = link_.take_upload_guarantee(progress.declared_bytes.value_or(progress.next_bytes));
+    }
+    // Uploads that have started go first, or they would all finish late. The newest of the others follows, because
+    // its client is the least likely to time out.
+    UntimedOptions options{.position = is_first_step ? QueuePosition::kBehindFront : QueuePosition::kFront,
+                           .is_guaranteed = *request.is_upload_guaranteed,
+                           .size_class = static_cast<size_t>(std::bit_width(upload_bytes))};
+    if (is_first_step) options.timeout = deadline - runtime_.get_time();
+    has_credit = co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, options);
+  }
+  request.credit_wait_time += runtime_.get_time() - start_time;
+  if (has_credit || !is_first_step) co_return Ok{};
+  co_return make_credit_error();
+}
+
+Task<Result<Admission::Ticket>> Admission::admit_request(const InsertRequest& request) {
+  Ticket ticket{.body_bytes = std::min(estimate_body_bytes(request), max_request_bytes_)};
+  const uint64_t byte_count = ticket.body_bytes + kRequestOverheadBytes;
+  ticket.flow = select_flow(request, byte_count);
+  ticket.body_reservation =
+      body_budget_.reserve_bytes(ticket.flow.get_hash(), request.body.size() + kRequestOverheadBytes);
+  if (!ticket.body_reservation) co_return make_buffer_error("request bodies");
+  if (has_row_buffer(request, byte_count)) ticket.credit = credits_.try_acquire_credit(ticket.flow, byte_count);
+  if (!ticket.credit) ticket.credit = co_await wait_for_credit(request, ticket.flow, byte_count);
+  if (!ticket.credit) co_return make_credit_error();
+  co_return ticket;
+}
+
+void Admission::record_transfer(Ticket& ticket, Duration transit_time) {
+  if (ticket.credit) ticket.commit = credits_.redeem_credit(std::move(ticket.credit), transit_time);
+}
+
+void Admission::record_acknowledgement(Ticket& ticket) {
+  if (CommitWindow* const window = ticket.commit.get()) window->record_acknowledgement(std::move(ticket.commit));
+}
+
+void Admission::add_statistics(IngestStatistics& statistics) const {
+  statistics.delayed_request_count = delayed_request_count_;
+  statistics.buffered_bytes = body_budget_.get_used_bytes() + row_budget_.get_used_bytes();
+  statistics.backlog_bytes = credits_.get_held_bytes();
+}
+
+// A client repeats a refused request soon, so only the time until the refusal bounds what its retries cost.
+Task<> Admission::delay_refusal(ErrorCode code, uint64_t upload_bytes, bool is_admitted, TimePoint start_time) {
+  const TimePoint deadline = start_time + kMaxWaitTime;
+  // A body of one step has crossed the link without credit, and so will its retry.
+  const bool has_used_link = code == ErrorCode::kOverloaded && upload_bytes <= kBodyStepBytes;
+  // Reading and refusing a body takes about half the CPU time of storing it.
+  const bool has_used_cpu = (code == ErrorCode::kOverloaded || code == ErrorCode::kNoQuorum) &&
+                            credits_.is_short_of_cpu(upload_bytes + kRequestOverheadBytes);
+  // A writer's refusal does not show that uploads fill this link: a slow network makes it look congested too.
+  if (has_used_cpu || (has_used_link && !is_admitted && link_.is_congested())) {
+    co_await sleep_until(runtime_, deadline);
+  } else if (has_used_link) {
+    co_await link_.wait_for_discard_credit(upload_bytes, /*has_started=*/false, deadline - runtime_.get_time());
+  }
+}
+
+// How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the
+// wait also bounds what one connection's retries cost.
+Duration Admission::get_max_credit_wait(const InsertRequest& request, uint64_t upload_bytes) const {
+  // This connection will close, so the retry can reach a faster gateway, after its Retry-After of a second.
+  if (health_.get_demotion_start_time() > request.connection_start_time) return 1s;
+  return std::min<Duration>(2s + (3us * static_cast<int64_t>(upload_bytes)), kMaxWaitTime);
+}
+
+// The sender's service is a guess, which is wrong on a shared connection. A small body is cheap to decode, so only
+// its true service counts, when its rows are reserved.
+bool Admission::has_row_buffer(const InsertRequest& request, uint64_t byte_count) const {
+  return byte_count <= kBodyStepBytes + kRequestOverheadBytes ||
+         row_budget_.has_capacity(get_sender_service_hash(request), byte_count);
+}
+
+Task<ClientCredits::Credit> Admission::wait_for_credit(const InsertRequest& request, Flow flow, uint64_t byte_count) {
+  ++delayed_request_count_;
+  // A refusal now would waste the upload, so a body that was admitted late still gets some time.
+  const TimePoint deadline =
+      runtime_.get_time() +
+      std::max<Duration>(get_max_credit_wait(request, request.body.size()) - request.credit_wait_time, 1s);
+  return credits_.wait_for_credit(flow, byte_count, deadline,
+                                  [this, &request, byte_count] { return has_row_buffer(request, byte_count); });
+}
+
+}  // namespace wintrail

@@ -1,0 +1,62 @@
+// Decides when a gateway reads and decodes an insert, and when it refuses one. For the event loop thread.
+#pragma once
+
+#include "ingest/client_credits.h"
+#include "ingest/gateway.h"
+
+namespace wintrail {
+
+Error make_buffer_error(std::string_view buffer_name);
+
+class Admission {
+ public:
+  // The body size whose CPU time and memory equal those of an empty request.
+  static constexpr uint64_t kRequestOverheadBytes = 4 << 10;
+  // The latest time after its arrival at which a request is refused. Many clients time out after 5 s, and reconnect.
+  static constexpr Duration kMaxWaitTime = 3500ms;
+
+  // What an admitted request holds. Must not outlive the Admission.
+  struct Ticket {
+    Flow flow;
+    // The declared size after decompression.
+    uint64_t body_bytes = 0;
+    FairBudget::Reservation body_reservation;
+    ClientCredits::Credit credit;
+    CommitWindow::Reservation commit;
+  };
+
+  Admission(NodeEnvironment environment, const IngestOptions& options, const GatewayHealth& health);
+
+  // See IngestGateway::wait_for_upload_credit.
+  Task<Status> wait_for_upload_credit(InsertRequest& request, BodyProgress progress);
+  // Yields kOverloaded if the request cannot start in time.
+  Task<Result<Ticket>> admit_request(const InsertRequest& request);
+  // The writers have the request's rows, which spent `transit_time` on the network.
+  void record_transfer(Ticket& ticket, Duration transit_time);
+  void record_acknowledgement(Ticket& ticket);
+  // Precedes the response to a failed request that arrived at `start_time`.
+  Task<> delay_refusal(ErrorCode code, uint64_t upload_bytes, bool is_admitted, TimePoint start_time);
+
+  // For decoded rows, by service. Call serve_waiters after releasing some.
+  FairBudget& get_row_budget() { return row_budget_; }
+  void serve_waiters() { credits_.serve_waiters(); }
+
+  bool is_short_of_cpu() { return credits_.is_short_of_cpu(); }
+  void add_statistics(IngestStatistics& statistics) const;
+
+ private:
+  Duration get_max_credit_wait(const InsertRequest& request, uint64_t upload_bytes) const;
+  bool has_row_buffer(const InsertRequest& request, uint64_t byte_count) const;
+  Task<ClientCredits::Credit> wait_for_credit(const InsertRequest& request, Flow flow, uint64_t byte_count);
+
+  Runtime& runtime_;
+  LinkWindow& link_;
+  const GatewayHealth& health_;
+  uint64_t max_request_bytes_;
+  FairBudget body_budget_;
+  FairBudget row_budget_;
+  ClientCredits credits_;
+  uint64_t delayed_request_count_ = 0;
+};
+
+}  // namespace wintrail
