@@ -5,11 +5,11 @@ import signal
 import time
 import urllib.parse
 
-from harness import Response
+from harness import Response, poll_until
 
 from .batches import encode_lines
 from .client import Client
-from .deployment import Deployment
+from .deployment import CLUSTER_FORMAT_VERSION, Deployment
 from .scenario import Environment, register_scenario
 
 # Each is a prefix, a case variant or a special path segment in relation to another.
@@ -117,4 +117,6 @@ def isolate_tenants_before_all_nodes_start(environment: Environment) -> None:
             if b"mark" in read_path(cluster.client, cluster.urls[1], tenant, "/api/v1/query", {"query": "{}"}).body],
             ["a"] * (response.status == 200))
         cluster.start("node-3")
+        environment.recorder.expect_at_most("OP30", "seconds until the newest format version", poll_until(
+            lambda: cluster.get_status().get("format_version") == CLUSTER_FORMAT_VERSION, 30), 30)
         time.sleep(3)

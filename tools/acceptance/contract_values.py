@@ -11,6 +11,7 @@ from typing import Any, Callable
 from harness import poll_until
 
 from .batches import encode_lines
+from .deployment import CLUSTER_FORMAT_VERSION
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_on_request, register_scenario
 
@@ -122,6 +123,8 @@ def _read_packed_values(environment: Environment, first_environment: Environment
     _insert_lines(cluster, generator, lines)
     cluster.run_cluster_command("down")
     cluster = LocalCluster(environment, *_FLAGS)
+    cluster.expect_at_most("OP30", "seconds until the newest format version", poll_until(
+        lambda: cluster.get_status().get("format_version") == CLUSTER_FORMAT_VERSION, 60), 60)
     _check_lines(cluster, generator, lines, "after the restart")
     _insert_lines(cluster, generator, lines)
     _wait_for_merges(cluster)
