@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "coordination/map_ancestry.h"
+#include "replica/log/give_up.h"
 
 namespace wintrail {
 namespace {
@@ -94,7 +95,7 @@ Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, con
                         get_node_name(map, node));
     }
     if (report.checkpoint.epoch == Epoch(0)) continue;
-    if (log_lineage != lineage && contradicts_routing(map, report.checkpoint.state.routing)) {
+    if (has_given_up_routing(map, report.checkpoint.state)) {
       selection.rejected_nodes.insert(node);
       if (!lineage.has_abandoned(log_lineage)) selection.unusable_nodes.insert(node);
     } else if (lineage.has_abandoned(log_lineage)) {
@@ -133,34 +134,6 @@ Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, con
     if (find_history_id(get_starts(node)) != *kept_id) selection.rejected_nodes.insert(node);
   }
   return selection;
-}
-
-std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const RoutingState& routing) {
-  if (routing.get_fence_version() <= map.get_routing_version() || !routing.last_fence_change) return {};
-  const ptrdiff_t earlier_count = routing.get_fence_version().value - map.get_routing_version().value - 1;
-  if (earlier_count > std::ssize(routing.earlier_changes)) return {};
-  std::vector changes(routing.earlier_changes.end() - earlier_count, routing.earlier_changes.end());
-  changes.push_back(*routing.last_fence_change);
-  if (std::ranges::max(changes, {}, &RoutingChange::shard_count).shard_count > map.shards.size()) return {};
-  return changes;
-}
-
-bool contradicts_routing(const ClusterMap& map, const RoutingState& routing) {
-  for (size_t index = 0; index < routing.changes.size(); ++index) {
-    const RoutingChange& change = routing.changes[index];
-    if (index < map.routing_changes.size() ? change != map.routing_changes[index]
-                                           : change.shard_count > map.shards.size())
-      return true;
-  }
-  size_t version = routing.get_fence_version().value;
-  if (version > map.routing_changes.size() && list_restorable_changes(map, routing).empty()) return true;
-  if (!routing.last_fence_change) return false;
-  std::vector<RoutingChange> changes = routing.earlier_changes;
-  changes.push_back(*routing.last_fence_change);
-  for (; version > 0 && !changes.empty(); --version, changes.pop_back()) {
-    if (version <= map.routing_changes.size() && changes.back() != map.routing_changes[version - 1]) return true;
-  }
-  return false;
 }
 
 std::string get_node_name(const ClusterMap& map, NodeId node) {

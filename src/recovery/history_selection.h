@@ -38,13 +38,6 @@ struct LogSelection {
 Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, const ClusterMap& map,
                                  const RestoreConsent& consent);
 
-// Returns the changes up to the last fence that `map` lacks, or none unless all of them can be restored. Lines are
-// stored under those versions, so no other change may take them, even if shard 0 has lost them too.
-std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const RoutingState& routing);
-
-// True if `map` gives a version of `routing` another change, or lacks one that cannot be restored.
-bool contradicts_routing(const ClusterMap& map, const RoutingState& routing);
-
 // A rolled-back map may not know the node.
 std::string get_node_name(const ClusterMap& map, NodeId node);
 

@@ -89,8 +89,15 @@ bool holds_kept_history(const ShardSurvey& survey, const RestoreConsent& consent
 
 Status check_missing_nodes(const ShardSurvey& survey, const RestoreConsent& consent, const ReplicaSet& nodes) {
   if (std::ranges::all_of(nodes, [&](NodeId node) { return consent.excuses_node(node); })) return Ok{};
-  return make_error(ErrorCode::kNotEnoughReplicas, "{}{}", survey.node_errors,
-                    describe_missing_nodes(*survey.map, nodes));
+  for (const auto& [node, error] : survey.node_errors) {
+    if (!contains_node(nodes, node) || consent.excuses_node(node)) continue;
+    return make_error(ErrorCode::kNotEnoughReplicas,
+                      "{0} is running, but cannot report its log: {1}. It may hold the only copy of acknowledged "
+                      "lines, so remove the cause and repeat the command; add --give-up {0} only if its disk is "
+                      "permanently lost",
+                      get_node_name(*survey.map, node), error);
+  }
+  return make_error(ErrorCode::kNotEnoughReplicas, "{}", describe_missing_nodes(*survey.map, nodes));
 }
 
 Error make_unusable_log_error(const ShardSurvey& survey, NodeId node) {

@@ -18,7 +18,7 @@ struct ShardSurvey {
   // From each node that answered. One without a log has epoch 0.
   std::map<NodeId, LogReport> reports;
   // From the nodes that are running, but cannot read or write their log.
-  std::string node_errors;
+  std::map<NodeId, std::string> node_errors;
   // Read after the reports, so that a healthy store is never behind them.
   HeadValue store_head;
   // The store's log has the highest epoch, and continues every reported log of that epoch.

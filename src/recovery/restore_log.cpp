@@ -51,7 +51,8 @@ class ShardRestore {
         store_(environment.store, shard) {}
 
   Task<ShardPreview> preview_restore() {
-    co_await survey_shard({shard_});
+    const bool has_recorded_give_up = get_lineage(*environment_.directory.get_map()).has_kept(give_up_id_);
+    co_await survey_shard({.shard = shard_, .may_give_up = !consent_.empty() && !has_recorded_give_up});
     const ClusterMap& map = *survey_.map;
     ShardPreview preview{{shard_}};
     for (const auto& [node, report] : survey_.reports) {
@@ -245,7 +246,7 @@ class ShardRestore {
         co_await sleep_for(runtime, kRetryDelay);
         continue;
       } else if (code == ErrorCode::kReplicaStarting || code == ErrorCode::kDiskFailure) {
-        survey_.node_errors += fmt::format("node {}: {}; ", node, reply.get_error().message);
+        survey_.node_errors[node] = reply.get_error().message;
       }
       co_return Ok{};
     }

@@ -71,6 +71,7 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
   // restore-log drops a branch whose part no report has, and only a current replica reads such a file again by itself.
   if (const Status status = co_await core_.verifier.recheck_unreadable_parts(); !status) co_return status.get_error();
   core_.log.fence_epoch(request.epoch);
+  if (request.may_give_up) core_.log.hold_routing();
   if (request.epoch != Epoch(0) && !co_await core_.log.wait_for_save(context_->get_time() + kFenceSaveTimeout)) {
     co_return make_error(ErrorCode::kDiskFailure, "cannot write the local log: {}", core_.log.get_disk_problem());
   }

@@ -62,5 +62,27 @@ TEST_F(LateNode, RestoreIsRefusedUntilItHasSentItsMap) {
   expect_restore_of_both_shards();
 }
 
+// The first parameter selects --allow-data-loss instead of --give-up, and the second is the time of C's start.
+class NodeDuringGiveUp : public LateNode, public testing::WithParamInterface<std::tuple<bool, int>> {};
+
+TEST_P(NodeDuringGiveUp, HidesNoLineOfTheOtherReplicas) {
+  const auto [allows_data_loss, delay_ms] = GetParam();
+  // So that C can start between the survey and the record of the give-up.
+  delay_appends(kNodeA, {.request = 400ms});
+  TaskScope starts;
+  starts.spawn_task(start_node_after(kNodeC, delay_ms * 1ms));
+  RestoreConsent consent{.allows_data_loss = allows_data_loss};
+  if (!allows_data_loss) consent.given_up_nodes = {kNodeC};
+  (void)cluster->run_call(cluster->restore_logs(kNodeA, consent));
+  cluster->run_for(30s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true})));
+  cluster->run_for(30s);
+  const std::set<PieceId>& expected = acknowledged_pieces.at(ShardId(0));
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC})
+    EXPECT_THAT(*read_pieces(node), testing::ElementsAreArray(expected));
+}
+
+INSTANTIATE_TEST_SUITE_P(, NodeDuringGiveUp, testing::Combine(testing::Bool(), testing::Range(0, 12000, 250)));
+
 }  // namespace
 }  // namespace wintrail

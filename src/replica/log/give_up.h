@@ -17,6 +17,16 @@ inline bool may_be_given_up(const ClusterMap& map, ShardId shard) {
   return map.restore_count > 0 && shard.value >= map.shards.size();
 }
 
+// Returns the changes up to the last fence that `map` lacks, or none unless all of them can be restored. Lines are
+// stored under those versions, so no other change may take them, even if shard 0 has lost them too.
+std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const RoutingState& routing);
+
+// True if `map` gives a version of `routing` another change, or lacks one that cannot be restored.
+bool contradicts_routing(const ClusterMap& map, const RoutingState& routing);
+
+// True if a give-up that the log of `state` has not recorded has lost its routing, so that no request could use it.
+bool has_given_up_routing(const ClusterMap& map, const ShardState& state);
+
 // Names the machines of `nodes`, and the command that gives them up.
 std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes);
 

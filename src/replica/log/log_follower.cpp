@@ -55,6 +55,9 @@ Task<Result<LogExchange>> LogFollower::exchange_logs(NodeId peer) {
     const auto relation = log_.apply_peer_log_state(peer, *reply);
     if (relation == ChainRelation::kContained) co_return reply;
     if (relation == ChainRelation::kForked) co_return make_fork_error(log_.get_shard(), peer);
+    // See ShardLog::may_take_peer_entry.
+    if (relation == ChainRelation::kAhead && log_.get_position() == position && log_.is_current() && check_store())
+      (void)co_await sync_with_store();
     if (relation != ChainRelation::kAhead || log_.get_position() == position) {
       const bool is_peer_behind = reply->epoch < log_.get_epoch() || relation == ChainRelation::kTooOld;
       co_return make_error(is_peer_behind ? ErrorCode::kReplicaLost : ErrorCode::kReplicaBehind,

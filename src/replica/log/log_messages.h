@@ -86,6 +86,8 @@ struct FenceLogRequest {
   Epoch epoch;
   // The inserted parts whose batch keys the reply should hold, if the receiver has their files.
   std::vector<LoggedPart> key_parts;
+  // See ShardLog::hold_routing.
+  bool may_give_up = false;
 };
 
 struct ClusterMapRequest {

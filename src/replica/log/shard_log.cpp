@@ -4,11 +4,15 @@
 
 #include <algorithm>
 
+#include "coordination/map_ancestry.h"
+#include "replica/log/give_up.h"
 #include "replica/log/initial_log.h"
 
 namespace wintrail {
 namespace {
 
+// Longer than restore-log takes from its survey of a shard to the record of its give-up.
+constexpr Duration kRoutingHoldTime = 5min;
 // A request only estimates the peer's position, so it carries few entries. A reply has the exact position.
 constexpr size_t kMaxRequestEntryCount = 8;
 constexpr size_t kMaxReplyEntryCount = 1024;
@@ -255,6 +259,7 @@ std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const L
         chain_.relate_point(entry->point) == ChainRelation::kForked) {
       return ChainRelation::kForked;
     }
+    if (!may_take_peer_entry(*entry)) break;
     apply_committed_entry(std::move(*entry));
   }
   const ChainRelation relation = chain_.relate_point(exchange.head);
@@ -265,6 +270,21 @@ std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const L
     update_quorum_durable_position();
   }
   return relation;
+}
+
+void ShardLog::hold_routing() {
+  routing_hold_ = {get_lineage(*context_.directory.get_map()).get_id(), context_.get_time() + kRoutingHoldTime};
+}
+
+// A routing change that a give-up loses makes the whole log unusable, with the blocks before it.
+bool ShardLog::may_take_peer_entry(const EncodedEntry& encoded) const {
+  if (!encoded.entry.routing || !validate_entry(get_state(), encoded.entry)) return true;
+  const ClusterMap& map = *context_.directory.get_map();
+  if (context_.get_time() < routing_hold_.end_time && get_lineage(map).get_id() == routing_hold_.lineage_id)
+    return false;
+  ShardState state{.epoch_starts = get_state().epoch_starts, .routing = get_state().routing};
+  apply_entry(state, encoded);
+  return !has_given_up_routing(map, state) || has_given_up_routing(map, get_state());
 }
 
 TimeBounds ShardLog::get_time_bounds() const {

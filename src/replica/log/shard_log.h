@@ -109,6 +109,9 @@ class ShardLog {
   // Of this chain and of those that it has replaced.
   RetentionSetting get_latest_retention() const { return std::max(get_state().retention, abandoned_retention_); }
   void fence_epoch(Epoch epoch);
+  // restore-log has read this log, and may record a give-up that loses the routing changes of an absent peer. Until the
+  // map has that record, routing entries come only from the store.
+  void hold_routing();
   // Only for a replica that has been replaced, and so confirms nothing.
   void clear_fence();
   // Applies `entry` if it directly follows the head and the log is not fenced.
@@ -137,6 +140,12 @@ class ShardLog {
   LogExchange make_exchange(Position peer_position, size_t max_entry_count) const;
   Position get_stored_position() const;
   void request_rewrite();
+  struct RoutingHold {
+    GiveUpId lineage_id;
+    TimePoint end_time;
+  };
+
+  bool may_take_peer_entry(const EncodedEntry& encoded) const;
   void update_quorum_durable_position();
   Task<> save_changes();
   Task<Status> write_changes();
@@ -149,6 +158,7 @@ class ShardLog {
 
   LogChain chain_;
   Epoch fenced_epoch_;
+  RoutingHold routing_hold_;
   uint64_t generation_ = 0;
   ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
   LogProvenance provenance_;
