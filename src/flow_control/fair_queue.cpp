@@ -1,5 +1,4 @@
 #include "flow_control/fair_queue.h"
-#include "common/ablation.h"
 
 #include <algorithm>
 
@@ -19,8 +18,7 @@ Task<> FairQueue::wait_for_turn(Flow flow, uint64_t byte_count, QueuePosition po
   Waiters& waiters = tenants_.find_or_append(flow.tenant_hash).find_or_append(flow.service_hash);
   // In a backlog of under a second no client times out, and the oldest would starve if the newest went first.
   const bool is_backlog_long = static_cast<double>(waiter_count_++) > served_count_.get_value(runtime_.get_time());
-  const bool overtakes_equals =
-      position == QueuePosition::kFront || (is_backlog_long && !WINTRAIL_IS_OFF("newest_first"));
+  const bool overtakes_equals = position == QueuePosition::kFront || is_backlog_long;
   const auto is_overtaken = [&](const Waiter* other) {
     return other->position > position || (other->position == position && overtakes_equals);
   };

@@ -1,5 +1,4 @@
 #include "flow_control/link_window.h"
-#include "common/ablation.h"
 
 namespace wintrail {
 namespace {
@@ -58,15 +57,10 @@ void LinkWindow::record_round_trip(uint64_t byte_count, Duration round_trip, Dur
   const Duration delay = get_queueing_delay(round_trip, min_round_trip);
   if (delay < external_delay_) external_delay_ -= (external_delay_ - delay) / kExternalDelaySampleCount;
   adjust_window(byte_count, delay > kTargetDelay + (2 * external_delay_));
-  if (late_start_time_ && runtime_.get_time() >= *late_start_time_ + kExternalDelayInterval)
-    external_delay_ = WINTRAIL_IS_OFF("external_delay") ? 0s : delay;
+  if (late_start_time_ && runtime_.get_time() >= *late_start_time_ + kExternalDelayInterval) external_delay_ = delay;
 }
 
 void LinkWindow::adjust_window(uint64_t byte_count, bool is_late) {
-  if (WINTRAIL_IS_OFF("link_window")) {
-    window_bytes_ = 1ULL << 40;
-    return;
-  }
   const TimePoint now = runtime_.get_time();
   if (!is_late) {
     late_start_time_.reset();
@@ -84,7 +78,7 @@ void LinkWindow::adjust_window(uint64_t byte_count, bool is_late) {
 }
 
 Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, UntimedOptions options) {
-  const bool is_guaranteed = options.is_guaranteed && !WINTRAIL_IS_OFF("upload_guarantee");
+  const bool is_guaranteed = options.is_guaranteed;
   if (options.position == QueuePosition::kBehindFront && !has_capacity()) last_upload_time_ = runtime_.get_time();
   if (!has_capacity() && late_start_time_) upload_rate_.record_throttling(runtime_.get_time());
   if (!has_capacity() && is_guaranteed) co_return true;
@@ -114,7 +108,7 @@ Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, U
 }
 
 Task<bool> LinkWindow::wait_for_discard_credit(uint64_t byte_count, bool has_started, Duration timeout) {
-  return wait_for_untimed_credit(kDiscardFlow, WINTRAIL_IS_OFF("discard_credit") ? 0 : byte_count,
+  return wait_for_untimed_credit(kDiscardFlow, byte_count,
                                  {has_started ? QueuePosition::kFront : QueuePosition::kBehindFront, timeout});
 }
 

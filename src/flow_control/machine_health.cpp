@@ -1,5 +1,4 @@
 #include "flow_control/machine_health.h"
-#include "common/ablation.h"
 
 #include <spdlog/spdlog.h>
 
@@ -123,7 +122,6 @@ bool MachineHealth::demote_machine(NodeId node) {
 }
 
 void MachineHealth::start_demotion(Machine& machine, std::string_view reason) {
-  if (WINTRAIL_IS_OFF("machine_demotion")) return;
   if (!machine.score.start_demotion(runtime_.get_time())) return;
   spdlog::warn("avoiding machine {} for {} s: {}", machine.name, convert_to_seconds(machine.score.get_demotion_time()),
                reason);

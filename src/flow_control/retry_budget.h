@@ -2,7 +2,6 @@
 // event loop thread.
 #pragma once
 
-#include "common/ablation.h"
 #include "flow_control/decaying_sum.h"
 #include "runtime/runtime.h"
 
@@ -18,7 +17,7 @@ class RetryBudget {
 
   // These return false if the budget is spent. Queries leave half of it to inserts.
   bool take_insert_retry() { return take_retry(1); }
-  bool take_query_retry() { return WINTRAIL_IS_OFF("query_retry_budget") || take_retry(0.5); }
+  bool take_query_retry() { return take_retry(0.5); }
 
  private:
   // Together, two seconds of traffic: more than is in flight to a machine when it fails.

@@ -1,5 +1,4 @@
 #include "http/client_hosts.h"
-#include "common/ablation.h"
 
 #include <numeric>
 #include <utility>
@@ -50,7 +49,6 @@ void ClientHosts::Connection::record_refusal(TimePoint now) {
 }
 
 bool ClientHosts::Connection::is_low_priority() const {
-  if (WINTRAIL_IS_OFF("low_priority")) return false;
   // A shipper whose health probe is late gives up its connections, and would need new ones.
   if (!is_new_ && kind_ != RequestKind::kQuery) return false;
   const Host& host = entry_->second;

@@ -1,5 +1,4 @@
 #include "http/http_session.h"
-#include "common/ablation.h"
 
 #include <fmt/chrono.h>
 
@@ -108,7 +107,6 @@ void HttpSession::update_priority() {
 // A client opens another connection for each query that is due while its others wait. Those would crowd out the new
 // connections for inserts from its address, which look the same. An immediate refusal frees this one instead.
 void HttpSession::refuse_query_of_flood(Exchange& exchange) {
-  if (WINTRAIL_IS_OFF("flood_refusal")) return;
   if (!host_.is_low_priority() || !host_.is_host_flooding(server_.loop.get_time()) || !server_.has_backlog()) {
     return;
   }

@@ -1,5 +1,4 @@
 #include "ingest/admission.h"
-#include "common/ablation.h"
 
 #include <bit>
 
@@ -64,13 +63,12 @@ Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgr
     const bool has_waited = request.credit_wait_time + (runtime_.get_time() - start_time) >= kMaxClassPause;
     has_credit = (has_waited ? credits_.has_flow_credit(flow) : credits_.has_credit(flow, byte_count)) &&
                  has_row_buffer(request, byte_count);
-    has_credit |= WINTRAIL_IS_OFF("upload_pause");
     if (has_credit || runtime_.get_time() >= deadline) break;
     const Duration delay(runtime_.draw_random() % max_delay.count());
     co_await sleep_until(runtime_, std::min(deadline, runtime_.get_time() + delay));
   }
   const bool is_first_step = progress.received_bytes == 0;
-  if (!WINTRAIL_IS_OFF("upload_link") && upload_bytes > kBodyStepBytes && (has_credit || !is_first_step)) {
+  if (upload_bytes > kBodyStepBytes && (has_credit || !is_first_step)) {
     // A body with one throttled step is as late as one with many, so the guarantee covers all of it if it can.
     if (!request.is_upload_guaranteed || !progress.declared_bytes) {
       request.is_upload_guaranteed = link_.take_upload_guarantee(progress.declared_bytes.value_or(progress.next_bytes));
@@ -118,7 +116,6 @@ void Admission::add_statistics(IngestStatistics& statistics) const {
 // A client repeats a refused request soon, so only the time until the refusal bounds what its retries cost.
 Task<> Admission::delay_refusal(ErrorCode code, uint64_t upload_bytes, bool is_admitted, TimePoint start_time) {
   const TimePoint deadline = start_time + kMaxWaitTime;
-  if (WINTRAIL_IS_OFF("refusal_delay")) co_return;
   // A body of one step has crossed the link without credit, and so will its retry.
   const bool has_used_link = code == ErrorCode::kOverloaded && upload_bytes <= kBodyStepBytes;
   // Reading and refusing a body takes about half the CPU time of storing it.

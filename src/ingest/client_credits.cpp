@@ -1,5 +1,4 @@
 #include "ingest/client_credits.h"
-#include "common/ablation.h"
 
 #include <algorithm>
 #include <array>
@@ -27,7 +26,7 @@ ClientCredits::ClientCredits(Runtime& runtime, const CommitWindowOptions& window
 
 bool ClientCredits::has_class_credit(SizeClass& size_class) {
   return size_class.window.has_capacity(size_class.account.held_bytes) &&
-         (WINTRAIL_IS_OFF("class_credit") || size_class.account.has_credit(runtime_.get_time(), kFreeRequestsPerClass));
+         size_class.account.has_credit(runtime_.get_time(), kFreeRequestsPerClass);
 }
 
 bool ClientCredits::Account::has_credit(TimePoint now, uint64_t free_request_count) const {
@@ -41,7 +40,6 @@ size_t ClientCredits::select_size_class(uint64_t byte_count) {
 }
 
 bool ClientCredits::has_flow_credit(Flow flow) const {
-  if (WINTRAIL_IS_OFF("flow_credit")) return true;
   const auto account = flow_accounts_.find(flow.get_hash());
   return account == flow_accounts_.end() || account->second.has_credit(runtime_.get_time(), 1);
 }
@@ -83,10 +81,8 @@ Task<ClientCredits::Credit> ClientCredits::wait_for_credit(Flow flow, uint64_t b
 CommitWindow::Reservation ClientCredits::redeem_credit(Credit credit, Duration transit_time) {
   const auto [flow, byte_count] = credit.get_deleter();
   const TimePoint now = runtime_.get_time();
-  const double gain = WINTRAIL_IS_OFF("transit_gain")
-                          ? 1
-                          : 1 + (convert_to_seconds(std::clamp<Duration>(transit_time, 0s, kMaxTransitTime)) /
-                                 convert_to_seconds(kTargetDelay));
+  const double gain = 1 + (convert_to_seconds(std::clamp<Duration>(transit_time, 0s, kMaxTransitTime)) /
+                           convert_to_seconds(kTargetDelay));
   for (Account* account :
        {&flow_accounts_.at(flow.get_hash()), &size_classes_[select_size_class(byte_count)].account}) {
     account->taken_bytes.add_term(now, gain * static_cast<double>(byte_count));

@@ -1,7 +1,5 @@
 #include "ingest/commit_window.h"
-#include "common/ablation.h"
 
-#include <spdlog/spdlog.h>
 #include "replica/insert/insert_messages.h"
 
 namespace wintrail {
@@ -29,7 +27,6 @@ CommitWindow::CommitWindow(Runtime& runtime, CommitWindowOptions options)
       acknowledged_bytes_(kAveragedTargetCount * target_time_) {}
 
 bool CommitWindow::is_limited() {
-  if (WINTRAIL_IS_OFF("commit_window")) return false;
   // The flood would take whatever CPU time the inserts gave up.
   if (options_.has_query_flood()) return false;
   const TimePoint now = runtime_.get_time();
@@ -56,18 +53,6 @@ bool CommitWindow::has_capacity(uint64_t admitted_bytes) {
       !requests_.empty() && requests_.front().due_time + target_time_ < now && late_time_ + (2 * target_time_) < now;
   // Otherwise the limit is why the loop is no longer late, and its backlog would bring the overload back at once.
   limit_end_time_ = has_other_cause ? now : std::min(now + kOverloadTime, late_time_ + kMaxLimitTime);
-  if (now > full_end_time_) {
-    static TimePoint t;
-    t = now;
-  }
-  {
-    static TimePoint t;
-    if (now > t) {
-      t = now + 1s;
-      spdlog::info("commit window full: {:.0f} reserved {} admitted {} late {:.1f} s ago", window_bytes,
-                   reserved_bytes_, admitted_bytes, convert_to_seconds(now - late_time_));
-    }
-  }
   full_end_time_ = std::min(now + kFullTime, limit_end_time_);
   return false;
 }

@@ -1,5 +1,4 @@
 #include "ingest/gateway_health.h"
-#include "common/ablation.h"
 
 #include <spdlog/spdlog.h>
 
@@ -111,7 +110,7 @@ Task<> GatewayHealth::compare_with_peers(bool is_slow) {
   // More slow gateways have a common cause, and their clients would only overload the rest.
   const bool may_demote =
       fast_count >= kMinFastPeerCount && slow_count <= MachineHealth::get_max_demoted_count(slow_count + fast_count);
-  if (!WINTRAIL_IS_OFF("gateway_demotion") && is_slow && may_demote && score_.start_demotion(runtime.get_time())) {
+  if (is_slow && may_demote && score_.start_demotion(runtime.get_time())) {
     demotion_start_time_ = runtime.get_time();
     spdlog::warn("sending clients to other gateways for {} s: the event loop is {:.3f} s behind",
                  convert_to_seconds(score_.get_demotion_time()), convert_to_seconds(own_delay));

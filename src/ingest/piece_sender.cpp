@@ -1,5 +1,4 @@
 #include "ingest/piece_sender.h"
-#include "common/ablation.h"
 
 #include <spdlog/spdlog.h>
 
@@ -192,8 +191,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
 
   void start_attempt(Piece& piece, TimePoint now) {
     const bool is_resent = piece.attempt_count > 0 && now - start_time_ >= kMinResendAge;
-    if (!WINTRAIL_IS_OFF("insert_retry_budget") && needs_retry_budget(piece, is_resent) &&
-        !flow_control_.retries.take_insert_retry()) {
+    if (needs_retry_budget(piece, is_resent) && !flow_control_.retries.take_insert_retry()) {
       piece.next_attempt_time = now + kMaxBackoff;
       return;
     }

@@ -1,5 +1,4 @@
 #include "ingest/writer_client.h"
-#include "common/ablation.h"
 
 #include <algorithm>
 
@@ -47,14 +46,13 @@ TransferMode WriterClient::select_transfer_mode(NodeId writer, const InsertPiece
       state.may_use_credit(piece.piece_class, now) && state.pushed_bytes + byte_count <= state.credit_bytes;
   if (piece.shard.value >= guaranteed_rates_.size()) guaranteed_rates_.resize(piece.shard.value + 1);
   GuaranteedRate& rate = guaranteed_rates_[piece.shard.value];
-  const bool is_guaranteed = rate.take_bytes(now, byte_count) && !WINTRAIL_IS_OFF("shard_guarantee");
+  const bool is_guaranteed = rate.take_bytes(now, byte_count);
   // Only offers earn credit, so the guarantee replaces it only while they could earn none.
   const bool is_congested = now < state.congestion_end_time;
   const bool is_exempt = is_congested && is_guaranteed && piece.piece_class != PieceClass::kLarge;
   if (is_congested) rate.record_throttling(now);
   if (!is_guaranteed && is_congested) state.overload_end_time = state.congestion_end_time;
-  if (!has_credit && !is_exempt && !WINTRAIL_IS_OFF("writer_credit"))
-    return is_guaranteed ? TransferMode::kGuaranteedOffer : TransferMode::kOffer;
+  if (!has_credit && !is_exempt) return is_guaranteed ? TransferMode::kGuaranteedOffer : TransferMode::kOffer;
   state.pushed_bytes += byte_count;
   return TransferMode::kPush;
 }

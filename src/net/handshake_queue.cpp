@@ -1,5 +1,4 @@
 #include "net/handshake_queue.h"
-#include "common/ablation.h"
 
 #include <algorithm>
 
@@ -15,7 +14,7 @@ Task<bool> queue_handshake(Runtime& runtime, WorkTag tag, TimePoint deadline, Ha
   const TimePoint late_time = std::min(deadline, runtime.get_time() + kMaxHostFlowWait);
   if (co_await run(tag, late_time)) co_return true;
   if (late_time == deadline) co_return false;
-  if (!WINTRAIL_IS_OFF("late_flow")) tag.flow = kLateFlow;
+  tag.flow = kLateFlow;
   co_return co_await run(tag, deadline);
 }
 

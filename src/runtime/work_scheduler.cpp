@@ -1,5 +1,4 @@
 #include "runtime/work_scheduler.h"
-#include "common/ablation.h"
 
 #include <algorithm>
 #include <cmath>
@@ -37,7 +36,7 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kSocket:
       return {"socket", WorkPriority::kInsert, core_count};
     case WorkClass::kDecode:
-      return {"decode", WINTRAIL_IS_OFF("decode_priority") ? WorkPriority::kQuery : WorkPriority::kInsert, core_count};
+      return {"decode", WorkPriority::kInsert, core_count};
     case WorkClass::kSeal:
       return {"seal", WorkPriority::kInsert, core_count};
     case WorkClass::kDisk:
@@ -57,8 +56,7 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kLongGatewayQuery:
       return {"long-gateway", WorkPriority::kBackground, core_count};
     case WorkClass::kDeferredHandshake:
-      return {"tls-deferred", WINTRAIL_IS_OFF("deferred_handshake") ? WorkPriority::kInsert : WorkPriority::kBackground,
-              core_count / 2};
+      return {"tls-deferred", WorkPriority::kBackground, core_count / 2};
     case WorkClass::kLargeMerge:
       return {"large-merge", WorkPriority::kBackground, (core_count + 1) / 2};
   }

@@ -1,5 +1,4 @@
 #include "query/gateway/query_credits.h"
-#include "common/ablation.h"
 
 #include <algorithm>
 #include <tuple>
@@ -22,7 +21,6 @@ QueryCredits::Holder::~Holder() {
 }
 
 Task<Status> QueryCredits::Holder::acquire_credits(size_t request_count) {
-  if (WINTRAIL_IS_OFF("query_credits")) co_return Ok{};
   if (credits_.waiter_count_ >= kMaxWaiterCount && credits_.has_backlog(*this)) {
     co_return make_error(ErrorCode::kOverloaded, "the node is overloaded: {} queries are waiting to start",
                          credits_.waiter_count_);
