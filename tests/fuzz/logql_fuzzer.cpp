@@ -19,11 +19,16 @@ namespace {
 
 // Scans skip the rows that lack what a filter says it requires.
 void check_requirements(const MessagePredicate& filter, std::string_view message) {
-  if (!filter.is_found_in(message) || filter.searches_fields()) return;
+  if (filter.searches_fields()) return;
   const std::string text(message);
   const auto contains_substring = [&](const RequiredLiteral& literal) {
     return (literal.ignores_case ? absl::AsciiStrToLower(text) : text).find(literal.text) != std::string::npos;
   };
+  if (!filter.is_found_in(message)) {
+    for (const RequiredLiteral& literal : filter.get_substrings())
+      WINTRAIL_CHECK(!literal.is_sufficient || !contains_substring(literal), "{} does not match", message);
+    return;
+  }
   const std::vector<std::string_view> tokens = find_id_tokens(message);
   const auto contains_tokens = [&](const std::vector<std::string>& required) {
     return std::ranges::all_of(required, [&](std::string_view token) { return std::ranges::count(tokens, token) > 0; });

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <arpa/inet.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "common/result.h"
@@ -11,16 +12,23 @@
 namespace wintrail {
 namespace {
 
+constexpr uint8_t kIpv4Bytes = 4;
+
+bool is_ipv4_character(char character) { return absl::ascii_isdigit(character) || character == '.'; }
+bool is_ipv6_character(char character) {
+  return absl::ascii_isxdigit(character) || character == ':' || character == '.';
+}
+
 // Returns the text that may be an address at the start of `text`: the longest run of an address family's characters, if
 // its first separator comes soon enough. Like Loki, this needs no word boundary.
 std::string_view find_candidate(std::string_view text) {
-  if (absl::ascii_isdigit(text[0]) && text.substr(1, 3).find('.') != std::string_view::npos) {
-    return text.substr(0, text.find_first_not_of("0123456789."));
-  }
-  if (text.starts_with("::") ||
-      (absl::ascii_isxdigit(text[0]) && text.substr(1, 4).find(':') != std::string_view::npos)) {
-    return text.substr(0, text.find_first_not_of("0123456789abcdefABCDEF:."));
-  }
+  const auto has_separator = [&](char separator, size_t max_offset) {
+    return std::ranges::count(text.substr(1, max_offset), separator) > 0;
+  };
+  if (absl::ascii_isdigit(text[0]) && has_separator('.', 3))
+    return {text.begin(), std::ranges::find_if_not(text, is_ipv4_character)};
+  if (text.starts_with("::") || (absl::ascii_isxdigit(text[0]) && has_separator(':', 4)))
+    return {text.begin(), std::ranges::find_if_not(text, is_ipv6_character)};
   return {};
 }
 
@@ -38,7 +46,7 @@ std::optional<AddressRange::Address> AddressRange::parse_address(std::string_vie
   if (text.size() >= terminated_text.size() || text.find('\0') != std::string_view::npos) return std::nullopt;
   text.copy(terminated_text.data(), text.size());
   const bool is_ipv6 = text.find(':') != std::string_view::npos;
-  Address address{static_cast<uint8_t>(is_ipv6 ? 16 : 4)};
+  Address address{static_cast<uint8_t>(is_ipv6 ? 16 : kIpv4Bytes)};
   if (inet_pton(is_ipv6 ? AF_INET6 : AF_INET, terminated_text.data(), &address[1]) != 1) return std::nullopt;
   return address;
 }
@@ -74,6 +82,15 @@ bool AddressRange::occurs_in(std::string_view text) const {
     text.remove_prefix(std::max<size_t>(candidate.size(), 1));
   }
   return false;
+}
+
+// inet_pton accepts only one spelling of an IPv4 address. An IPv6 group may have leading zeros and either case.
+std::string AddressRange::find_required_text() const {
+  if (first_[0] != kIpv4Bytes) return ":";
+  std::string text;
+  for (size_t index = 1; index <= kIpv4Bytes && first_[index] == last_[index]; ++index)
+    text += std::to_string(first_[index]) + (index < kIpv4Bytes ? "." : "");
+  return text.empty() ? "." : text;
 }
 
 }  // namespace wintrail

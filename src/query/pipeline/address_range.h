@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace wintrail {
@@ -15,6 +16,8 @@ class AddressRange {
 
   // True if an address of the range occurs anywhere in `text`.
   bool occurs_in(std::string_view text) const;
+  // Returns a non-empty text that every spelling of those addresses contains.
+  std::string find_required_text() const;
 
  private:
   // The length in bytes, and then the address in network order, so that the two families never overlap.

@@ -23,4 +23,11 @@ LinePattern::LinePattern(std::string_view pattern) {
   }
 }
 
+std::vector<std::string_view> LinePattern::list_literals() const {
+  std::vector<std::string_view> literals = {prefix_};
+  for (const Capture& capture : captures_) literals.emplace_back(capture.next_literal);
+  std::erase(literals, "");
+  return literals;
+}
+
 }  // namespace wintrail

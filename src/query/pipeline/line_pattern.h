@@ -21,6 +21,8 @@ class LinePattern {
   explicit LinePattern(std::string_view pattern);
 
   const std::vector<Capture>& get_captures() const { return captures_; }
+  // The non-empty ones.
+  std::vector<std::string_view> list_literals() const;
 
   // Drops the captures after the first `count`, which match as before.
   void keep_captures(size_t count) { captures_.resize(count); }

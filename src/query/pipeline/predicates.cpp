@@ -297,12 +297,15 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
       searches_service_and_level_(filter.searches_service_and_level),
       field_path_(filter.field_path),
       address_ranges_(filter.address_ranges.begin(), filter.address_ranges.end()) {
+  std::set<std::string_view> non_ascii_forms;
   for (const std::string& alternative : filter.alternatives) {
     std::vector<RegexBranch> branches;
     if (filter.kind == logql::LineFilter::Kind::kSubstring) {
       branches.push_back({.literals = {{alternative}}});
     } else if (filter.kind == logql::LineFilter::Kind::kPattern) {
-      patterns_.emplace_back(alternative);
+      branches.push_back({.is_plain_text = false});
+      for (const std::string_view text : patterns_.emplace_back(alternative).list_literals())
+        branches[0].literals.push_back({std::string(text)});
     } else {
       auto regex = compiler.compile_regex(alternative, /*dot_matches_newline=*/false);
       branches = analyze_regex(alternative);
@@ -316,6 +319,8 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     is_substring_search_ &= std::ranges::all_of(branches, &RegexBranch::is_plain_text);
     for (const RegexBranch& branch : branches) {
       RequiredLiteral literal = get_longest_literal(branch);
+      literal.is_sufficient = branch.is_plain_text;
+      std::ranges::copy(list_non_ascii_forms(literal), std::inserter(non_ascii_forms, non_ascii_forms.end()));
       const bool is_repeated = !substrings_.empty() && substrings_.back().text == literal.text &&
                                substrings_.back().ignores_case == literal.ignores_case;
       if (!is_repeated) substrings_.push_back(std::move(literal));
@@ -330,6 +335,9 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
       }
     }
   }
+  for (const std::string_view form : non_ascii_forms) substrings_.push_back({std::string(form)});
+  for (const AddressRange& range : address_ranges_) substrings_.push_back({range.find_required_text()});
+  is_substring_search_ &= non_ascii_forms.empty() && address_ranges_.empty();
   if (searches_fields_ && std::ranges::any_of(substrings_, has_escaped_character)) {
     is_substring_search_ = false;
     substrings_.push_back({"\\"});
@@ -343,11 +351,10 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
   if (searches_fields_ && !is_substring_search_ && std::ranges::any_of(substrings_, has_slash))
     substrings_.push_back({"\\/"});
   if (searches_fields_ && !is_substring_search_) add_unicode_escapes(substrings_);
-  if (!address_ranges_.empty()) {
-    is_substring_search_ = false;
-    substrings_.clear();
-    id_token_sets_.clear();
-  }
+  // Decoding an escape can create or remove any text.
+  if (searches_fields_ && !address_ranges_.empty()) substrings_.clear();
+  for (RequiredLiteral& literal : substrings_) literal.is_sufficient &= !searches_fields_ || is_substring_search_;
+  if (!address_ranges_.empty()) id_token_sets_.clear();
   if (std::ranges::count(substrings_, "", &RequiredLiteral::text) > 0) substrings_.clear();
   clear_if_any_empty(id_token_sets_);
 }

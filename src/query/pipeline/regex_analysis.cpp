@@ -110,9 +110,8 @@ class RegexAnalyzer {
     while (end < expression_.size() && (static_cast<uint8_t>(expression_[end]) & 0xc0) == 0x80) ++end;
     if (is_quantified(end)) return skip_operator(end);
     if (ignores_case_) {
-      // RE2 folds by Unicode, in which k and s also have a form outside ASCII.
       const char lower_case = absl::ascii_tolower(expression_[start]);
-      if (!absl::ascii_isascii(lower_case) || lower_case == 'k' || lower_case == 's') return skip_operator(end);
+      if (!absl::ascii_isascii(lower_case)) return skip_operator(end);
       literal_.ignores_case |= absl::ascii_isalpha(lower_case);
       literal_.text.push_back(lower_case);
     } else {
@@ -166,6 +165,13 @@ std::vector<std::string> list_control_sequence_suffixes() {
     if (number < ' ') suffixes.push_back(fmt::format("u{:04x}", number));
   }
   return suffixes;
+}
+
+std::vector<std::string_view> list_non_ascii_forms(const RequiredLiteral& literal) {
+  std::vector<std::string_view> forms;
+  if (literal.ignores_case && literal.text.find('k') != kNotFound) forms.emplace_back("\u212a");
+  if (literal.ignores_case && literal.text.find('s') != kNotFound) forms.emplace_back("\u017f");
+  return forms;
 }
 
 std::vector<RegexBranch> analyze_regex(std::string_view expression) {

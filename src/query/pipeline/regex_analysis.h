@@ -25,11 +25,16 @@ struct RequiredLiteral {
   // True if no word continues across that end, because of \b, ^ or $.
   bool starts_at_boundary = false;
   bool ends_at_boundary = false;
-  // The text is in lower case, and a match contains it in any ASCII case.
+  // The text is in lower case, and a match contains it in any ASCII case, or else one of list_non_ascii_forms.
   bool ignores_case = false;
   // The text directly follows a match of one of those patterns.
   bool follows_control_sequence = false;
+  // Set by MessagePredicate if every text that contains this one matches.
+  bool is_sufficient = false;
 };
+
+// RE2 folds case by Unicode, in which `k` also matches U+212A and `s` U+017F. Returns those that `literal` may have.
+std::vector<std::string_view> list_non_ascii_forms(const RequiredLiteral& literal);
 
 struct RegexBranch {
   std::vector<RequiredLiteral> literals;

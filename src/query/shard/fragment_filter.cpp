@@ -26,7 +26,7 @@ FragmentFilter::FragmentFilter(std::span<const MessagePredicate> filters) {
     }
     if (filter.is_negated()) negated_bits_ |= 1 << filters_.size();
     const auto index = &filter - filters.data();
-    filters_.push_back({filter.get_substrings(), filter.is_substring_search(), index < 32 ? 1U << index : 0});
+    filters_.push_back({filter.get_substrings(), index < 32 ? 1U << index : 0});
   }
 }
 
@@ -43,9 +43,9 @@ std::vector<Mask> FragmentFilter::search_entries(const FragmentDictionary& dicti
   std::vector<Mask> masks(entries.size(), kKnownBit);
   for (size_t index = 0; index < filters_.size(); ++index) {
     const Mask possible_bit = 1 << (index + kMaxFilterCount);
-    const std::array<Mask, 3> bits = {
-        0, possible_bit, filters_[index].is_substring_search ? static_cast<Mask>(1 << index) : possible_bit};
     for (const RequiredLiteral& substring : filters_[index].substrings) {
+      const std::array<Mask, 3> bits = {0, possible_bit,
+                                        substring.is_sufficient ? static_cast<Mask>(1 << index) : possible_bit};
       std::ranges::transform(
           masks, dictionary.match_substring(entries, substring.text, substring.ignores_case), masks.begin(),
           [&](Mask mask, TemplateMatch match) -> Mask { return mask | bits[static_cast<size_t>(match)]; });

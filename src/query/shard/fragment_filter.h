@@ -35,7 +35,6 @@ class FragmentFilter {
  private:
   struct Filter {
     std::vector<RequiredLiteral> substrings;
-    bool is_substring_search = true;
     uint32_t hint_bit = 0;
   };
   struct MatchedCount {

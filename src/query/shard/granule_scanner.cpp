@@ -371,23 +371,29 @@ void GranuleScanner::require_check(std::span<const uint32_t> rows, RowCheck chec
   for (const uint32_t row : rows) row_checks_[row] = std::max(row_checks_[row], check);
 }
 
-RowList GranuleScanner::find_substring_rows(const MessagePredicate& predicate) {
-  if (predicate.get_substrings().empty()) return rows_;
+GranuleScanner::FoundRows GranuleScanner::find_substring_rows(const MessagePredicate& predicate) {
+  if (predicate.get_substrings().empty())
+    return predicate.is_substring_search() ? FoundRows{rows_} : FoundRows{{}, rows_};
   const auto is_hinted = [index = &predicate - plan_.message_filters.data()](uint32_t bits) {
     return index < 32 && ((bits >> index) & 1) != 0;
   };
   if (is_hinted(hints_.absent_filters)) return {};
   GranuleReader& reader = granule_.get_reader();
   const RowRange span{rows_.front(), rows_.back() + 1};
-  RowList found;
+  FoundRows found;
   for (const RequiredLiteral& substring : predicate.get_substrings()) {
     slice_.context.check_cancellation();
-    add_rows(found, reader.find_message_rows(substring.text, span.first, span.end, substring.ignores_case,
-                                             is_hinted(hints_.filters_absent_from_lines)));
-    if (predicate.searches_fields()) add_rows(found, reader.find_field_rows(substring.text, substring.ignores_case));
+    RowList& rows = substring.is_sufficient ? found.certain : found.possible;
+    add_rows(rows, reader.find_message_rows(substring.text, span.first, span.end, substring.ignores_case,
+                                            is_hinted(hints_.filters_absent_from_lines)));
+    if (predicate.searches_fields()) add_rows(rows, reader.find_field_rows(substring.text, substring.ignores_case));
     slice_.add_cost(kSearchRowCostNs * span.size());
   }
-  if (span.size() > rows_.size() || predicate.searches_fields()) intersect_rows(found, rows_);
+  if (span.size() > rows_.size() || predicate.searches_fields()) {
+    intersect_rows(found.certain, rows_);
+    intersect_rows(found.possible, rows_);
+  }
+  intersect_rows(found.possible, found.certain, /*keeps_members=*/false);
   return found;
 }
 
@@ -428,14 +434,13 @@ void GranuleScanner::apply_text_filter(const MessagePredicate& predicate) {
     intersect_rows(empty_rows, rows_);
     require_check(empty_rows, RowCheck::kAllStages);
   }
-  RowList found = find_substring_rows(predicate);
-  if (!predicate.is_substring_search()) {
-    require_check(found, predicate.searches_fields() ? RowCheck::kAllStages : RowCheck::kMessage);
-  }
-  if (!predicate.is_negated()) {
-    rows_.assign(found.begin(), found.end());
-  } else if (predicate.is_substring_search()) {
-    intersect_rows(rows_, found, /*keeps_members=*/false);
+  const FoundRows found = find_substring_rows(predicate);
+  require_check(found.possible, predicate.searches_fields() ? RowCheck::kAllStages : RowCheck::kMessage);
+  if (predicate.is_negated()) {
+    intersect_rows(rows_, found.certain, /*keeps_members=*/false);
+  } else {
+    rows_.assign(found.certain.begin(), found.certain.end());
+    add_rows(rows_, found.possible);
   }
   add_rows(rows_, empty_rows);
 }

@@ -65,6 +65,12 @@ class GranuleScanner {
     bool is_accepted;
   };
 
+  // The selected rows in which a line filter is found, and the others in which it may be.
+  struct FoundRows {
+    RowList certain;
+    RowList possible;
+  };
+
   bool decide_level(std::string_view level);
   LogLine& load_line(uint32_t row);
   bool verify_message(uint32_t row);
@@ -76,7 +82,7 @@ class GranuleScanner {
   RowList find_built_in_rows(const MessagePredicate& predicate);
   void apply_message_filter(const MessagePredicate& predicate);
   void apply_text_filter(const MessagePredicate& predicate);
-  RowList find_substring_rows(const MessagePredicate& predicate);
+  FoundRows find_substring_rows(const MessagePredicate& predicate);
 
   const ScanPlan& plan_;
   Slice& slice_;

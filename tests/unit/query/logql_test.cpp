@@ -151,9 +151,9 @@ TEST(PlanTest, OnlyWholeWordsUseTheIdIndex) {
 
 TEST(RegexAnalysisTest, EveryMatchContainsTheLiteralsOfABranch) {
   SeededRandom random(1);
-  const std::vector<std::string> pieces = {"A",   "k",     "a",   "b",   "é", " ",    "|",     "*",  "?", "+",
-                                           "{2}", "{0,1}", "{",   "(",   ")", "(?i)", "(?:",   "[",  "]", "[^a]",
-                                           ".",   "\\b",   "\\.", "\\d", "^", "$",    "\\x61", "\\", ",", "}"};
+  const std::vector<std::string> pieces = {"A",     "k",   "a", "b", "é",     " ",   "|", "*", "?",    "+", "{2}",
+                                           "{0,1}", "{",   "(", ")", "(?i)",  "(?:", "[", "]", "[^a]", ".", "\\b",
+                                           "\\.",   "\\d", "^", "$", "\\x61", "\\",  ",", "}", "s"};
   int checked_count = 0;
   for (int round = 0; round < 30'000; ++round) {
     std::string expression = random.draw_bool(0.2) ? "(?i)" : "";
@@ -163,15 +163,23 @@ TEST(RegexAnalysisTest, EveryMatchContainsTheLiteralsOfABranch) {
     for (int attempt = 0; attempt < 20 && !branches.empty(); ++attempt) {
       std::string text;
       for (uint64_t count = random.draw_index(6); count > 0; --count)
-        text += random.draw_element({"a", "b", "A", "é", "É", "\u212a", " ", "."});
+        text += random.draw_element({"a", "b", "A", "é", "É", "\u212a", "K", "\u017f", "S", " ", "."});
       const bool has_literals = std::ranges::any_of(branches, [&](const RegexBranch& branch) {
         return std::ranges::all_of(branch.literals, [&](const auto& literal) {
           return (literal.ignores_case ? absl::AsciiStrToLower(text) : text).find(literal.text) != std::string::npos;
         });
       });
+      bool has_non_ascii_form = false;
+      for (const RegexBranch& branch : branches) {
+        for (const RequiredLiteral& literal : branch.literals) {
+          for (const std::string_view form : list_non_ascii_forms(literal))
+            has_non_ascii_form |= text.find(form) != std::string::npos;
+        }
+      }
       const bool matches = RE2::PartialMatch(text, regex);
       const bool is_exact = std::ranges::all_of(branches, &RegexBranch::is_plain_text);
-      ASSERT_TRUE(is_exact ? matches == has_literals : !matches || has_literals) << expression << " on " << text;
+      ASSERT_TRUE(matches ? has_literals || has_non_ascii_form : !is_exact || !has_literals)
+          << expression << " on " << text;
       ++checked_count;
     }
   }
