@@ -36,10 +36,10 @@ void PartWriter::end_granule() {
   const Granule& granule = encoder_.write_granule(output_, is_copyable ? Effort::kHigh : options_.effort);
   GranuleLocation location = *granule.location;
   location.is_copyable = is_copyable;
+  id_hashes_.clear();
+  location.id_bounds = encoder_.collect_ids(id_hashes_);
   const uint32_t granule_index = record_granule(granule, location);
   if (counts_rows_) histogram_.add_granule(granule, encoder_.get_timestamps(), encoder_.get_level_indexes());
-  id_hashes_.clear();
-  encoder_.collect_ids(id_hashes_);
   id_index_.add_granule(granule_index, id_hashes_, is_copyable);
   encoder_.clear();
   is_run_open_ = false;
@@ -67,6 +67,7 @@ uint32_t PartWriter::record_granule(const Granule& granule, const GranuleLocatio
     if (is_alias_key(run.service)) summary_.alias_row_count += run.row_count;
   }
   footer_.trait_bits |= encode_traits(granule.traits);
+  id_bounds_.add_bounds(location.id_bounds);
   if (!location.has_field_table) footer_.unindexed_granules.push_back(get_granule_count());
   return index_.add_granule(granule, location);
 }
@@ -91,6 +92,7 @@ BatchKeyWriter& PartWriter::begin_batch_keys() {
 
 PartSummary PartWriter::finish(uint32_t block_count, int64_t key_window_end_ns, const TieGaps& tie_gaps) {
   footer_.block_count = block_count;
+  footer_.trait_bits |= encode_id_bounds(id_bounds_);
   footer_.key_window_end_ns = key_window_end_ns;
   footer_.granule_count = get_granule_count();
   footer_.key_pages = batch_keys_.finish();

@@ -88,6 +88,7 @@ class PartWriter {
   TimeSegment segment_;
   GranuleEncoder encoder_;
   Buffer<uint32_t> id_hashes_;
+  IdBounds id_bounds_ = kBoundsWithoutIds;
   std::string_view service_;
   bool is_run_open_ = false;
   bool is_overlapped_ = false;

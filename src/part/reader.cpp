@@ -129,22 +129,33 @@ struct PartReader::State {
   void find_granules(std::span<const IndexPageEntry> entries, const GranuleFilter& filter, const ServiceRange& services,
                      std::vector<GranuleMatch>& matches) const {
     if (entries.empty()) return;
-    const auto indexed = find_indexed_granules(
-        file, *footer, filter, {entries[0].first_granule, entries.back().first_granule + entries.back().granule_count});
-    const auto passes_index = [&](uint32_t first_granule, uint32_t granule_count) {
-      if (!indexed) return true;
-      const auto next = std::ranges::lower_bound(*indexed, first_granule);
-      return next != indexed->end() && *next - first_granule < granule_count;
+    const GranuleRange range{entries[0].first_granule, entries.back().first_granule + entries.back().granule_count};
+    const auto indexed = find_indexed_granules(file, *footer, filter, range);
+    std::optional<std::vector<uint32_t>> with_substring;
+    if (filter.id_substring != nullptr) {
+      const std::string_view token = filter.id_substring->token;
+      with_substring = find_indexed_granules(file, *footer, {.id_tokens = {&token, 1}}, range);
+    }
+    const auto passes_index = [&](uint32_t first_granule, uint32_t granule_count, const IdBounds& bounds) {
+      const auto is_listed = [&](const std::optional<std::vector<uint32_t>>& granules) {
+        if (!granules) return true;
+        const auto next = std::ranges::lower_bound(*granules, first_granule);
+        return next != granules->end() && *next - first_granule < granule_count;
+      };
+      return is_listed(indexed) && (is_listed(with_substring) || !filter.id_substring->is_indexed(bounds));
     };
+    const IdBounds part_bounds = decode_id_bounds(footer->trait_bits);
     size_t run_count = 0;
     for (const IndexPageEntry& entry : entries) {
       if (run_count > filter.max_run_count) return;
       if (!overlaps_time_range(entry, filter)) continue;
       const bool may_be_shared = filter.tenant && may_have_shared_granule(entry);
-      if (!may_be_shared && !passes_index(entry.first_granule, entry.granule_count)) continue;
+      if (!may_be_shared && !passes_index(entry.first_granule, entry.granule_count, part_bounds)) continue;
       const std::shared_ptr<const IndexPage> page = load_index_page(entry);
       for (const Granule& granule : services.select_items(page->get_granules(), get_granule_bounds)) {
-        if (!passes_index(granule.index, 1) && !(may_be_shared && is_shared_granule(granule))) continue;
+        if (!passes_index(granule.index, 1, granule.location->id_bounds) &&
+            !(may_be_shared && is_shared_granule(granule)))
+          continue;
         const std::span<const ServiceRun> runs = select_runs(granule, filter, services);
         if (!runs.empty()) matches.push_back({{page, &granule}, runs});
         run_count += runs.size();

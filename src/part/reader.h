@@ -20,6 +20,7 @@
 
 #include "common/ids.h"
 #include "part/column.h"
+#include "part/id_substring.h"
 #include "part/id_token.h"
 #include "part/part_input.h"
 #include "part/row.h"
@@ -118,6 +119,8 @@ struct GranuleFilter {
   std::span<const RequiredField> required_fields;
   // The search may end once its matches have more runs than this.
   size_t max_run_count = SIZE_MAX;
+  // From a text that a row's message must contain. A shared granule passes this too.
+  const IdSubstring* id_substring = nullptr;
 };
 
 // For each make_service_key(tenant, level), (slot, row count) in ascending order. Slot 2s is exactly the Unix second s,

@@ -63,7 +63,7 @@ struct SegmentEntry {
 struct VersionTwoFooter {
   // For a version 1 part, read_footer makes one without a row count. A part without rows has none.
   std::vector<SegmentEntry> segments;
-  // The union of the granules' traits, from encode_traits.
+  // The union of the granules' traits and id bounds, from encode_traits and encode_id_bounds.
   uint32_t trait_bits = 0;
   // The granules without a field table, whose fields are not in the id index. Ascending.
   std::vector<uint32_t> unindexed_granules;

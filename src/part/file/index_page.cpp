@@ -9,6 +9,8 @@ namespace wintrail::columnar {
 namespace {
 
 constexpr size_t kFullPageBytes = 12 << 10;
+constexpr unsigned kIdBoundsShift = 13;
+static_assert(boost::pfr::tuple_size_v<RowTraits> <= kIdBoundsShift);
 
 int64_t read_later_timestamp(ByteReader& input, int64_t earlier_ns, uint64_t unit_ns) {
   const auto later_ns = static_cast<int64_t>(static_cast<uint64_t>(earlier_ns) + (input.read_varint() * unit_ns));
@@ -29,6 +31,9 @@ RowTraits decode_traits(uint32_t bits) {
   boost::pfr::for_each_field(traits, [&](bool& trait, size_t index) { trait = ((bits >> index) & 1) != 0; });
   return traits;
 }
+
+uint32_t encode_id_bounds(const IdBounds& bounds) { return bounds.encode_bits() << kIdBoundsShift; }
+IdBounds decode_id_bounds(uint32_t bits) { return IdBounds::decode_bits(bits >> kIdBoundsShift); }
 
 Buffer<uint32_t> list_run_sizes(const Granule& granule) {
   Buffer<uint32_t> run_sizes(granule.runs.size());
@@ -69,8 +74,11 @@ void IndexPage::read_granule(ByteReader& input, Granule& granule, GranuleLocatio
   location.time_unit_ns = input.read_bounded_varint(UINT32_MAX);
   location.is_copyable = input.read_bounded_varint(1) != 0;
   location.message_table_section = section_sizes.size();
-  granule.traits = format_version_ > 1 ? decode_traits(input.read_bounded_varint(UINT32_MAX)) : kVersionOneTraits;
+  granule.traits = kVersionOneTraits;
   if (format_version_ > 1) {
+    const uint32_t trait_bits = input.read_bounded_varint(UINT32_MAX);
+    granule.traits = decode_traits(trait_bits);
+    location.id_bounds = decode_id_bounds(trait_bits);
     location.has_field_table = input.read_bounded_varint(1) != 0;
     const uint32_t message_section_count =
         input.read_bounded_varint(location.has_field_table ? section_sizes.size() : 0);
@@ -130,7 +138,7 @@ uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation&
   write_varint(records_, location.weight);
   write_varint(records_, location.time_unit_ns);
   write_varint(records_, static_cast<uint64_t>(location.is_copyable));
-  write_varint(records_, encode_traits(granule.traits));
+  write_varint(records_, encode_traits(granule.traits) | encode_id_bounds(location.id_bounds));
   write_varint(records_, static_cast<uint64_t>(location.has_field_table));
   write_varint(records_, location.section_sizes.size() - location.message_table_section);
   write_fixed(records_, granule.min_timestamp_ns);

@@ -22,6 +22,7 @@ struct GranuleLocation {
   // Whether the granule is full, has one service and is encoded with high effort, so that a merge may copy it.
   bool is_copyable = false;
   bool has_field_table = false;
+  IdBounds id_bounds;
   // The end of the field sections, after which a message table may follow.
   uint32_t message_table_section = 0;
   // The locations of all granules of the index page, including this one. Empty while the granule is being written.
@@ -48,6 +49,9 @@ enum GranuleSection : uint8_t {
 // One bit for each member, in order.
 uint32_t encode_traits(RowTraits traits);
 RowTraits decode_traits(uint32_t bits);
+// These use the higher bits of the same integer, which release 0.3.0 ignores, and clears when it copies a granule.
+uint32_t encode_id_bounds(const IdBounds& bounds);
+IdBounds decode_id_bounds(uint32_t bits);
 
 Buffer<uint32_t> list_run_sizes(const Granule& granule);
 

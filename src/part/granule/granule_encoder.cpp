@@ -110,10 +110,11 @@ const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effor
   return granule_;
 }
 
-void GranuleEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
-  messages_.collect_ids(hashes);
+IdBounds GranuleEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
+  const IdBounds bounds = messages_.collect_ids(hashes);
   // The text of a row without a message is its fields, with their names.
   fields_.collect_ids(hashes, granule_.traits.has_empty_message);
+  return granule_.traits.has_empty_message ? IdBounds() : bounds;
 }
 
 void GranuleEncoder::clear() {

@@ -49,7 +49,7 @@ class GranuleEncoder {
 
   // Writes the sections, and returns a description that is valid until clear.
   const Granule& write_granule(SectionWriter& output, Effort effort);
-  void collect_ids(Buffer<uint32_t>& hashes) const;
+  IdBounds collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
 
   // Key ids and handles stay valid for as long as this is unchanged.

@@ -40,15 +40,24 @@ template <class Visit>
   return XXH3_64bits(token.data(), token.size()) >> (64 - kIdHashBits);
 }
 
-WINTRAIL_KERNEL void hash_tokens(std::string_view text, Buffer<uint32_t>& hashes) {
-  visit_id_tokens(text, [&](std::string_view token) { hashes.push_back(compute_token_hash(token)); });
+WINTRAIL_KERNEL uint32_t hash_tokens(std::string_view text, Buffer<uint32_t>& hashes) {
+  uint32_t max_word_size = 0;
+  visit_id_tokens(text, [&](std::string_view token) __attribute__((always_inline)) {
+    hashes.push_back(compute_token_hash(token));
+    if (token.size() > max_word_size && (count_leading_matches<&TextWindow::match_hex_digits>(token) < token.size() ||
+                                         count_leading_matches<&TextWindow::match_digits>(token) == token.size()))
+      max_word_size = token.size();
+  });
+  return max_word_size;
 }
 
 }  // namespace
 
 uint32_t hash_id_token(std::string_view token) { return compute_token_hash(token); }
 
-void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes) { run_kernel<hash_tokens>(text, hashes); }
+uint32_t collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes) {
+  return run_kernel<hash_tokens>(text, hashes);
+}
 
 [[gnu::flatten]] void collect_word_hashes(const StringList& words, Buffer<uint32_t>& hashes) {
   uint32_t* output = hashes.reserve_tail(words.size());

@@ -14,8 +14,8 @@ inline constexpr unsigned kIdHashBits = 27;
 // Part of the format.
 uint32_t hash_id_token(std::string_view token);
 
-// Appends the hash of each id token of padded `text`.
-void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes);
+// Appends the hash of each id token of padded `text`. Returns IdBounds::max_word_size for it.
+uint32_t collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes);
 // The same for texts that are each one word. It also hashes those without a digit.
 void collect_word_hashes(const StringList& words, Buffer<uint32_t>& hashes);
 

@@ -2,7 +2,6 @@
 
 #include "part/codec/integer_codec.h"
 #include "part/codec/text_codec.h"
-#include "part/granule/id_hash.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -137,11 +136,6 @@ void LineEncoder::write_indexes(ByteBuffer& output, size_t row_count) const {
   values.clear();
   values.append(indexes_);
   write_series(output, values, Effort::kHigh);
-}
-
-// Line feeds separate the entries, so they are scanned as one text.
-void LineEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
-  collect_id_hashes(dictionary_.get_strings().bytes.get_view(), hashes);
 }
 
 void LineEncoder::clear() {

@@ -67,7 +67,6 @@ class LineEncoder {
 
   void write_dictionary(ByteBuffer& output, Effort effort, Effort text_effort) const;
   void write_indexes(ByteBuffer& output, size_t row_count) const;
-  void collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
 
  private:

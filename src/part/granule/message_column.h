@@ -14,6 +14,7 @@
 #include "part/granule/line_column.h"
 #include "part/granule/message_splitter.h"
 #include "part/granule/message_template.h"
+#include "part/id_substring.h"
 #include "part/structure/message_table.h"
 
 namespace wintrail::columnar {
@@ -105,7 +106,7 @@ class MessageEncoder {
   }
   // Sets the message_byte_count of each run. Returns false if no message is empty.
   bool measure_messages(std::span<ServiceRun> runs) const;
-  void collect_ids(Buffer<uint32_t>& hashes) const;
+  IdBounds collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
 
   bool are_handles_exhausted() const { return templates_.are_handles_exhausted() || lines_.are_handles_exhausted(); }
@@ -136,6 +137,7 @@ class MessageEncoder {
   size_t queued_weight_ = 0;
   // From the rows of add_message, which therefore need not be rendered or measured.
   Buffer<uint32_t> scanned_id_hashes_;
+  uint32_t max_scanned_word_size_ = 0;
   Buffer<uint32_t> message_sizes_;
 };
 

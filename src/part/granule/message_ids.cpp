@@ -56,6 +56,75 @@ WINTRAIL_KERNEL bool find_number_words(MessageTemplate message_template, Buffer<
          counts.hex_count == message_template.get_hex_count();
 }
 
+[[gnu::always_inline]] inline uint32_t find_max_size(const StringList& strings) {
+  uint32_t max_size = 0;
+  for (size_t index = 0; index < strings.size(); ++index)
+    max_size = std::max(max_size, strings.offsets[index + 1] - strings.offsets[index]);
+  return max_size;
+}
+
+// `text` is padded, and follows a hyphen in a template or line. True if it may start with the last four groups of a
+// UUID, of which the middle ones are not hex values, and the last is not a whole run of literal text.
+[[gnu::always_inline]] inline bool may_start_unindexed_uuid(std::string_view text) {
+  constexpr size_t kMiddleGroupCount = 3;
+  constexpr size_t kLastGroupSize = 12;
+  const TextWindow window(text.begin());
+  uint64_t hex_values = window.match_byte(kHexPlaceholder);
+  uint64_t numbers = window.match_byte(kNumberPlaceholder);
+  const uint64_t group_bytes = (window.match_hex_digits() | hex_values | numbers) & make_low_mask(text.size());
+  size_t offset = 0;
+  for (size_t group = 0; group < kMiddleGroupCount; ++group) {
+    const size_t size = std::countr_one(group_bytes >> offset);
+    if (size == 0 || size > kMinUuidGroupLength || offset + size == text.size() || text[offset + size] != '-')
+      return false;
+    offset += size + 1;
+  }
+  const size_t size = std::countr_one(group_bytes >> offset);
+  hex_values = (hex_values >> offset) & make_low_mask(size);
+  numbers = (numbers >> offset) & make_low_mask(size);
+  return hex_values != 0 || size > kLastGroupSize ||
+         (numbers != 0 && size + ((kMaxNumberDigits - 1) * std::popcount(numbers)) >= kLastGroupSize);
+}
+
+// `text` must be padded.
+[[gnu::always_inline]] inline void scan_literal_hex(std::string_view text, IdBounds& bounds, Buffer<uint32_t>& hashes) {
+  // What starts in a stride is recognised from the rest of its window.
+  constexpr size_t kStride = TextWindow::kSize - 16;
+  const auto precede_group = [](uint64_t hyphens) {
+    return (hyphens | (hyphens >> 1) | (hyphens >> 2) | (hyphens >> 3)) >> 2;
+  };
+  for (size_t offset = 0, run_end = 0; offset < text.size(); offset += kStride) {
+    const TextWindow window(&text[offset]);
+    const uint64_t valid_bytes = make_low_mask(text.size() - offset);
+    const uint64_t hex_digits = window.match_hex_digits() & valid_bytes;
+    const uint64_t hyphens = window.match_byte('-') & valid_bytes;
+    const uint64_t group_starts = hyphens & ((hex_digits | window.match_byte(kNumberPlaceholder)) >> 1);
+    uint64_t uuids = group_starts & precede_group(group_starts & precede_group(group_starts & precede_group(hyphens)));
+    for (uuids &= make_low_mask(kStride); uuids != 0; uuids &= uuids - 1)
+      bounds.may_have_unindexed_uuid |= may_start_unindexed_uuid(text.substr(offset + std::countr_zero(uuids) + 1));
+    uint64_t runs = find_runs_of_eight(hex_digits) & ~(hex_digits << 1) & make_low_mask(kStride);
+    for (; runs != 0; runs &= runs - 1) {
+      const size_t start = offset + std::countr_zero(runs);
+      if (start < run_end) continue;
+      const uint32_t size = count_leading_matches<&TextWindow::match_hex_digits>(text.substr(start));
+      run_end = start + size;
+      hashes.push_back(hash_id_token(text.substr(start, size)));
+      bounds.max_hex_size = std::max(bounds.max_hex_size, size);
+    }
+  }
+}
+
+WINTRAIL_KERNEL IdBounds scan_hex_runs(const SplitMessages& messages, const StringList& lines,
+                                       Buffer<uint32_t>& hashes) {
+  IdBounds bounds = kBoundsWithoutIds;
+  bounds.max_hex_size = find_max_size(messages.hex_values);
+  for (size_t index = 0; index < messages.templates.size(); ++index)
+    scan_literal_hex(MessageTemplate(messages.templates[index]).get_text(), bounds, hashes);
+  // Line feeds separate the entries.
+  scan_literal_hex(lines.bytes.get_view(), bounds, hashes);
+  return bounds;
+}
+
 // Renders only the words that are ids, unless a template has other words than NumberWord describes.
 class IdCollector {
  public:
@@ -72,14 +141,15 @@ class IdCollector {
         plan.word_count = plan.number_count;
         plan.is_rendered = false;
         // A placeholder cuts its word, so this may add the hash of a part of one.
-        collect_id_hashes(message_template.get_text(), hashes_);
+        scan_text(message_template.get_text());
       }
       words_.resize(plan.first_word + plan.word_count);
       plans_.push_back(plan);
     }
   }
 
-  WINTRAIL_KERNEL void collect_hashes() {
+  // Returns IdBounds::max_word_size.
+  WINTRAIL_KERNEL uint32_t collect_hashes() {
     Buffer<uint32_t> id_numbers;
     Buffer<uint32_t> id_words;
     ByteBuffer message;
@@ -89,7 +159,7 @@ class IdCollector {
       const Plan plan = plans_[index];
       if (plan.is_rendered) {
         render_message(MessageTemplate(messages_.templates[index]), numbers, messages_.hex_values, hex_index, message);
-        collect_id_hashes(message.get_view(), hashes_);
+        scan_text(message.get_view());
       }
       for (const NumberWord& word : words_.get_span(plan.first_word, plan.word_count)) {
         if (numbers[word.number_index] < word.min_number) continue;
@@ -110,6 +180,7 @@ class IdCollector {
       ids.offsets.push_back(ids.bytes.size());
     }
     collect_word_hashes(ids, hashes_);
+    return std::max(max_word_size_, find_max_size(ids));
   }
 
  private:
@@ -121,8 +192,11 @@ class IdCollector {
     bool is_rendered;
   };
 
+  void scan_text(std::string_view text) { max_word_size_ = std::max(max_word_size_, collect_id_hashes(text, hashes_)); }
+
   const SplitMessages& messages_;
   Buffer<uint32_t>& hashes_;
+  uint32_t max_word_size_ = 0;
   Buffer<NumberWord> words_;
   // For each template.
   Buffer<Plan> plans_;
@@ -130,10 +204,14 @@ class IdCollector {
 
 }  // namespace
 
-void collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes) {
+uint32_t collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes) {
   IdCollector collector(messages, hashes);
   collector.plan_templates();
-  run_kernel<&IdCollector::collect_hashes>(&collector);
+  return run_kernel<&IdCollector::collect_hashes>(&collector);
+}
+
+IdBounds collect_hex_runs(const SplitMessages& messages, const StringList& lines, Buffer<uint32_t>& hashes) {
+  return run_kernel<scan_hex_runs>(messages, lines, hashes);
 }
 
 }  // namespace wintrail::columnar

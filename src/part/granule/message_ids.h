@@ -5,6 +5,7 @@
 #include <span>
 
 #include "part/granule/message_template.h"
+#include "part/id_substring.h"
 
 namespace wintrail::columnar {
 
@@ -22,6 +23,11 @@ struct SplitMessages {
 };
 
 // Appends the hashes of the id tokens in the messages that need a scan. It may omit repetitions and whole hex values.
-void collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes);
+// Returns IdBounds::max_word_size for those messages.
+uint32_t collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes);
+
+// Appends the hashes of the long hex runs that are not variables: those after the head of a template, and in `lines`.
+// Returns the bounds of all hex runs and UUIDs, with a max_word_size of 0.
+IdBounds collect_hex_runs(const SplitMessages& messages, const StringList& lines, Buffer<uint32_t>& hashes);
 
 }  // namespace wintrail::columnar

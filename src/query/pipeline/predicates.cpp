@@ -52,6 +52,14 @@ std::vector<std::string> find_branch_id_tokens(const RegexBranch& branch) {
   return tokens;
 }
 
+std::optional<IdSubstring> find_branch_id_substring(const RegexBranch& branch) {
+  for (const RequiredLiteral& literal : branch.literals) {
+    if (literal.ignores_case) continue;
+    if (std::optional<IdSubstring> substring = find_id_substring(literal.text)) return substring;
+  }
+  return std::nullopt;
+}
+
 // An alternative that requires nothing makes the others useless for narrowing.
 void clear_if_any_empty(IdTokenSets& alternatives) {
   if (std::ranges::any_of(alternatives, &std::vector<std::string>::empty)) alternatives.clear();
@@ -298,6 +306,7 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
       field_path_(filter.field_path),
       address_ranges_(filter.address_ranges.begin(), filter.address_ranges.end()) {
   std::set<std::string_view> non_ascii_forms;
+  bool has_id_substrings = !searches_fields_ && address_ranges_.empty();
   for (const std::string& alternative : filter.alternatives) {
     std::vector<RegexBranch> branches;
     if (filter.kind == logql::LineFilter::Kind::kSubstring) {
@@ -324,6 +333,9 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
       const bool is_repeated = !substrings_.empty() && substrings_.back().text == literal.text &&
                                substrings_.back().ignores_case == literal.ignores_case;
       if (!is_repeated) substrings_.push_back(std::move(literal));
+      const std::optional<IdSubstring> id_substring = find_branch_id_substring(branch);
+      has_id_substrings &= id_substring.has_value();
+      if (id_substring) id_substrings_.push_back(*id_substring);
       if (const std::optional<std::string> id = find_id_after_control_sequence(branch)) {
         for (const std::string& suffix : list_control_sequence_suffixes()) id_token_sets_.push_back({suffix + *id});
         // See add_line_id_tokens.
@@ -357,6 +369,7 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
   if (!address_ranges_.empty()) id_token_sets_.clear();
   if (std::ranges::count(substrings_, "", &RequiredLiteral::text) > 0) substrings_.clear();
   clear_if_any_empty(id_token_sets_);
+  if (!has_id_substrings) id_substrings_.clear();
 }
 
 bool MessagePredicate::is_found_in(std::string_view text) const {

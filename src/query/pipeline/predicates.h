@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "part/id_substring.h"
 #include "query/logql/ast.h"
 #include "query/pipeline/address_range.h"
 #include "query/pipeline/line_pattern.h"
@@ -123,6 +124,8 @@ class MessagePredicate {
   // True if containing one of the substrings is also sufficient.
   bool is_substring_search() const { return is_substring_search_; }
   const IdTokenSets& get_id_token_sets() const { return id_token_sets_; }
+  // A matching message contains the text of one of these. Empty if nothing is known.
+  const std::vector<IdSubstring>& get_id_substrings() const { return id_substrings_; }
   // True if a row that has_id_after_escape may match without those tokens.
   bool may_id_follow_escape() const { return searches_fields_ && !id_token_sets_.empty() && !is_substring_search_; }
 
@@ -141,6 +144,7 @@ class MessagePredicate {
   std::vector<LinePattern> patterns_;
   std::vector<AddressRange> address_ranges_;
   IdTokenSets id_token_sets_;
+  std::vector<IdSubstring> id_substrings_;
 };
 
 }  // namespace wintrail

@@ -14,6 +14,8 @@ using Role = PlannedStage::Role;
 // Each set costs one index lookup in each part.
 // Enough for three spellings of an id, each after every control sequence.
 constexpr size_t kMaxIdTokenSetCount = 1500;
+// The lookup of each may return every granule.
+constexpr size_t kMaxIdSubstringCount = 32;
 
 // Two spellings of a label, such as a folded name or an alias, always get the same code.
 NameCode compute_label_code(std::string_view name) { return compute_name_code(resolve_label_alias(name)); }
@@ -205,6 +207,8 @@ class PlanBuilder {
       // Grafana starts each query with |= ``.
       if (predicate.is_substring_search() && predicate.get_substrings().empty()) return;
       require_id_tokens(predicate.get_id_token_sets(), /*may_be_in_keys=*/!predicate.searches_fields());
+      if (plan_.id_substrings.empty() && predicate.get_id_substrings().size() <= kMaxIdSubstringCount)
+        plan_.id_substrings = predicate.get_id_substrings();
     }
     plan_.message_filters.push_back(predicate);
   }

@@ -87,6 +87,8 @@ struct ScanPlan {
   IdTokenSets id_token_sets;
   // For parts of format version 1, whose index lacks the keys that the line of a row without a message has.
   IdTokenSets value_id_token_sets;
+  // A matching message has one of these, unless there is none. They are of use only without id token sets.
+  std::vector<IdSubstring> id_substrings;
   bool reads_clock = false;
   bool keeps_oversized_lines = false;  // See LogQuery.
   uint64_t regex_bytes = 0;            // RegexCompiler::get_charged_bytes.

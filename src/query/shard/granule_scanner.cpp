@@ -153,7 +153,8 @@ std::vector<GranuleMatch> GranuleScanner::look_up_granules(const ScannedPart& pa
                                                            std::optional<uint32_t> segment_index,
                                                            std::span<const std::vector<std::string>> token_sets) {
   const std::string& tenant = slice_.context.tenant;
-  const size_t token_set_count = std::max<size_t>(token_sets.size(), 1);
+  const auto substrings = token_sets.empty() ? std::span(plan_.id_substrings) : std::span<const IdSubstring>();
+  const size_t token_set_count = std::max<size_t>({token_sets.size(), substrings.size(), 1});
   const bool looks_up_services = plan_.services && plan_.services->size() * token_set_count <= kMaxLookupCount;
   std::vector<GranuleMatch> matches;
   for (size_t index = 0; index < token_set_count * (looks_up_services ? plan_.services->size() : 1); ++index) {
@@ -168,7 +169,8 @@ std::vector<GranuleMatch> GranuleScanner::look_up_granules(const ScannedPart& pa
                          .id_tokens = tokens,
                          .tenant = tenant,
                          .segment_index = segment_index,
-                         .required_fields = required_fields_};
+                         .required_fields = required_fields_,
+                         .id_substring = substrings.empty() ? nullptr : &substrings[index % token_set_count]};
     std::string service_key;
     if (looks_up_services) {
       filter.service = service_key = make_service_key(tenant, (*plan_.services)[index / token_set_count]);
