@@ -17,6 +17,7 @@ class ShardComponents final : public ShardRecovery {
                   BlockQuarantine& quarantine)
       : core_(core),
         snapshots_(snapshots),
+        quarantine_(quarantine),
         comparison_(core),
         branch_recovery_(core, quorum, deduplicator, comparison_, quarantine),
         lost_part_replacer_(core, quorum),
@@ -25,7 +26,7 @@ class ShardComponents final : public ShardRecovery {
   Task<std::optional<BranchPoint>> locate_branch(const LogChain& kept) override {
     return comparison_.locate_branch(kept);
   }
-  Task<bool> quarantine_given_up_shard() override { return wintrail::quarantine_given_up_shard(core_); }
+  Task<bool> quarantine_given_up_shard() override { return wintrail::quarantine_given_up_shard(core_, quarantine_); }
 
   Task<Result<bool>> serve_request(NodeId /*sender*/, AppendBlockRequest request) {
     return branch_recovery_.serve_append(std::move(request));
@@ -49,6 +50,7 @@ class ShardComponents final : public ShardRecovery {
  private:
   ShardCore& core_;
   SnapshotSource& snapshots_;
+  BlockQuarantine& quarantine_;
   BlockComparison comparison_;
   BranchRecovery branch_recovery_;
   LostPartReplacer lost_part_replacer_;

@@ -24,6 +24,7 @@ class GivenUpShard : public Scenario {
     for (int index = 0; index < 20; ++index) pieces_.push_back(cluster->make_piece());
     insert_batches(kNodeA);
     cluster->run_for(2s);
+    change_added_shard();
     old_position = get_status(kNodeA, kAddedShard).position;
     ASSERT_GT(get_status(kNodeA, kAddedShard).target_row_count, 0);
     cluster->kill_node(kNodeA);
@@ -36,6 +37,8 @@ class GivenUpShard : public Scenario {
     cluster->run_for(10s);
     insert_batches(kNodeC);
   }
+
+  virtual void change_added_shard() {}
 
   void add_shard(NodeId node) {
     const Status status = cluster->run_call(add_shards_on_node(*cluster, node, 2, 2));
@@ -131,6 +134,29 @@ TEST_F(GivenUpShard, DeletionWaitsForItsQuarantinedBlocks) {
   EXPECT_TRUE(get_status(kNodeB).has_pending_deletion);
   remove_files([](const std::string& /*path*/) { return true; });
   EXPECT_FALSE(get_status(kNodeB).has_pending_deletion);
+}
+
+// The client's retries have stored the deleted piece again, in shard 0.
+class DeletionInGivenUpShard : public GivenUpShard {
+ protected:
+  void change_added_shard() override {
+    const std::set pieces{read_pieces(kNodeA, kAddedShard)->front()};
+    ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeA, kAddedShard, pieces)));
+  }
+
+  void expect_report() {
+    cluster->start_node(kNodeA);
+    cluster->run_for(30s);
+    EXPECT_THAT(get_statistics(kNodeA).unrepeated_deletions,
+                testing::ElementsAre(testing::HasSubstr("deletion 0000000000000001")));
+  }
+};
+
+TEST_F(DeletionInGivenUpShard, IsReported) { expect_report(); }
+
+TEST_F(DeletionInGivenUpShard, IsReportedAfterTheShardWasAddedAgain) {
+  add_shard(kNodeC);
+  expect_report();
 }
 
 }  // namespace
