@@ -182,10 +182,10 @@ Task<Result<uint64_t>> CheckedCluster::delete_pieces(NodeId node, ShardId shard,
 
 Task<SnapshotResult> CheckedCluster::read_shard(NodeId node, ShardId shard, ReadRequirement requirement,
                                                 Duration read_time) {
+  const ReadExpectation expectation =
+      is_checking_ ? checker_.make_expectation(shard, requirement) : ReadExpectation{requirement};
   return run_on_node<std::shared_ptr<const Snapshot>>(
-      node, [=, this, expectation = checker_.make_expectation(shard, requirement)](NodeProcess& process) {
-        return read_in_process(process, shard, expectation, read_time);
-      });
+      node, [=, this](NodeProcess& process) { return read_in_process(process, shard, expectation, read_time); });
 }
 
 Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, ShardId shard, ReadExpectation expectation,

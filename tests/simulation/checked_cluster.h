@@ -19,6 +19,7 @@ class CheckedCluster : public SimulatedCluster {
   explicit CheckedCluster(const ClusterOptions& options, bool prints_trace = false);
 
   PromiseChecker& get_checker() { return checker_; }
+  const DeletionChecker& get_deletion_checker() const { return deletion_checker_; }
   // Called after each new entry.
   void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
   // These replace the interceptors of the network and the store, which this class uses itself.

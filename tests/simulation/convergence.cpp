@@ -148,6 +148,30 @@ bool wait_until_solved(CheckedCluster& cluster, const std::function<std::optiona
   return false;
 }
 
+Result<std::vector<PieceId>> read_shard_pieces(CheckedCluster& cluster, NodeId node, ShardId shard,
+                                               ReadRequirement requirement) {
+  const SnapshotResult snapshot = cluster.run_call(cluster.read_shard(node, shard, requirement));
+  return capture_failure([&] {
+    std::vector<PieceId> pieces;
+    for (const VisiblePart& visible : (*snapshot)->parts) {
+      const std::string contents = read_whole_file(cluster.get_disk(node), visible.file->path);
+      std::ranges::copy(read_part_pieces(contents, visible.mask.get()), std::back_inserter(pieces));
+    }
+    return pieces;
+  });
+}
+
+Result<std::multiset<PieceId>> read_cluster_pieces(CheckedCluster& cluster) {
+  const ClusterMap map = cluster.get_newest_map();
+  std::multiset<PieceId> all_pieces;
+  for (ShardId shard; shard.value < ShardRouter(map).get_shard_count(); shard = shard + 1) {
+    const auto pieces = read_shard_pieces(cluster, map.shards[shard.value].replicas.front(), shard);
+    if (!pieces) return pieces.get_error();
+    all_pieces.insert(pieces->begin(), pieces->end());
+  }
+  return all_pieces;
+}
+
 std::string describe_replicas(CheckedCluster& cluster) {
   constexpr std::array kStateNames = {"starting", "active", "lost"};
   const ClusterMap map = cluster.get_newest_map();

@@ -19,6 +19,12 @@ bool check_garbage_collection(CheckedCluster& cluster);
 bool wait_until_solved(CheckedCluster& cluster, const std::function<std::optional<std::string>()>& find_problem,
                        Duration timeout = kConvergenceTimeout);
 
+// The pieces that a read of `shard` at `node` shows.
+Result<std::vector<PieceId>> read_shard_pieces(CheckedCluster& cluster, NodeId node, ShardId shard,
+                                               ReadRequirement requirement = {});
+// Those that fresh reads show in all shards to which the newest map routes.
+Result<std::multiset<PieceId>> read_cluster_pieces(CheckedCluster& cluster);
+
 // One line for each replica, for failure reports.
 std::string describe_replicas(CheckedCluster& cluster);
 

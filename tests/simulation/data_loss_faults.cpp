@@ -138,13 +138,32 @@ Task<> FaultInjector::fork_last_block() {
                        nodes[0]);
   cluster_.count_event("fault fork last block");
   disk_images_[lost_node_.value].resize(image_count);
+  const auto status = cluster_.get_replica_status(nodes[1], {}, StatusDetail::kParts);
   cluster_.cut_power(nodes[1]);
   (this->*random_.draw_element(disk_losses_).inject)();
   replace_store(image);
   cluster_.intercept_transactions({});
   co_await sleep_for(cluster_.get_clock(), kStoreLeaseTime + 4s);
   cluster_.get_network().unblock_links();
-  start_node_later(nodes[1]);
+  if (!status || status->parts.empty() || random_.draw_bool(0.5)) co_return start_node_later(nodes[1]);
+  cluster_.start_node(nodes[1]);
+  co_await sleep_for(cluster_.get_clock(), 500ms);
+  co_await fail_part_read(nodes[1], status->parts.back().id);
+}
+
+// The replica of shard 0 sets an intact file aside.
+Task<> FaultInjector::fail_part_read(NodeId node, PartId part) {
+  const NodeProcess* const process = cluster_.find_process(node);
+  if (process == nullptr || process->runtime.is_halted()) co_return;
+  cluster_.count_event("fault fail part read");
+  MemoryFileSystem& disk = cluster_.get_disk(node);
+  disk.set_fault_hook([](FileOperation operation, const std::string& path) {
+    const bool fails = operation == FileOperation::kRead && path.ends_with(".part");
+    return fails ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+  });
+  process->host->report_suspect_part({}, part);
+  co_await sleep_for(cluster_.get_clock(), 500ms);
+  disk.set_fault_hook({});
 }
 
 // Two replicas move away, one of them while it is down. It returns when the third and the store have lost the moves.

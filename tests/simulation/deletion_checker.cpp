@@ -136,6 +136,15 @@ void DeletionChecker::check_files(const Deletion& deletion) {
   }
 }
 
+std::vector<uint64_t> DeletionChecker::list_acknowledged_deletions(PieceId piece, TimePoint time) const {
+  std::vector<uint64_t> ids;
+  for (const auto& [id, deletion] : deletions_) {
+    if (deletion.acknowledgement_time.value_or(kNoDeadline) <= time && deletion.pieces.contains(piece))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
 void DeletionChecker::record_restore(ShardId shard) {
   const std::set<NodeId>& given_up_nodes = promises_.get_given_up_nodes();
   if (given_up_nodes.empty()) return;

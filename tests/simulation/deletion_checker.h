@@ -18,6 +18,8 @@ class DeletionChecker {
   void check_snapshot(NodeId node, const Snapshot& snapshot, const ReadExpectation& expectation);
   // At a CompleteDeletion entry, no file on any disk holds a deleted piece.
   void check_entry(ShardId shard, const EncodedEntry& encoded);
+  // The ids of the deletions of `piece` that were acknowledged by `time`, and that no give-up has lost.
+  std::vector<uint64_t> list_acknowledged_deletions(PieceId piece, TimePoint time) const;
   // Forgets the deletions that only the given-up nodes have recorded.
   void record_restore(ShardId shard);
   void record_disk_loss(NodeId node) { disk_loss_times_[node] = cluster_.get_time(); }

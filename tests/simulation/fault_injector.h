@@ -78,6 +78,7 @@ class FaultInjector {
   void replace_store(const StoreImage& image);
   Task<> hide_acknowledged_entries();
   Task<> fork_last_block();
+  Task<> fail_part_read(NodeId node, PartId part);
   // Usually with a new piece besides `shared_piece`.
   Task<> insert_block(NodeId writer, TestPiece shared_piece);
   Task<> revive_replaced_replicas();

@@ -22,6 +22,10 @@ void ForkedHistories::run_round() {
   injector_.stop_operator();
   cluster_.disable_checks();
   cluster_.run_for(2s);
+  const auto pieces = read_cluster_pieces(cluster_);
+  if (!pieces) return cluster_.get_checker().report_violation("P3: a read fails: {}", pieces.get_error().message);
+  common_pieces_ = *pieces;
+  first_new_piece_ = cluster_.make_piece().id;
   std::map<NodeId, DiskImage> old_disks;
   for (const NodeId node : cluster_.get_nodes()) old_disks[node] = cluster_.get_disk(node).take_image();
   const StoreImage old_store = cluster_.get_store().get_image();
@@ -136,6 +140,7 @@ void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId>
     const Status status = cluster_.run_call(cluster_.restore_logs(draw_node(absent_node), consent));
     cluster_.run_for(3s);
     if (status) return;
+    has_accepted_unusable_log_ |= attempt > 2 && absl::StrContains(status.get_error().message, "a give-up has lost");
     consent.allows_data_loss |= attempt > 2 && absl::StrContains(status.get_error().message, "--allow-data-loss");
     if (attempt == kMaxAttemptCount)
       cluster_.get_checker().report_violation("P3: restore-log keeps failing: {}", status.get_error().message);
@@ -184,7 +189,7 @@ void ForkedHistories::check_refusal(NodeId witness, const History& first, const 
   if (cluster_.get_store().get_image().contains("map") &&
       cluster_.find_process(witness)->directory->is_store_behind() &&
       !cluster_.find_process(draw_node(witness))->directory->is_store_behind() &&
-      read_pieces(witness, {}, {.allows_stale = true})) {
+      read_shard_pieces(cluster_, witness, {}, {.allows_stale = true})) {
     checker.report_violation("lineage: node {} answers although the store has another history", witness);
   }
 }
@@ -198,7 +203,7 @@ std::optional<std::string> ForkedHistories::find_problem(const History& kept, co
   for (ShardId shard; shard.value < ShardRouter(map).get_shard_count(); shard = shard + 1) {
     for (const NodeId node : map.shards[shard.value].replicas) {
       const auto status = cluster_.get_replica_status(node, shard);
-      const auto pieces = read_pieces(node, shard);
+      const auto pieces = read_shard_pieces(cluster_, node, shard);
       if (!status || !status->accepts_inserts || !pieces)
         return fmt::format("shard {} does not work on node {}", shard, node);
       if (status->routing.fence_version > map.get_routing_version())
@@ -211,18 +216,33 @@ std::optional<std::string> ForkedHistories::find_problem(const History& kept, co
       }
     }
   }
-  for (const NodeId node : cluster_.get_nodes()) {
-    for (const std::string& path : cluster_.get_disk(node).list_file_paths()) {
-      if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
-      // Nothing repairs a file that an earlier round has damaged there.
-      const auto pieces =
-          capture_failure([&] { return read_part_pieces(*cluster_.get_disk(node).find_contents(path)); });
-      if (pieces) stored_pieces.insert(pieces->begin(), pieces->end());
-    }
-  }
+  if (auto problem = find_changed_piece(rejected)) return problem;
+  for (const NodeId node : cluster_.get_nodes())
+    stored_pieces.merge(cluster_.get_checker().list_quarantined_pieces(node));
   for (const auto& [piece, position] : rejected.pieces) {
     if (!stored_pieces.contains(piece.id))
       return fmt::format("piece {} of the other history is neither stored nor quarantined", piece.id);
+  }
+  return std::nullopt;
+}
+
+// Both histories descend from the one that had common_pieces_, so none of those may vanish, and none may be added.
+std::optional<std::string> ForkedHistories::find_changed_piece(const History& rejected) {
+  const auto pieces = read_cluster_pieces(cluster_);
+  if (!pieces) return pieces.get_error().message;
+  for (const auto& [piece, position] : rejected.pieces) {
+    if (pieces->count(piece.id) > 1) return fmt::format("piece {} of the other history is repeated", piece.id);
+  }
+  const bool may_expire = cluster_.get_options().replica.retention < 1h;
+  std::set<PieceId> excused_pieces;
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (has_accepted_unusable_log_) excused_pieces.merge(cluster_.get_checker().list_quarantined_pieces(node));
+  }
+  for (PieceId id(1); id < first_new_piece_; id = id + 1) {
+    const size_t count = pieces->count(id);
+    const size_t expected_count = common_pieces_.count(id);
+    if (count > expected_count || (count < expected_count && !may_expire && !excused_pieces.contains(id)))
+      return fmt::format("piece {} is visible {} times, but {} times before the give-ups", id, count, expected_count);
   }
   return std::nullopt;
 }
@@ -237,17 +257,6 @@ void ForkedHistories::check_positions(const History& kept, const History& reject
     if (snapshot && !kept.lost_shards.contains(piece.shard) && !get_node_lineage(node).has_kept(rejected.id))
       cluster_.get_checker().report_violation("P4: position {} of an abandoned history is accepted", position);
   }
-}
-
-Result<std::vector<PieceId>> ForkedHistories::read_pieces(NodeId node, ShardId shard, ReadRequirement requirement) {
-  const SnapshotResult snapshot = cluster_.run_call(cluster_.read_shard(node, shard, requirement));
-  if (!snapshot) return snapshot.get_error();
-  std::vector<PieceId> pieces;
-  for (const VisiblePart& visible : (*snapshot)->parts) {
-    const auto contents = cluster_.get_disk(node).find_contents(visible.file->path);
-    if (contents) std::ranges::copy(read_part_pieces(*contents, visible.mask.get()), std::back_inserter(pieces));
-  }
-  return pieces;
 }
 
 }  // namespace wintrail

@@ -39,12 +39,17 @@ class ForkedHistories {
   void inject_faults(std::optional<RestoreConsent> consent);
   void check_refusal(NodeId witness, const History& first, const History& second);
   std::optional<std::string> find_problem(const History& kept, const History& rejected);
+  std::optional<std::string> find_changed_piece(const History& rejected);
   void check_positions(const History& kept, const History& rejected);
-  Result<std::vector<PieceId>> read_pieces(NodeId node, ShardId shard, ReadRequirement requirement = {});
 
   CheckedCluster& cluster_;
   FaultInjector& injector_;
   SeededRandom random_;
+  // Those that were visible before the round.
+  std::multiset<PieceId> common_pieces_;
+  PieceId first_new_piece_;
+  // The operator has agreed to quarantine a whole log, because its routing is lost.
+  bool has_accepted_unusable_log_ = false;
 };
 
 }  // namespace wintrail

@@ -35,8 +35,10 @@ Task<> LateRetryClient::send_attempt(Batch& batch) {
   const Duration age = cluster_.get_time() - batch.first_attempt_time;
   for (TestPiece& piece : batch.pieces) piece.retry_age = age;
   const NodeId gateway = random_.draw_element(cluster_.get_nodes());
+  const TimePoint start_time = cluster_.get_time();
+  bool may_be_delayed = false;
   TaskScope watcher;
-  watcher.spawn_task(watch_transit(batch));
+  watcher.spawn_task(watch_transit(may_be_delayed));
   std::optional<ErrorCode> error_code;
   if (batch.pieces.front().service.empty()) {
     const InsertReplies replies = co_await cluster_.insert_batch(gateway, batch.pieces);
@@ -46,6 +48,9 @@ Task<> LateRetryClient::send_attempt(Batch& batch) {
     if (!receipt) error_code = receipt.get_error().code;
   }
   batch.is_in_flight = false;
+  // An attempt that is acknowledged within the margin has left no request in transit.
+  if (may_be_delayed && (error_code || cluster_.get_time() - start_time > get_transit_margin()))
+    batch.delayed_attempt_time = std::min(batch.delayed_attempt_time, start_time);
   const Duration window = cluster_.get_options().replica.deduplication_time;
   if (error_code == ErrorCode::kRetryTooOld) cluster_.count_event("late retry refused");
   if (error_code == ErrorCode::kRetryTooOld && age == 0s)
@@ -59,41 +64,51 @@ bool LateRetryClient::is_in_store(const ModelBlock& block) {
   return head != nullptr && is_predecessor(&block, head->last_block);
 }
 
-Task<> LateRetryClient::watch_transit(Batch& batch) {
-  const TimePoint start_time = cluster_.get_time();
+Task<> LateRetryClient::watch_transit(bool& may_be_delayed) {
   while (!may_delay_requests()) co_await sleep_for(cluster_.get_clock(), 50ms);
-  batch.delayed_attempt_time = std::min(batch.delayed_attempt_time, start_time);
+  may_be_delayed = true;
 }
 
-// A network fault counts until the end of the run.
+Duration LateRetryClient::get_transit_margin() const { return cluster_.get_options().replica.deduplication_time / 16; }
+
+uint64_t LateRetryClient::count_network_faults() const {
+  const EventCounts& counts = cluster_.get_event_counts();
+  uint64_t fault_count = 0;
+  for (const char* const event : kNetworkFaults) fault_count += counts.contains(event) ? counts.at(event) : 0;
+  return fault_count;
+}
+
+// A network fault counts until the end of its round.
 bool LateRetryClient::may_delay_requests() const {
   const auto is_paused = [this](NodeId node) {
     const NodeProcess* const process = cluster_.find_process(node);
     return process != nullptr && process->runtime.is_halted();
   };
-  const auto has_occurred = [this](const char* event) { return cluster_.get_event_counts().contains(event); };
-  return std::ranges::any_of(cluster_.get_nodes(), is_paused) || std::ranges::any_of(kNetworkFaults, has_occurred);
+  return std::ranges::any_of(cluster_.get_nodes(), is_paused) || count_network_faults() > earlier_network_fault_count_;
 }
 
 void LateRetryClient::check_stored_pieces() {
-  for (const Batch& batch : batches_) {
+  for (Batch& batch : batches_) {
     for (const TestPiece& piece : batch.pieces) check_piece(batch, piece.id);
+    batch.delayed_attempt_time = kNoDeadline;
   }
+  earlier_network_fault_count_ = count_network_faults();
 }
 
 void LateRetryClient::check_piece(const Batch& batch, PieceId id) {
   PromiseChecker& checker = cluster_.get_checker();
-  // No node can measure a request's transit, so the promise ends where that exceeds the margin.
-  const Duration margin = cluster_.get_options().replica.deduplication_time / 16;
   const std::vector<ModelBlock*>& blocks = checker.get_piece_blocks(id);
   for (size_t index = 0; index < blocks.size(); ++index) {
     const ModelBlock& later = *blocks[index];
+    // No node can measure a request's transit, so the promise ends where that exceeds the margin.
+    if (later.write_time - get_transit_margin() > batch.delayed_attempt_time)
+      delayed_copies_.emplace(id, later.write_time);
     for (const ModelBlock* const earlier : std::span(blocks).first(index)) {
       const bool were_both_live = earlier->shard == later.shard
                                       ? is_predecessor(earlier, &later) && earlier->number >= later.entry->blocks.first
                                       : !earlier->is_dropped && is_in_store(*earlier) && is_in_store(later);
       if (!were_both_live) continue;
-      if (later.write_time - margin > batch.delayed_attempt_time) {
+      if (delayed_copies_.contains({id, later.write_time})) {
         cluster_.count_event("late retry delayed beyond the margin");
         continue;
       }

@@ -20,13 +20,15 @@ class LateRetryClient {
     std::vector<TestPiece> pieces;
     TimePoint first_attempt_time;
     bool is_in_flight = false;
-    // The start of the first attempt during which a fault may have held it in transit.
+    // The start of the round's first attempt during which a fault may have held it in transit.
     TimePoint delayed_attempt_time = kNoDeadline;
   };
 
   Batch& add_batch();
   Task<> send_attempt(Batch& batch);
-  Task<> watch_transit(Batch& batch);
+  Task<> watch_transit(bool& may_be_delayed);
+  Duration get_transit_margin() const;
+  uint64_t count_network_faults() const;
   bool may_delay_requests() const;
   void check_piece(const Batch& batch, PieceId id);
   bool is_in_store(const ModelBlock& block);
@@ -35,6 +37,10 @@ class LateRetryClient {
   RoutedClient& routed_client_;
   SeededRandom random_;
   std::deque<Batch> batches_;
+  // In the rounds before this one.
+  uint64_t earlier_network_fault_count_ = 0;
+  // By write time, which a restore preserves.
+  std::set<std::pair<PieceId, TimePoint>> delayed_copies_;
 };
 
 }  // namespace wintrail

@@ -37,6 +37,7 @@ struct ModelBlock {
   ModelBlock* successor = nullptr;
   // restore-log left it out, while only nodes that the operator had given up held it.
   bool is_given_up = false;
+  TimePoint give_up_time;
   ShardId shard;
 };
 

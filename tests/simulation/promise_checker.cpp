@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordination/placement.h"
 #include "part/part.h"
 #include "support/string_file.h"
 
@@ -39,6 +40,13 @@ ModelBlock* find_successor(const ModelBlock& block, ModelBlock* tip) {
     }
   }
   return missing_pieces.empty() ? successor : nullptr;
+}
+
+// True if a give-up has started the epoch of `entry`. A log that restarts empty has no entry.
+bool starts_with_give_up(const ModelEntry* entry) {
+  if (entry == nullptr) return true;
+  while (entry != nullptr && !entry->entry.epoch_start) entry = entry->previous;
+  return entry != nullptr && entry->entry.epoch_start->is_give_up;
 }
 
 }  // namespace
@@ -251,6 +259,7 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
       continue;
     }
     if (ModelBlock* const successor = find_successor(block, tip)) block.successor = successor;
+    if (!block.is_given_up) block.give_up_time = cluster_.get_time();
     block.is_given_up |= !given_up_nodes_.empty() && std::ranges::none_of(cluster_.get_nodes(), [&](NodeId node) {
       return !given_up_nodes_.contains(node) && holds_part(block, node) &&
              is_predecessor(&block, find_last_durable_block(node, shard));
@@ -265,11 +274,9 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
       for (const auto& [node, time] : block.part_loss_times) block.successor->part_loss_times[node] = time;
     } else if (block.is_given_up) {
       events.emplace_back("restore gave up an acknowledged block");
-      for (const NodeId node : given_up_nodes_) {
-        if (holds_part(block, node) && is_predecessor(&block, find_last_durable_block(node, shard))) {
-          recoverable_blocks_.emplace(node, &block);
-        }
-      }
+      if (!starts_with_give_up(head_entry))
+        report_violation("P8: a restore without a give-up left out block {} of shard {}", block.number, shard);
+      require_recovery(block);
     } else {
       report_violation("P8: restore-log left out acknowledged block {} of shard {}", block.number, shard);
     }
@@ -277,6 +284,13 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
   }
   record.last_acknowledged_block = find_surviving_block(record.last_acknowledged_block);
   return events;
+}
+
+void PromiseChecker::require_recovery(const ModelBlock& block) {
+  for (const NodeId node : given_up_nodes_) {
+    if (holds_part(block, node) && is_predecessor(&block, find_last_durable_block(node, block.shard)))
+      recoverable_blocks_.emplace(node, &block);
+  }
 }
 
 std::set<PieceId> PromiseChecker::list_quarantined_pieces(NodeId node) const {
@@ -306,6 +320,12 @@ void PromiseChecker::check_quarantines() {
 }
 
 std::optional<std::string> PromiseChecker::find_unrecovered_block(const ClusterMap& map) const {
+  // A copy on a fork that no restore has marked, or in an entry that the store has lost since, is no recovery.
+  const auto is_stored = [&](const ModelBlock* copy) {
+    return std::ranges::any_of(get_placement(map, copy->shard).replicas, [&](NodeId replica) {
+      return is_predecessor(copy, find_last_durable_block(replica, copy->shard));
+    });
+  };
   for (const auto& [node, block] : recoverable_blocks_) {
     if (is_damaged(node) || cluster_.get_time() - block->write_time > cluster_.get_options().replica.retention)
       continue;
@@ -318,7 +338,7 @@ std::optional<std::string> PromiseChecker::find_unrecovered_block(const ClusterM
     }
     for (const PieceId id : block->pieces) {
       if (!quarantined_pieces.contains(id) && !may_be_deleted(id) &&
-          std::ranges::all_of(pieces_.at(id).blocks, &ModelBlock::is_given_up)) {
+          std::ranges::none_of(pieces_.at(id).blocks, is_stored)) {
         return fmt::format("node {} has not recovered piece {} of block {}", node, id, block->number);
       }
     }
@@ -348,8 +368,15 @@ std::optional<std::string> PromiseChecker::record_acknowledgement(const TestPiec
   for (const ModelEntry* const entry : record.model.list_entries_at(position)) {
     for (auto candidate = blocks.rbegin(); candidate != blocks.rend(); ++candidate) {
       if (!is_predecessor(*candidate, entry->last_block)) continue;
-      // An acknowledgement may reach its client after a restore.
-      if ((*candidate)->is_given_up && (*candidate)->successor == nullptr) return std::nullopt;
+      if ((*candidate)->is_given_up && (*candidate)->successor == nullptr) {
+        // An acknowledgement may reach its client after a restore, but no later attempt may get one.
+        if (start_time <= (*candidate)->give_up_time) {
+          require_recovery(**candidate);
+          return std::nullopt;
+        }
+        problem = fmt::format("block {} was given up before the attempt", (*candidate)->number);
+        continue;
+      }
       ModelBlock& block = *find_surviving_block(*candidate);
       const auto missing = find_missing_copies(piece.shard, block, start_time);
       if (missing && find_missing_copies(piece.shard, **candidate, start_time)) {

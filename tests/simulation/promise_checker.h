@@ -111,6 +111,8 @@ class PromiseChecker {
   void check_merged_part(ShardId shard, const ModelEntry& added);
   void check_dropped_blocks(const ModelEntry& added);
   void check_quarantines();
+  // Each given-up holder of `block` must append or quarantine it.
+  void require_recovery(const ModelBlock& block);
   void check_shown_blocks(ShardId shard);
   void update_part_holders(ShardId shard);
   const ModelBlock* find_last_durable_block(NodeId node, ShardId shard) const;

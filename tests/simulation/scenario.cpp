@@ -151,16 +151,9 @@ void Scenario::delete_pieces(NodeId node, const std::string& tenant, const std::
 }
 
 Result<std::vector<PieceId>> Scenario::read_pieces(NodeId node, ShardId shard, ReadRequirement requirement) {
-  const SnapshotResult snapshot = cluster->run_call(cluster->read_shard(node, shard, requirement));
-  return capture_failure([&] {
-    std::vector<PieceId> pieces;
-    for (const VisiblePart& part : (*snapshot)->parts) {
-      std::ranges::copy(read_part_pieces(read_whole_file(cluster->get_disk(node), part.file->path), part.mask.get()),
-                        std::back_inserter(pieces));
-    }
-    std::ranges::sort(pieces);
-    return pieces;
-  });
+  auto pieces = read_shard_pieces(*cluster, node, shard, requirement);
+  if (pieces) std::ranges::sort(*pieces);
+  return pieces;
 }
 
 void Scenario::expect_no_stale_read(NodeId node, const TestPiece& piece) {

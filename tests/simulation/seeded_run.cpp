@@ -9,7 +9,9 @@
 #include "simulation/fault_injector.h"
 #include "simulation/forked_histories.h"
 #include "simulation/late_retry_client.h"
+#include "simulation/lost_growth.h"
 #include "simulation/routed_client.h"
+#include "simulation/row_search_client.h"
 
 namespace wintrail {
 namespace {
@@ -81,8 +83,7 @@ class SeededRun {
     for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
     if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_))
       cluster_.count_event("garbage check");
-    if (!has_failed() && !injector_.get_absent_node() && random_.draw_bool(0.2))
-      ForkedHistories(cluster_, injector_, random_.draw_bits()).run_round();
+    if (!has_failed() && !injector_.get_absent_node()) run_last_round();
     for (const NodeId node : cluster_.get_nodes()) {
       const NodeProcess* const process = cluster_.find_process(node);
       if (process != nullptr && process->batch_router->get_rerouted_batch_count() > 0)
@@ -120,6 +121,7 @@ class SeededRun {
       generators_.spawn_task(generate_routed_calls(random_.draw_element<Duration>({100ms, 400ms})));
     }
     generators_.spawn_task(follow_tail(draw_shard()));
+    if (retry_random_.draw_bool(0.5)) generators_.spawn_task(row_search_client_.generate_searches());
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
     if (cluster_.get_options().replica.deduplication_time < 1min) {
       generators_.spawn_task(generate_long_retries());
@@ -141,7 +143,18 @@ class SeededRun {
     cluster_.record_repair();
     routed_client_.check_stored_pieces();
     late_retry_client_.check_stored_pieces();
+    row_search_client_.check_exact_counts();
     check_service();
+  }
+
+  // These exceed the fault model of the PromiseChecker, so nothing can follow them.
+  void run_last_round() {
+    if (random_.draw_bool(0.2)) {
+      ForkedHistories(cluster_, injector_, random_.draw_bits()).run_round();
+    } else if (cluster_.get_nodes().size() == 3 && cluster_.get_options().replica.retention >= 1h &&
+               random_.draw_bool(0.2)) {
+      LostGrowth(cluster_, injector_, random_.draw_bits()).run_round();
+    }
   }
 
   // Every replica must take an insert and answer a fresh read.
@@ -299,6 +312,7 @@ class SeededRun {
   SeededRandom deletion_random_;
   SeededRandom retry_random_;
   LateRetryClient late_retry_client_{cluster_, routed_client_, retry_random_.draw_bits()};
+  RowSearchClient row_search_client_{cluster_, retry_random_.draw_bits()};
   std::vector<std::vector<TestPiece>> sent_batches_;
   Positions acknowledged_positions_;
   std::map<ShardId, ReadRequirement> tail_cursors_;

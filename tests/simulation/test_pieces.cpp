@@ -116,6 +116,8 @@ Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRe
   co_return outcome.reply;
 }
 
+PieceId get_row_piece(int64_t timestamp_ns) { return PieceId(timestamp_ns / kMaxRowCount); }
+
 int64_t get_first_timestamp(PieceId id) { return static_cast<int64_t>(id.value * kMaxRowCount); }
 
 }  // namespace wintrail

@@ -38,5 +38,6 @@ Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRe
 
 // Later pieces have later timestamps.
 int64_t get_first_timestamp(PieceId id);
+PieceId get_row_piece(int64_t timestamp_ns);
 
 }  // namespace wintrail
