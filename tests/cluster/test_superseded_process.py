@@ -1,6 +1,7 @@
 """A node is started again at another address while its old process still exists."""
 
 import math
+import shutil
 import signal
 import subprocess
 import threading
@@ -10,6 +11,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 from harness import poll_until
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, OperatedCluster
 from tcp_proxy import run_tcp_proxy
@@ -84,8 +86,11 @@ def test_thawed_processes_do_not_answer_without_later_lines(tmp_path, frozen_nam
 
 
 @contextmanager
-def run_partitioned_cluster(tmp_path):
-    """Cuts node-0 and node-1 off, and starts node-0 elsewhere. Yields the cluster, and the event that holds the cut."""
+def run_partitioned_cluster(tmp_path, before_partition=lambda cluster: None):
+    """Cuts node-0 and node-1 off, and starts node-0 elsewhere.
+
+    Yields the cluster, the event that holds the cut, and a function that stops the processes on the other side.
+    """
     is_partitioned = threading.Event()
 
     def forward_bytes(chunk):
@@ -104,18 +109,20 @@ def run_partitioned_cluster(tmp_path):
         cluster.wait_until_settled(lambda status: status["nodes"][1]["peer_address"] == proxy_address)
         insert_line(cluster, 0)
         query_node_1(cluster).require_success()
+        before_partition(cluster)
 
         # The two never learn the new address of node-2.
         is_partitioned.set()
         cluster.kill_processes("node-2")
-        stack.enter_context(run_node(cluster, "node-2", *make_address_flags(BASE_PORT + 22)[4:]))
-        stack.enter_context(run_node(cluster, "node-0", "--data-dir", tmp_path / "new",
-                                     *make_address_flags(BASE_PORT + 20)))
-        yield cluster, is_partitioned
+        new_nodes = stack.enter_context(ExitStack())
+        new_nodes.enter_context(run_node(cluster, "node-2", *make_address_flags(BASE_PORT + 22)[4:]))
+        new_nodes.enter_context(run_node(cluster, "node-0", "--data-dir", tmp_path / "new",
+                                         *make_address_flags(BASE_PORT + 20)))
+        yield cluster, is_partitioned, new_nodes.close
 
 
 def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
-    with run_partitioned_cluster(tmp_path) as (cluster, is_partitioned):
+    with run_partitioned_cluster(tmp_path) as (cluster, is_partitioned, _):
         # A process at a new address that waits for no peer starts its replicas after 5 s.
         is_accepted = poll_until(lambda: is_line_accepted(cluster, 1), 10, 0.5) < math.inf
         response = query_node_1(cluster)
@@ -126,7 +133,7 @@ def test_partitioned_processes_do_not_answer_without_later_lines(tmp_path):
 
 
 def test_partitioned_process_that_is_given_up_does_not_answer_without_later_lines(tmp_path):
-    with run_partitioned_cluster(tmp_path) as (cluster, _):
+    with run_partitioned_cluster(tmp_path) as (cluster, _, _):
         wait_until_node_1_is_awaited(cluster)
         cluster.run_text_command("admin", "restore-log", "--give-up", "node-1", "--url", cluster.list_urls()[2])
         insert_line(cluster, 1)
@@ -136,3 +143,31 @@ def test_partitioned_process_that_is_given_up_does_not_answer_without_later_line
             return response.status == 200 and len(response.parse_json()["lines"]) < 2
 
         assert poll_until(is_stale, 10, 0.5) == math.inf
+
+
+@known_bug("two replaced processes that keep running trust a store that has lost their replacement")
+def test_partitioned_processes_do_not_answer_from_a_store_that_was_rolled_back(tmp_path):
+    def copy_store(cluster):
+        cluster.send_signal(signal.SIGSTOP, *COORDINATORS)
+        for name in COORDINATORS:
+            shutil.copytree(cluster.directory / name, tmp_path / name)
+        cluster.send_signal(signal.SIGCONT, *COORDINATORS)
+
+    with run_partitioned_cluster(tmp_path, copy_store) as (cluster, is_partitioned, stop_new_processes):
+        wait_until_node_1_is_awaited(cluster)
+        cluster.run_text_command("admin", "restore-log", "--give-up", "node-1", "--url", cluster.list_urls()[2])
+        insert_line(cluster, 1)
+        stop_new_processes()
+        cluster.kill_processes(*COORDINATORS)
+        cluster.erase_disks(*COORDINATORS)
+        for name in COORDINATORS:
+            shutil.move(tmp_path / name, cluster.directory / name)
+        cluster.run_cluster_command("start", *COORDINATORS)
+        is_partitioned.clear()
+
+        def is_stale():
+            response = query_node_1(cluster)
+            return response.status == 200 and len(response.parse_json()["lines"]) < 2
+
+        with expect_known_bug():
+            assert poll_until(is_stale, 30, 0.5) == math.inf
