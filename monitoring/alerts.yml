@@ -142,6 +142,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot store parts: {{ $labels.code }}"
+      - alert: WintrailDiskSlow
+        expr: wintrail_disk_slow == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a slow disk"
       - alert: WintrailExpirySuspended
         expr: max(wintrail_expiry_suspended) == 1
         for: 15m

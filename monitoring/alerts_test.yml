@@ -109,6 +109,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The coordination store refuses writes, so inserts fail"}
+  - name: a disk is reported once it stays slow
+    interval: 1m
+    input_series:
+      - {series: 'wintrail_disk_slow{instance="a"}', values: 1x5}
+      - {series: 'wintrail_disk_slow{instance="b"}', values: 0 0 0 1 0}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WintrailDiskSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has a slow disk"}
   - name: a disk that cannot take parts is named with its cause
     interval: 1m
     input_series:

@@ -70,6 +70,9 @@ class FileSystem {
   virtual std::unique_ptr<ReadableFile> open_bulk_file(const std::string& path) { return open_file(path); }
   // Replaces any file at `path`.
   virtual std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) = 0;
+  // Makes the bytes that an existing file now reads as durable, even if an earlier sync_data of it failed. It
+  // overwrites them in place, so a full disk allows it. Holds the file in memory.
+  virtual void resync_file(const std::string& path) = 0;
   // Atomically replaces any file at `new_path`. Both paths are in one directory.
   virtual void rename_file(const std::string& old_path, const std::string& new_path) = 0;
   // Removes a file, or a directory with its contents. Does nothing if `path` does not exist.

@@ -295,6 +295,13 @@ class PosixFileSystem final : public FileSystem {
     return make_writable_file(OpenFile(path, O_WRONLY | O_CREAT | O_EXCL), mode);
   }
 
+  // After a failed fsync the kernel marks the pages as clean, so only a write makes it try again.
+  void resync_file(const std::string& path) override {
+    OpenFile file(path, O_WRONLY);
+    file.write_bytes(0, read_whole_file(*this, path));
+    file.sync_data();
+  }
+
   void rename_file(const std::string& old_path, const std::string& new_path) override {
     if (rename(old_path.c_str(), new_path.c_str()) != 0) throw_file_error("rename", old_path);
   }

@@ -74,6 +74,10 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
                {"disk_problem", status->disk_problem ? repair_utf8(status->disk_problem->message) : ""},
                {"quarantined_blocks", status->quarantined_block_count},
                {"max_format_version", status->max_format_version}});
+  if (!status->disk_problem && status->slow_write_time > 0s) {
+    node["disk"] = "disk_slow";
+    node["disk_problem"] = fmt::format("a write with an fsync takes {} ms", status->slow_write_time / 1ms);
+  }
   json::array& deletions = node["unrepeated_deletions"].emplace_array();
   for (const std::string& text : status->unrepeated_deletions) deletions.emplace_back(repair_utf8(text));
   // No shard lists a replica that has been replaced, and a listed one shows only its first problem.
@@ -169,8 +173,8 @@ Health add_nodes(const ClusterMap& map, const ClusterReport& report, json::objec
   for (const NodeId node : list_present_nodes(map)) {
     nodes.push_back(describe_node(map, report, node));
     const std::optional<NodeStatus>& status = report.nodes.at(node.value);
-    if (!status || !status->has_store_quorum || status->disk_problem || status->is_shutting_down ||
-        !list_broken_links(report, *status).empty()) {
+    if (!status || !status->has_store_quorum || status->disk_problem || status->slow_write_time > 0s ||
+        status->is_shutting_down || !list_broken_links(report, *status).empty()) {
       health = Health::kDegraded;
     }
     if (map.format_version < kClusterFormatVersion && (!status || status->max_format_version < kClusterFormatVersion)) {

@@ -199,6 +199,8 @@ void add_metrics(MetricSet& metrics, const NodeStatus& status) {
                       status.disk_problem && status.disk_problem->code == code,
                       {{"code", std::string(get_error_name(code))}});
   }
+  metrics.add_gauge("wintrail_disk_slow", "1 while writes with an fsync take 200 ms or more",
+                    status.slow_write_time > 0s);
   metrics.add_gauge("wintrail_max_format_version", "The newest format version that this node reads",
                     status.max_format_version);
 }

@@ -20,9 +20,12 @@ class DiskMonitor {
   uint64_t get_free_bytes() const { return free_bytes_; }
   // kDiskFull or kDiskFailure.
   std::optional<Error> find_problem() const;
+  // The time of the last test write, or 0 unless the disk is slow enough to delay acknowledgements.
+  Duration get_slow_write_time() const { return slow_write_time_; }
 
  private:
   Task<> poll_disk();
+  void record_write_time(Duration write_time);
 
   Runtime& runtime_;
   FileSystem& file_system_;
@@ -32,6 +35,9 @@ class DiskMonitor {
   std::optional<Error> last_error_;
   // kNoDeadline unless a check is in progress.
   TimePoint stall_time_ = kNoDeadline;
+  // When the first of the latest consecutive slow test writes began.
+  std::optional<TimePoint> slow_start_time_;
+  Duration slow_write_time_{};
   TaskScope tasks_;
 };
 

@@ -31,6 +31,7 @@ struct NodeStatus {
   std::optional<StoreIncarnation> reserved;  // Never set. Release 0.3.0 reads it.
   RecentRequests inserts;                    // Only in a reply.
   std::vector<std::string> unrepeated_deletions;
+  Duration slow_write_time{};  // See DiskMonitor.
 };
 
 struct NodeStatusRequest {

@@ -85,6 +85,8 @@ void find_node_problems(const json::value& status, const json::value& node, Find
     findings.add_finding("Nodes whose disk is full", name);
   } else if (disk == "disk_failure") {
     findings.add_finding(fmt::format("The disk of {} fails", name), get_text(node, "disk_problem"));
+  } else if (disk == "disk_slow") {
+    findings.add_finding(fmt::format("The disk of {} is slow", name), get_text(node, "disk_problem"));
   }
   if (get_count(node, "quarantined_blocks") > 0) {
     findings.add_finding("Nodes with quarantined lines; insert them with `wintrail admin recover-quarantine`", name);

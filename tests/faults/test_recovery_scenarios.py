@@ -17,3 +17,7 @@ def test_cluster_doubles_while_a_machine_dies(tmp_path):
 
 def test_key_index_stays_within_its_bound_and_survives_a_failover(tmp_path):
     run_short_scenario("key-index", tmp_path, BASE_PORT + 70)
+
+
+def test_status_names_a_slow_disk_beside_a_stopped_peer(tmp_path):
+    run_short_scenario("slow-disk", tmp_path, BASE_PORT + 85)

@@ -49,12 +49,14 @@ DurableReplica DiskInventory::read_replica(NodeId node, ShardId shard) {
       const auto [head, is_new] = disk.log_heads.try_emplace(file.version);
       if (is_new) head->second = read_log_head(file.contents);
       replica.head = head->second;
-    } else if (file.name.ends_with(".part")) {
+    } else {
       const auto [checksum, is_new] = disk.checksums.try_emplace(file.version);
-      if (is_new) {
-        checksum->second = compute_checksum(file.contents);
-        written_parts_.try_emplace(checksum->second, WrittenPart{std::string(file.contents), cluster_.get_time()});
-      }
+      if (is_new) checksum->second = compute_checksum(file.contents);
+      // A start adopts a temporary file only if its name has its checksum.
+      if (!file.name.ends_with(".part") && !file.name.ends_with(fmt::format(".{:016x}.tmp", checksum->second)))
+        continue;
+      if (!written_parts_.contains(checksum->second))
+        written_parts_[checksum->second] = {std::string(file.contents), cluster_.get_time()};
       PartId id;
       std::from_chars(file.name.data(), file.name.data() + file.name.size(), id.value, 16);
       replica.parts.emplace_back(id, checksum->second);

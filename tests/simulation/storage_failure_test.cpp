@@ -189,6 +189,32 @@ TEST_F(StorageFailure, ExpiryFreesFullDisksAfterARestart) {
   expect_convergence();
 }
 
+TEST_F(StorageFailure, PartWhoseRenameWasLostIsAdoptedOnFullDisks) {
+  start_cluster();
+  set_merges_paused(true);
+  // In some of the inserts, the directory is synced before the rename.
+  size_t temporary_file_count = 0;
+  for (int round = 0; round < 10; ++round) {
+    insert_pieces(kNodeA, 1);
+    for (const NodeId node : cluster->get_nodes()) {
+      cluster->cut_power(node, PowerCutMode::kLoseAll);
+      MemoryFileSystem& disk = cluster->get_disk(node);
+      temporary_file_count +=
+          std::ranges::count_if(disk.list_file_paths(), [](auto path) { return path.ends_with(".tmp"); });
+      disk.set_capacity(disk.get_used_bytes());
+      cluster->start_node(node);
+    }
+    cluster->run_for(3s);
+    for (const NodeId node : cluster->get_nodes()) {
+      EXPECT_THAT(cluster->get_disk(node).list_file_paths(),
+                  testing::Not(testing::Contains(testing::MatchesRegex(".*\\.[0-9a-f]{16}\\.tmp"))));
+      cluster->get_disk(node).set_capacity(std::nullopt);
+    }
+    expect_convergence();
+  }
+  EXPECT_GT(temporary_file_count, 0);
+}
+
 TEST_F(StorageFailure, RebuildGetsTheSpaceOfObsoleteParts) {
   expire_parts_of_absent_node();
   heal_faults();

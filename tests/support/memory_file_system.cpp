@@ -161,6 +161,14 @@ std::unique_ptr<WritableFile> MemoryFileSystem::create_file(const std::string& p
   return std::make_unique<Writer>(*this, path);
 }
 
+void MemoryFileSystem::resync_file(const std::string& path) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Inode> inode = get_inode(path);
+  inode->first_failed_offset = UINT64_MAX;
+  lock.unlock();
+  sync_inode(*inode, path);
+}
+
 void MemoryFileSystem::rename_file(const std::string& old_path, const std::string& new_path) {
   const std::scoped_lock lock(mutex_);
   WINTRAIL_CHECK(get_parent_path(old_path) == get_parent_path(new_path), "{} and {} are in different directories",
@@ -323,7 +331,12 @@ std::vector<DurableFile> MemoryFileSystem::list_durable_files(const std::string&
   if (found == directories_.end()) return files;
   for (const auto& [name, inode] : found->second.durable_entries) {
     // An unsynced rename over the name leaves either file, and counts as the old one.
-    if (std::ranges::count(found->second.unsynced_changes, name, &EntryChange::removed_name) > 0) continue;
+    const std::vector<EntryChange>& changes = found->second.unsynced_changes;
+    const auto removal = std::ranges::find(changes, name, &EntryChange::removed_name);
+    if (removal != changes.end() &&
+        (!removal->inode || std::ranges::count(changes, removal->added_name, &EntryChange::removed_name) > 0)) {
+      continue;
+    }
     files.push_back({name, std::string_view(inode->contents).substr(0, inode->synced_byte_count), inode->version});
   }
   return files;

@@ -20,7 +20,7 @@ enum class PowerCutMode : uint8_t {
   kRandom,   // Any subset of the unsynced directory operations survives; unsynced bytes survive, tear or read as zeros.
 };
 
-// A file that survives every power cut under its name.
+// A file that survives every power cut, under this name or the one that an unsynced rename has given it.
 struct DurableFile {
   std::string name;
   // The prefix that survives. Valid until the next change to the file system.
@@ -42,6 +42,7 @@ class MemoryFileSystem : public FileSystem {
 
   std::unique_ptr<ReadableFile> open_file(const std::string& path) override;
   std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) override;
+  void resync_file(const std::string& path) override;
   void rename_file(const std::string& old_path, const std::string& new_path) override;
   void remove_path(const std::string& path) override;
   void create_directories(const std::string& path) override;

@@ -12,6 +12,8 @@ struct FileName {
   PartId id;
   uint64_t sequence_number = 0;
   std::string_view extension;
+  // Of the complete file. Only in the temporary name of a pushed part.
+  std::optional<uint64_t> checksum;
 };
 
 std::optional<FileName> parse_file_name(std::string_view text) {
@@ -21,10 +23,29 @@ std::optional<FileName> parse_file_name(std::string_view text) {
   if (id.ec != std::errc() || id.ptr == end || *id.ptr != '-') return std::nullopt;
   const auto number = std::from_chars(id.ptr + 1, end, name.sequence_number, 16);
   name.extension = {number.ptr, end};
+  if (name.extension.starts_with('.') && name.extension.substr(1).ends_with(kTemporaryExtension)) {
+    const auto checksum = std::from_chars(number.ptr + 1, end, name.checksum.emplace(), 16);
+    if (checksum.ec != std::errc()) return std::nullopt;
+    name.extension = {checksum.ptr, end};
+  }
   if (number.ec != std::errc() || (name.extension != kPartExtension && name.extension != kTemporaryExtension)) {
     return std::nullopt;
   }
   return name;
+}
+
+// A power cut can undo the rename of a pushed part that this replica has reported as durable.
+void adopt_pushed_files(FileSystem& file_system, const std::string& directory) {
+  for (const DirectoryEntry& entry : file_system.list_directory(directory)) {
+    const auto name = parse_file_name(entry.name);
+    if (!name || !name->checksum) continue;
+    const std::string path = directory + "/" + entry.name;
+    if (compute_checksum(read_whole_file(file_system, path)) != name->checksum) continue;
+    // A process that was killed may not have synced it.
+    file_system.resync_file(path);
+    file_system.rename_file(
+        path, directory + "/" + format_part_file_name(name->id, name->sequence_number, /*is_temporary=*/false));
+  }
 }
 
 }  // namespace
@@ -43,6 +64,7 @@ Task<Result<FoundFiles>> PartDirectory::scan_files() {
   const auto entries = co_await run_work(context_.runtime, WorkClass::kDisk,
                                          [&file_system = context_.file_system, path = path_, usage = deletions_] {
                                            file_system.create_independent_directory(path);
+                                           adopt_pushed_files(file_system, path);
                                            // A process that was killed may have renamed a file without syncing the
                                            // directory.
                                            file_system.sync_directory(path);
@@ -55,6 +77,10 @@ Task<Result<FoundFiles>> PartDirectory::scan_files() {
     const auto name = parse_file_name(entry.name);
     if (!name) continue;
     next_sequence_number_ = std::max(next_sequence_number_, name->sequence_number + 1);
+    if (name->checksum) {
+      register_file(entry.name, /*is_kept=*/false);
+      continue;
+    }
     FoundFile& slot = (name->extension == kPartExtension ? found.complete : found.partial)[name->id];
     if (slot.file) slot.file->is_kept = false;
     slot = {register_file(entry.name, /*is_kept=*/true), entry.byte_count};
@@ -97,8 +123,45 @@ Task<Result<DirectoryChanges>> PartDirectory::rescan_files() {
   co_return changes;
 }
 
-std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial, WriteMode mode) {
-  auto temporary_file = make_file(id, /*is_temporary=*/true);
+std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial) {
+  return register_writer(id, make_file(id, /*is_temporary=*/true), partial, WriteMode::kBulk);
+}
+
+Task<Result<std::shared_ptr<OwnedFile>>> PartDirectory::store_file(LoggedPart part, SharedBytes bytes,
+                                                                   uint64_t needed_bytes) {
+  // Release 0.3.0 would not adopt a file under the temporary name.
+  const bool has_checksum_name = context_.directory.get_map()->has_newest_format();
+  // The temporary and the final name share a number, so that an adoption cannot reuse the name of another file.
+  const std::string name = has_checksum_name ? fmt::format("{:016x}-{:012x}.{:016x}{}", part.id, next_sequence_number_,
+                                                           part.summary.checksum, kTemporaryExtension)
+                                             : format_part_file_name(part.id, next_sequence_number_, true);
+  const auto writer = register_writer(part.id, register_file(name, /*is_kept=*/false), {},
+                                      context_.get_time() < cached_until_ ? WriteMode::kCached : WriteMode::kBulk);
+  const auto run_step = [this](auto step) { return run_work(context_.runtime, WorkClass::kDisk, std::move(step)); };
+  const Status status = co_await run_step([writer, bytes, summary = part.summary, has_checksum_name, needed_bytes,
+                                           &file_system = context_.file_system, path = path_,
+                                           reserved_bytes = context_.options.reserved_disk_bytes] {
+    if (needed_bytes > 0 && file_system.get_free_bytes(path) < reserved_bytes + needed_bytes + bytes.size())
+      throw_failure(ErrorCode::kDiskFull, "{} needs its free space for {} bytes of earlier parts", path, needed_bytes);
+    writer->append_bytes(bytes.get_view());
+    if (!has_checksum_name) writer->commit_file(summary);
+  });
+  if (!status) co_return status.get_error();
+  // Either name of the file identifies it after a power cut, so the two syncs need no order.
+  TaskGroup<Status> syncs(context_.runtime);
+  if (has_checksum_name) {
+    syncs.spawn_task(run_step([writer, summary = part.summary] { writer->sync_and_rename(summary); }));
+    syncs.spawn_task(
+        run_step([&file_system = context_.file_system, path = path_] { file_system.sync_directory(path); }));
+  }
+  while (const std::optional<Status> synced = co_await syncs.wait_for_result()) {
+    if (!*synced) co_return synced->get_error();
+  }
+  co_return writer->get_final_file();
+}
+
+std::shared_ptr<PartFileWriter> PartDirectory::register_writer(PartId id, std::shared_ptr<OwnedFile> temporary_file,
+                                                               const FoundFile& partial, WriteMode mode) {
   auto writer = std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
                                                  make_file(id, /*is_temporary=*/false), partial,
                                                  context_.options.reserved_disk_bytes, mode);

@@ -1,4 +1,5 @@
-// The names of a replica's part files: "<id>-<sequence number>.part", and ".tmp" while one is being written.
+// The names of a replica's part files: "<id>-<sequence number>.part", and ".tmp" while one is being written. A
+// pushed part is written as ".<checksum>.tmp", which a start adopts if it is complete. See journal/slow-disks.md.
 #pragma once
 
 #include <map>
@@ -38,8 +39,10 @@ class PartDirectory {
   // has returned. Each gets a new name, because a deletion may still be queued for its old one.
   Task<Result<DirectoryChanges>> rescan_files();
   // The writer continues `partial` if that has a file. Its files are deleted unless they are marked as kept.
-  std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {},
-                                              WriteMode mode = WriteMode::kBulk);
+  std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {});
+  // Durably stores `bytes` as the file of `part`, in the time of one fsync. Fails with kDiskFull unless `needed_bytes`
+  // stay free above the reserve. The file is deleted unless it is marked as kept.
+  Task<Result<std::shared_ptr<OwnedFile>>> store_file(LoggedPart part, SharedBytes bytes, uint64_t needed_bytes);
 
   // The ids of the files that exist, or that a writer may still create. No other file returns after a power cut.
   Task<Result<std::set<PartId>>> list_file_ids();
@@ -47,11 +50,10 @@ class PartDirectory {
   // While a replica answers queries, its inserted parts are read within milliseconds. Otherwise bypassing the page
   // cache is cheaper; see journal/file-writes.md.
   void record_query() { cached_until_ = context_.get_time() + 2s; }
-  WriteMode select_insert_mode() const {
-    return context_.get_time() < cached_until_ ? WriteMode::kCached : WriteMode::kBulk;
-  }
 
  private:
+  std::shared_ptr<PartFileWriter> register_writer(PartId id, std::shared_ptr<OwnedFile> temporary_file,
+                                                  const FoundFile& partial, WriteMode mode);
   std::shared_ptr<OwnedFile> make_file(PartId id, bool is_temporary);
   std::shared_ptr<OwnedFile> register_file(const std::string& name, bool is_kept);
   std::set<std::string> list_owned_paths();

@@ -43,19 +43,11 @@ Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, 
     pushed_parts_.erase(registration);
     core_.changed.notify_all();
   };
-  const auto writer = core_.directory.make_writer(part.id, {}, core_.directory.select_insert_mode());
-  const Status status = co_await run_work(
-      core_.context.runtime, WorkClass::kDisk,
-      [writer, bytes, part, &file_system = core_.context.file_system, path = core_.path, gap_bytes = count_gap_bytes(),
-       reserved_bytes = core_.context.options.reserved_disk_bytes] {
-        // A running fetch finds the disk full only later.
-        if (gap_bytes > 0 && file_system.get_free_bytes(path) < reserved_bytes + gap_bytes + bytes.size())
-          throw_failure(ErrorCode::kDiskFull, "{} needs its free space for {} bytes of earlier parts", path, gap_bytes);
-        writer->append_bytes(bytes.get_view());
-        writer->commit_file(part.summary);
-      });
+  // A running fetch finds the disk full only later.
+  const auto file = co_await core_.directory.store_file(part, bytes, count_gap_bytes());
+  const Status status = file ? Status(Ok{}) : file.get_error();
   if (status) {
-    core_.parts.add_unlogged_part(part.id, {writer->get_final_file(), bytes.size()}, last_position);
+    core_.parts.add_unlogged_part(part.id, {*file, bytes.size()}, last_position);
   } else {
     ++core_.context.statistics.disk_error_count;
   }

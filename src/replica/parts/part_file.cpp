@@ -62,6 +62,11 @@ void PartFileWriter::append_bytes(std::string_view bytes) {
 void PartFileWriter::sync_data() { open_output().sync_data(); }
 
 void PartFileWriter::commit_file(const PartSummary& summary) {
+  sync_and_rename(summary);
+  file_system_.sync_directory(get_parent_directory(final_file_->path));
+}
+
+void PartFileWriter::sync_and_rename(const PartSummary& summary) {
   open_output();
   if (byte_count_ != summary.byte_count || checksum_.get_value() != summary.checksum) {
     throw_failure(ErrorCode::kCorrupt, "{} has {} bytes with checksum {:016x}; expected {} bytes with checksum {:016x}",
@@ -72,7 +77,6 @@ void PartFileWriter::commit_file(const PartSummary& summary) {
   file_system_.rename_file(temporary_file_->path, final_file_->path);
   // The temporary name is gone, so there is nothing to delete.
   temporary_file_->is_kept = true;
-  file_system_.sync_directory(get_parent_directory(final_file_->path));
 }
 
 WritableFile& PartFileWriter::open_output() {

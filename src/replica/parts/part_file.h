@@ -54,6 +54,8 @@ class PartFileWriter : public WritableFile {
   void sync_data() override;
   // Makes the file durable under its final name. Throws Failure(kCorrupt) if it does not match `summary`.
   void commit_file(const PartSummary& summary);
+  // The same, but the name is durable only after a sync of the directory.
+  void sync_and_rename(const PartSummary& summary);
 
   uint64_t get_byte_count() const { return byte_count_; }
   // Whether the bytes written so far stay on disk when the writer is destroyed.

@@ -26,6 +26,7 @@ from .recorder import Recorder, RecorderOptions
 from .recovery_scenarios import OPERATIONS, RESTORE
 from .responses import DEFAULT_TIMEOUT_SECONDS
 from .scale_scenarios import LONG_ABSENCE, MERGE_BACKLOG, MERGE_DURING_FETCH
+from .slow_disk_scenario import SLOW_DISK
 from .upgrade_scenario import UPGRADE
 from .upload_flood_scenario import UPLOAD_FLOOD
 
@@ -33,7 +34,8 @@ SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-abse
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
              "limits": LIMITS, "outages": OUTAGES, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE,
-             "bad-machine": BAD_MACHINE, "growth": GROWTH, "key-index": KEY_INDEX, "upload-flood": UPLOAD_FLOOD}
+             "bad-machine": BAD_MACHINE, "growth": GROWTH, "key-index": KEY_INDEX, "upload-flood": UPLOAD_FLOOD,
+             "slow-disk": SLOW_DISK}
 
 
 def run_record(arguments: argparse.Namespace) -> int:
