@@ -12,8 +12,8 @@
 #include <optional>
 
 #include "backup/manifest.h"
-#include "backup/object_store.h"
 #include "backup/transfer.h"
+#include "object_store/object_store.h"
 
 namespace wintrail {
 

@@ -1,7 +1,5 @@
 #include "backup/transfer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <thread>
 #include <vector>
 
@@ -14,13 +12,6 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kBurstTime = 50ms;
 
 }  // namespace
-
-void Backoff::wait_after_failure(const Error& error) {
-  if (failure_count_++ == 0) deadline_ = Clock::now() + timeout_;
-  if (error.code != ErrorCode::kUnreachable || Clock::now() >= deadline_) throw Failure(error);
-  spdlog::warn("retrying after: {}", error.message);
-  std::this_thread::sleep_for(std::min<Duration>(failure_count_ * failure_count_ * 50ms, 3s));
-}
 
 void TransferPool::run_jobs(size_t first_index, size_t end_index, const std::function<void(size_t)>& run_job) {
   size_t next_index = first_index;

@@ -1,12 +1,11 @@
-// The threads, throttle, progress and retries of a backup, a verification or a restore.
+// The threads, throttle and progress of a backup, a verification or a restore.
 #pragma once
 
 #include <condition_variable>
 #include <functional>
 #include <mutex>
 
-#include "common/result.h"
-#include "common/time.h"
+#include "object_store/retry.h"
 
 namespace wintrail {
 
@@ -25,30 +24,6 @@ struct TransferOptions {
   // Called about once a second.
   std::function<void(const TransferProgress&)> report_progress = [](const TransferProgress&) {};
 };
-
-// Paces the attempts of one operation.
-class Backoff {
- public:
-  explicit Backoff(Duration timeout) : timeout_(timeout) {}
-
-  // Throws `error` unless it is kUnreachable, and the failures began less than the timeout ago.
-  void wait_after_failure(const Error& error);
-  void record_progress() { failure_count_ = 0; }
-
- private:
-  Duration timeout_;
-  uint32_t failure_count_ = 0;
-  std::chrono::steady_clock::time_point deadline_;
-};
-
-template <class Function>
-auto run_with_retries(Duration timeout, const Function& function) {
-  for (Backoff backoff(timeout);;) {
-    auto result = capture_failure(function);
-    if (result) return std::move(*result);
-    backoff.wait_after_failure(result.get_error());
-  }
-}
 
 // Thread-safe.
 class TransferPool {

@@ -61,6 +61,12 @@ std::string_view get_error_name(ErrorCode code) {
       return "retry_too_old";
     case ErrorCode::kRetryIncomplete:
       return "retry_incomplete";
+    case ErrorCode::kNeedsRemoteRead:
+      return "needs_remote_read";
+    case ErrorCode::kObjectUnavailable:
+      return "object_unavailable";
+    case ErrorCode::kObjectLost:
+      return "object_lost";
   }
   return "internal";
 }

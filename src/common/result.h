@@ -42,8 +42,11 @@ enum class ErrorCode : uint8_t {
   kCancelled,
   kShuttingDown,
   kConflict,
-  kRetryTooOld,      // A shard has forgotten the batch keys of the time of a retry's first attempt.
-  kRetryIncomplete,  // An earlier attempt stored a part of the batch, and the other rows are gone.
+  kRetryTooOld,        // A shard has forgotten the batch keys of the time of a retry's first attempt.
+  kRetryIncomplete,    // An earlier attempt stored a part of the batch, and the other rows are gone.
+  kNeedsRemoteRead,    // The bytes are in object storage, and this thread must not wait for it. See RemoteReadScope.
+  kObjectUnavailable,  // Object storage did not deliver a tiered part's bytes. Another attempt may succeed.
+  kObjectLost,         // Object storage answers, but lacks a tiered part's object or has other bytes.
 };
 
 // Returns the name that HTTP clients see, such as "no_quorum".

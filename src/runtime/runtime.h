@@ -32,9 +32,12 @@ enum class WorkClass : uint8_t {
   kLongQuery,          // Later slices of expensive queries.
   kLongGatewayQuery,   // A kGatewayQuery with a large input.
   kDeferredHandshake,  // A kClientHandshake that starts while inserts are short of CPU.
+  kRemoteRead,         // Slices of queries that wait for object storage.
+  kObjectTransfer,     // Other requests to it: uploads, verification, collection, recovery and backups.
   kLargeMerge,
 };
 inline constexpr size_t kWorkClassCount = static_cast<size_t>(WorkClass::kLargeMerge) + 1;
+inline constexpr size_t kRemoteReadThreadCount = 64;
 
 // Where a work item queues.
 struct WorkTag {

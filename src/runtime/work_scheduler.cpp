@@ -57,6 +57,10 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
       return {"long-gateway", WorkPriority::kBackground, core_count};
     case WorkClass::kDeferredHandshake:
       return {"tls-deferred", WorkPriority::kBackground, core_count / 2};
+    case WorkClass::kRemoteRead:
+      return make_blocking_policy("remote-read", WorkPriority::kBackground, kRemoteReadThreadCount);
+    case WorkClass::kObjectTransfer:
+      return make_blocking_policy("object-transfer", WorkPriority::kBackground, 16);
     case WorkClass::kLargeMerge:
       return {"large-merge", WorkPriority::kBackground, (core_count + 1) / 2};
   }

@@ -85,7 +85,7 @@ HttpResponse make_insert_error_response(const Error& error) {
 Error parse_error_response(const HttpResponse& response) {
   json::error_code parse_error;
   const json::value body = json::parse(response.body, parse_error);
-  for (uint8_t value = 0; value <= static_cast<uint8_t>(ErrorCode::kRetryIncomplete); ++value) {
+  for (uint8_t value = 0; value <= static_cast<uint8_t>(ErrorCode::kObjectLost); ++value) {
     const auto code = static_cast<ErrorCode>(value);
     if (get_error_name(code) != find_string(body, "/error/code")) continue;
     return {code, std::string(find_string(body, "/error/message")), find_string(body, "/outcome") == "unknown"};

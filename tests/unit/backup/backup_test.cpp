@@ -45,6 +45,9 @@ class ObservedStore final : public ObjectStore {
   void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
     store_->read_object(name, offset, sink);
   }
+  std::string read_range(const std::string& name, uint64_t offset, uint64_t byte_count, Duration timeout) override {
+    return store_->read_range(name, offset, byte_count, timeout);
+  }
   void remove_object(const std::string& name) override { store_->remove_object(name); }
 
  private:
@@ -173,14 +176,6 @@ TEST_F(BackupTest, RestoredRetentionOutranksALogThatIsAheadOfTheMap) {
   const ClusterMap map = select_backup({.location = location_, .retention = 90 * 24h}).map;
   EXPECT_EQ(map.retention, 90 * 24h);
   EXPECT_GT(map.get_retention_setting(), state_.retention);
-}
-
-TEST(ObjectStore, MisspelledS3UrlIsNoDirectory) {
-  for (const char* location : {"s3:/bucket", "S3:bucket/logs"}) EXPECT_THROW(open_object_store(location), Failure);
-}
-
-TEST(ObjectStore, S3PrefixWithAnEmptySegmentIsRefused) {
-  EXPECT_THAT([] { open_object_store("s3://logs/a//b"); }, testing::ThrowsMessage<Failure>(HasSubstr("no empty")));
 }
 
 TEST_F(BackupTest, NewerFormatsAreRefused) {

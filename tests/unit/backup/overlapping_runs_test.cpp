@@ -58,6 +58,9 @@ class MemoryStore final : public ObjectStore {
   void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
     sink(get_object(name).substr(offset));
   }
+  std::string read_range(const std::string& name, uint64_t offset, uint64_t byte_count, Duration /*timeout*/) override {
+    return get_object(name).substr(offset, byte_count);
+  }
   void remove_object(const std::string& name) override {
     before_request_();
     objects_.erase(name);

@@ -1,5 +1,5 @@
-// Where backups are kept. Thread-safe and blocking. Every method throws Failure: kNotFound for a missing object, and
-// kUnreachable for any failure that another attempt may cure.
+// Where backups and tiered parts are kept. Thread-safe and blocking. Every method throws Failure: kNotFound for a
+// missing object, and kUnreachable for any failure that another attempt may cure.
 #pragma once
 
 #include <cstdint>
@@ -39,14 +39,22 @@ class ObjectStore {
   // Passes the bytes from `offset` on, which must be 0 or below the size. It may end early without a failure, because
   // an HTTP response without a length that is cut looks complete.
   virtual void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) = 0;
+  // Returns exactly `byte_count` bytes, which must be above 0, with one request. A server that sends nothing for
+  // `stall_timeout` fails it.
+  virtual std::string read_range(const std::string& name, uint64_t offset, uint64_t byte_count,
+                                 Duration stall_timeout) = 0;
   // Does nothing if the object is missing.
   virtual void remove_object(const std::string& name) = 0;
+  // Removes the bytes that interrupted writes of `name` have left. The object itself stays.
+  virtual void abort_writes(const std::string& /*name*/) {}
+  // Makes running and later requests fail with kCancelled within a few seconds, where the store can.
+  virtual void cancel_requests() {}
 };
 
 std::unique_ptr<ObjectStore> make_directory_store(const std::string& path);
 // Takes the endpoint, region and credentials from the AWS_ environment variables.
 std::unique_ptr<ObjectStore> make_s3_store(const std::string& bucket, const std::string& prefix);
-// `location` is a directory, or s3://BUCKET[/PREFIX].
+// `location` is a directory, file:///DIRECTORY or s3://BUCKET[/PREFIX].
 std::unique_ptr<ObjectStore> open_object_store(const std::string& location);
 
 }  // namespace wintrail

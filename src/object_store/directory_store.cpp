@@ -1,18 +1,51 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <filesystem>
+#include <fstream>
 #include <mutex>
 #include <random>
 
-#include "backup/object_store.h"
 #include "common/result.h"
 #include "disk/posix_file_system.h"
-#include "replica/parts/part_file.h"
+#include "object_store/object_store.h"
 
 namespace wintrail {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr uint64_t kChunkBytes = uint64_t{1} << 20;
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
+// A FileSystem is not used for reads, because it would report a stalled network mount as a stall of the node's disk.
+class ObjectFile {
+ public:
+  explicit ObjectFile(const fs::path& path) : path_(path), stream_(path, std::ios::binary | std::ios::ate) {
+    if (!stream_) throw_error(errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kDiskFailure);
+    size_ = stream_.tellg();
+  }
+
+  uint64_t get_size() const { return size_; }
+
+  std::string read_range(uint64_t offset, uint64_t byte_count) {
+    if (offset > size_ || byte_count > size_ - offset) {
+      throw_failure(ErrorCode::kCorrupt, "{} ends before {} bytes at offset {}", path_.string(), byte_count, offset);
+    }
+    std::string bytes(byte_count, '\0');
+    if (!stream_.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes)))
+      throw_error(ErrorCode::kDiskFailure);
+    return bytes;
+  }
+
+ private:
+  [[noreturn]] void throw_error(ErrorCode code) const {
+    throw_failure(code, "cannot read {}: {}", path_.string(), std::generic_category().message(errno));
+  }
+
+  fs::path path_;
+  std::ifstream stream_;
+  uint64_t size_ = 0;
+};
 
 class DirectoryStore final : public ObjectStore {
  public:
@@ -30,7 +63,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   uint64_t get_object_size(const std::string& name, Duration /*retry_timeout*/) override {
-    return file_system_->open_file(root_ / name)->get_size();
+    return ObjectFile(root_ / name).get_size();
   }
 
   void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
@@ -51,13 +84,26 @@ class DirectoryStore final : public ObjectStore {
   }
 
   void read_object(const std::string& name, uint64_t offset, const ChunkSink& sink) override {
-    const auto file = file_system_->open_file(root_ / name);
-    read_file_range(*file, offset, file->get_size(), sink);
+    ObjectFile file(root_ / name);
+    for (; offset < file.get_size(); offset += kChunkBytes)
+      sink(file.read_range(offset, std::min(kChunkBytes, file.get_size() - offset)));
+  }
+
+  std::string read_range(const std::string& name, uint64_t offset, uint64_t byte_count,
+                         Duration /*stall_timeout*/) override {
+    return ObjectFile(root_ / name).read_range(offset, byte_count);
   }
 
   void remove_object(const std::string& name) override {
     file_system_->remove_path(root_ / name);
-    file_system_->sync_directory((root_ / name).parent_path());
+    const Status status = capture_failure([&] { file_system_->sync_directory((root_ / name).parent_path()); });
+    if (!status && status.get_error().code != ErrorCode::kNotFound) status.throw_if_error();
+  }
+
+  void abort_writes(const std::string& name) override {
+    for (const auto& [other_name, byte_count] : list_objects(fs::path(name).parent_path(), 0s)) {
+      if (other_name.starts_with(name + std::string(kTemporarySuffix))) remove_object(other_name);
+    }
   }
 
  private:
@@ -66,7 +112,7 @@ class DirectoryStore final : public ObjectStore {
                     const std::function<void(const std::string&, const std::string&)>& assign_name) {
     const fs::path path = root_ / name;
     create_directory(path.parent_path());
-    const std::string temporary_path = fmt::format("{}.tmp{}", path.string(), std::random_device()());
+    const std::string temporary_path = fmt::format("{}{}{}", path.string(), kTemporarySuffix, std::random_device()());
     const absl::Cleanup remove_temporary_file = [&] {
       std::error_code ignored_error;
       fs::remove(temporary_path, ignored_error);
@@ -83,7 +129,7 @@ class DirectoryStore final : public ObjectStore {
     file_system_->sync_directory(path.parent_path());
   }
 
-  // A backup holds every tenant's lines, so other users get no access.
+  // The objects hold every tenant's lines, so other users get no access.
   void create_directory(const fs::path& path) {
     const std::scoped_lock lock(mutex_);
     std::error_code ignored_error;

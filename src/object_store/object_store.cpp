@@ -1,4 +1,4 @@
-#include "backup/object_store.h"
+#include "object_store/object_store.h"
 
 #include <re2/re2.h>
 
@@ -13,13 +13,14 @@ std::unique_ptr<ObjectStore> open_object_store(const std::string& location) {
     // Clients, proxies and servers remove such segments from an object's URL, but not from the prefix of a listing.
     if (RE2::PartialMatch(bucket + "/" + prefix, R"((^|/)\.\.?(/|$)|//)")) {
       throw_failure(ErrorCode::kBadRequest,
-                    R"(invalid backup location "{}": an S3 path must have no empty, "." or ".." segment)", location);
+                    R"(invalid location "{}": an S3 path must have no empty, "." or ".." segment)", location);
     }
     return make_s3_store(bucket, prefix);
   }
+  if (std::string path; RE2::FullMatch(location, "(?i)file://(/.*)", &path)) return make_directory_store(path);
   if (location.empty() || RE2::PartialMatch(location, "(?i)^s3:|://")) {
-    throw_failure(ErrorCode::kBadRequest, "invalid backup location \"{}\": expected a directory or s3://BUCKET/PREFIX",
-                  location);
+    throw_failure(ErrorCode::kBadRequest,
+                  "invalid location \"{}\": expected a directory, file:///DIRECTORY or s3://BUCKET/PREFIX", location);
   }
   return make_directory_store(location);
 }
