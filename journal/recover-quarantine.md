@@ -14,14 +14,24 @@ An operator had to export a quarantined block, find the lines that queries lacke
 | Lines in a deletion's range | Left out unless the operator asks | Comparing the deletion's time with the block's: that orders by wall clocks. |
 | The file | The operator deletes it | Deleting it: a wrong `WINTRAIL_URL` would destroy the only copy. |
 
-Equal lines keep their number: the first ones in the file count as the stored ones, and chunks are inserted in order. The command compares again after the confirmation, and refuses
-to use a comparison that is over 30 minutes old, because another run's key lasts an hour. It compares once more at the end.
+Equal lines keep their number: the first ones in the file count as the stored ones, and chunks are inserted in order. The command compares again after the confirmation, and once more at the end.
 
 A tester (a model) found that the first version recovered three of four lines if two blocks held an equal one. Files that share no batch key now each need stored lines of
 their own, and their keys are part of the digest.
 
 That fix identified a file without keys by its name, and so duplicated whole blocks: 72 lines, when two holders returned and only one had merged them. The name has the insert time and id of the
 holder's part. Such a file is now identified by the shard and block number in its name. Two files that neither keys nor names can compare count as possible copies of each other.
+
+## One run at a time
+
+Keys that digest a file cannot make two runs safe, because copies of a block need not be equal. A tester (a model) showed two duplications on real processes:
+
+- Two damaged copies of one part had 16,912 and 8,456 readable lines. Runs on both at once stored 8,456 lines twice.
+- After a run on a damaged copy, the intact holder returned. Its block's keys were absent, so it was appended, with 16,912 lines twice.
+
+Both are a search that something overtakes, so one counter in the cluster map now orders all writers of such rows. It is odd during a run, a run's inserts name it, and a returning block is
+appended only under the value at which its rows were searched. A log entry in every shard would fence exactly, but each insert would have to carry it through the gateway. So a run waits instead: 3 s for
+an append that had passed its check, and 15 s after an unfinished run. This replaced the limit of 30 minutes on the age of a search.
 
 ## Limits
 

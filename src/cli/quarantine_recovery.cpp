@@ -9,6 +9,7 @@
 #include "part/row_batch.h"
 #include "part/service_alias.h"
 #include "recovery/block_quarantine.h"
+#include "recovery/quarantine_run.h"
 #include "recovery/row_search.h"
 #include "server/access_control.h"
 
@@ -20,8 +21,6 @@ constexpr size_t kRowsPerSearch = 100'000;
 constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
 constexpr RetryPolicy kSearchPolicy{.attempt_timeout = 1h, .retry_timeout = 1min};
 constexpr RetryPolicy kInsertPolicy{.retry_timeout = 2min};
-// Another run may have stored a line since the search, and its key is known for an hour.
-constexpr Duration kMaxSearchAge = 30min;
 
 enum class LineState : uint8_t { kStored, kAbsent, kPossiblyDeleted };
 
@@ -115,7 +114,6 @@ class QuarantinedFile {
 
   // Sets the state of each line. Of several equal lines, the first ones count as the stored ones.
   void compare_with_cluster() {
-    search_time_ = loop_.get_time();
     absl::flat_hash_map<uint64_t, uint64_t> stored_counts;
     RowSearchResult result;
     for (size_t start = 0; start < lines_.size(); start += kRowsPerSearch) {
@@ -171,9 +169,9 @@ class QuarantinedFile {
     return text;
   }
 
-  // A chunk's key depends only on the file's lines and identity. So every run, on any copy of the block, stores each
-  // piece under the same key, and a piece that another run has stored since the search is a duplicate.
-  void insert_lines(LineState state) {
+  // A chunk's key depends only on the file's lines and identity, so it also covers an insert of an earlier run that
+  // arrives late.
+  void insert_lines(LineState state, uint64_t run_id) {
     if (count_lines(state) == 0) return;
     RowBatchBuilder builder;
     std::string tenant;
@@ -185,7 +183,7 @@ class QuarantinedFile {
       const std::string key =
           fmt::format("{:016x}-{}-{}", digest_, std::exchange(chunk_start, index), fmt::underlying(state));
       chunk_bytes = 0;
-      if (builder.get_row_count() > 0) send_rows(tenant, key, builder.finish());
+      if (builder.get_row_count() > 0) send_rows(tenant, key, run_id, builder.finish());
     };
     const Status status = visit_lines([&](Row row) {
       if (index == lines_.size() || compute_row_checksum(row, buffer) != lines_[index].checksum)
@@ -203,31 +201,22 @@ class QuarantinedFile {
 
  private:
   static SearchRowsRequest make_search(std::span<const Line> lines) {
-    SearchRowsRequest search;
-    for (const Line& line : lines) {
-      auto& [min_ns, max_ns] = search.services.try_emplace(*line.service, INT64_MAX, INT64_MIN).first->second;
-      min_ns = std::min(min_ns, line.timestamp_ns);
-      max_ns = std::max(max_ns, line.timestamp_ns);
-      search.checksums.push_back(line.checksum);
-    }
-    std::ranges::sort(search.checksums);
-    search.checksums.erase(std::ranges::unique(search.checksums).begin(), search.checksums.end());
-    return search;
+    RowSearchBuilder builder;
+    for (const Line& line : lines) builder.add_row(*line.service, line.timestamp_ns, line.checksum);
+    return builder.finish();
   }
 
   Status visit_lines(const std::function<void(const Row&)>& visit) const {
     return capture_failure([&] { visit_file_lines(*make_posix_file_system(), path_, visit); });
   }
 
-  void send_rows(const std::string& tenant, const std::string& key, const SharedBytes& rows) {
-    if (loop_.get_time() > search_time_ + kMaxSearchAge)
-      throw_failure(ErrorCode::kTimeout, "the search for the lines of {} is over {} minutes old; repeat the command",
-                    path_, kMaxSearchAge / 1min);
-    loop_.run_task(client_.send_request({.method = "POST",
-                                         .path = "/api/v1/admin/quarantine/insert",
-                                         .parameters = {{"tenant", tenant}, {"key", key}},
-                                         .body = std::string(rows.get_view())},
-                                        kInsertPolicy));
+  void send_rows(const std::string& tenant, const std::string& key, uint64_t run_id, const SharedBytes& rows) {
+    loop_.run_task(
+        client_.send_request({.method = "POST",
+                              .path = "/api/v1/admin/quarantine/insert",
+                              .parameters = {{"tenant", tenant}, {"key", key}, {"run", std::to_string(run_id)}},
+                              .body = std::string(rows.get_view())},
+                             kInsertPolicy));
   }
 
   EventLoop& loop_;
@@ -239,11 +228,24 @@ class QuarantinedFile {
   std::vector<Line> lines_;
   absl::flat_hash_map<uint64_t, uint64_t> earlier_counts_;
   uint64_t digest_ = 0;
-  TimePoint search_time_;
   // The number of absent lines in the range of each deletion, by its id.
   std::map<uint64_t, std::pair<DeletionRequest, uint64_t>> covered_counts_;
   bool may_lack_deletions_ = false;
 };
+
+uint64_t begin_run(EventLoop& loop, ApiClient& client) {
+  QuarantineRun run;
+  loop.run_task(client.send_request({.method = "POST", .path = "/api/v1/admin/quarantine/begin"}, kInsertPolicy,
+                                    [&](const std::string& body) { run = decode_value<QuarantineRun>(body); }));
+  loop.run_task(sleep_for(loop, run.start_delay));
+  return run.id;
+}
+
+void end_run(EventLoop& loop, ApiClient& client, uint64_t run_id) {
+  loop.run_task(client.send_request(
+      {.method = "POST", .path = "/api/v1/admin/quarantine/end", .parameters = {{"run", std::to_string(run_id)}}},
+      kInsertPolicy));
+}
 
 }  // namespace
 
@@ -274,13 +276,14 @@ ExitCode run_recover_quarantine(const ConnectionOptions& connection, const Recov
   if (due_line_count > 0 && !options.is_confirmed)
     require_confirmation(fmt::format("Insert {} lines?", format_count(due_line_count)));
 
+  const std::optional<uint64_t> run_id = due_line_count > 0 ? std::optional(begin_run(loop, client)) : std::nullopt;
   // The preview may be old by now, and an earlier file may hold the same lines.
   earlier_lines = {};
   for (const std::string& path : options.paths) {
     QuarantinedFile file(loop, client, path, earlier_lines);
     file.compare_with_cluster();
-    if (due_line_count > 0 && count_due_lines(file) > 0) {
-      for (const LineState state : inserted_states) file.insert_lines(state);
+    if (run_id && count_due_lines(file) > 0) {
+      for (const LineState state : inserted_states) file.insert_lines(state, *run_id);
       file.compare_with_cluster();
     }
     const std::string name = escape_control_characters(path);
@@ -296,6 +299,7 @@ ExitCode run_recover_quarantine(const ConnectionOptions& connection, const Recov
       write_output(fmt::format("{}: the cluster has every line, so the file can be deleted.\n", name));
     }
   }
+  if (run_id) end_run(loop, client, *run_id);
   return exit_code;
 }
 

@@ -92,6 +92,8 @@ struct ClusterMap {
   // Set when the cluster is created, and never changed, because the service selects a line's shard: a retry under
   // another rule would be stored twice. See EventMapper.
   bool names_containers_by_pod_label = false;
+  // Grows when a recover-quarantine begins to insert and when it ends, so it is odd in between. See QuarantineRun.
+  uint64_t quarantine_run_count = 0;
 
   bool operator==(const ClusterMap&) const = default;
   // False while a node of the previous release may be a member.

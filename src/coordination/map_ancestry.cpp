@@ -84,6 +84,8 @@ ClusterMap merge_maps(ClusterMap map, ClusterMap other) {
   if (is_older(map, other)) std::swap(map, other);
   WINTRAIL_CHECK(get_lineage(map).descends_from(get_lineage(other)), "lineages {:016x} and {:016x} are incomparable",
                  get_lineage(map).get_id(), get_lineage(other).get_id());
+  map.quarantine_run_count = other.quarantine_run_count =
+      std::max(map.quarantine_run_count, other.quarantine_run_count);
   if (contains_nodes(map, other)) return map;
   const bool is_same_lineage = get_lineage(map) == get_lineage(other);
   if (is_same_lineage && lacks_replica(map, other) && other.shards.size() >= map.shards.size() &&

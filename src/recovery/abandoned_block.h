@@ -36,6 +36,10 @@ struct AppendBlockRequest {
   RetentionSetting retention;
   // Of `keys` and `rows`.
   RowOrigins origins;
+  // recover-quarantine has inserted, or may be inserting, one of `rows`. That holds only for this
+  // ClusterMap::quarantine_run_count.
+  bool has_recovered_row = false;
+  uint64_t quarantine_run_count = 0;
 };
 
 // Returns a request for each of `blocks`, with its rows, keys, origins and insert time.

@@ -5,6 +5,8 @@
 #include "part/file/footer.h"
 #include "part/row_batch.h"
 #include "part/service_alias.h"
+#include "recovery/quarantine_run.h"
+#include "recovery/row_search.h"
 #include "shard_state/lost_parts.h"
 
 namespace wintrail {
@@ -81,6 +83,16 @@ bool has_covered_row(const SharedBytes& rows, const std::vector<DeletionRequest>
     return !is_covered;
   });
   return is_covered;
+}
+
+SearchRowsRequest make_row_search(const SharedBytes& rows) {
+  RowSearchBuilder builder;
+  std::string buffer;
+  visit_batch_rows_while(rows, [&](const Row& row) {
+    if (!is_alias_key(row.service)) builder.add_row(row.service, row.timestamp_ns, compute_row_checksum(row, buffer));
+    return true;
+  });
+  return builder.finish();
 }
 
 // True if a routing change after `version` has given another group to a service in `rows`.
@@ -309,6 +321,7 @@ Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumb
     if (!version) co_return version.get_error();
     request.fence_version = *version;
   }
+  if (const Status status = co_await search_recovered_rows(request); !status) co_return status;
   Result<bool> is_stored = co_await send_block(request);
   // A refusal is final only if the receiver's index still reached back to the end of the search.
   for (BlockNumber searched_block = request.branch_point.last_block;
@@ -326,6 +339,22 @@ Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumb
   if (!is_stored) co_return is_stored.get_error();
   if (*is_stored) co_return Ok{};
   co_return co_await quarantine_block(std::move(request), block, part);
+}
+
+// An operator may have inserted the block's rows from another holder's quarantine, under other batch keys.
+Task<Status> BranchRecovery::search_recovered_rows(AppendBlockRequest& request) {
+  NodeContext& context = core_.context;
+  const std::shared_ptr<const ClusterMap> map = context.directory.get_map();
+  request.quarantine_run_count = map->quarantine_run_count;
+  request.has_recovered_row = has_quarantine_run(*map);
+  if (map->quarantine_run_count == 0 || request.has_recovered_row || request.keys.empty()) co_return Ok{};
+  auto search =
+      co_await run_work(context.runtime, WorkClass::kTransfer, std::bind_front(make_row_search, request.rows));
+  if (!search) co_return search.get_error();
+  const auto result = co_await search_cluster_rows(context, std::move(*search));
+  if (!result) co_return result.get_error();
+  request.has_recovered_row = std::ranges::any_of(result->row_counts, [](uint64_t count) { return count > 0; });
+  co_return Ok{};
 }
 
 // If no service of a block has moved, a retry of its batches has the same pieces, keys and shard under the last fence.
@@ -429,7 +458,7 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
       proposal.reset();
       continue;
     }
-    if (!may_append(core_.log.get_state(), request) ||
+    if (!may_append(core_.log.get_state(), request) || request.has_recovered_row ||
         !deduplicator_.covers_blocks_after(request.branch_point.last_block))
       co_return false;
     if (auto deletions = list_later_deletions(core_.log, request); deletions != checked_deletions) {
@@ -442,7 +471,7 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
       // The quarantine keeps the block, where no query returns a deleted line.
       if (*is_covered) co_return false;
     } else if (proposal) {
-      status = co_await append_proposal(*proposal, deadline);
+      status = co_await append_proposal(*proposal, request.quarantine_run_count, deadline);
       if (!status) co_return status.get_error();
     } else {
       auto built = co_await build_proposal(request, core_.log.get_time_bounds());
@@ -491,11 +520,15 @@ Task<Result<Proposal>> BranchRecovery::build_proposal(AppendBlockRequest request
 }
 
 // Appends only if the log has not moved since the call, when the keys were checked. The caller checks them again.
-Task<Status> BranchRecovery::append_proposal(Proposal& proposal, TimePoint deadline) {
+Task<Status> BranchRecovery::append_proposal(Proposal& proposal, uint64_t quarantine_run_count, TimePoint deadline) {
   if (!quorum_.is_staged(proposal)) co_return co_await quorum_.stage_part(proposal, deadline);
   const ShardState& state = core_.log.get_state();
   const ChainPoint checked_head = state.head;
   const auto lock = co_await core_.follower.lock_appends();
+  if (const Status status = co_await core_.context.directory.refresh_map(); !status) co_return status;
+  if (core_.context.directory.get_map()->quarantine_run_count != quarantine_run_count)
+    co_return make_error(ErrorCode::kReplicaBehind,
+                         "recover-quarantine has begun since the block's rows were searched");
   if (state.head != checked_head || !quorum_.is_staged(proposal)) co_return Ok{};
   LoggedPart part = proposal.part;
   part.blocks = {state.blocks.last + 1, state.blocks.last + 1};

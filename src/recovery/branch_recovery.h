@@ -63,6 +63,7 @@ class BranchRecovery {
   void describe_block(AppendBlockRequest& request, BlockNumber block, const AbandonedPart& abandoned) const;
   Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part, KeySearch& search);
   Task<Result<RoutingVersion>> select_fence_version(SharedBytes rows, RoutingVersion block_version);
+  Task<Status> search_recovered_rows(AppendBlockRequest& request);
   // These yield what the reply to an AppendBlockRequest does.
   Task<Result<bool>> send_block(AppendBlockRequest request);
   Task<Result<bool>> resend_block(AppendBlockRequest request, KeySearch& search);
@@ -71,7 +72,7 @@ class BranchRecovery {
   Task<Result<std::optional<AppendBlockRequest>>> reduce_block(AppendBlockRequest request,
                                                                std::set<BatchKey> stored_keys);
   Task<Result<Proposal>> build_proposal(AppendBlockRequest request, TimeBounds time);
-  Task<Status> append_proposal(Proposal& proposal, TimePoint deadline);
+  Task<Status> append_proposal(Proposal& proposal, uint64_t quarantine_run_count, TimePoint deadline);
 
   ShardCore& core_;
   AbandonedBranches& branches_;

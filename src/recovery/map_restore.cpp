@@ -62,6 +62,7 @@ ClusterMap make_chosen_map(const std::vector<ClusterMap>& maps, const Lineage& l
   chosen->lineage = get_lineage(*chosen);
   chosen->restore_count = std::ranges::max(maps, {}, &ClusterMap::restore_count).restore_count + kRestoreCountPerGiveUp;
   chosen->epoch = std::ranges::max(maps, {}, &ClusterMap::epoch).epoch;
+  chosen->quarantine_run_count = std::ranges::max(maps, {}, &ClusterMap::quarantine_run_count).quarantine_run_count;
   // A log ignores a replica change from a map version below its own.
   chosen->version = std::ranges::max(maps, {}, &ClusterMap::version).version;
   enter_lineage(*chosen, lineage);

@@ -37,6 +37,20 @@ std::vector<uint64_t> count_rows(FileSystem& file_system, const std::shared_ptr<
 
 }  // namespace
 
+void RowSearchBuilder::add_row(std::string_view service, int64_t timestamp_ns, uint64_t checksum) {
+  auto& [min_ns, max_ns] = request_.services.try_emplace(std::string(service), INT64_MAX, INT64_MIN).first->second;
+  min_ns = std::min(min_ns, timestamp_ns);
+  max_ns = std::max(max_ns, timestamp_ns);
+  request_.checksums.push_back(checksum);
+}
+
+SearchRowsRequest RowSearchBuilder::finish() {
+  std::vector<uint64_t>& checksums = request_.checksums;
+  std::ranges::sort(checksums);
+  checksums.erase(std::ranges::unique(checksums).begin(), checksums.end());
+  return std::exchange(request_, {});
+}
+
 Task<Result<RowSearchResult>> search_cluster_rows(NodeEnvironment environment, SearchRowsRequest request) {
   // An old or rolled-back map could lack a shard that holds some of the rows.
   Status status = co_await environment.directory.refresh_map();

@@ -27,6 +27,15 @@ struct SearchRowsRequest {
   std::vector<uint64_t> checksums;
 };
 
+class RowSearchBuilder {
+ public:
+  void add_row(std::string_view service, int64_t timestamp_ns, uint64_t checksum);
+  SearchRowsRequest finish();
+
+ private:
+  SearchRowsRequest request_;
+};
+
 // Ignores request.shard, and asks every shard, because a retry may have stored a row under another routing.
 Task<Result<RowSearchResult>> search_cluster_rows(NodeEnvironment environment, SearchRowsRequest request);
 

@@ -1,6 +1,8 @@
 #include "server/quarantine_endpoints.h"
 
+#include "recovery/quarantine_run.h"
 #include "recovery/row_search.h"
+#include "server/parameters.h"
 #include "server/responses.h"
 
 namespace wintrail {
@@ -13,7 +15,21 @@ Task<HttpResponse> search_rows(NodeEnvironment environment, HttpRequest request)
                           "application/octet-stream");
 }
 
-Task<HttpResponse> insert_rows(IngestGateway& gateway, HttpRequest request) {
+uint64_t get_run_id(const HttpRequest& request) {
+  return parse_unsigned("run", request.find_parameter("run").value_or(""));
+}
+
+Task<HttpResponse> begin_run(ClusterDirectory& directory, HttpRequest /*request*/) {
+  co_return make_response(encode_value(*co_await begin_quarantine_run(directory)), "application/octet-stream");
+}
+
+Task<HttpResponse> end_run(ClusterDirectory& directory, HttpRequest request) {
+  (co_await end_quarantine_run(directory, get_run_id(request))).throw_if_error();
+  co_return make_json_response(boost::json::object());
+}
+
+Task<HttpResponse> insert_rows(ClusterDirectory& directory, IngestGateway& gateway, HttpRequest request) {
+  (co_await check_quarantine_run(directory, get_run_id(request))).throw_if_error();
   const std::optional<std::string_view> key = request.find_parameter("key");
   if (!key) throw_failure(ErrorCode::kBadRequest, "the parameter key is missing");
   InsertRequest insert{.format = BodyFormat::kRecoveredRows,
@@ -28,10 +44,15 @@ Task<HttpResponse> insert_rows(IngestGateway& gateway, HttpRequest request) {
 }  // namespace
 
 void add_quarantine_routes(Routes& routes, NodeEnvironment environment, IngestGateway& gateway) {
+  const auto directory = std::ref(environment.directory);
   routes.push_back(
       {{"POST"}, "/api/v1/admin/quarantine/search", Right::kAdmin, std::bind_front(search_rows, environment)});
-  routes.push_back(
-      {{"POST"}, "/api/v1/admin/quarantine/insert", Right::kAdmin, std::bind_front(insert_rows, std::ref(gateway))});
+  routes.push_back({{"POST"},
+                    "/api/v1/admin/quarantine/insert",
+                    Right::kAdmin,
+                    std::bind_front(insert_rows, directory, std::ref(gateway))});
+  routes.push_back({{"POST"}, "/api/v1/admin/quarantine/begin", Right::kAdmin, std::bind_front(begin_run, directory)});
+  routes.push_back({{"POST"}, "/api/v1/admin/quarantine/end", Right::kAdmin, std::bind_front(end_run, directory)});
 }
 
 }  // namespace wintrail

@@ -87,7 +87,8 @@ def test_lines_return_once_with_their_tenants_labels_and_fields(tmp_path):
         copies = [shutil.copy(path, tmp_path / f"copy-{index}") for index, path in enumerate(paths)]
         runs = [cluster.start_command("admin", "recover-quarantine", "--yes", *files, stdout=subprocess.DEVNULL)
                 for files in (paths, paths, copies)]
-        assert [run.wait(60) for run in runs] == [0, 0, 0]
+        # The last one to begin supersedes the others.
+        assert {run.wait(60) for run in runs} in ({0}, {0, 1})
         check_lines()
         assert recover(cluster, *paths).count("the cluster has every line") == len(paths)
         check_lines()

@@ -1,0 +1,39 @@
+#include "recovery/quarantine_run.h"
+
+namespace wintrail {
+namespace {
+
+// Longer than a transaction of the store, which is all that follows BranchRecovery's check.
+constexpr Duration kAppendDelay = 3s;
+// Longer than a gateway works on an insert.
+constexpr Duration kInsertDelay = 15s;
+
+}  // namespace
+
+Task<Result<QuarantineRun>> begin_quarantine_run(ClusterDirectory& directory) {
+  QuarantineRun run;
+  const Status status = co_await directory.update_map([&](ClusterMap& map) {
+    if (!map.has_newest_format())
+      throw_failure(ErrorCode::kConflict, "recover-quarantine needs format version {}; upgrade every node first",
+                    kClusterFormatVersion);
+    run.start_delay = has_quarantine_run(map) ? kInsertDelay : kAppendDelay;
+    map.quarantine_run_count += has_quarantine_run(map) ? 2 : 1;
+    run.id = map.quarantine_run_count;
+  });
+  co_return status ? Result<QuarantineRun>(run) : status.get_error();
+}
+
+Task<Status> check_quarantine_run(ClusterDirectory& directory, uint64_t run_id) {
+  if (const Status status = co_await directory.refresh_map(); !status) co_return status;
+  if (directory.get_map()->quarantine_run_count == run_id) co_return Ok{};
+  co_return make_error(ErrorCode::kConflict,
+                       "another recover-quarantine has started; repeat this command once that one has ended");
+}
+
+Task<Status> end_quarantine_run(ClusterDirectory& directory, uint64_t run_id) {
+  co_return co_await directory.update_map([&](ClusterMap& map) {
+    if (has_quarantine_run(map) && map.quarantine_run_count == run_id) ++map.quarantine_run_count;
+  });
+}
+
+}  // namespace wintrail
