@@ -245,14 +245,17 @@ void register_quarantine_commands(CLI::App& admin, const SharedConnection& conne
   set_command_action(quarantine, [=] { return run_export_quarantine(*paths, connection->tenant); });
 
   const auto options = std::make_shared<RecoverQuarantineOptions>();
-  CLI::App& recover =
-      *admin.add_subcommand("recover-quarantine", "Insert the lines of quarantined blocks that the cluster lacks");
+  CLI::App& recover = add_client_command(admin, connection, "recover-quarantine",
+                                         "Insert the lines of quarantined blocks that the cluster lacks");
   recover.add_option("files", options->paths, "Files in a node's quarantine directory")->required();
   recover.add_flag("--include-possibly-deleted", options->includes_possibly_deleted,
                    "Also insert the lines in the tenant and time range of a deletion");
   recover.add_flag("--dry-run", options->is_dry_run, "Only show which lines are absent");
   recover.add_flag("--yes", options->is_confirmed, "Do not ask for confirmation");
-  set_command_action(recover, [=] { return run_recover_quarantine(*connection, *options); });
+  set_command_action(recover, [=] {
+    refuse_tenant(*connection, "recover-quarantine");
+    return run_recover_quarantine(*connection, *options);
+  });
 }
 
 void register_admin_commands(CLI::App& parent, const SharedConnection& connection) {
