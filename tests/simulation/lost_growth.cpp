@@ -8,7 +8,7 @@
 namespace wintrail {
 namespace {
 
-constexpr int kMaxAttemptCount = 6;
+constexpr int kMaxAttemptCount = 20;
 
 }  // namespace
 
@@ -41,14 +41,19 @@ void LostGrowth::run_round() {
 
   const RestoreConsent consent =
       random_.draw_element({RestoreConsent{}, RestoreConsent{{holder}}, RestoreConsent{.allows_data_loss = true}});
-  // Without consent the command ends after about 2 s, and a give-up after about 7 s.
-  const Duration delay = random_.draw_duration(0s, consent.empty() ? 3s : 12s);
   TaskScope faults;
-  faults.spawn_task(start_node_after(holder, delay));
-  if (random_.draw_bool(0.3)) faults.spawn_task(restart_node_after(nodes[0], random_.draw_duration(0s, 8s)));
-  (void)cluster_.run_call(cluster_.restore_logs(nodes[0], consent));
-  cluster_.run_for(20s);
-  restore_logs(random_.draw_element(cluster_.get_nodes()));
+  // Without consent the command ends after about 2 s, and a give-up after about 7 s.
+  faults.spawn_task(start_node_after(holder, random_.draw_duration(0s, random_.draw_bool(0.5) ? 4s : 12s)));
+  for (uint64_t count = random_.draw_index(3); count > 0; --count)
+    faults.spawn_task(restart_node_after(draw_node(), random_.draw_duration(0s, 9s)));
+  if (random_.draw_bool(0.4)) injector_.start_lossless_faults();
+  cluster_.run_for(random_.draw_duration(0s, 1s));
+  (void)cluster_.run_call(cluster_.restore_logs(random_.draw_element(nodes), consent));
+  cluster_.run_for(12s);
+  faults.cancel_tasks();
+  injector_.stop_faults();
+  cluster_.run_for(15s);
+  restore_logs();
   wait_until_solved(cluster_, [&] { return find_problem(!consent.empty()); });
 }
 
@@ -67,16 +72,16 @@ Task<> LostGrowth::start_node_after(NodeId node, Duration delay) {
 
 Task<> LostGrowth::restart_node_after(NodeId node, Duration delay) {
   co_await sleep_for(cluster_.get_clock(), delay);
-  cluster_.print_trace("fault: restarts node {}", node);
+  cluster_.print_trace("fault: kills node {}", node);
   cluster_.kill_node(node);
-  cluster_.start_node(node);
+  co_await start_node_after(node, random_.draw_skewed_duration(8s));
 }
 
 // Follows the refusals, as an operator would.
-void LostGrowth::restore_logs(NodeId node) {
+void LostGrowth::restore_logs() {
   RestoreConsent consent;
   for (int attempt = 1;; ++attempt) {
-    const Status status = cluster_.run_call(cluster_.restore_logs(node, consent));
+    const Status status = cluster_.run_call(cluster_.restore_logs(draw_node(), consent));
     cluster_.run_for(3s);
     if (status) return;
     consent.allows_data_loss |= absl::StrContains(status.get_error().message, "--allow-data-loss");

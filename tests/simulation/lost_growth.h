@@ -15,10 +15,11 @@ class LostGrowth {
   void run_round();
 
  private:
+  NodeId draw_node() { return random_.draw_element(cluster_.get_nodes()); }
   void insert_pieces(NodeId gateway, ShardId shard, std::set<PieceId>& acknowledged_pieces);
   Task<> start_node_after(NodeId node, Duration delay);
   Task<> restart_node_after(NodeId node, Duration delay);
-  void restore_logs(NodeId node);
+  void restore_logs();
   std::optional<std::string> find_problem(bool is_holder_given_up);
 
   CheckedCluster& cluster_;
