@@ -105,7 +105,7 @@ Task<> WriterClient::run_call(InsertCallId id) {
       break;
     }
     health.record_round_trip(writer, runtime.get_time() - request_time - reply->service_time);
-    health.record_commit_time(writer, reply->commit_time);
+    if (can_bypass_writer(call)) health.record_commit_time(writer, reply->commit_time);
     if (reply->arrival_unix_time_ns != 0) record_arrival(writer, request_time, reply->arrival_unix_time_ns);
     if (report_outcomes(call, *reply)) break;
     request_time = runtime.get_time();
@@ -231,6 +231,15 @@ Task<> WriterClient::monitor_calls() {
   }
 }
 
+bool WriterClient::can_bypass_writer(const Call& call) const {
+  const ClusterMap& map = *environment_.directory.get_map();
+  return std::ranges::all_of(call.message.attempts, [&](const PieceAttempt& attempt) {
+    return std::ranges::all_of(get_placement(map, attempt.shard).replicas, [&](NodeId node) {
+      return node == call.message.writer || environment_.network.is_responsive(node);
+    });
+  });
+}
+
 bool WriterClient::has_progress_since(const Call& call, TimePoint start_time) const {
   return std::ranges::all_of(call.message.attempts, [&](const PieceAttempt& attempt) {
     const auto success = success_times_.find({call.message.writer, attempt.shard});
@@ -260,7 +269,7 @@ void WriterClient::hand_over_overdue_writers() {
                              has_progress_since(call, due_start_time - kOverdueDelay);
     const Duration delay = kOverdueDelay + (is_doubtful ? kDoubtAllowance : 0s);
     // If the standby is slow too, a third attempt would only add to the load.
-    if (call.service_start_time <= due_start_time - delay && !call.message.is_resent) {
+    if (call.service_start_time <= due_start_time - delay && !call.message.is_resent && can_bypass_writer(call)) {
       overdue_writer = call.message.writer;
     }
   }
