@@ -1,5 +1,7 @@
 #include "rpc/frame_connection.h"
 
+#include "rpc/payload_compression.h"
+
 namespace wintrail {
 namespace {
 
@@ -29,6 +31,12 @@ Duration get_time_to_next_tick(const PeerContext& context) {
 Error PeerContext::make_too_large_error(size_t message_bytes) const {
   return make_error(ErrorCode::kTooLarge, "a peer message has {} bytes, but max_message_bytes is {}", message_bytes,
                     options.max_message_bytes);
+}
+
+bool PeerContext::should_compress(NodeId peer, MessageType type, size_t byte_count) const {
+  return options.compresses_between_sites && is_worth_compressing(type, byte_count) &&
+         options.get_required_version() >= kMinCompressingVersion &&
+         options.find_site(peer) != options.find_site(options.node);
 }
 
 Error make_timeout_error(NodeId node, Duration timeout) {
@@ -140,7 +148,8 @@ void FrameConnection::set_checksum_mode(const PeerWelcome& welcome) {
   if (omits_checksums_) parser_.ignore_payload_checksums();
 }
 
-void FrameConnection::complete_handshake() {
+void FrameConnection::complete_handshake(NodeId peer) {
+  peer_node_ = peer;
   is_established_ = true;
   parser_.set_max_payload_bytes(std::max(context_.options.max_message_bytes, kMaxControlPayloadBytes));
   if (!queue_.empty()) schedule_flush();
@@ -243,6 +252,9 @@ bool FrameConnection::commit_write(const QueueWrite& write) {
     return false;
   }
   context_.statistics.sent_bytes += *count;
+  if (const auto site = site_sent_bytes_ == nullptr ? context_.options.find_site(peer_node_) : std::nullopt)
+    site_sent_bytes_ = &context_.statistics.sent_bytes_by_site[*site];
+  if (site_sent_bytes_ != nullptr) *site_sent_bytes_ += *count;
   for (front_offset_ += *count; !queue_.empty() && front_offset_ >= queue_.front().byte_count; queue_.pop_front()) {
     front_offset_ -= queue_.front().byte_count;
     queued_bytes_ -= queue_.front().byte_count;

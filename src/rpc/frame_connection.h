@@ -21,6 +21,7 @@ struct PeerContext {
 
   Duration get_tick_period() const { return options.unresponsive_timeout / 4; }
   Error make_too_large_error(size_t message_bytes) const;
+  bool should_compress(NodeId peer, MessageType type, size_t byte_count) const;
 };
 
 Error make_timeout_error(NodeId node, Duration timeout);
@@ -59,7 +60,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   // Applies to the frames after `welcome`.
   void set_checksum_mode(const PeerWelcome& welcome);
   // Enables output, and lifts the payload limit.
-  void complete_handshake();
+  void complete_handshake(NodeId peer);
   // Only before the handshake has completed, when nothing has been written.
   void drop_queued_frames();
   bool has_partial_input() const { return parser_.has_partial_frame(); }
@@ -118,6 +119,9 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   const Duration idle_timeout_;
   std::unique_ptr<Stream> stream_;
   FrameParser parser_;
+  NodeId peer_node_;
+  // An element of NetworkStatistics::sent_bytes_by_site, once the peer's site is known.
+  uint64_t* site_sent_bytes_ = nullptr;
   bool is_established_ = false;
   bool omits_checksums_ = false;
   bool is_closed_ = false;

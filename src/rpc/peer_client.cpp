@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "rpc/payload_compression.h"
+
 namespace wintrail {
 namespace {
 
@@ -22,14 +24,13 @@ constexpr Duration kProbeDuration = 10s;
 
 class PeerClient::Connection final : public FrameConnection {
  public:
-  using Reply = Future<Result<SharedBytes>>;
+  using Reply = Future<Result<Frame>>;
 
   explicit Connection(PeerClient& peer)
       : FrameConnection(peer.context_, peer.context_.options.idle_timeout), peer_(peer) {}
 
-  uint64_t start_call(MessageType type, ByteSegments request, const CallOptions& options, Reply reply) {
+  uint64_t start_call(FrameKind kind, MessageType type, ByteSegments request, const CallOptions& options, Reply reply) {
     if (!is_busy()) silent_tick_count_ = 0;
-    const FrameKind kind = options.cancels_handler ? FrameKind::kCancellableRequest : FrameKind::kRequest;
     const auto reply_delay = floor<decltype(Frame::reply_delay)>(std::min(options.reply_delay, kMaxReplyDelay));
     const uint64_t frame_index = queue_segments({kind, ++last_call_id_, {}, type, reply_delay}, std::move(request));
     calls_.emplace(last_call_id_, Call{std::move(reply), frame_index, get_due_time(reply_delay)});
@@ -89,11 +90,12 @@ class PeerClient::Connection final : public FrameConnection {
     if (!is_established()) return handle_handshake_frame(frame);
     if (frame.kind == FrameKind::kHeartbeat) return;
     const auto call = calls_.find(frame.call_id);
-    if (call == calls_.end() || (frame.kind != FrameKind::kReply && frame.kind != FrameKind::kError)) {
+    const bool is_reply = frame.kind == FrameKind::kReply || frame.kind == FrameKind::kCompressedReply;
+    if (call == calls_.end() || (!is_reply && frame.kind != FrameKind::kError)) {
       throw_failure(ErrorCode::kCorrupt, "unexpected frame of kind {} for call {}", int(frame.kind), frame.call_id);
     }
-    if (frame.kind == FrameKind::kReply) {
-      call->second.reply.set_value(std::move(frame.payload));
+    if (is_reply) {
+      call->second.reply.set_value(std::move(frame));
     } else {
       call->second.reply.set_value(decode_value<Error>(frame.payload));
     }
@@ -119,7 +121,7 @@ class PeerClient::Connection final : public FrameConnection {
     } else if (!decode_value<ReleaseProbeReply>(frame.payload).is_supported_release) {
       throw_failure(ErrorCode::kUnsupported, "it runs release 0.2.0; {}", kUpgradeInstruction);
     }
-    complete_handshake();
+    complete_handshake(peer_.node_);
     peer_.mark_responsive();
   }
 
@@ -178,20 +180,34 @@ Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, ByteSegment
   if (!is_responsive() && fails_fast_)
     co_return make_error(ErrorCode::kUnreachable, "node {}: {}", node_, *failure_reason_);
 
+  const TimePoint deadline = context_.loop.get_deadline_after(options.timeout);
+  FrameKind kind = options.cancels_handler ? FrameKind::kCancellableRequest : FrameKind::kRequest;
+  if (kind == FrameKind::kRequest && context_.should_compress(node_, type, byte_count)) {
+    if (SharedBytes compressed = co_await run_compression(context_.loop, request); !compressed.empty()) {
+      request = {std::move(compressed)};
+      kind = FrameKind::kCompressedRequest;
+    }
+  }
   std::shared_ptr<Connection> connection = get_connection(options.is_bulk ? kBulk : kInteractive);
   if (connection->is_queue_full()) {
     co_return make_error(ErrorCode::kOverloaded, "the send queue to node {} holds max_queued_bytes ({})", node_,
                          context_.options.max_queued_bytes);
   }
   const Connection::Reply reply(context_.loop);
-  const uint64_t call_id = connection->start_call(type, std::move(request), options, reply);
+  const uint64_t call_id = connection->start_call(kind, type, std::move(request), options, reply);
   const absl::Cleanup cancel_handler = [&options, call_id, weak_connection = std::weak_ptr(connection)] {
     if (!options.cancels_handler) return;
     if (const auto open_connection = weak_connection.lock()) open_connection->cancel_handler(call_id);
   };
   connection.reset();
-  auto result = co_await reply.wait_until(context_.loop.get_deadline_after(options.timeout));
-  co_return result ? std::move(*result) : make_timeout_error(node_, options.timeout);
+  auto result = co_await reply.wait_until(deadline);
+  if (!result) co_return make_timeout_error(node_, options.timeout);
+  if (!*result) co_return result->get_error();
+  Frame& frame = **result;
+  if (frame.kind == FrameKind::kReply) co_return std::move(frame.payload);
+  auto payload = co_await run_decompression(context_.loop, frame.payload, context_.options.max_message_bytes);
+  if (!payload) co_return Error{payload.get_error().code, payload.get_error().message, /*is_outcome_unknown=*/true};
+  co_return payload;
 }
 
 bool PeerClient::is_responsive() {

@@ -19,8 +19,6 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == kFrameHeaderBytes && std::endian::native == std::endian::little);
 
-// Readable bytes after each payload, for vectorised parsers.
-constexpr size_t kPayloadPadding = 64;
 constexpr size_t kMaxPrefetchedBytes = 32 << 10;
 
 uint64_t compute_header_checksum(const FrameHeader& header) {

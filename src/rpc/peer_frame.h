@@ -17,6 +17,8 @@ inline constexpr std::string_view kUpgradeInstruction =
     "release 0.4.0 runs only beside 0.3.0, in a cluster of format version 2; upgrade every node to 0.3.0 first, or "
     "stop all nodes and start them on 0.4.0";
 inline constexpr size_t kFrameHeaderBytes = 32;
+// Readable bytes after each payload, for vectorised parsers.
+inline constexpr size_t kPayloadPadding = 64;
 // The payload limit before the handshake has succeeded, and of an encoded Error.
 inline constexpr size_t kMaxControlPayloadBytes = 8192;
 
@@ -30,6 +32,9 @@ enum class FrameKind : uint8_t {
   kReply = 6,
   kError = 7,
   kHeartbeat = 8,
+  // Like kRequest and kReply; see payload_compression.h.
+  kCompressedRequest = 9,
+  kCompressedReply = 10,
 };
 
 // The payload of kHello.

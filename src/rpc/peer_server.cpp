@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "rpc/payload_compression.h"
+
 namespace wintrail {
 namespace {
 
@@ -58,7 +60,7 @@ class PeerServer::Connection final : public FrameConnection {
     handshake_entry_.reset();
   }
 
-  void finish_call(uint64_t call_id, Result<ByteSegments> result) {
+  void finish_call(uint64_t call_id, Result<ByteSegments> result, FrameKind reply_kind = FrameKind::kReply) {
     const auto call = running_calls_.find(call_id);
     if (call == running_calls_.end()) return;
     if (call->second.cancelled) call->second.cancelled->set_value({});
@@ -72,7 +74,7 @@ class PeerServer::Connection final : public FrameConnection {
       result = Error{ErrorCode::kOverloaded, "the reply queue holds max_queued_bytes", /*is_outcome_unknown=*/true};
     }
     if (!result) return send_frame(make_error_frame(call_id, result.get_error()));
-    queue_segments({FrameKind::kReply, call_id}, std::move(*result));
+    queue_segments({reply_kind, call_id}, std::move(*result));
     silence_start_ = get_context().loop.get_time();
   }
 
@@ -93,7 +95,8 @@ class PeerServer::Connection final : public FrameConnection {
     const FrameKind kind = frame.kind;
     if (!is_established() && kind == FrameKind::kHello) {
       accept_hello(decode_value<PeerHello>(frame.payload));
-    } else if (sender_ && (kind == FrameKind::kRequest || kind == FrameKind::kCancellableRequest)) {
+    } else if (sender_ && (kind == FrameKind::kRequest || kind == FrameKind::kCancellableRequest ||
+                           kind == FrameKind::kCompressedRequest)) {
       // A removed node of an earlier release may have connected before the raise. It would turn an error frame into a
       // 400, which makes shippers drop a batch, and turns a closed connection into a 503.
       if (const auto refusal = check_format_version(sender_max_version_, get_context().options))
@@ -116,7 +119,7 @@ class PeerServer::Connection final : public FrameConnection {
                               .max_version = kPeerProtocolVersion};
     write_handshake_frame(get_stream(), {FrameKind::kWelcome, 0, SharedBytes(encode_value(welcome))});
     set_checksum_mode(welcome);
-    complete_handshake();
+    complete_handshake(hello.sender);
     end_handshake();
     sender_ = hello.sender;
     sender_max_version_ = hello.max_version;
@@ -247,8 +250,26 @@ Task<Result<ByteSegments>> PeerServer::run_handler(NodeId sender, MessageType ty
 }
 
 Task<> PeerServer::serve_remote_call(std::weak_ptr<Connection> connection, NodeId sender, Frame frame) {
-  Result<ByteSegments> result = co_await run_handler(sender, frame.type, std::move(frame.payload));
-  if (const auto open_connection = connection.lock()) open_connection->finish_call(frame.call_id, std::move(result));
+  const size_t max_bytes = context_.options.max_message_bytes;
+  Result<SharedBytes> request = std::move(frame.payload);
+  if (frame.kind == FrameKind::kCompressedRequest)
+    request = co_await run_decompression(context_.loop, std::move(*request), max_bytes);
+  Result<ByteSegments> result = ByteSegments();
+  if (request) {
+    result = co_await run_handler(sender, frame.type, std::move(*request));
+  } else {
+    result = request.get_error();
+  }
+  FrameKind reply_kind = FrameKind::kReply;
+  if (const size_t byte_count = result ? count_bytes(*result) : 0;
+      byte_count <= max_bytes && context_.should_compress(sender, frame.type, byte_count)) {
+    if (SharedBytes compressed = co_await run_compression(context_.loop, *result); !compressed.empty()) {
+      result = ByteSegments{std::move(compressed)};
+      reply_kind = FrameKind::kCompressedReply;
+    }
+  }
+  if (const auto open_connection = connection.lock())
+    open_connection->finish_call(frame.call_id, std::move(result), reply_kind);
 }
 
 Task<> PeerServer::serve_local_call(MessageType type, SharedBytes request, Future<Result<SharedBytes>> reply) {

@@ -26,6 +26,9 @@ struct TcpNetworkOptions {
   std::function<std::vector<NodeId>()> list_expected_peers;
   // No connection is established, in either direction, with a node that does not speak this protocol version.
   std::function<uint32_t()> get_required_version = [] { return kOldestPeerProtocolVersion; };
+  // Returns a node's site, which may be empty, or std::nullopt while the node is unknown.
+  std::function<std::optional<std::string>(NodeId)> find_site = [](NodeId) { return ""; };
+  bool compresses_between_sites = true;
 
   // A peer with unanswered calls is unresponsive after 1 to 1.25 times this long without a received byte.
   Duration unresponsive_timeout = 500ms;
@@ -40,6 +43,8 @@ struct NetworkStatistics {
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
   uint64_t connection_count = 0;
+  // By the receiver's site, without handshakes.
+  std::map<std::string, uint64_t> sent_bytes_by_site;
 };
 
 // Destruction cancels the running handlers, and must follow the end or cancellation of every call.

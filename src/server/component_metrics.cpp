@@ -54,7 +54,11 @@ void add_metrics(MetricSet& metrics, const HttpServerStatistics& statistics) {
                       statistics.dropped_connection_count);
 }
 
-void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics) {
+void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics, const std::string& own_site) {
+  for (const auto& [site, byte_count] : statistics.sent_bytes_by_site) {
+    metrics.add_counter("wintrail_site_sent_bytes_total", "Bytes sent to the nodes of a site", byte_count,
+                        {{"from_site", own_site}, {"to_site", site}, {"scope", site == own_site ? "local" : "remote"}});
+  }
   metrics.add_counter("wintrail_peer_sent_bytes_total", "Bytes sent to peers", statistics.sent_bytes);
   metrics.add_counter("wintrail_peer_received_bytes_total", "Bytes received from peers", statistics.received_bytes);
   metrics.add_gauge("wintrail_peer_connections", "Open peer connections", statistics.connection_count);

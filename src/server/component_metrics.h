@@ -15,7 +15,7 @@ namespace wintrail {
 void add_process_metrics(MetricSet& metrics);
 void add_metrics(MetricSet& metrics, const AllocatorStatistics& statistics);
 void add_metrics(MetricSet& metrics, const HttpServerStatistics& statistics);
-void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics);
+void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics, const std::string& own_site);
 void add_metrics(MetricSet& metrics, const EtcdStatistics& statistics);
 void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics);
 void add_metrics(MetricSet& metrics, const IngestStatistics& statistics);

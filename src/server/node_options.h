@@ -27,6 +27,8 @@ struct NodeOptions {
   TlsOptions store_tls;
   std::string token_file;
 
+  bool compresses_between_sites = true;
+
   Duration shutdown_delay = 1s;
   Duration shutdown_timeout = 15s;
 

@@ -41,6 +41,11 @@ std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node
     // Release 0.3.0 follows the rules of 0.1.0 while the format version is 1.
     return check_format_version(*directory.get_map()) ? directory.get_map()->format_version : kPeerProtocolVersion;
   };
+  network.find_site = [&directory](NodeId peer) {
+    const std::vector<NodeRecord>& nodes = directory.get_map()->nodes;
+    return peer.value < nodes.size() ? std::optional(nodes[peer.value].site) : std::nullopt;
+  };
+  network.compresses_between_sites = options.compresses_between_sites;
   if (!options.peer_tls.certificate_file.empty()) {
     network.tls = options.peer_tls;
     network.list_expected_peers = std::move(list_expected_peers);
@@ -116,7 +121,8 @@ Status NodeServices::check_readiness() const {
 }
 
 void NodeServices::collect_metrics(MetricSet& metrics) const {
-  add_metrics(metrics, network_->get_statistics());
+  add_metrics(metrics, network_->get_statistics(),
+              environment_.directory.get_map()->nodes.at(environment_.node.value).site);
   add_metrics(metrics, *environment_.directory.get_map());
   add_metrics(metrics, replicas_.get_statistics());
   add_metrics(metrics, gateway_.get_statistics());

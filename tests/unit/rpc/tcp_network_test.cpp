@@ -5,6 +5,7 @@
 #include <list>
 #include <thread>
 
+#include "rpc/payload_compression.h"
 #include "rpc/peer_frame.h"
 #include "support/loopback_support.h"
 
@@ -95,6 +96,46 @@ class RunningLoop {
   EventLoop& loop_;
   std::jthread thread_;
 };
+
+TEST_P(TcpNetworkTest, CompressesRowsOnlyBetweenSitesOfTheNewestFormat) {
+  std::string server_site = "b";
+  uint32_t version = kPeerProtocolVersion;
+  options.find_site = [&](NodeId node) { return node == kServer ? server_site : "a"; };
+  options.get_required_version = [&] { return version; };
+  start_nodes();
+  // Returns the bytes of the request and of the reply, as a share of their plain size.
+  const auto measure_ratio = [&](const std::string& payload) {
+    const auto count_sent_bytes = [&] {
+      return client->get_statistics().sent_bytes_by_site["b"] + server->get_statistics().sent_bytes_by_site["a"];
+    };
+    const uint64_t start_count = count_sent_bytes();
+    EXPECT_TRUE(call_echo(payload)->get_view() == payload);
+    return static_cast<double>(count_sent_bytes() - start_count) / static_cast<double>(2 * payload.size());
+  };
+  for (const size_t size : {3000, 30'000, 3'000'000}) {
+    EXPECT_THAT(measure_ratio(std::string(size, 'a')), testing::AllOf(testing::Gt(0), testing::Lt(0.1)));
+    EXPECT_GT(measure_ratio(make_random_bytes(size, 1)), 0.5);
+  }
+  version = kOldestPeerProtocolVersion;
+  EXPECT_GT(measure_ratio(std::string(3000, 'a')), 1);
+  version = kPeerProtocolVersion;
+  server_site = "a";
+  EXPECT_GT(measure_ratio(std::string(3000, 'a')), 1);
+}
+
+TEST(PayloadCompression, RefusesADamagedPayloadAndOneThatExceedsTheLimit) {
+  const SharedBytes compressed =
+      compress_payload({SharedBytes(std::string(600, 'a')), SharedBytes(std::string(400, 'b'))});
+  const auto decompress = [&](size_t prefix_size, size_t max_bytes) {
+    return capture_failure([&] {
+      return decompress_payload(compressed.make_slice(compressed.get_view().substr(0, prefix_size)), max_bytes);
+    });
+  };
+  EXPECT_EQ(decompress(compressed.size(), 1000)->get_view(), std::string(600, 'a') + std::string(400, 'b'));
+  EXPECT_EQ(decompress(compressed.size(), 999).get_error().code, ErrorCode::kTooLarge);
+  for (size_t size = 0; size < compressed.size(); ++size)
+    EXPECT_EQ(decompress(size, 1000).get_error().code, ErrorCode::kCorrupt);
+}
 
 TEST_P(TcpNetworkTest, SendsMoreSegmentsThanOneWriteTakes) {
   start_nodes();

@@ -1,0 +1,16 @@
+// Decompresses the input as a peer's payload, and checks that any split of it into segments survives compression.
+#include "rpc/payload_compression.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace wintrail;
+  constexpr size_t kMaxBytes = 1 << 20;
+  const SharedBytes input(std::string(reinterpret_cast<const char*>(data), size));
+  const auto decompressed = capture_failure([&] { return decompress_payload(input, kMaxBytes); });
+  WINTRAIL_CHECK(!decompressed || decompressed->size() <= kMaxBytes, "{} bytes exceed the limit", decompressed->size());
+  const size_t split_offset = size == 0 ? 0 : data[0] * size / 256;
+  const SharedBytes compressed = compress_payload({input.make_slice(input.get_view().substr(0, split_offset)),
+                                                   input.make_slice(input.get_view().substr(split_offset))});
+  WINTRAIL_CHECK(compressed.empty() || decompress_payload(compressed, size).get_view() == input.get_view(),
+                 "a payload of {} bytes has changed", size);
+  return 0;
+}
