@@ -22,9 +22,10 @@ Node 0 took node 2's entries, among them the routing change that the give-up had
 | Add the lost shards to the map again, empty | Other shards may already run without the change, and a retry could then be stored in two of them. |
 | Fence every shard before the record | It stops healthy shards for 5 s more, and uses two epochs. |
 | Take routing entries only from the store | A lagging replica could not catch up while the store has no quorum. |
-| Take no entry from a peer that would make the log unusable | Chosen. It has the predicate of `select_logs`, and lasts beyond the command. |
+| Take no entry from a peer that a recorded give-up has lost | The first fix. A tester (a model) found that the holder can pass the entry on before the command, and die before it has passed on its map. |
+| Take no routing entry from a peer that the node's own map contradicts | Chosen. The store still supplies such entries. |
 
-The chosen rule applies only once the node's map has the record. So the survey also makes each replica hold its routing until then (`ShardLog::hold_routing`), for five minutes at most.
+A node may adopt the late node's map just before the record replaces it. So the survey also makes each replica hold its routing until the record (`ShardLog::hold_routing`), for five minutes at most.
 The hold is in memory. A replica that restarts between the survey and the record, while the late node starts too, can still take the change; its lines are then quarantined, as those of any unusable log are.
 
 `NodeDuringGiveUp` starts the node at 48 times, with either option. Without the hold 2 of its 96 cases fail, and without the rule about 40.

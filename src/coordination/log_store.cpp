@@ -158,8 +158,7 @@ void LogStore::add_creation(Transaction& transaction, const ClusterMap& map, Sto
 }
 
 void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
-  // A given-up machine may have the log of a former shard with this number, which must not pass for the new one.
-  add_log_reset(transaction, map, map.restore_count > 0 ? map.epoch : Epoch(1), /*skips_positions=*/false);
+  add_log_reset(transaction, map, get_added_shard_epoch(map), /*skips_positions=*/false);
   transaction.puts.push_back({make_key("evidence"), encode_value(StoreEvidence{.incarnation = incarnation})});
 }
 

@@ -34,4 +34,7 @@ bool is_successor(const ClusterMap& map, const ClusterMap& other);
 // appended as removed.
 ClusterMap merge_maps(ClusterMap map, ClusterMap other);
 
+// A given-up machine may have the log of a former shard with the same number, which must not pass for the new one.
+inline Epoch get_added_shard_epoch(const ClusterMap& map) { return map.restore_count > 0 ? map.epoch : Epoch(1); }
+
 }  // namespace wintrail

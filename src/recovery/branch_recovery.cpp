@@ -227,6 +227,10 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
     co_return Ok{};
   }
   VisiblePart held{part, core_.parts.find_file(part.id)};
+  // A read error may have been transient, and a damaged file may still be the only copy.
+  for (const HeldPart& unreadable : core_.parts.list_quarantined_parts(part.blocks)) {
+    if (!held.file && unreadable.part.id == part.id) held.file = unreadable.file;
+  }
   if (!held.file) co_return co_await handle_read_error(held, make_error(ErrorCode::kNotFound, "its file is missing"));
   const Status has_mask = core_.masks.attach_masks({&held, 1});
   if (!has_mask && core_.parts.find_file(part.mask->file_id)) {

@@ -95,7 +95,7 @@ Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, con
                         get_node_name(map, node));
     }
     if (report.checkpoint.epoch == Epoch(0)) continue;
-    if (has_given_up_routing(map, report.checkpoint.state)) {
+    if (log_lineage != lineage && contradicts_routing(map, report.checkpoint.state.routing)) {
       selection.rejected_nodes.insert(node);
       if (!lineage.has_abandoned(log_lineage)) selection.unusable_nodes.insert(node);
     } else if (lineage.has_abandoned(log_lineage)) {

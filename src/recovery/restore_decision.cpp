@@ -179,11 +179,12 @@ Result<RestoreDecision> decide_without_log(const ShardSurvey& survey, const Rest
   if (const Status status = check_missing_nodes(survey, consent, missing_nodes); !status) return status.get_error();
   decision.action = RestoreAction::kCreateEmptyLog;
   decision.is_give_up |= routed;
-  // An earlier restore may have fenced the replicas, and its source may have lost its log since.
+  // An earlier restore may have fenced the replicas, and its source may have lost its log since. An older snapshot of
+  // the store may have an unrouted shard's first log, which must not outrank this one.
   const Epoch next_epoch = head ? head->epoch + 1 : Epoch(1);
   decision.epoch = routed || !selection.rejected_nodes.empty()
                        ? std::max({survey.map->epoch + 1, survey.get_highest_epoch() + 1, next_epoch})
-                       : std::max(survey.get_highest_epoch(), next_epoch);
+                       : std::max({get_added_shard_epoch(*survey.map), survey.get_highest_epoch(), next_epoch});
   return decision;
 }
 

@@ -4,6 +4,7 @@
 
 #include "replica/log/shard_log.h"
 #include "shard_state/deletion_fold.h"
+#include "shard_state/lost_parts.h"
 
 namespace wintrail {
 namespace {
@@ -45,6 +46,16 @@ void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardStat
     for (const LoggedPart& copy : parts.list_copies(blocks)) {
       abandon_part(copy, make_loss_point(log_.get_state(), blocks),
                    std::max(lost.get_deleted_row_count(), count_deleted_rows(log_.get_state(), copy.blocks)));
+    }
+  }
+  // These parts are about to be replaced. By then, no log will name a copy that only this branch has merged.
+  for (const LoggedPart& target : kept.parts) {
+    const BlockRange blocks{target.blocks.first, std::min(target.blocks.last, last_common_block)};
+    if (!point || !is_loss_accepted(kept, target.blocks) || is_inside_lost_part(kept, target.blocks)) continue;
+    for (const LoggedPart& copy : parts.list_copies(blocks)) {
+      if (copy.id == target.id) continue;
+      abandon_part(copy, make_loss_point(log_.get_state(), blocks),
+                   std::max(target.get_deleted_row_count(), count_deleted_rows(log_.get_state(), copy.blocks)));
     }
   }
   abandon_deletions(parts, kept, last_common_block);

@@ -46,11 +46,6 @@ bool contradicts_routing(const ClusterMap& map, const RoutingState& routing) {
   return false;
 }
 
-bool has_given_up_routing(const ClusterMap& map, const ShardState& state) {
-  return !find_log_lineage(state.epoch_starts).descends_from(get_lineage(map)) &&
-         contradicts_routing(map, state.routing);
-}
-
 std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes) {
   std::vector<std::string> names;
   std::set<std::string> options;

@@ -24,9 +24,6 @@ std::vector<RoutingChange> list_restorable_changes(const ClusterMap& map, const 
 // True if `map` gives a version of `routing` another change, or lacks one that cannot be restored.
 bool contradicts_routing(const ClusterMap& map, const RoutingState& routing);
 
-// True if a give-up that the log of `state` has not recorded has lost its routing, so that no request could use it.
-bool has_given_up_routing(const ClusterMap& map, const ShardState& state);
-
 // Names the machines of `nodes`, and the command that gives them up.
 std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes);
 

@@ -276,15 +276,16 @@ void ShardLog::hold_routing() {
   routing_hold_ = {get_lineage(*context_.directory.get_map()).get_id(), context_.get_time() + kRoutingHoldTime};
 }
 
-// A routing change that a give-up loses makes the whole log unusable, with the blocks before it.
+// A routing change that the map lacks may be lost in a give-up, which makes the whole log unusable, with the blocks
+// before it.
 bool ShardLog::may_take_peer_entry(const EncodedEntry& encoded) const {
   if (!encoded.entry.routing || !validate_entry(get_state(), encoded.entry)) return true;
   const ClusterMap& map = *context_.directory.get_map();
   if (context_.get_time() < routing_hold_.end_time && get_lineage(map).get_id() == routing_hold_.lineage_id)
     return false;
-  ShardState state{.epoch_starts = get_state().epoch_starts, .routing = get_state().routing};
+  ShardState state{.routing = get_state().routing};
   apply_entry(state, encoded);
-  return !has_given_up_routing(map, state) || has_given_up_routing(map, get_state());
+  return !contradicts_routing(map, state.routing) || contradicts_routing(map, get_state().routing);
 }
 
 TimeBounds ShardLog::get_time_bounds() const {
