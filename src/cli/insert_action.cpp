@@ -48,7 +48,7 @@ bool has_timestamp_on_every_line(const std::string& body, const DecodeParameters
                         .is_framed_by_lines = true};
   bool has_arrival_time = false;
   for (const DecodedPiece& piece : decode_batch(request, router, now_ns, RecordFramer::kMaxRecordBytes).pieces) {
-    visit_batch_rows(piece.rows, [&](const Row& row) { has_arrival_time |= row.timestamp_ns == now_ns; });
+    visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) { has_arrival_time |= row.timestamp_ns == now_ns; });
   }
   return !has_arrival_time;
 } catch (const Failure&) {

@@ -75,7 +75,7 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
     }
     // A later delivery is a resend, so that it does not wait for a second part interval.
     const auto replies = co_await sender_.send_pieces(
-        make_requests(batch), std::exchange(options, {.tenant_hash = options.tenant_hash, .is_resent = true}));
+        make_outgoing_batch(batch), std::exchange(options, {.tenant_hash = options.tenant_hash, .is_resent = true}));
     if (replies) {
       add_replies(receipt, batch, *replies);
       std::vector<FormerGroup> holders = list_holders(batch, *replies);
@@ -172,26 +172,19 @@ Task<Status> BatchRouter::split_batch(RoutedBatch& batch, std::vector<FormerGrou
   co_return Ok{};
 }
 
-std::vector<InsertPieceRequest> BatchRouter::make_requests(const RoutedBatch& batch) {
-  std::vector<InsertPieceRequest> requests;
-  requests.reserve(batch.pieces.size());
+OutgoingBatch BatchRouter::make_outgoing_batch(const RoutedBatch& batch) {
+  std::vector<OutgoingPiece> pieces;
+  pieces.reserve(batch.pieces.size());
   for (const DecodedPiece& piece : batch.pieces) {
     const ShardGroup& group = batch.router.get_group(piece.group);
     const ShardId shard = group.select_shard(batch.key);
     const BatchKey key = group.make_piece_key(batch.key);
-    requests.push_back({.shard = shard,
-                        .batch = {key, piece.rows, std::nullopt,
-                                  list_omission_keys(key, batch.router, piece.group, batch.stored_groups)},
-                        .service_hash = piece.service_hash,
-                        .is_sender_waiting = batch.is_sender_waiting,
-                        .piece_class = batch.classify_piece(piece),
-                        .fence_version = batch.router.get_fence_version(shard),
-                        .restore_count = batch.router.get_restore_count(),
-                        .retry_age = batch.retry_age,
-                        .lineage_id = environment_.directory.get_map()->lineage.get_id()});
+    pieces.push_back({shard, batch.router.get_fence_version(shard), key, batch.classify_piece(piece), piece.rows,
+                      piece.service_hash, list_omission_keys(key, batch.router, piece.group, batch.stored_groups)});
   }
-  piece_count_ += requests.size();
-  return requests;
+  piece_count_ += pieces.size();
+  return {std::move(pieces), batch.is_sender_waiting, batch.router.get_restore_count(), batch.retry_age,
+          environment_.directory.get_map()->lineage.get_id()};
 }
 
 }  // namespace wintrail

@@ -15,7 +15,7 @@ struct RoutedBatch {
   std::vector<DecodedPiece> pieces;
   bool is_sender_waiting = false;
   std::function<PieceClass(const DecodedPiece&)> classify_piece;
-  Duration retry_age{};  // See InsertPieceRequest.
+  Duration retry_age{};  // See ShardBatch.
   // BatchRouter sets these two: the former groups that hold a piece, and `pieces` before their rows were removed.
   std::vector<FormerGroup> stored_groups;
   std::vector<DecodedPiece> whole_pieces;
@@ -48,7 +48,7 @@ class BatchRouter {
   // Fails with kRetryIncomplete if a stored piece of `holders` omits rows that no other group has any more.
   Task<Status> check_omitted_rows(const RoutedBatch& batch, std::vector<FormerGroup> holders);
   Task<Status> split_batch(RoutedBatch& batch, std::vector<FormerGroup> stored_groups);
-  std::vector<InsertPieceRequest> make_requests(const RoutedBatch& batch);
+  OutgoingBatch make_outgoing_batch(const RoutedBatch& batch);
 
   NodeEnvironment environment_;
   PieceSender& sender_;

@@ -1,7 +1,6 @@
 #include "ingest/omitted_rows.h"
 
 #include "common/encoding.h"
-#include "part/row_batch_format.h"
 #include "part/service_alias.h"
 #include "replica/insert/insert_messages.h"
 
@@ -37,10 +36,8 @@ std::vector<PossibleOmission> list_possible_omissions(std::span<const DecodedPie
         omissions.push_back(omission);
     }
   };
-  columnar::BatchReader reader;
   for (const DecodedPiece& piece : pieces) {
-    reader.open_batch(piece.rows.get_view());
-    for (const std::string_view service : reader.get_services()) {
+    for (const std::string_view service : piece.rows.list_services()) {
       if (!is_alias_key(service)) add_service(compute_checksum(service));
     }
   }

@@ -1,10 +1,12 @@
-// Collects the pieces for each node into few messages. For the event loop thread.
+// Collects the pieces for each shard into one row batch, and those for each node into few messages. For the event loop
+// thread.
 //
 // A piece would wait for its writer's seal anyway, so it waits here for a flush time of the SealSchedule. Messages
-// therefore grow with bytes and nodes, not with batches or shards. See journal/node-messages.md.
+// therefore grow with bytes and nodes, not with batches or shards. See journal/node-messages.md and shard-batches.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "ingest/writer_client.h"
 #include "shard_state/seal_policy.h"
@@ -18,15 +20,17 @@ class PieceOutbox {
     TimePoint deadline;
     bool is_resent = false;
     uint64_t tenant_hash = 0;
+    Duration retry_age{};  // Of the batch, at this attempt.
   };
 
-  PieceOutbox(NodeEnvironment environment, Duration part_interval);
+  PieceOutbox(NodeEnvironment environment, Duration part_interval, RequestOutcomes& outcomes);
   PieceOutbox(const PieceOutbox&) = delete;
   PieceOutbox& operator=(const PieceOutbox&) = delete;
   ~PieceOutbox();
 
-  // Outcomes, also of other pieces, may be reported before this returns.
-  void send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt, TimePoint now);
+  // Sends the piece of `batch` that `attempt` names. Outcomes, also of other pieces, may be reported before this
+  // returns.
+  void send_piece(const OutgoingBatch& batch, const Destination& destination, PieceAttempt attempt, TimePoint now);
   const WriterClient& get_client() const { return client_; }
 
  private:
@@ -34,6 +38,7 @@ class PieceOutbox {
   // within the guaranteed rate must not share an offer with one that waits for the link, and may be refused.
   using MessageKey = std::tuple<NodeId, TransferMode, uint64_t, uint64_t>;
   struct HeldMessage {
+    MessageKey key;
     PieceMessage message;
     uint64_t row_bytes = 0;
     TimePoint flush_time = kNoDeadline;
@@ -43,19 +48,25 @@ class PieceOutbox {
   struct ShardTraffic {
     TimePoint last_piece_time;
     TimePoint open_loop_end_time;
+    // Where its last piece is held, or null. The next one usually joins it.
+    HeldMessage* message = nullptr;
+    uint32_t batch_index = 0;
+    uint32_t flushed_piece_count = 0;  // In its last batch.
   };
 
-  bool is_piece_awaited(const InsertPieceRequest& piece, TimePoint now);
+  // Returns the batch of `held` that the piece joins or starts.
+  PendingBatch& select_batch(HeldMessage& held, ShardTraffic& traffic, const OutgoingBatch& batch,
+                             const OutgoingPiece& piece, Duration retry_age);
+  bool is_piece_awaited(ShardTraffic& traffic, bool is_sender_waiting, TimePoint now);
   Duration select_flush_delay(const PieceMessage& message, bool is_sender_waiting);
   void flush_message(MessageKey key);
 
   NodeEnvironment environment_;
   Duration part_interval_;
   SealSchedule schedule_;
-  absl::flat_hash_map<MessageKey, HeldMessage> held_messages_;
+  absl::node_hash_map<MessageKey, HeldMessage> held_messages_;
   absl::flat_hash_map<NodeId, TimePoint> last_flush_times_;
   std::vector<ShardTraffic> shard_traffic_;  // Indexed by shard.
-  size_t flushed_piece_count_ = 0;           // In the last message.
   WriterClient client_;
 };
 

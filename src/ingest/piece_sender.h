@@ -1,7 +1,8 @@
 // Delivers the pieces of one batch to their shards' writers. For the event loop thread.
 //
-// A piece has one attempt at a time, at the best replica of MachineHealth. After an error it goes to the next one; the
-// batch key makes that safe. Only the injected runtime and network are used, so the simulator runs this code unchanged.
+// A piece has one attempt at a time, in a ShardBatch for the best replica of MachineHealth. Only after an error does it
+// get state of its own, and go to the next replica; the batch key makes that safe. Only the injected runtime and
+// network are used, so the simulator runs this code unchanged.
 #pragma once
 
 #include <vector>
@@ -31,10 +32,9 @@ class PieceSender {
   // `request_timeout` applies to a `part_interval` of up to a second; a longer interval extends it.
   PieceSender(NodeEnvironment environment, Duration part_interval, Duration request_timeout = 5s);
 
-  // Yields the replies in the order of `pieces`. On an error, Error::is_outcome_unknown is false only if every attempt
-  // of every piece was refused. An error for which is_stale_routing holds ends the delivery at once.
-  Task<Result<std::vector<InsertPieceReply>>> send_pieces(std::vector<InsertPieceRequest> pieces,
-                                                          DeliveryOptions options = {});
+  // Yields the replies in the order of the pieces. On an error, Error::is_outcome_unknown is false only if every
+  // attempt of every piece was refused. An error for which is_stale_routing holds ends the delivery at once.
+  Task<Result<std::vector<InsertPieceReply>>> send_pieces(OutgoingBatch batch, DeliveryOptions options = {});
 
   // Returns the error with which a new batch is refused at once, if there is one.
   Status check_quorum() const;
@@ -45,6 +45,14 @@ class PieceSender {
 
  private:
   class Delivery;
+  // The first attempts of a shard's pieces share a ranking of its replicas.
+  struct ShardRoute {
+    NodeId writer;
+    TimePoint expiry_time = TimePoint::min();
+  };
+
+  // Returns std::nullopt if the shard is not in the cluster map.
+  std::optional<NodeId> select_writer(ShardId shard, TimePoint now);
 
   NodeEnvironment environment_;
   Duration part_interval_;
@@ -52,6 +60,7 @@ class PieceSender {
   uint64_t resent_piece_count_ = 0;
   RequestOutcomes outcomes_;
   TimePoint next_slow_report_time_;
+  std::vector<ShardRoute> routes_;  // Indexed by shard.
   PieceOutbox outbox_;
 };
 

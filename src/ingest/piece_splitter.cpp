@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "part/row_batch_format.h"
 #include "part/service_alias.h"
 
 namespace wintrail {
@@ -27,10 +26,8 @@ std::vector<std::optional<uint32_t>> find_exclusive_groups(std::span<const Decod
   std::vector<std::optional<uint32_t>> groups(pieces.size());
   std::vector<bool> is_changed(pieces.size());
   absl::flat_hash_map<uint32_t, size_t> first_piece_indexes;
-  columnar::BatchReader reader;
   for (size_t index = 0; index < pieces.size(); ++index) {
-    reader.open_batch(pieces[index].rows.get_view());
-    for (const std::string_view service : reader.get_services()) {
+    for (const std::string_view service : pieces[index].rows.list_services()) {
       // An alias row may go to the group of any piece.
       if (is_alias_key(service)) return std::vector<std::optional<uint32_t>>(pieces.size());
       const uint64_t service_hash = compute_checksum(service);
@@ -84,7 +81,7 @@ std::vector<DecodedPiece> select_rows(std::span<const DecodedPiece> pieces, cons
     if (const std::optional<uint32_t> group = exclusive_groups[index]) {
       builders[*group].piece = pieces[index];
     } else {
-      visit_batch_rows(pieces[index].rows, add_row);
+      visit_batch_rows(pieces[index].rows.encode_rows(), add_row);
     }
   }
   // A repeated alias row does no harm, so these are never left out.
@@ -108,10 +105,8 @@ std::vector<DecodedPiece> select_rows(std::span<const DecodedPiece> pieces, cons
 std::vector<FormerGroup> filter_former_groups(std::span<const DecodedPiece> pieces, const ShardRouter& router,
                                               std::span<const FormerGroup> groups) {
   std::vector<FormerGroup> held_groups;
-  columnar::BatchReader reader;
   for (const DecodedPiece& piece : pieces) {
-    reader.open_batch(piece.rows.get_view());
-    for (const std::string_view service : reader.get_services()) {
+    for (const std::string_view service : piece.rows.list_services()) {
       if (held_groups.size() == groups.size()) return held_groups;
       if (is_alias_key(service) && !router.needs_remote_alias_rows()) continue;
       // The lookup also fences the group, which alone tells a gateway with an old map that the alias has moved.

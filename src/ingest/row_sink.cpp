@@ -103,6 +103,7 @@ void RowSink::add_alias_rows(std::string_view label_value, std::string_view serv
   const auto add_to_group = [&](uint32_t group) {
     builder_.add_row(row);
     row_groups_.push_back(group);
+    groups_[group].has_alias_rows = true;
   };
   const uint32_t service_group = router_->select_group(write_service_key(service));
   add_to_group(service_group);
@@ -148,20 +149,20 @@ void RowSink::check_expansion(uint64_t byte_count) const {
 bool RowSink::has_retry_evidence(const std::vector<DecodedPiece>& pieces) {
   if (identified_row_count_ == report_.line_count) return true;
   if (report_.line_count < RetryEvidence::kMinDistinctCount) return false;
-  for (const DecodedPiece& piece : pieces) evidence_.add_batch_text(piece.rows);
+  evidence_.add_batch_text(pieces.front().rows.get_source_batch());
   return evidence_.is_sufficient();
 }
 
 std::vector<DecodedPiece> RowSink::finish_pieces() {
   std::vector<DecodedPiece> pieces;
-  pieces.reserve(std::min<uint64_t>(groups_.size(), report_.line_count));
-  std::vector<SharedBytes> batches = builder_.finish_groups(row_groups_, groups_.size(), max_encoded_bytes_);
-  for (uint32_t index = 0; index < groups_.size(); ++index) {
-    if (batches[index].empty()) continue;
+  std::vector<RowSelection> selections = builder_.finish_groups(row_groups_, groups_.size(), max_encoded_bytes_);
+  pieces.reserve(selections.size());
+  for (uint32_t index = 0; pieces.size() < selections.size(); ++index) {
     const Group& group = groups_[index];
+    if (group.row_count == 0 && !group.has_alias_rows) continue;
     const bool is_single_service = group.row_count > 0 && 8 * group.lead_bytes >= 7 * group.byte_count;
     pieces.push_back(
-        {index, std::move(batches[index]), group.row_count, group.leading_service_hash, is_single_service});
+        {index, std::move(selections[pieces.size()]), group.row_count, group.leading_service_hash, is_single_service});
   }
   return pieces;
 }

@@ -30,7 +30,7 @@ inline bool is_valid_service(std::string_view name) { return !name.empty() && na
 
 struct DecodedPiece {
   uint32_t group = 0;
-  SharedBytes rows;
+  RowSelection rows;
   uint64_t row_count = 0;          // Without alias rows.
   uint64_t service_hash = 0;       // Of the service with most of the piece's bytes, if there is one.
   bool is_single_service = false;  // That service has nearly all of them.
@@ -74,7 +74,8 @@ class RowSink {
 
  private:
   struct Group {
-    uint64_t row_count = 0;  // Without alias rows.
+    uint32_t row_count = 0;  // Without alias rows.
+    bool has_alias_rows = false;
     uint64_t byte_count = 0;
     // A Boyer-Moore majority vote, weighted by bytes.
     uint64_t leading_service_hash = 0;

@@ -19,6 +19,12 @@ constexpr Duration kOverdueDelay = 550ms;
 constexpr Duration kDoubtAllowance = 600ms;
 constexpr Duration kMonitorPeriod = 100ms;
 
+// Copying this much costs less than handing it to a worker, and the second amount holds the event loop for 0.3 ms.
+constexpr uint64_t kAlwaysInlineBytes = 32 << 10;
+constexpr uint64_t kMaxInlineBytes = 2 << 20;
+// In attempts, for what their observers have outside the cache.
+constexpr size_t kPrefetchDistance = 8;
+
 // From minus half of `period` to plus half.
 Duration get_centered_remainder(Duration time, Duration period) {
   return (((time % period) + period + (period / 2)) % period) - (period / 2);
@@ -26,10 +32,20 @@ Duration get_centered_remainder(Duration time, Duration period) {
 
 bool is_busy_offer(const PieceMessage& message) { return message.offer_flow && message.offer_flow->service_hash != 0; }
 
+bool covers_every_piece(const InsertPiecesReply& reply, const PieceMessage& message) {
+  uint64_t difference = 0;
+  for (size_t run = 0; run < reply.outcomes.size(); ++run) difference += reply.get_run_length(run);
+  for (const PendingBatch& pending : message.batches) difference -= pending.attempts.size();
+  return difference == 0 && std::ranges::count(reply.run_lengths, 0) == 0;
+}
+
 }  // namespace
 
-WriterClient::WriterClient(NodeEnvironment environment, Duration part_interval)
-    : environment_(environment), part_interval_(part_interval), last_call_id_(environment.runtime.draw_random() / 2) {
+WriterClient::WriterClient(NodeEnvironment environment, Duration part_interval, RequestOutcomes& outcomes)
+    : environment_(environment),
+      part_interval_(part_interval),
+      outcomes_(outcomes),
+      last_call_id_(environment.runtime.draw_random() / 2) {
   serve_requests<ReadRowsRequest>(environment.network,
                                   [this](NodeId /*writer*/, ReadRowsRequest request) { return serve_rows(request); });
 }
@@ -39,9 +55,9 @@ WriterClient::Writer& WriterClient::get_writer(NodeId node) {
   return writers_[node.value];
 }
 
-TransferMode WriterClient::select_transfer_mode(NodeId writer, const InsertPieceRequest& piece, TimePoint now) {
+TransferMode WriterClient::select_transfer_mode(NodeId writer, const OutgoingPiece& piece, TimePoint now) {
   Writer& state = get_writer(writer);
-  const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
+  const uint64_t byte_count = get_charged_bytes(piece.rows.size());
   const bool has_credit =
       state.may_use_credit(piece.piece_class, now) && state.pushed_bytes + byte_count <= state.credit_bytes;
   if (piece.shard.value >= guaranteed_rates_.size()) guaranteed_rates_.resize(piece.shard.value + 1);
@@ -94,13 +110,11 @@ Task<> WriterClient::run_call(InsertCallId id) {
   Call& call = calls_.at(id);
   const NodeId writer = call.message.writer;
   ++get_writer(writer).open_call_count;
+  Result<InsertPiecesReply> reply = co_await start_call(id, call);
   TimePoint request_time = call.send_time;
-  Result<InsertPiecesReply> reply = co_await start_call(id, call.message);
   while (reply) {
-    if (reply->outcomes.size() != call.message.attempts.size()) {
-      reply = Error{ErrorCode::kCorrupt,
-                    fmt::format("node {} sent {} outcomes for {} pieces", writer, reply->outcomes.size(),
-                                call.message.attempts.size()),
+    if (!covers_every_piece(*reply, call.message)) {
+      reply = Error{ErrorCode::kCorrupt, fmt::format("the outcomes of node {} do not match the pieces", writer),
                     /*is_outcome_unknown=*/true};
       break;
     }
@@ -122,70 +136,128 @@ Task<> WriterClient::run_call(InsertCallId id) {
   calls_.erase(id);
 }
 
-Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceMessage& message) {
+Task<Status> WriterClient::gather_batches(PieceMessage& message) {
+  std::vector<std::vector<RowSelection>> selections;
+  uint64_t copied_bytes = 0;
+  for (PendingBatch& pending : message.batches) {
+    if (pending.entries.size() > 1) {
+      const auto table = std::make_shared<const std::vector<PieceEntry>>(std::move(pending.entries));
+      pending.batch.piece_table = {table,
+                                   {reinterpret_cast<const char*>(table->data()), table->size() * sizeof(PieceEntry)}};
+    }
+    if (pending.selections.size() > 1 || !pending.selections.front().is_whole_batch())
+      copied_bytes += pending.charged_bytes;
+    selections.push_back(std::move(pending.selections));
+  }
+  auto gather = [selections = std::move(selections)]() mutable {
+    std::vector<SharedBytes> batches;
+    batches.reserve(selections.size());
+    for (std::vector<RowSelection>& rows : selections) batches.push_back(gather_rows(std::exchange(rows, {})));
+    return batches;
+  };
   Runtime& runtime = environment_.runtime;
-  InsertPiecesRequest request{id, {}, message.deadline - runtime.get_time(), message.is_resent};
-  request.hold_time = runtime.get_time() - message.start_time;
+  const bool is_inline =
+      copied_bytes <= kAlwaysInlineBytes || (copied_bytes <= kMaxInlineBytes && runtime.has_spare_time());
+  Result<std::vector<SharedBytes>> batches = Error{};
+  if (is_inline) {
+    batches = capture_failure(gather);
+  } else {
+    batches = co_await run_work(runtime, WorkClass::kSocket, std::move(gather));
+  }
+  if (!batches) co_return batches.get_error();
+  for (size_t index = 0; index < batches->size(); ++index)
+    message.batches[index].batch.batch.rows = std::move((*batches)[index]);
+  co_return Ok{};
+}
+
+Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, Call& call) {
+  Runtime& runtime = environment_.runtime;
+  PieceMessage& message = call.message;
+  if (const Status status = co_await gather_batches(message); !status) co_return status.get_error();
+  if (call.has_failed) co_return Error{ErrorCode::kCancelled};
+  call.send_time = runtime.get_time();
+  InsertPiecesRequest request{id, {}, message.deadline - call.send_time, message.is_resent};
+  request.hold_time = call.send_time - message.start_time;
+  request.batches.reserve(message.batches.size());
   CallOptions options{.timeout = request.timeout};
   if (message.offer_flow) {
-    request.pieces = message.pieces;
     request.offer = {*message.offer_flow,
                      {},
                      environment_.flow_control.health.get_min_round_trip(message.writer),
                      message.is_guaranteed};
-    for (InsertPieceRequest& piece : request.pieces) {
-      request.offer->row_bytes.push_back(std::exchange(piece.batch.rows, {}).size());
+    for (const PendingBatch& pending : message.batches)
+      request.offer->row_bytes.push_back(
+          std::exchange(request.batches.emplace_back(pending.batch).batch.rows, {}).size());
+  } else {
+    for (PendingBatch& pending : message.batches) request.batches.push_back(std::move(pending.batch));
+    // Heartbeats until the seal would be a third of a large cluster's packets. See journal/large-clusters.md.
+    if (!message.is_resent) {
+      options.reply_delay =
+          SealSchedule(part_interval_).get_seal_delay(predict_arrival_time(message.writer), message.writer);
     }
-    return call_node(environment_.network, message.writer, request, options);
   }
-  request.pieces = std::move(message.pieces);
-  // Heartbeats until the seal would be a third of a large cluster's packets. See journal/large-clusters.md.
-  if (!message.is_resent) {
-    options.reply_delay =
-        SealSchedule(part_interval_).get_seal_delay(predict_arrival_time(message.writer), message.writer);
-  }
-  return call_node(environment_.network, message.writer, request, options);
+  // Only the connection keeps pushed rows, until it has written them.
+  Task<Result<InsertPiecesReply>> reply = call_node(environment_.network, message.writer, request, options);
+  request.batches.clear();
+  co_return co_await reply;
 }
 
 bool WriterClient::report_outcomes(Call& call, const InsertPiecesReply& reply) {
   bool is_complete = true;
   const TimePoint now = environment_.runtime.get_time();
-  for (const PieceAttempt& attempt : call.message.attempts) {
-    __builtin_prefetch(attempt.observer.get());
-    __builtin_prefetch(attempt.prefetch_address);
-  }
-  for (size_t index = 0; index < reply.outcomes.size(); ++index) {
-    auto& [observer, prefetch_address, piece_index, shard] = call.message.attempts[index];
-    if (const std::optional<PieceOutcome>& outcome = reply.outcomes[index]; observer && outcome) {
-      if (!outcome->error) success_times_[{call.message.writer, shard}] = now;
-      std::exchange(observer, {})->record_outcome(piece_index, *outcome, now);
+  size_t next_run = 0;
+  uint32_t remaining_count = 0;  // In the run before next_run.
+  for (PendingBatch& pending : call.message.batches) {
+    std::vector<PieceAttempt>& attempts = pending.attempts;
+    const auto prefetch_attempt = [&](size_t index) {
+      if (index >= attempts.size()) return;
+      __builtin_prefetch(attempts[index].observer.get());
+      __builtin_prefetch(attempts[index].prefetch_address);
+    };
+    for (size_t index = 0; index < kPrefetchDistance; ++index) prefetch_attempt(index);
+    bool has_success = false;
+    for (size_t index = 0; index < attempts.size(); ++index, --remaining_count) {
+      prefetch_attempt(index + kPrefetchDistance);
+      if (remaining_count == 0) remaining_count = reply.get_run_length(next_run++);
+      PieceAttempt& attempt = attempts[index];
+      if (const std::optional<PieceOutcome>& outcome = reply.outcomes[next_run - 1]; attempt.observer && outcome) {
+        has_success |= !outcome->error;
+        std::exchange(attempt.observer, {})->record_outcome(attempt.piece_index, *outcome);
+      }
+      is_complete &= !attempt.observer;
     }
-    is_complete &= !observer;
+    if (!has_success) continue;
+    success_times_[{call.message.writer, pending.batch.shard}] = now;
+    outcomes_.record_success(pending.batch.shard, now);
   }
   return is_complete;
 }
 
 void WriterClient::fail_call(Call& call, Error error) const {
-  // Withdraws an offer.
-  call.message.pieces.clear();
+  call.has_failed = true;
   call.service_start_time = kNoDeadline;
   error.is_outcome_unknown &= call.is_transferred;
   const PieceOutcome outcome{.error = std::move(error)};
-  for (auto& [observer, prefetch_address, piece_index, shard] : call.message.attempts) {
-    if (observer) std::exchange(observer, {})->record_outcome(piece_index, outcome, environment_.runtime.get_time());
+  for (PendingBatch& pending : call.message.batches) {
+    pending.batch.batch.rows = {};
+    for (PieceAttempt& attempt : pending.attempts) {
+      if (attempt.observer) std::exchange(attempt.observer, {})->record_outcome(attempt.piece_index, outcome);
+    }
   }
 }
 
 Task<Result<std::vector<SharedBytes>>> WriterClient::serve_rows(ReadRowsRequest request) {
   const auto call = calls_.find(request.id);
-  if (call == calls_.end() || request.first_piece_index >= call->second.message.pieces.size() ||
-      request.offset > call->second.message.pieces[request.first_piece_index].batch.rows.size()) {
+  if (call == calls_.end() || call->second.has_failed ||
+      request.first_batch_index >= call->second.message.batches.size() ||
+      request.offset > call->second.message.batches[request.first_batch_index].batch.batch.rows.size()) {
     co_return make_error(ErrorCode::kNotFound, "node {} no longer offers these rows", environment_.node);
   }
   std::vector<SharedBytes> fragments;
-  for (const InsertPieceRequest& piece : std::span(call->second.message.pieces).subspan(request.first_piece_index)) {
-    const std::string_view rows = piece.batch.rows.get_view().substr(std::exchange(request.offset, 0));
-    fragments.push_back(piece.batch.rows.make_slice(rows.substr(0, request.max_bytes)));
+  for (const PendingBatch& pending : std::span(call->second.message.batches).subspan(request.first_batch_index)) {
+    const SharedBytes& batch = pending.batch.batch.rows;
+    const std::string_view rows = batch.get_view().substr(std::exchange(request.offset, 0));
+    fragments.push_back(batch.make_slice(rows.substr(0, request.max_bytes)));
     if (rows.size() > request.max_bytes) co_return fragments;
     request.max_bytes -= rows.size();
   }
@@ -202,13 +274,16 @@ void WriterClient::finish_transfer(Call& call, const ReadRowsRequest& request) {
     reduce_credit(call);
   } else {
     Writer& writer = get_writer(message.writer);
-    for (const InsertPieceRequest& piece : message.pieces) {
-      if (!writer.may_use_credit(piece.piece_class, now)) continue;
-      writer.credit_bytes = std::min(writer.credit_bytes + get_charged_bytes(piece.batch.rows.size()), kMaxCreditBytes);
+    for (const PendingBatch& pending : message.batches) {
+      if (writer.may_use_credit(pending.batch.piece_class, now))
+        writer.credit_bytes = std::min(writer.credit_bytes + pending.charged_bytes, kMaxCreditBytes);
     }
   }
-  for (const auto& [observer, prefetch_address, piece_index, shard] : message.attempts) {
-    if (observer) observer->record_transfer(piece_index, now - call.send_time - request.wait_time);
+  for (const PendingBatch& pending : message.batches) {
+    for (const PieceAttempt& attempt : pending.attempts) {
+      if (attempt.observer)
+        attempt.observer->record_transfer(attempt.piece_index, now - call.send_time - request.wait_time);
+    }
   }
 }
 
@@ -241,9 +316,11 @@ bool WriterClient::can_bypass_writer(const Call& call) const {
 }
 
 bool WriterClient::has_progress_since(const Call& call, TimePoint start_time) const {
-  return std::ranges::all_of(call.message.attempts, [&](const PieceAttempt& attempt) {
-    const auto success = success_times_.find({call.message.writer, attempt.shard});
-    return !attempt.observer || (success != success_times_.end() && success->second > start_time);
+  return std::ranges::all_of(call.message.batches, [&](const PendingBatch& pending) {
+    const auto success = success_times_.find({call.message.writer, pending.batch.shard});
+    return (success != success_times_.end() && success->second > start_time) ||
+           std::ranges::none_of(pending.attempts,
+                                [](const PieceAttempt& attempt) { return attempt.observer != nullptr; });
   });
 }
 

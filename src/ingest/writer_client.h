@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "flow_control/node_environment.h"
-#include "replica/insert/insert_messages.h"
+#include "flow_control/request_outcomes.h"
+#include "ingest/outgoing_batch.h"
 
 namespace wintrail {
 
@@ -18,7 +19,7 @@ class AttemptObserver {
   // The piece waits for credit no longer: it will be pushed, or its writer has read it. `transit_time` is the part of
   // the wait that it spent on the network.
   virtual void record_transfer(size_t piece_index, Duration transit_time) = 0;
-  virtual void record_outcome(size_t piece_index, const PieceOutcome& outcome, TimePoint now) = 0;
+  virtual void record_outcome(size_t piece_index, const PieceOutcome& outcome) = 0;
 };
 
 struct PieceAttempt {
@@ -26,7 +27,18 @@ struct PieceAttempt {
   // What the observer will write for the outcome. It leaves the cache while the piece waits for its seal.
   const void* prefetch_address = nullptr;
   uint32_t piece_index = 0;
-  ShardId shard;
+};
+
+// The pieces that travel in one ShardBatch.
+struct PendingBatch {
+  // Gets its table and rows when the message is sent.
+  ShardBatch batch;
+  bool is_shared = false;  // Further pieces may join it.
+  // For each piece. The first two are empty from then on.
+  std::vector<PieceEntry> entries;
+  std::vector<RowSelection> selections;
+  std::vector<PieceAttempt> attempts;
+  uint64_t charged_bytes = 0;
 };
 
 struct PieceMessage {
@@ -39,8 +51,7 @@ struct PieceMessage {
   bool is_resent = false;
   // For an offer: the GuaranteedRate covers every piece.
   bool is_guaranteed = true;
-  std::vector<InsertPieceRequest> pieces;
-  std::vector<PieceAttempt> attempts;
+  std::vector<PendingBatch> batches;
   uint64_t charged_bytes = 0;
 };
 
@@ -51,10 +62,11 @@ class WriterClient {
   // More would hold up the other messages of the connection.
   static constexpr uint64_t kMaxPushedMessageBytes = 256 << 10;
 
-  WriterClient(NodeEnvironment environment, Duration part_interval);
+  // `outcomes` gets each shard's successes, and must outlive this.
+  WriterClient(NodeEnvironment environment, Duration part_interval, RequestOutcomes& outcomes);
 
   // The credit of a pushed piece returns when its message is answered.
-  TransferMode select_transfer_mode(NodeId writer, const InsertPieceRequest& piece, TimePoint now);
+  TransferMode select_transfer_mode(NodeId writer, const OutgoingPiece& piece, TimePoint now);
   size_t count_open_calls(NodeId writer) { return get_writer(writer).open_call_count; }
   // What the wall clock of `writer` will show when a message that is sent now arrives, to within a flush period.
   int64_t predict_arrival_time(NodeId writer);
@@ -89,11 +101,15 @@ class WriterClient {
     TimePoint service_start_time;
     // False while the writer lacks some rows, and so can have stored none.
     bool is_transferred = false;
+    // Every attempt has its outcome, so no further row may be sent.
+    bool has_failed = false;
   };
 
   Writer& get_writer(NodeId node);
   Task<> run_call(InsertCallId id);
-  Task<Result<InsertPiecesReply>> start_call(InsertCallId id, PieceMessage& message);
+  Task<Result<InsertPiecesReply>> start_call(InsertCallId id, Call& call);
+  // Copies the rows of each batch's pieces into one row batch.
+  Task<Status> gather_batches(PieceMessage& message);
   void record_arrival(NodeId writer, TimePoint send_time, int64_t arrival_unix_time_ns);
   // Returns false if some outcomes are still absent.
   bool report_outcomes(Call& call, const InsertPiecesReply& reply);
@@ -110,6 +126,7 @@ class WriterClient {
 
   NodeEnvironment environment_;
   Duration part_interval_;
+  RequestOutcomes& outcomes_;
   std::vector<Writer> writers_;  // Indexed by node.
   // Indexed by shard, so that a guarantee moves with a handover.
   std::vector<GuaranteedRate> guaranteed_rates_;

@@ -14,9 +14,9 @@ namespace {
 // granules are small and cheaply compressed.
 constexpr PartWriter::Options kBuildOptions{Effort::kLow, 1024};
 
-size_t count_bytes(std::span<const KeyedRows> batches) {
+size_t count_bytes(std::span<const SharedBytes> batches) {
   size_t byte_count = 0;
-  for (const KeyedRows& batch : batches) byte_count += batch.rows.size();
+  for (const SharedBytes& batch : batches) byte_count += batch.size();
   return byte_count;
 }
 
@@ -92,15 +92,16 @@ class SortedRows {
     uint32_t shape_id;
   };
 
-  SortedRows(std::span<const KeyedRows> batches, BlockShapes& shapes) {
+  SortedRows(const BlockRows& block, BlockShapes& shapes) {
+    const std::span<const SharedBytes> batches = block.batches;
     const size_t byte_count = count_bytes(batches);
     entries_.reserve_tail(byte_count / 128);
     origins_.reserve_tail(byte_count / 128);
-    for (uint32_t index = 0; index < batches.size(); ++index) {
-      if (index + 2 < batches.size()) BatchReader::prefetch_trailer(batches[index + 2].rows.get_view());
-      if (index + 1 < batches.size()) BatchReader::prefetch_tables(batches[index + 1].rows.get_view());
-      reader_.open_batch(batches[index].rows.get_view());
-      run_kernel<&SortedRows::add_batch>(this, index, shapes);
+    for (uint32_t index = 0, piece_index = 0; index < batches.size(); ++index) {
+      if (index + 2 < batches.size()) BatchReader::prefetch_trailer(batches[index + 2].get_view());
+      if (index + 1 < batches.size()) BatchReader::prefetch_tables(batches[index + 1].get_view());
+      reader_.open_batch(batches[index].get_view());
+      piece_index = run_kernel<&SortedRows::add_batch>(this, index, std::span(block.pieces), piece_index, shapes);
     }
     if (entries_.size() >= UINT32_MAX) throw_failure(ErrorCode::kTooLarge, "a block has {} rows", entries_.size());
     const Buffer<SortKey> keys = sort_by_time();
@@ -143,26 +144,45 @@ class SortedRows {
   };
   struct Origin {
     uint32_t service;
-    uint32_t batch_index;
+    uint32_t batch_index;  // In BlockRows::pieces.
   };
   struct SortKey {
     uint32_t digits;
     uint32_t row;
   };
 
-  WINTRAIL_KERNEL void add_batch(uint32_t batch_index, BlockShapes& shapes) {
+  // Adds the batch's pieces, which start at `piece_index`. Returns the index of the next one.
+  WINTRAIL_KERNEL uint32_t add_batch(uint32_t batch_index, std::span<const BlockRows::Piece> pieces,
+                                     uint32_t piece_index, BlockShapes& shapes) {
     const std::span<const std::string_view> services = reader_.get_services();
     service_ids_.resize(services.size());
     services_.intern_all(
         services.size(), [&](size_t index) { return TaggedText{services[index]}; }, service_ids_.data());
     shape_ids_.clear();
     for (const std::string_view shape : reader_.get_shapes()) shape_ids_.push_back(shapes.intern_shape(shape));
-    Entry* entry = entries_.extend(reader_.get_row_count());
-    Origin* origin = origins_.extend(reader_.get_row_count());
+    const size_t batch_row_count = reader_.get_row_count();
+    Entry* const entries = entries_.reserve_tail(batch_row_count);
+    Origin* const origins = origins_.reserve_tail(batch_row_count);
+    size_t count = 0;
     reader_.visit_rows([&](const BatchRowEntry& row, std::string_view bytes) {
-      *entry++ = {row.timestamp_ns, bytes.begin(), row.size, shape_ids_[row.shape_index]};
-      *origin++ = {service_ids_[row.service_index], batch_index};
+      entries[count] = {row.timestamp_ns, bytes.begin(), row.size, shape_ids_[row.shape_index]};
+      origins[count++].service = service_ids_[row.service_index];
     });
+    count = 0;
+    for (; piece_index < pieces.size() && pieces[piece_index].batch_index == batch_index; ++piece_index) {
+      const BlockRows::Piece& piece = pieces[piece_index];
+      const size_t row_count = piece.row_count == BlockRows::kAllRows ? batch_row_count : piece.row_count;
+      check_format(piece.first_row >= count && piece.first_row + row_count <= batch_row_count,
+                   "a piece is outside its row batch");
+      if (piece.first_row > count) [[unlikely]] {
+        std::copy_n(entries + piece.first_row, row_count, entries + count);
+        std::copy_n(origins + piece.first_row, row_count, origins + count);
+      }
+      for (const size_t end = count + row_count; count < end; ++count) origins[count].batch_index = piece_index;
+    }
+    entries_.set_end(entries + count);
+    origins_.set_end(origins + count);
+    return piece_index;
   }
 
   // Sorts 32 bits of the time offsets at a time, which halves the bytes that move. Most blocks need one round.
@@ -323,12 +343,12 @@ WINTRAIL_KERNEL void write_rows(std::span<const SortedRows::Entry> entries, RowP
 }
 
 // The pieces of one batch share its key, so their sizes and the time count too.
-uint64_t derive_salt(std::span<const KeyedRows> batches, int64_t insert_time_ns) {
+uint64_t derive_salt(const BlockRows& block, int64_t insert_time_ns) {
   ByteBuffer identity;
   write_fixed(identity, insert_time_ns);
-  for (const KeyedRows& batch : batches) {
-    write_fixed(identity, batch.key);
-    write_fixed<uint64_t>(identity, batch.rows.size());
+  for (size_t key_index = 0; const BlockRows::Piece& piece : block.pieces) {
+    write_fixed(identity, block.keys[std::exchange(key_index, key_index + piece.key_count)]);
+    write_fixed<uint64_t>(identity, block.batches[piece.batch_index].size());
   }
   return compute_checksum(identity.get_view());
 }
@@ -337,11 +357,20 @@ uint64_t derive_salt(std::span<const KeyedRows> batches, int64_t insert_time_ns)
 }  // namespace columnar
 
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
+  BlockRows block;
+  for (const KeyedRows& batch : batches) {
+    block.batches.push_back(batch.rows);
+    block.add_piece(batch.key, batch.omission_keys);
+  }
+  return build_part(block, insert_time_ns, window_end_ns);
+}
+
+BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
   using namespace columnar;
-  PartWriter writer(nullptr, derive_salt(batches, insert_time_ns), kBuildOptions);
-  writer.reserve_bytes(count_bytes(batches) / 4);
+  PartWriter writer(nullptr, derive_salt(block, insert_time_ns), kBuildOptions);
+  writer.reserve_bytes(count_bytes(block.batches) / 4);
   BlockShapes shapes(writer.get_encoder().get_fields());
-  const SortedRows rows(batches, shapes);
+  const SortedRows rows(block, shapes);
   RowPrefetcher prefetcher(rows.get_entries(), shapes);
   for (size_t segment = 0; segment < SortedRows::kSegmentCount; ++segment) {
     rows.visit_services(segment,
@@ -351,18 +380,12 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
                         });
     writer.end_segment(segment > 0);
   }
-  BlockKeys block{0, insert_time_ns, {}};
-  block.keys.reserve(batches.size());
-  for (const KeyedRows& batch : batches) {
-    block.keys.push_back(batch.key);
-    block.keys.insert(block.keys.end(), batch.omission_keys.begin(), batch.omission_keys.end());
-  }
   BatchKeyWriter& key_writer = writer.begin_batch_keys();
-  writer.add_row_origins(batches, rows.list_batch_indexes());
-  key_writer.add_block(block);
+  writer.add_row_origins(block.pieces, rows.list_batch_indexes());
+  key_writer.add_block({0, insert_time_ns, block.keys});
   PartSummary summary = writer.finish(1, window_end_ns.value_or(insert_time_ns));
-  summary.may_have_id_after_escape =
-      std::ranges::any_of(batches, [](const KeyedRows& batch) { return has_id_after_escape(batch.rows.get_view()); });
+  summary.may_have_id_after_escape = std::ranges::any_of(
+      block.batches, [](const SharedBytes& batch) { return has_id_after_escape(batch.get_view()); });
   return {summary, share_bytes(writer.take_bytes())};
 }
 

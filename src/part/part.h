@@ -79,8 +79,35 @@ struct BuiltPart {
   SharedBytes bytes;
 };
 
+// The pieces of one block. Each is a run of rows in one of `batches`, whose other rows are left out.
+struct BlockRows {
+  static constexpr uint32_t kAllRows = UINT32_MAX;
+
+  struct Piece {
+    uint32_t batch_index = 0;
+    uint32_t first_row = 0;
+    uint32_t row_count = kAllRows;
+    uint32_t key_count = 1;
+  };
+
+  // The piece is in the last of `batches`, and follows that batch's earlier pieces.
+  void add_piece(const BatchKey& key, std::span<const BatchKey> omission_keys, uint32_t first_row = 0,
+                 uint32_t row_count = kAllRows) {
+    pieces.push_back({static_cast<uint32_t>(batches.size() - 1), first_row, row_count,
+                      static_cast<uint32_t>(1 + omission_keys.size())});
+    keys.push_back(key);
+    for (const BatchKey& omission_key : omission_keys) keys.push_back(omission_key);
+  }
+
+  std::vector<SharedBytes> batches;
+  std::vector<Piece> pieces;
+  std::vector<BatchKey> keys;  // The key of each piece, followed by its omission keys.
+};
+
 // Encodes one block. Rows with equal service and timestamp keep their input order.
 // Merges count the age of batch keys from `window_end_ns`, which is earlier if the time is uncertain.
+BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::optional<int64_t> window_end_ns);
+// The same for pieces that are whole batches.
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
                      std::optional<int64_t> window_end_ns = std::nullopt);
 

@@ -64,8 +64,8 @@ class PartWriter {
   // Ends the rows and the id index.
   BatchKeyWriter& begin_batch_keys();
   // Call this after begin_batch_keys, and before its first block.
-  void add_row_origins(std::span<const KeyedRows> batches, std::span<const uint32_t> row_batch_indexes) {
-    footer_.row_origins = write_row_origins(output_, batches, row_batch_indexes);
+  void add_row_origins(std::span<const BlockRows::Piece> pieces, std::span<const uint32_t> row_batch_indexes) {
+    footer_.row_origins = write_row_origins(output_, pieces, row_batch_indexes);
   }
 
   PartSummary finish(uint32_t block_count, int64_t key_window_end_ns, const TieGaps& tie_gaps = {});

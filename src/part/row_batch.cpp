@@ -1,10 +1,9 @@
 #include "part/row_batch.h"
 
-#include <array>
 #include <string>
 
 #include "common/result.h"
-#include "part/row_batch_splitter.h"
+#include "part/row_batch_indexer.h"
 #include "part/row_fields_writer.h"
 
 namespace wintrail {
@@ -17,82 +16,6 @@ namespace {
 constexpr size_t kMaxCopiedBytes = 256 << 10;
 
 constexpr size_t kMaxRowBytes = kMaxTextBytes / 2;
-
-template <class T>
-void append_elements(ByteBuffer& output, std::span<T> elements) {
-  output.append({reinterpret_cast<const char*>(elements.data()), elements.size_bytes()});
-}
-
-// The services or the shapes of a batch. A small direct-mapped cache finds most repetitions. A text that it has evicted
-// is listed again, which costs fewer cycles than a dictionary would.
-class TextListWriter {
- public:
-  size_t size() const { return ranges_.size(); }
-  size_t get_byte_count() const { return bytes_.size() + (sizeof(uint32_t) * size()); }
-
-  // Returns where the next text, of at most `max_size` bytes, must be written.
-  [[gnu::always_inline]] char* begin_text(size_t max_size) {
-    if (bytes_.size() + max_size > kMaxTextBytes) [[unlikely]] {
-      throw_too_large();
-    }
-    return bytes_.reserve_tail(max_size);
-  }
-
-  // Returns the index of the text that was written up to `end`. Equal texts should have the same `hash`.
-  [[gnu::always_inline]] uint32_t add_written_text(const char* end, uint64_t hash) {
-    return find_or_add_text({bytes_.end(), end}, hash, [end] { return end; });
-  }
-  [[gnu::always_inline]] uint32_t add_padded_text(std::string_view text, uint64_t hash) {
-    return find_or_add_text(
-        text, hash, [&]() __attribute__((always_inline)) { return append_padded(begin_text(text.size()), text); });
-  }
-
-  TextListView get_view() const { return {bytes_.data(), ranges_}; }
-  void write_list(ByteBuffer& output) const {
-    for (const TextRange& range : ranges_) write_fixed(output, range.size);
-    output.append(bytes_);
-  }
-  void clear_texts() {
-    ranges_.clear();
-    bytes_.clear();
-    ++batch_number_;
-  }
-
- private:
-  static constexpr unsigned kHintBits = 11;
-
-  // Every hint is verified, so none is cleared between batches.
-  struct Hint {
-    uint16_t check = 0;
-    uint16_t index = 0;
-  };
-
-  // write_text() returns the end of the text's copy.
-  template <class TextWriter>
-  [[gnu::always_inline]] uint32_t find_or_add_text(std::string_view text, uint64_t hash, TextWriter write_text) {
-    hash = (hash ^ (hash >> 32)) * 0x9e3779b97f4a7c15;
-    // With the batch number, the hints of earlier batches fail the first comparison.
-    const auto check = static_cast<uint16_t>((hash >> 32) + batch_number_);
-    Hint& hint = hints_[hash >> (64 - kHintBits)];
-    if (hint.check == check && hint.index < size() &&
-        are_padded_texts_equal({&bytes_[ranges_[hint.index].offset], ranges_[hint.index].size}, text)) {
-      return hint.index;
-    }
-    hint = {check, static_cast<uint16_t>(size())};
-    ranges_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(text.size())});
-    bytes_.set_end(write_text());
-    return size() - 1;
-  }
-
-  [[noreturn, gnu::noinline]] static void throw_too_large() {
-    throw_failure(ErrorCode::kTooLarge, "field and service names exceed the limit of {} bytes", kMaxTextBytes);
-  }
-
-  ByteBuffer bytes_;
-  Buffer<TextRange> ranges_;
-  uint32_t batch_number_ = 0;
-  std::array<Hint, size_t{1} << kHintBits> hints_;
-};
 
 // Samples the start, the middle and the end of padded `text`.
 [[gnu::always_inline]] inline uint64_t sample_text(std::string_view text) {
@@ -286,7 +209,7 @@ struct RowBatchBuilder::State {
   ByteBuffer hex_values;
   TextListWriter services;
   TextListWriter shapes;
-  BatchSplitter splitter;
+  BatchIndexer indexer;
   // The last row of this batch that had only shared fields.
   struct {
     const EncodedFields* fields = nullptr;
@@ -340,37 +263,49 @@ void RowBatchBuilder::add_encoded_row(const EncodedRow& row) {
 
 SharedBytes RowBatchBuilder::finish() {
   State& state = prepare_state();
-  ByteBuffer& bytes = state.bytes;
-  const BatchTrailer trailer{bytes.size() - sizeof kRowBatchVersion, static_cast<uint32_t>(row_count_),
-                             static_cast<uint32_t>(state.services.size()), state.shapes.size()};
-  append_elements(bytes, std::span(state.row_entries));
-  state.services.write_list(bytes);
-  state.shapes.write_list(bytes);
-  write_fixed(bytes, trailer);
-  std::memset(bytes.extend(kPaddingBytes), 0, kPaddingBytes);
-  SharedBytes batch =
-      bytes.size() > kMaxCopiedBytes ? share_bytes(std::move(bytes)) : SharedBytes(std::string(bytes.get_view()));
-  clear_rows();
-  return batch;
+  finish_batch(state.bytes, state.row_entries, state.services, state.shapes);
+  return take_bytes();
 }
 
-std::vector<SharedBytes> RowBatchBuilder::finish_groups(std::span<const uint32_t> row_groups, size_t group_count,
-                                                        uint64_t max_bytes) {
+std::vector<RowSelection> RowBatchBuilder::finish_groups(std::span<const uint32_t> row_groups, size_t group_count,
+                                                         uint64_t max_bytes) {
   WINTRAIL_CHECK(row_groups.size() == row_count_, "{} groups for {} rows", row_groups.size(), row_count_);
+  std::vector<RowSelection> selections;
   if (std::ranges::adjacent_find(row_groups, std::not_equal_to()) == row_groups.end()) {
-    std::vector<SharedBytes> batches(group_count);
-    if (!row_groups.empty()) batches[row_groups.front()] = finish();
-    return batches;
+    if (!row_groups.empty()) selections.emplace_back(finish());
+    return selections;
   }
   State& state = *state_;
-  const BatchSplitter::Rows rows{state.bytes.data() + sizeof kRowBatchVersion, state.row_entries, row_groups,
-                                 state.services.get_view(), state.shapes.get_view()};
-  std::vector<SharedBytes> batches = state.splitter.split_rows(rows, group_count, max_bytes);
-  clear_rows();
-  return batches;
+  finish_batch(state.bytes, state.row_entries, state.services, state.shapes);
+  const size_t shapes_end = state.bytes.size() - kFixedBatchBytes;
+  const auto locate_texts = [](const TextListWriter& list, size_t end_offset) {
+    return BatchIndexer::TextList{static_cast<uint32_t>(end_offset - list.get_text_bytes()), list.get_ranges()};
+  };
+  const BatchIndexer::Rows rows{state.row_entries, row_groups,
+                                locate_texts(state.services, shapes_end - state.shapes.get_byte_count()),
+                                locate_texts(state.shapes, shapes_end)};
+  const std::span<const BatchIndexer::Group> groups = state.indexer.append_tables(state.bytes, rows, group_count);
+  const SharedBytes bytes = take_bytes();
+  selections.reserve(std::min(group_count, row_groups.size()));
+  uint64_t byte_count = 0;
+  for (const BatchIndexer::Group& group : groups) {
+    if (group.row_count == 0) continue;
+    selections.emplace_back(bytes.make_slice({bytes.data() + group.table_offset, group.table_bytes}), group.byte_count,
+                            group.row_count);
+    byte_count += group.byte_count;
+  }
+  // Each shard is sent the shapes that its rows use.
+  if (byte_count > max_bytes) {
+    throw_failure(ErrorCode::kTooLarge, "the request expands to more than {} bytes of rows; send smaller batches",
+                  max_bytes);
+  }
+  return selections;
 }
 
-void RowBatchBuilder::clear_rows() {
+SharedBytes RowBatchBuilder::take_bytes() {
+  ByteBuffer& bytes = state_->bytes;
+  SharedBytes result =
+      bytes.size() > kMaxCopiedBytes ? share_bytes(std::move(bytes)) : SharedBytes(std::string(bytes.get_view()));
   state_->bytes.clear();
   state_->row_entries.clear();
   state_->services.clear_texts();
@@ -378,6 +313,7 @@ void RowBatchBuilder::clear_rows() {
   state_->last_bare_row = {};
   row_count_ = 0;
   byte_count_ = 0;
+  return result;
 }
 
 }  // namespace wintrail

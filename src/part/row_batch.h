@@ -9,6 +9,7 @@
 
 #include "common/bytes.h"
 #include "part/row.h"
+#include "part/row_selection.h"
 
 namespace wintrail {
 
@@ -59,15 +60,16 @@ class RowBatchBuilder {
 
   // Returns the encoded rows and empties the builder.
   SharedBytes finish();
-  // The same, as one batch for each of `group_count` groups, which is empty if the group has no rows. `row_groups` has
-  // the group of each row. The batches share one buffer. Throws Failure(kTooLarge) if they need over `max_bytes`.
-  std::vector<SharedBytes> finish_groups(std::span<const uint32_t> row_groups, size_t group_count, uint64_t max_bytes);
+  // The same, as a selection for each group that has rows, in group order. `row_groups` has the group of each row,
+  // which is below `group_count`. Throws Failure(kTooLarge) if their total size exceeds `max_bytes`.
+  std::vector<RowSelection> finish_groups(std::span<const uint32_t> row_groups, size_t group_count, uint64_t max_bytes);
 
  private:
   struct State;
   State& prepare_state();
   void count_row();
-  void clear_rows();
+  // Also empties the builder.
+  SharedBytes take_bytes();
 
   std::unique_ptr<State> state_;
   uint64_t row_count_ = 0;

@@ -65,7 +65,8 @@ void EarlySealBudget::take_token(TimePoint now, size_t writer_count) {
 }
 
 void SealPolicy::record_piece(const Arrival& arrival) {
-  if (piece_count_++ == 0) regular_seal_time_ = arrival.regular_seal_time;
+  if (piece_count_ == 0) regular_seal_time_ = arrival.regular_seal_time;
+  piece_count_ += arrival.piece_count;
   // The first piece after a long silence has nobody to wait for.
   const bool was_idle = arrival.time - last_piece_time_ >= part_interval_;
   last_piece_time_ = arrival.time;
@@ -73,7 +74,7 @@ void SealPolicy::record_piece(const Arrival& arrival) {
   byte_count_ += arrival.byte_count;
   if (arrival.is_resent && !has_resent_piece_) has_resent_piece_ = take_resend_token(arrival.time);
   has_late_piece_ |= arrival.age + (regular_seal_time_ - arrival.time) > part_interval_ + kMaxSealLateness;
-  are_all_senders_waiting_ &= arrival.is_sender_waiting || was_idle;
+  are_all_senders_waiting_ &= arrival.is_sender_waiting || (was_idle && arrival.piece_count == 1);
 }
 
 bool SealPolicy::take_resend_token(TimePoint now) {

@@ -65,6 +65,7 @@ class SealPolicy {
     bool is_resent = false;
     bool is_sender_waiting = false;
     Duration age{};
+    uint64_t piece_count = 1;
   };
 
   void record_piece(const Arrival& arrival);

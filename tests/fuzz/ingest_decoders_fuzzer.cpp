@@ -25,7 +25,7 @@ void check_field(const Field& field) {
 void check_batch(const DecodedBatch& batch) {
   uint64_t row_count = 0;
   for (const DecodedPiece& piece : batch.pieces) {
-    visit_batch_rows(piece.rows, [&](const Row& row) {
+    visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) {
       if (row.timestamp_ns == kAliasTimestampNs && row.service.starts_with(kTenantSeparator)) return;
       ++row_count;
       WINTRAIL_CHECK(is_valid_service(row.service), "invalid service of {} bytes", row.service.size());

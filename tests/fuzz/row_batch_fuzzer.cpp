@@ -60,6 +60,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   WINTRAIL_CHECK(static_cast<bool>(status) == static_cast<bool>(part), "the two readers of a row batch disagree");
   if (part)
     WINTRAIL_CHECK(OpenPart(part->bytes).read_all_rows() == compute_expected_rows({&decoded, 1}), "rows changed");
+
+  // A piece table comes from the network too.
+  BlockRows block{{hostile.rows}};
+  for (size_t index = 0; index + 1 < std::min<size_t>(size, 6); index += 2)
+    block.add_piece({}, {}, data[index] % 4, data[index + 1] % 4);
+  (void)capture_failure([&] { return build_part(block, 0, 0); });
   return 0;
 }
 

@@ -27,12 +27,12 @@ std::string describe_message(const NetworkMessage& message) {
                      request.log.head.position, request.log.durable_position);
 }
 
-InsertPieceRequest add_fence_version(InsertPieceRequest request, NodeProcess& process) {
+ShardBatch add_fence_version(ShardBatch request, NodeProcess& process) {
   request.fence_version = process.batch_router->get_router().get_fence_version(request.shard);
   return request;
 }
 
-Task<InsertReplies> insert_locally(ReplicaHost& host, InsertPieceRequest request) {
+Task<InsertReplies> insert_locally(ReplicaHost& host, ShardBatch request) {
   const auto reply = co_await insert_one_piece(host, std::move(request));
   if (!reply) co_return reply.get_error();
   co_return std::vector{*reply};
@@ -126,15 +126,18 @@ void CheckedCluster::run_for(Duration duration) {
 }
 
 Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<TestPiece> pieces) {
-  std::vector<InsertPieceRequest> requests(pieces.size());
-  std::ranges::transform(pieces, requests.begin(), make_insert_request);
-  // The key selects half of the pieces, which leaves the seed's other draws as they are.
-  for (InsertPieceRequest& request : requests) {
-    if (request.batch.key.low % 2 == 0) request.piece_class = PieceClass::kLarge;
+  const ShardBatch first = make_insert_request(pieces.front());
+  OutgoingBatch batch{.is_sender_waiting = first.is_sender_waiting, .retry_age = first.retry_age};
+  for (const TestPiece& piece : pieces) {
+    const KeyedRows rows = make_insert_request(piece).batch;
+    // The key selects half of the pieces, which leaves the seed's other draws as they are.
+    const PieceClass piece_class = rows.key.low % 2 == 0 ? PieceClass::kLarge : PieceClass::kOrdinary;
+    batch.pieces.push_back({piece.shard, {}, rows.key, piece_class, rows.rows, piece.service_hash});
   }
-  return check_insert(gateway, std::move(pieces), [requests](NodeProcess& process) mutable {
-    for (InsertPieceRequest& request : requests) request = add_fence_version(request, process);
-    return process.sender->send_pieces(requests);
+  return check_insert(gateway, std::move(pieces), [batch](NodeProcess& process) mutable {
+    for (OutgoingPiece& piece : batch.pieces)
+      piece.fence_version = process.batch_router->get_router().get_fence_version(piece.shard);
+    return process.sender->send_pieces(batch);
   });
 }
 

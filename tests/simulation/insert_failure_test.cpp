@@ -76,7 +76,7 @@ TEST_F(InsertFailure, EqualRowsUnderTwoKeysAreBothStored) {
   cluster->disable_checks();
   const TestPiece piece = cluster->make_piece();
   for (const uint32_t key : {1, 2}) {
-    InsertPieceRequest request = make_insert_request(piece);
+    ShardBatch request = make_insert_request(piece);
     request.batch.key = {.high = key};
     const auto reply = cluster->run_call(cluster->run_on_node<InsertPieceReply>(
         kNodeA, [&](NodeProcess& process) { return insert_one_piece(*process.host, request); }));

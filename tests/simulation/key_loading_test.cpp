@@ -34,7 +34,7 @@ class KeyLoading : public Scenario {
   Result<uint64_t> count_duplicates(NodeId writer, uint64_t first_index, uint64_t count, uint64_t stride) {
     InsertShardRequest request{.timeout = 20s};
     for (uint64_t index = 0; index < count; ++index) {
-      request.pieces.push_back(make_insert_request({PieceId(1 + first_index + (index * stride))}));
+      request.batches.push_back(make_insert_request({PieceId(1 + first_index + (index * stride))}));
     }
     const auto outcomes = cluster->run_call(cluster->run_on_node<std::vector<PieceOutcome>>(
         kNodeC, [&](NodeProcess& process) { return call_node(*process.network, writer, request, {.timeout = 30s}); }));

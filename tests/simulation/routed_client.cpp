@@ -13,7 +13,7 @@ Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, Node
   rows.reserve(pieces.size());
   for (const TestPiece& piece : pieces) {
     DecodedPiece& decoded = rows.emplace_back(DecodedPiece{.rows = make_insert_request(piece).batch.rows});
-    visit_batch_rows(decoded.rows, [&](const Row& /*row*/) { ++decoded.row_count; });
+    visit_batch_rows(decoded.rows.encode_rows(), [&](const Row& /*row*/) { ++decoded.row_count; });
   }
   const ShardRouter& router = process.batch_router->get_router();
   return process.batch_router->send_batch({router, make_insert_request(pieces.front()).batch.key,

@@ -61,7 +61,7 @@ std::vector<int64_t> read_timestamps(std::string_view file_contents, const RowMa
 
 BatchKey compute_piece_key(PieceId id) { return compute_batch_key("", std::to_string(id.value)); }
 
-InsertPieceRequest make_insert_request(const TestPiece& piece) {
+ShardBatch make_insert_request(const TestPiece& piece) {
   static RowBatchBuilder builder;
   const std::string name = std::to_string(piece.id.value);
   const std::string service =
@@ -108,7 +108,7 @@ std::vector<PieceId> read_part_pieces(std::string_view file_contents, const RowM
   return pieces;
 }
 
-Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRequest piece) {
+Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, ShardBatch piece) {
   const auto outcomes = co_await host.insert_pieces({piece.shard, {std::move(piece)}});
   if (!outcomes) co_return outcomes.get_error();
   const PieceOutcome& outcome = outcomes->front();

@@ -26,7 +26,7 @@ struct TestPiece {
 BatchKey compute_piece_key(PieceId id);
 
 // Equal pieces give equal requests, and each id has its own batch key.
-InsertPieceRequest make_insert_request(const TestPiece& piece);
+ShardBatch make_insert_request(const TestPiece& piece);
 
 // Returns the pieces whose rows the part holds outside `mask`, sorted, and repeated if their rows are. Throws
 // Failure(kCorrupt) if a piece is incomplete or has changed its tenant, or if the file is damaged.
@@ -34,7 +34,7 @@ std::vector<PieceId> read_part_pieces(std::string_view file_contents, const RowM
 
 void add_piece_rows(RowMask& mask, std::unique_ptr<PartInput> input, const std::set<PieceId>& pieces);
 
-Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRequest piece);
+Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, ShardBatch piece);
 
 // Later pieces have later timestamps.
 int64_t get_first_timestamp(PieceId id);

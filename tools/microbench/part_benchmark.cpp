@@ -121,7 +121,8 @@ class ShardBenchmark {
     DecodedBatch batch;
     decoding_.cpu_ns += measure_cpu_ns([&] { batch = decode_batch(request_, router_, line_count_ * 1000, 1 << 30); });
     for (const DecodedPiece& piece : batch.pieces) {
-      pieces_.push_back({{static_cast<uint32_t>(sender), 1, static_cast<uint32_t>(line_count_)}, piece.rows});
+      pieces_.push_back(
+          {{static_cast<uint32_t>(sender), 1, static_cast<uint32_t>(line_count_)}, piece.rows.encode_rows()});
       decoding_.byte_count += static_cast<double>(piece.rows.size());
     }
     return batch.report.line_count;

@@ -4,11 +4,11 @@
 
 namespace wintrail {
 
-columnar::FileRange columnar::write_row_origins(SectionWriter& output, std::span<const KeyedRows> batches,
+columnar::FileRange columnar::write_row_origins(SectionWriter& output, std::span<const BlockRows::Piece> pieces,
                                                 std::span<const uint32_t> row_batch_indexes) {
   Buffer<uint32_t> key_counts;
-  for (const KeyedRows& batch : batches) key_counts.push_back(1 + batch.omission_keys.size());
-  write_varint(output.get_buffer(), batches.size());
+  for (const BlockRows::Piece& piece : pieces) key_counts.push_back(piece.key_count);
+  write_varint(output.get_buffer(), pieces.size());
   write_integers(output.get_buffer(), key_counts, Effort::kLow);
   write_integers(output.get_buffer(), row_batch_indexes, Effort::kLow);
   return output.end_section();

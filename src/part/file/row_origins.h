@@ -22,7 +22,7 @@ RowOrigins read_row_origins(const PartInput& file, uint64_t row_count);
 namespace columnar {
 
 // The section holds the number of batches, and two integer columns.
-FileRange write_row_origins(SectionWriter& output, std::span<const KeyedRows> batches,
+FileRange write_row_origins(SectionWriter& output, std::span<const BlockRows::Piece> pieces,
                             std::span<const uint32_t> row_batch_indexes);
 
 }  // namespace columnar

@@ -24,13 +24,33 @@ enum class PieceClass : uint8_t {
   kLarge,        // Never pushed.
 };
 
-// The rows of one batch that belong to one shard.
-struct InsertPieceRequest {
+// A piece is the rows of one client's batch that belong to one shard. This is its entry in ShardBatch::piece_table.
+struct PieceEntry {
+  BatchKey key;
+  uint32_t row_count = 0;
+  // What it is charged, and to whom, if the writer has no room for the whole ShardBatch.
+  uint32_t byte_count = 0;
+  uint32_t service_hash = 0;  // The lower half.
+};
+
+// One row batch with the pieces that a gateway has collected for a shard since its last flush.
+struct ShardBatch {
+  size_t count_pieces() const { return std::max<size_t>(piece_table.size() / sizeof(PieceEntry), 1); }
+  // Without a table, the row count is BlockRows::kAllRows.
+  PieceEntry get_piece(size_t index) const {
+    PieceEntry piece{batch.key, BlockRows::kAllRows, static_cast<uint32_t>(batch.rows.size()),
+                     static_cast<uint32_t>(service_hash)};
+    if (piece_table.size() >= sizeof piece)
+      std::memcpy(&piece, piece_table.data() + (index * sizeof piece), sizeof piece);
+    return piece;
+  }
+
   ShardId shard;
+  // The keys are those of a single piece, which needs no table.
   KeyedRows batch;
   // Identifies the service with the most bytes in the piece, which is charged for it under overload.
   uint64_t service_hash = 0;
-  // The client appears to send its next batch only after this one is answered, so an early seal speeds it up.
+  // Each client appears to send its next batch only after this one is answered, so an early seal speeds it up.
   bool is_sender_waiting = false;
   PieceClass piece_class = PieceClass::kOrdinary;
   // ShardRouter::get_fence_version.
@@ -41,6 +61,9 @@ struct InsertPieceRequest {
   Duration retry_age{};
   // Of the gateway's map. Another history may give `fence_version` another meaning.
   GiveUpId lineage_id;
+  // A PieceEntry for each piece, in row order. They have neither omission keys nor a retry age. Release 0.3.0 would
+  // ignore the table, so it is sent only at the newest format version.
+  SharedBytes piece_table;
 };
 
 // An age of zero marks a piece that is no retry, and stays zero.
@@ -51,8 +74,10 @@ inline void advance_retry_age(Duration& retry_age, Duration wait_time) {
 // True for the error of a piece whose shard has logged a later fence. No replica will take the piece.
 inline bool is_stale_routing(const Error& error) { return error.code == ErrorCode::kConflict; }
 
-// What a piece of `row_bytes` counts for in credits and budgets. The rest is its bookkeeping.
-inline uint64_t get_charged_bytes(uint64_t row_bytes) { return row_bytes + 1024; }
+// What pieces of `row_bytes` in all count for in credits and budgets. The rest is their bookkeeping.
+inline uint64_t get_charged_bytes(uint64_t row_bytes, uint64_t piece_count = 1) {
+  return row_bytes + (192 * piece_count);
+}
 
 // A gateway omits the rows that a former group has stored. The piece then has one omission key for each such group, in
 // `source`, and one without a source. They tell a retry that it is incomplete if that group has lost the rows.
@@ -81,14 +106,16 @@ struct PieceOutcome {
 // Replaces the rows of a request for which the gateway has no credit. The writer reads them when it has room.
 struct RowOffer {
   Flow flow;
-  std::vector<uint32_t> row_bytes;  // For each piece.
+  std::vector<uint32_t> row_bytes;  // For each ShardBatch.
   Duration min_round_trip{};        // Between the two nodes, which only the gateway measures.
   // The rows are within the GuaranteedRate of their shards, so they do not wait for the link's credit.
   bool is_guaranteed = false;
 };
 
 struct InsertPiecesReply {
-  // For each piece. One piece must not delay the others, so slow ones are absent: see AwaitOutcomesRequest.
+  uint32_t get_run_length(size_t run) const { return run < run_lengths.size() ? run_lengths[run] : 1; }
+
+  // For each run of pieces. One piece must not delay the others, so slow ones are absent: see AwaitOutcomesRequest.
   std::vector<std::optional<PieceOutcome>> outcomes;
   // From the request's arrival to the reply.
   Duration service_time{};
@@ -96,6 +123,8 @@ struct InsertPiecesReply {
   Duration commit_time{};
   // The writer's wall clock at the request's arrival, or 0.
   int64_t arrival_unix_time_ns = 0;
+  // The number of pieces in each run, which is usually a whole ShardBatch. Empty if each has one.
+  std::vector<uint32_t> run_lengths;
 };
 
 // Pieces for any of the receiver's shards. An error of the whole call applies to all of them.
@@ -104,7 +133,7 @@ struct InsertPiecesRequest {
   using Reply = InsertPiecesReply;
 
   InsertCallId id;
-  std::vector<InsertPieceRequest> pieces;
+  std::vector<ShardBatch> batches;
   // The writer answers within about this long.
   Duration timeout = 5s;
   // Another replica was tried first and may have used up the part interval, so seal without waiting.
@@ -122,14 +151,14 @@ struct AwaitOutcomesRequest {
   InsertCallId id;
 };
 
-// From a writer to a gateway. The reply has consecutive rows of an offer, with one element for each piece.
+// From a writer to a gateway. The reply has consecutive rows of an offer, with one element for each ShardBatch.
 struct ReadRowsRequest {
   static constexpr MessageType kType = MessageType::kReadRows;
   using Reply = std::vector<SharedBytes>;
 
   InsertCallId id;
-  uint64_t first_piece_index = 0;
-  uint64_t offset = 0;  // In that piece.
+  uint64_t first_batch_index = 0;
+  uint64_t offset = 0;  // In that batch.
   uint64_t max_bytes = 0;
   // How long the offer has waited for buffers and credit so far. Unlike its age, this leaves out the network's delay.
   Duration wait_time{};
@@ -140,10 +169,10 @@ struct ReadRowsRequest {
 // The pieces of one shard. No gateway sends it; it lets a test address one writer.
 struct InsertShardRequest {
   static constexpr MessageType kType = MessageType::kInsertShard;
-  using Reply = std::vector<PieceOutcome>;
+  using Reply = std::vector<PieceOutcome>;  // For each piece.
 
   ShardId shard;
-  std::vector<InsertPieceRequest> pieces;
+  std::vector<ShardBatch> batches;
   Duration timeout = 5s;
   bool is_resent = false;
   // How long the oldest piece has waited for its flush and its transfer.

@@ -24,13 +24,13 @@ InsertServer::InsertServer(NodeContext& context, InserterSource find_inserter)
       context.network, [this](NodeId /*gateway*/, AwaitOutcomesRequest request) { return continue_call(request.id); });
 }
 
-InsertServer::PiecesByShard InsertServer::group_pieces(const std::vector<InsertPieceRequest>& pieces) {
-  PiecesByShard shards;
-  shards.reserve(std::min<size_t>(pieces.size(), 16));
-  for (uint32_t index = 0; index < pieces.size(); ++index) {
-    const ShardId shard = pieces[index].shard;
-    const auto found = std::ranges::find(shards, shard, &ShardPieces::shard);
-    (found != shards.end() ? *found : shards.emplace_back(shard)).piece_indexes.push_back(index);
+InsertServer::BatchesByShard InsertServer::group_batches(const std::vector<ShardBatch>& batches) {
+  BatchesByShard shards;
+  shards.reserve(std::min<size_t>(batches.size(), 16));
+  for (uint32_t index = 0; index < batches.size(); ++index) {
+    const ShardId shard = batches[index].shard;
+    const auto found = std::ranges::find(shards, shard, &ShardBatches::shard);
+    (found != shards.end() ? *found : shards.emplace_back(shard)).batch_indexes.push_back(index);
   }
   return shards;
 }
@@ -38,9 +38,9 @@ InsertServer::PiecesByShard InsertServer::group_pieces(const std::vector<InsertP
 Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, InsertPiecesRequest request) {
   const TimePoint start_time = context_.get_time();
   const TimePoint deadline = start_time + request.timeout;
-  PiecesByShard shards = group_pieces(request.pieces);
-  if (shards.empty() || (request.offer && request.offer->row_bytes.size() != request.pieces.size())) {
-    co_return make_error(ErrorCode::kCorrupt, "an insert has no piece, or its offer does not match its pieces");
+  BatchesByShard shards = group_batches(request.batches);
+  if (shards.empty() || (request.offer && request.offer->row_bytes.size() != request.batches.size())) {
+    co_return make_error(ErrorCode::kCorrupt, "an insert has no batch, or its offer does not match its batches");
   }
   if (request.offer) {
     // The rest of the time is for the transfer and the commit.
@@ -49,41 +49,42 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
     if (status)
       status = co_await read_rows(gateway, request, context_.get_time() - start_time, start_deadline, deadline);
     if (!status) {
-      context_.statistics.refused_piece_count += request.pieces.size();
+      for (const ShardBatch& batch : request.batches) context_.statistics.refused_piece_count += batch.count_pieces();
       // No shard has seen a row, so even a timeout is a refusal.
       co_return Error{status.get_error().code, status.get_error().message};
     }
   }
   const Duration wait_time = request.hold_time + (context_.get_time() - start_time);
-  for (InsertPieceRequest& piece : request.pieces) advance_retry_age(piece.retry_age, wait_time);
+  for (ShardBatch& batch : request.batches) advance_retry_age(batch.retry_age, wait_time);
   // A busy service's offer is late by design.
   const bool is_busy = request.offer && request.offer->flow.service_hash != 0;
   const Duration age = is_busy ? 0s : wait_time;
   const InsertCallId id = request.id;
-  const auto call = std::make_shared<InsertCall>(context_.runtime, request.pieces.size(),
-                                                 deadline - context_.get_time(), context_.options.part_interval);
-  Inserters inserters = submit_pieces(call, std::move(request), std::move(shards), age);
+  const auto call = std::make_shared<InsertCall>(context_.runtime, request.batches, deadline - context_.get_time(),
+                                                 context_.options.part_interval);
+  Inserters inserters = submit_batches(call, std::move(request), std::move(shards), age);
   co_await call->wait_for_outcomes();
   if (!call->is_complete()) tasks_.spawn_task(keep_call_open(id, call, std::move(inserters)));
   co_return make_reply(*call, start_time);
 }
 
-Task<Status> InsertServer::reserve_buffers(const InsertPiecesRequest& request, PiecesByShard& shards,
+Task<Status> InsertServer::reserve_buffers(const InsertPiecesRequest& request, BatchesByShard& shards,
                                            TimePoint deadline) {
   // In one order, so that two offers do not wait for each other's reservations.
-  std::ranges::sort(shards, {}, &ShardPieces::shard);
+  std::ranges::sort(shards, {}, &ShardBatches::shard);
   while (true) {
     // The rows are read unless every shard refuses them.
     Status acceptance = Error{};
     std::optional<Error> buffer_error;
-    for (ShardPieces& pieces : shards) {
-      const auto inserter = find_inserter_(pieces.shard);
+    for (ShardBatches& batches : shards) {
+      const auto inserter = find_inserter_(batches.shard);
       if (const Status status = inserter ? (*inserter)->check_acceptance() : inserter.get_error(); !status) {
         if (!acceptance) acceptance = status;
         continue;
       }
       uint64_t byte_count = 0;
-      for (const size_t index : pieces.piece_indexes) byte_count += get_charged_bytes(request.offer->row_bytes[index]);
+      for (const size_t index : batches.batch_indexes)
+        byte_count += get_charged_bytes(request.offer->row_bytes[index], request.batches[index].count_pieces());
       const bool needs_reservation = shards.size() == 1 || byte_count > kMaxUnreservedBytes;
       auto reservations = co_await (*inserter)->wait_for_buffer(request.offer->flow.get_hash(), byte_count,
                                                                 needs_reservation ? deadline : context_.get_time());
@@ -93,8 +94,8 @@ Task<Status> InsertServer::reserve_buffers(const InsertPiecesRequest& request, P
         continue;
       }
       acceptance = Ok{};
-      pieces.inserter = *inserter;
-      pieces.reservations = std::move(*reservations);
+      batches.inserter = *inserter;
+      batches.reservations = std::move(*reservations);
     }
     if (acceptance || !buffer_error) co_return acceptance;
     if (!co_await context_.insert_buffer_freed.wait_for_notification(deadline)) co_return *buffer_error;
@@ -110,7 +111,7 @@ Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& reques
   uint64_t remaining_bytes = total_bytes;
   std::string partial_rows;
   bool is_congested = false;
-  for (size_t piece_index = 0; piece_index < row_bytes.size();) {
+  for (size_t batch_index = 0; batch_index < row_bytes.size();) {
     const bool skips_queue = crosses_link && is_guaranteed && !link.has_capacity();
     const bool needs_credit = crosses_link && !skips_queue;
     const uint64_t max_chunk_bytes = is_guaranteed ? LinkWindow::kMaxChunkBytes : link.get_chunk_bytes();
@@ -132,51 +133,53 @@ Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& reques
     }
     const auto fragments = co_await call_node(
         context_.network, gateway,
-        ReadRowsRequest{request.id, piece_index, partial_rows.size(), chunk_bytes, wait_time, is_congested},
+        ReadRowsRequest{request.id, batch_index, partial_rows.size(), chunk_bytes, wait_time, is_congested},
         {kReadTimeout});
     if (!fragments) co_return fragments.get_error();
     if (needs_credit) link.record_round_trip(chunk_bytes, context_.get_time() - start_time, min_round_trip);
     if (fragments->empty()) co_return make_error(ErrorCode::kCorrupt, "node {} sent fewer rows than offered", gateway);
     for (const SharedBytes& fragment : *fragments) {
-      if (piece_index == row_bytes.size() || partial_rows.size() + fragment.size() > row_bytes[piece_index]) {
+      if (batch_index == row_bytes.size() || partial_rows.size() + fragment.size() > row_bytes[batch_index]) {
         co_return make_error(ErrorCode::kCorrupt, "node {} sent more rows than offered", gateway);
       }
       remaining_bytes -= fragment.size();
-      if (fragment.size() == row_bytes[piece_index]) {
-        request.pieces[piece_index++].batch.rows = fragment;
+      if (fragment.size() == row_bytes[batch_index]) {
+        request.batches[batch_index++].batch.rows = fragment;
         continue;
       }
-      partial_rows.reserve(row_bytes[piece_index]);
-      if (partial_rows.append(fragment.get_view()).size() == row_bytes[piece_index]) {
-        request.pieces[piece_index++].batch.rows = SharedBytes(std::exchange(partial_rows, {}));
+      partial_rows.reserve(row_bytes[batch_index]);
+      if (partial_rows.append(fragment.get_view()).size() == row_bytes[batch_index]) {
+        request.batches[batch_index++].batch.rows = SharedBytes(std::exchange(partial_rows, {}));
       }
     }
   }
   co_return Ok{};
 }
 
-InsertServer::Inserters InsertServer::submit_pieces(const std::shared_ptr<InsertCall>& call,
-                                                    InsertPiecesRequest request, PiecesByShard shards, Duration age) {
+InsertServer::Inserters InsertServer::submit_batches(const std::shared_ptr<InsertCall>& call,
+                                                     InsertPiecesRequest request, BatchesByShard shards, Duration age) {
   Inserters inserters;
-  for (ShardPieces& pieces : shards) {
-    auto inserter = pieces.inserter ? pieces.inserter : find_inserter_(pieces.shard);
+  for (ShardBatches& batches : shards) {
+    auto inserter = batches.inserter ? batches.inserter : find_inserter_(batches.shard);
     const Status status =
-        inserter ? (*inserter)->submit_pieces({call, request.pieces, pieces.piece_indexes, request.is_resent, age},
-                                              std::move(pieces.reservations))
+        inserter ? (*inserter)->submit_batches({call, request.batches, batches.batch_indexes, request.is_resent, age},
+                                               std::move(batches.reservations))
                  : inserter.get_error();
     if (status) {
       inserters.push_back(std::move(*inserter));
     } else {
-      for (const uint32_t index : pieces.piece_indexes) call->set_failure(index, status.get_error());
+      for (const uint32_t index : batches.batch_indexes) call->fail_batch(index, status.get_error());
     }
   }
   return inserters;
 }
 
 InsertPiecesReply InsertServer::make_reply(const InsertCall& call, TimePoint start_time) const {
-  const Duration service_time = context_.get_time() - start_time;
-  return {call.list_outcomes(), service_time, context_.last_commit_time,
-          context_.runtime.get_unix_time_ns() - service_time.count()};
+  InsertPiecesReply reply = call.list_outcomes();
+  reply.service_time = context_.get_time() - start_time;
+  reply.commit_time = context_.last_commit_time;
+  reply.arrival_unix_time_ns = context_.runtime.get_unix_time_ns() - reply.service_time.count();
+  return reply;
 }
 
 Task<Result<InsertPiecesReply>> InsertServer::continue_call(InsertCallId id) {

@@ -1,5 +1,5 @@
-// Serves gateways: reads offered rows as buffers and the link have room, hands each shard's pieces to its Inserter, and
-// collects the outcomes into one reply. For the event loop thread.
+// Serves gateways: reads offered rows as buffers and the link have room, hands each shard's batches to its Inserter,
+// and collects the outcomes into one reply. For the event loop thread.
 #pragma once
 
 #include <functional>
@@ -18,25 +18,25 @@ class InsertServer {
   InsertServer(NodeContext& context, InserterSource find_inserter);
 
  private:
-  struct ShardPieces {
+  struct ShardBatches {
     ShardId shard;
-    absl::InlinedVector<uint32_t, 16> piece_indexes;
+    absl::InlinedVector<uint32_t, 4> batch_indexes;
     // Its budget must outlive `reservations`, even if the replica is removed meanwhile.
     std::shared_ptr<Inserter> inserter;
     Inserter::Reservations reservations;
   };
-  using PiecesByShard = std::vector<ShardPieces>;
+  using BatchesByShard = std::vector<ShardBatches>;
   using Inserters = absl::InlinedVector<std::shared_ptr<Inserter>, 12>;
 
-  static PiecesByShard group_pieces(const std::vector<InsertPieceRequest>& pieces);
+  static BatchesByShard group_batches(const std::vector<ShardBatch>& batches);
   Task<Result<InsertPiecesReply>> serve_insert(NodeId gateway, InsertPiecesRequest request);
-  Task<Status> reserve_buffers(const InsertPiecesRequest& request, PiecesByShard& shards, TimePoint deadline);
+  Task<Status> reserve_buffers(const InsertPiecesRequest& request, BatchesByShard& shards, TimePoint deadline);
   // Fails with kOverloaded if the link has no room by `start_deadline`, or the rows have not arrived by `deadline`.
   Task<Status> read_rows(NodeId gateway, InsertPiecesRequest& request, Duration wait_time, TimePoint start_deadline,
                          TimePoint deadline);
   // Returns the inserters that must live until `call` is complete or its deadline has passed.
-  Inserters submit_pieces(const std::shared_ptr<InsertCall>& call, InsertPiecesRequest request, PiecesByShard shards,
-                          Duration age);
+  Inserters submit_batches(const std::shared_ptr<InsertCall>& call, InsertPiecesRequest request, BatchesByShard shards,
+                           Duration age);
   InsertPiecesReply make_reply(const InsertCall& call, TimePoint start_time) const;
   Task<Result<InsertPiecesReply>> continue_call(InsertCallId id);
   Task<> keep_call_open(InsertCallId id, std::shared_ptr<InsertCall> call, Inserters inserters);

@@ -41,7 +41,7 @@ Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, 
   tasks_.spawn_task(seal_buffers());
 }
 
-Status Inserter::submit_pieces(const Arrival& arrival, Reservations reservations) {
+Status Inserter::submit_batches(const Arrival& arrival, Reservations reservations) {
   NodeContext& context = core_.context;
   const auto submission =
       std::make_shared<Submission>(arrival.call, context.insert_buffer_freed, std::move(reservations));
@@ -51,24 +51,27 @@ Status Inserter::submit_pieces(const Arrival& arrival, Reservations reservations
         make_error(ErrorCode::kReplicaStarting, "node {} is loading the keys of shard {}", context.node, core_.shard);
   }
   if (!status) {
-    context.statistics.refused_piece_count += arrival.piece_indexes.size();
-  } else if (!arrival.piece_indexes.empty()) {
-    buffer_pieces(arrival, submission);
+    for (const uint32_t index : arrival.batch_indexes)
+      context.statistics.refused_piece_count += arrival.batches[index].count_pieces();
+  } else if (!arrival.batch_indexes.empty()) {
+    buffer_batches(arrival, submission);
   }
   return status;
 }
 
 Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertShardRequest request) {
   NodeContext& context = core_.context;
-  std::vector<uint32_t> indexes(request.pieces.size());
+  std::vector<uint32_t> indexes(request.batches.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   const auto call =
-      std::make_shared<InsertCall>(context.runtime, indexes.size(), request.timeout, context.options.part_interval);
-  const Status status = submit_pieces({call, request.pieces, indexes, request.is_resent, request.age});
+      std::make_shared<InsertCall>(context.runtime, request.batches, request.timeout, context.options.part_interval);
+  const Status status = submit_batches({call, request.batches, indexes, request.is_resent, request.age});
   if (!status) co_return status.get_error();
   if (!co_await call->wait_until_complete()) co_return InsertCall::make_timeout_error();
   std::vector<PieceOutcome> outcomes;
-  for (std::optional<PieceOutcome>& outcome : call->list_outcomes()) outcomes.push_back(std::move(*outcome));
+  const InsertPiecesReply reply = call->list_outcomes();
+  for (size_t run = 0; run < reply.outcomes.size(); ++run)
+    outcomes.insert(outcomes.end(), reply.get_run_length(run), *reply.outcomes[run]);
   co_return outcomes;
 }
 
@@ -104,48 +107,72 @@ bool Inserter::reserve_bytes(Reservations& reservations, uint64_t service_hash, 
   return true;
 }
 
-void Inserter::buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submission>& submission) {
+void Inserter::buffer_batches(const Arrival& arrival, const std::shared_ptr<Submission>& submission) {
   NodeContext& context = core_.context;
-  InsertCall& call = *arrival.call;
   if (buffer_.empty()) buffer_.reserve(sealed_piece_count_ + (sealed_piece_count_ / 8));
+  // Pieces point into it.
+  submission->batches.reserve(arrival.batch_indexes.size());
   uint64_t total_bytes = 0;
-  for (const uint32_t index : arrival.piece_indexes) {
-    total_bytes += get_charged_bytes(arrival.pieces[index].batch.rows.size());
-  }
+  for (const uint32_t index : arrival.batch_indexes)
+    total_bytes += get_charged_bytes(arrival.batches[index].batch.rows.size(), arrival.batches[index].count_pieces());
   // The first piece is a fair sample of the services. Each piece is charged by itself only if that one is refused.
-  const uint64_t service_hash = arrival.pieces[arrival.piece_indexes.front()].service_hash;
+  const uint64_t service_hash = arrival.batches[arrival.batch_indexes.front()].get_piece(0).service_hash;
   const bool is_reserved =
       !submission->reservations.empty() || reserve_bytes(submission->reservations, service_hash, total_bytes);
   const TimePoint now = context.get_time();
   const TimePoint regular_seal_time =
       now +
       SealSchedule(context.options.part_interval).get_seal_delay(context.runtime.get_unix_time_ns(), context.node);
-  for (const uint32_t index : arrival.piece_indexes) {
-    InsertPieceRequest& piece = arrival.pieces[index];
-    if (!context.directory.get_map()->lineage.has_kept(piece.lineage_id)) {
-      call.set_failure(index, make_error(ErrorCode::kReplicaBehind,
-                                         "the gateway has lineage {:016x}, which node {} does not continue; if this "
-                                         "persists, run wintrail admin restore-log",
-                                         piece.lineage_id, context.node));
+  for (const uint32_t index : arrival.batch_indexes) {
+    ShardBatch& batch = arrival.batches[index];
+    if (const Status routing = check_routing(batch); !routing) {
+      arrival.call->fail_batch(index, routing.get_error());
       continue;
     }
-    if (const Status fence = check_fence(piece.fence_version, piece.restore_count); !fence) {
-      call.set_failure(index, fence.get_error());
-      continue;
-    }
-    const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
-    if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
-      buffer_.push_back({std::move(piece.batch), submission, &call, call.get_deadline(), index, piece.fence_version,
-                         piece.restore_count, piece.retry_age > 0s ? now - piece.retry_age : kNoDeadline});
-      seal_policy_.record_piece(
-          {now, regular_seal_time, byte_count, arrival.is_resent, piece.is_sender_waiting, arrival.age});
-      continue;
-    }
-    ++context.statistics.refused_piece_count;
-    call.set_failure(index, make_buffer_error(byte_count));
+    const size_t previous_count = buffer_.size();
+    const uint64_t byte_count =
+        buffer_pieces(batch, arrival.call->get_first_piece_index(index), submission, is_reserved);
+    if (buffer_.size() == previous_count) continue;
+    seal_policy_.record_piece({now, regular_seal_time, byte_count, arrival.is_resent, batch.is_sender_waiting,
+                               arrival.age, buffer_.size() - previous_count});
   }
   if (seal_policy_.get_seal_time(unmerged_part_count_, context.early_seals.has_token(now)) < wake_time_)
     seal_needed_.notify_all();
+}
+
+uint64_t Inserter::buffer_pieces(ShardBatch& batch, uint32_t outcome_index,
+                                 const std::shared_ptr<Submission>& submission, bool is_reserved) {
+  InsertCall& call = *submission->call;
+  submission->batches.push_back({batch.batch.rows, std::move(batch.batch.omission_keys), &call, call.get_deadline(),
+                                 batch.fence_version, batch.restore_count,
+                                 batch.retry_age > 0s ? core_.context.get_time() - batch.retry_age : kNoDeadline});
+  const std::shared_ptr<const Batch> shared_batch(submission, &submission->batches.back());
+  const size_t piece_count = batch.count_pieces();
+  uint64_t buffered_bytes = is_reserved ? get_charged_bytes(batch.batch.rows.size(), piece_count) : 0;
+  for (uint32_t index = 0, next_row = 0; index < piece_count; ++index, ++outcome_index) {
+    const PieceEntry piece = batch.get_piece(index);
+    const uint32_t first_row = std::exchange(next_row, next_row + piece.row_count);
+    if (!is_reserved) {
+      const uint64_t byte_count = get_charged_bytes(piece.byte_count);
+      if (!reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
+        ++core_.context.statistics.refused_piece_count;
+        call.set_failure(outcome_index, make_buffer_error(byte_count));
+        continue;
+      }
+      buffered_bytes += byte_count;
+    }
+    buffer_.push_back({shared_batch, piece.key, first_row, piece.row_count, outcome_index});
+  }
+  return buffered_bytes;
+}
+
+Status Inserter::check_routing(const ShardBatch& batch) const {
+  if (core_.context.directory.get_map()->lineage.has_kept(batch.lineage_id))
+    return check_fence(batch.fence_version, batch.restore_count);
+  return make_error(ErrorCode::kReplicaBehind,
+                    "the gateway has lineage {:016x}, which node {} does not continue; if this persists, run wintrail "
+                    "admin restore-log",
+                    batch.lineage_id, core_.context.node);
 }
 
 Status Inserter::check_acceptance() const {
@@ -207,7 +234,9 @@ Task<> Inserter::commit_buffer() {
   Pieces pieces = std::exchange(buffer_, {});
   sealed_piece_count_ = pieces.size();
   while (!pieces.empty()) {
-    const auto get_routing = [](const Piece& piece) { return std::pair(piece.fence_version, piece.restore_count); };
+    const auto get_routing = [](const Piece& piece) {
+      return std::pair(piece.batch->fence_version, piece.batch->restore_count);
+    };
     const auto routing = get_routing(*std::ranges::min_element(pieces, {}, get_routing));
     Pieces later_pieces;
     for (Piece& piece : pieces) {
@@ -229,16 +258,19 @@ Status Inserter::check_fence(RoutingVersion version, uint32_t restore_count) con
                     logged_version);
 }
 
+TimePoint Inserter::find_last_deadline(const Pieces& pieces) {
+  TimePoint deadline;
+  for (const Piece& piece : pieces) deadline = std::max(deadline, piece.batch->deadline);
+  return deadline;
+}
+
 Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count) {
   NodeContext& context = core_.context;
   const ShardLog& log = core_.log;
-  std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.deadline <= now; });
-  TimePoint deadline;
+  std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.batch->deadline <= now; });
+  const TimePoint deadline = find_last_deadline(pieces);
   absl::flat_hash_set<BatchKey> keys(pieces.size());
-  for (Piece& piece : pieces) {
-    deadline = std::max(deadline, piece.deadline);
-    piece.is_repeated = !keys.insert(piece.batch.key).second;
-  }
+  for (Piece& piece : pieces) piece.is_repeated = !keys.insert(piece.key).second;
 
   std::optional<Proposal> proposal;
   // The pieces are known not to repeat any block up to this one, in this generation of the log.
@@ -304,17 +336,16 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
 bool Inserter::has_renewed_key(const Pieces& pieces) const {
   const RenewedKeys& keys = core_.log.get_state().renewed_keys;
   return !keys.empty() && deduplicator_.is_complete() && std::ranges::any_of(pieces, [&](const Piece& piece) {
-    return keys.contains(piece.batch.key) && deduplicator_.find_block(piece.batch.key);
+    return keys.contains(piece.key) && deduplicator_.find_block(piece.key);
   });
 }
 
 bool Inserter::remove_duplicates(Pieces& pieces) {
   std::map<BlockNumber, Pieces> duplicates_by_block;
   for (size_t index = 0; index < pieces.size(); ++index) {
-    if (index + kPrefetchDistance < pieces.size())
-      deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].batch.key);
-    if (const auto block = deduplicator_.find_block(pieces[index].batch.key)) {
-      pieces[index].has_omitted_rows = deduplicator_.find_block(make_omission_key(pieces[index].batch.key)) == block;
+    if (index + kPrefetchDistance < pieces.size()) deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].key);
+    if (const auto block = deduplicator_.find_block(pieces[index].key)) {
+      pieces[index].has_omitted_rows = deduplicator_.find_block(make_omission_key(pieces[index].key)) == block;
       duplicates_by_block[*block].push_back(std::exchange(pieces[index], {}));
     }
   }
@@ -329,38 +360,45 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
 }
 
 bool Inserter::refuse_old_retries(Pieces& pieces) {
-  if (std::ranges::all_of(pieces, [](const Piece& piece) { return piece.first_attempt_time == kNoDeadline; }))
+  if (std::ranges::all_of(pieces, [](const Piece& piece) { return piece.batch->first_attempt_time == kNoDeadline; }))
     return false;
   const Duration max_age = deduplicator_.get_max_retry_age(core_.log.get_state().blocks.last);
   // By key, because a repeated piece is acknowledged with the first one's rows.
   std::map<BatchKey, Duration> ages;
   for (const Piece& piece : pieces) {
-    if (piece.first_attempt_time == kNoDeadline) continue;
-    const Duration age = core_.context.get_time() - piece.first_attempt_time;
-    if (age > max_age) ages[piece.batch.key] = age;
+    if (piece.batch->first_attempt_time == kNoDeadline) continue;
+    const Duration age = core_.context.get_time() - piece.batch->first_attempt_time;
+    if (age > max_age) ages[piece.key] = age;
   }
   std::erase_if(pieces, [&](const Piece& piece) {
-    const auto age = ages.find(piece.batch.key);
+    const auto age = ages.find(piece.key);
     if (age == ages.end()) return false;
     Error error = deduplicator_.make_old_retry_error(age->second);
     error.is_outcome_unknown = true;
-    piece.call->set_failure(piece.outcome_index, error);
+    piece.batch->call->set_failure(piece.outcome_index, error);
     return true;
   });
   return !ages.empty();
 }
 
+BlockRows Inserter::make_block_rows(const Pieces& pieces) {
+  BlockRows block;
+  block.pieces.reserve(pieces.size());
+  block.keys.reserve(pieces.size());
+  for (const Batch* last_batch = nullptr; const Piece& piece : pieces) {
+    if (piece.is_repeated) continue;
+    if (std::exchange(last_batch, piece.batch.get()) != piece.batch.get()) block.batches.push_back(piece.batch->rows);
+    block.add_piece(piece.key, piece.batch->omission_keys, piece.first_row, piece.row_count);
+  }
+  return block;
+}
+
 Task<Result<Proposal>> Inserter::build_proposal(const Pieces& pieces) {
   Runtime& runtime = core_.context.runtime;
-  std::vector<KeyedRows> batches;
-  batches.reserve(pieces.size());
-  for (const Piece& piece : pieces) {
-    if (!piece.is_repeated) batches.push_back(piece.batch);
-  }
-  auto built =
-      co_await run_work(runtime, WorkClass::kSeal, [batches = std::move(batches), time = core_.log.get_time_bounds()] {
-        return build_part(batches, time.max_time_ns, time.min_time_ns);
-      });
+  auto built = co_await run_work(runtime, WorkClass::kSeal,
+                                 [block = make_block_rows(pieces), time = core_.log.get_time_bounds()] {
+                                   return build_part(block, time.max_time_ns, time.min_time_ns);
+                                 });
   if (!built) co_return built.get_error();
   co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
 }
@@ -370,7 +408,7 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   const auto lock = co_await core_.follower.lock_appends();
   const ShardState& state = core_.log.get_state();
   if (state.blocks.last != checked_block || has_renewed_key(pieces) || !state.previous_replicas.empty() ||
-      !quorum_.is_staged(proposal) || state.routing.get_fence_version() != pieces.front().fence_version) {
+      !quorum_.is_staged(proposal) || state.routing.get_fence_version() != pieces.front().batch->fence_version) {
     co_return false;
   }
   LoggedPart& part = proposal.part;
@@ -381,14 +419,7 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
       co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part}, append_delay_);
   has_lost_conflict_ |= is_appended && !*is_appended;
   if (is_appended && *is_appended) {
-    std::vector<BatchKey> keys;
-    keys.reserve(pieces.size());
-    for (const Piece& piece : pieces) {
-      keys.push_back(piece.batch.key);
-      if (!piece.is_repeated)
-        keys.insert(keys.end(), piece.batch.omission_keys.begin(), piece.batch.omission_keys.end());
-    }
-    deduplicator_.add_own_block(part.blocks.first, part.max_insert_time_ns, keys);
+    deduplicator_.add_own_block(part.blocks.first, part.max_insert_time_ns, make_block_rows(pieces).keys);
     key_renewer_.record_block();
     ++context.statistics.sealed_part_count;
     context.statistics.inserted_row_count += part.summary.get_line_count();
@@ -399,8 +430,7 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
 Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates) {
   const Position position = core_.log.get_position();
   const TimePoint start_time = core_.context.get_time();
-  const Status status =
-      co_await quorum_.confirm_blocks(blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
+  const Status status = co_await quorum_.confirm_blocks(blocks, find_last_deadline(pieces));
   record_step("confirming", start_time);
   if (!status) {
     // If the block is lost everywhere, a new index leaves its keys out after the retry period, and a retry is stored.
@@ -408,22 +438,17 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
     fail_pieces(std::move(pieces), {status.get_error().code, status.get_error().message, true});
     co_return;
   }
-  for (const Piece& piece : pieces) __builtin_prefetch(piece.call);
   for (const Piece& piece : pieces) {
-    piece.call->prefetch_piece(piece.outcome_index);
-    __builtin_prefetch(piece.submission.get());
-  }
-  for (const Piece& piece : pieces) {
-    if (are_duplicates) key_renewer_.record_retry(piece.batch.key);
+    if (are_duplicates) key_renewer_.record_retry(piece.key);
     const bool is_duplicate = are_duplicates || piece.is_repeated;
     core_.context.statistics.duplicate_piece_count += is_duplicate ? 1 : 0;
-    piece.call->set_reply(piece.outcome_index, {position, is_duplicate, piece.has_omitted_rows});
+    piece.batch->call->set_reply(piece.outcome_index, {position, is_duplicate, piece.has_omitted_rows});
   }
 }
 
 void Inserter::fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer) {
   if (!error.is_outcome_unknown) core_.context.statistics.refused_piece_count += pieces.size();
-  for (const Piece& piece : pieces) piece.call->set_failure(piece.outcome_index, error, writer);
+  for (const Piece& piece : pieces) piece.batch->call->set_failure(piece.outcome_index, error, writer);
 }
 
 void Inserter::yield_pieces(Pieces pieces) {

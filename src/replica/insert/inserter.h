@@ -22,9 +22,9 @@ class Inserter {
   // What one request brings for this shard.
   struct Arrival {
     std::shared_ptr<InsertCall> call;
-    // All of the request's. The rows of those at `piece_indexes` are taken.
-    std::span<InsertPieceRequest> pieces;
-    std::span<const uint32_t> piece_indexes;
+    // All of the request's. The rows of those at `batch_indexes` are taken.
+    std::span<ShardBatch> batches;
+    std::span<const uint32_t> batch_indexes;
     // See InsertShardRequest.
     bool is_resent = false;
     Duration age{};
@@ -37,7 +37,7 @@ class Inserter {
   Task<Result<Reservations>> wait_for_buffer(uint64_t service_hash, uint64_t byte_count, TimePoint deadline);
   // Unless this refuses them all, each piece gets its outcome in the call, provided that the inserter lives until the
   // call's deadline. Without `reservations`, a piece for which the buffer has no room is refused.
-  Status submit_pieces(const Arrival& arrival, Reservations reservations = {});
+  Status submit_batches(const Arrival& arrival, Reservations reservations = {});
   Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertShardRequest request);
   // Call this after confirming a block that `writer` has appended.
   void follow_writer(NodeId writer);
@@ -50,6 +50,17 @@ class Inserter {
   Task<> wait_until_drained();
 
  private:
+  // What the pieces of a ShardBatch share.
+  struct Batch {
+    SharedBytes rows;
+    std::vector<BatchKey> omission_keys;
+    InsertCall* call = nullptr;
+    TimePoint deadline;
+    RoutingVersion fence_version;
+    uint32_t restore_count = 0;
+    // When ShardBatch::retry_age was zero, or kNoDeadline for a piece that is no retry.
+    TimePoint first_attempt_time = kNoDeadline;
+  };
   // One request. It lives until its last piece has left the write path, even if the caller has timed out.
   struct Submission {
     ~Submission() { buffer_freed.notify_all(); }
@@ -57,20 +68,16 @@ class Inserter {
     std::shared_ptr<InsertCall> call;
     Signal& buffer_freed;
     Reservations reservations;
+    absl::InlinedVector<Batch, 1> batches;
   };
   struct Piece {
-    bool is_empty() const { return call == nullptr; }
+    bool is_empty() const { return batch == nullptr; }
 
-    KeyedRows batch;
-    std::shared_ptr<Submission> submission;
-    // These two repeat the submission's, which has left the cache by the time of the seal.
-    InsertCall* call = nullptr;
-    TimePoint deadline;
+    std::shared_ptr<const Batch> batch;  // Owns its Submission.
+    BatchKey key;
+    uint32_t first_row = 0;
+    uint32_t row_count = 0;
     uint32_t outcome_index = 0;
-    RoutingVersion fence_version;
-    uint32_t restore_count = 0;
-    // When InsertPieceRequest::retry_age was zero, or kNoDeadline for a piece that is no retry.
-    TimePoint first_attempt_time = kNoDeadline;
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
     bool has_omitted_rows = false;  // See InsertPieceReply.
@@ -79,12 +86,17 @@ class Inserter {
 
   bool reserve_bytes(Reservations& reservations, uint64_t service_hash, uint64_t byte_count);
   Error make_buffer_error(uint64_t byte_count) const;
-  void buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submission>& submission);
+  void buffer_batches(const Arrival& arrival, const std::shared_ptr<Submission>& submission);
+  // Unless the submission `is_reserved`, each piece needs room of its own. Returns the bytes that are buffered.
+  uint64_t buffer_pieces(ShardBatch& batch, uint32_t outcome_index, const std::shared_ptr<Submission>& submission,
+                         bool is_reserved);
+  Status check_routing(const ShardBatch& batch) const;
   Task<> seal_buffers();
   Task<> wait_for_first_piece();
   // Commits the pieces of each fence version as one block, the oldest version first.
   Task<> commit_buffer();
   Status check_fence(RoutingVersion version, uint32_t restore_count) const;
+  static TimePoint find_last_deadline(const Pieces& pieces);
   Task<> commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count);
   // Another replica can renew a key that has just expired here, without adding a block.
   bool has_renewed_key(const Pieces& pieces) const;
@@ -92,6 +104,7 @@ class Inserter {
   bool remove_duplicates(Pieces& pieces);
   // The step of remove_duplicates for the pieces whose keys may have been forgotten.
   bool refuse_old_retries(Pieces& pieces);
+  static BlockRows make_block_rows(const Pieces& pieces);
   Task<Result<Proposal>> build_proposal(const Pieces& pieces);
   // Yields false after a conflict, or if the proposal must be checked or staged again.
   Task<Result<bool>> append_proposal(Proposal& proposal, const Pieces& pieces, BlockNumber checked_block);

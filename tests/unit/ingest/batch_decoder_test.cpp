@@ -185,7 +185,8 @@ TEST(Routing, PutsEachServiceInItsGroupAndChargesTheMajority) {
   const DecodedBatch batch = decode_request({.body = body}, kShardCount);
   ASSERT_EQ(batch.pieces.size(), router.get_group_count());
   for (const DecodedPiece& piece : batch.pieces) {
-    visit_batch_rows(piece.rows, [&](const Row& row) { EXPECT_EQ(router.select_group(row.service), piece.group); });
+    visit_batch_rows(piece.rows.encode_rows(),
+                     [&](const Row& row) { EXPECT_EQ(router.select_group(row.service), piece.group); });
   }
   EXPECT_EQ(format_rows(batch).size(), 200U);
   EXPECT_EQ(batch.pieces[router.select_group("hot")].service_hash, compute_checksum("hot"));
@@ -199,7 +200,8 @@ text)";
   ASSERT_EQ(batch.pieces.size(), 1U);
   EXPECT_EQ(batch.pieces[0].row_count, 3U);
   EXPECT_EQ(batch.pieces[0].group, make_router(64).select_group(make_service_key("t", "a")));
-  visit_batch_rows(batch.pieces[0].rows, [](const Row& row) { EXPECT_EQ(row.service, make_service_key("t", "a")); });
+  visit_batch_rows(batch.pieces[0].rows.encode_rows(),
+                   [](const Row& row) { EXPECT_EQ(row.service, make_service_key("t", "a")); });
 }
 
 TEST(Routing, NoInputYieldsTheKeyOfAnotherTenantOrAStreamLabel) {
@@ -218,7 +220,7 @@ TEST(Routing, SplittingPiecesAgainEqualsDecodingForTheNewRouting) {
   const auto list_rows = [](const std::vector<DecodedPiece>& pieces) {
     std::multiset<std::string> rows;
     for (const DecodedPiece& piece : pieces) {
-      visit_batch_rows(piece.rows, [&](const Row& row) {
+      visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) {
         rows.insert(fmt::format("{} {} {} {}", piece.group, piece.row_count, row.timestamp_ns, format_row(row)));
       });
     }
@@ -243,7 +245,8 @@ TEST(Routing, SplittingKeepsOnlyThePiecesThatStayAloneInAGroup) {
     for (size_t index = 0; index < split.size(); ++index) {
       EXPECT_EQ(std::pair(split[index].group, split[index].row_count),
                 std::pair(expected[index].group, expected[index].row_count));
-      if (shard_count == 60) EXPECT_EQ(split[index].rows.data(), pieces[index].rows.data());
+      if (shard_count == 60)
+        EXPECT_EQ(split[index].rows.get_source_batch().data(), pieces[index].rows.get_source_batch().data());
     }
   }
 }
@@ -275,7 +278,7 @@ TEST(Routing, AliasRowStaysWithItsLinesOnceTheFormatIsRaised) {
         split_pieces(earlier.pieces, router, {})}) {
     ASSERT_EQ(pieces.size(), 1);
     std::vector<std::string> services;
-    visit_batch_rows(pieces[0].rows, [&](const Row& row) { services.emplace_back(row.service); });
+    visit_batch_rows(pieces[0].rows.encode_rows(), [&](const Row& row) { services.emplace_back(row.service); });
     EXPECT_THAT(services, testing::UnorderedElementsAre("a", make_alias_key("", "b", "a")));
   }
 }
@@ -292,7 +295,7 @@ TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceNameBeforeTheRaise) {
     uint64_t row_count = 0;
     for (const DecodedPiece& piece : decode_request(request, 4096).pieces) {
       row_count += piece.row_count;
-      visit_batch_rows(piece.rows, [&](const Row& row) {
+      visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) {
         if (row.service == make_alias_key("t", "b", "a")) alias_groups.push_back(piece.group);
       });
     }
@@ -304,7 +307,7 @@ TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceNameBeforeTheRaise) {
 
 TEST(BatchDecoder, GivesLinesWithoutATimestampIncreasingTimes) {
   std::vector<int64_t> offsets_ns;
-  visit_batch_rows(decode_request({.body = "a\n{}\na"}).pieces.at(0).rows,
+  visit_batch_rows(decode_request({.body = "a\n{}\na"}).pieces.at(0).rows.encode_rows(),
                    [&](const Row& row) { offsets_ns.push_back(row.timestamp_ns - kArrivalTimeNs); });
   EXPECT_THAT(offsets_ns, ElementsAre(0, 1, 2));
 }

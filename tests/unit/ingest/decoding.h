@@ -38,7 +38,7 @@ inline std::string format_row(const Row& row) {
 inline std::vector<std::string> format_rows(const DecodedBatch& batch) {
   std::vector<std::string> rows;
   for (const DecodedPiece& piece : batch.pieces) {
-    visit_batch_rows(piece.rows, [&](const Row& row) { rows.push_back(format_row(row)); });
+    visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) { rows.push_back(format_row(row)); });
   }
   return rows;
 }

@@ -75,20 +75,25 @@ class Gateway : public testing::Test {
     }
     attempts.push_back({node, request});
     if (piece_cpu_time > 0s) {
-      cpu_idle_time = std::max(cpu_idle_time, runtime.get_time()) + (piece_cpu_time * std::ssize(request.pieces));
+      cpu_idle_time = std::max(cpu_idle_time, runtime.get_time());
+      for (const ShardBatch& batch : request.batches)
+        cpu_idle_time += piece_cpu_time * static_cast<int64_t>(batch.count_pieces());
       co_await sleep_until(runtime, cpu_idle_time);
     }
     co_await sleep_for(runtime, scripts[node].delay);
     if (scripts[node].error) co_return *scripts[node].error;
     InsertPiecesReply reply{.service_time = runtime.get_time() - start_time};
-    for (const InsertPieceRequest& piece : request.pieces) {
-      PieceOutcome& outcome = reply.outcomes.emplace_back().emplace();
-      if (piece.shard == failing_shard) {
-        outcome.error = Error{ErrorCode::kDiskFull};
-      } else if (piece.service_hash == compute_checksum("refused")) {
-        outcome.error = Error{ErrorCode::kOverloaded};
-      } else {
-        outcome.reply = {Position(node + 1), !stored_keys.emplace(piece.shard, piece.batch.key).second};
+    for (const ShardBatch& batch : request.batches) {
+      for (size_t index = 0; index < batch.count_pieces(); ++index) {
+        const PieceEntry piece = batch.get_piece(index);
+        PieceOutcome& outcome = reply.outcomes.emplace_back().emplace();
+        if (batch.shard == failing_shard) {
+          outcome.error = Error{ErrorCode::kDiskFull};
+        } else if (piece.service_hash == static_cast<uint32_t>(compute_checksum("refused"))) {
+          outcome.error = Error{ErrorCode::kOverloaded};
+        } else {
+          outcome.reply = {Position(node + 1), !stored_keys.emplace(batch.shard, piece.key).second};
+        }
       }
     }
     co_return reply;
@@ -202,7 +207,7 @@ TEST_F(Gateway, HandsAnOverdueWritersPieceOverWithTheSameKey) {
   scripts[0].delay = 1min;
   ASSERT_TRUE(insert_body("a"));
   EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(1, true)));
-  EXPECT_EQ(attempts[0].request.pieces[0].batch.key, attempts[1].request.pieces[0].batch.key);
+  EXPECT_EQ(attempts[0].request.batches[0].batch.key, attempts[1].request.batches[0].batch.key);
   EXPECT_LT(latency, 1700ms);
 }
 
@@ -325,7 +330,7 @@ TEST_F(Gateway, AddsItsOwnWaitToTheAgeOfARetry) {
   scripts[0].delay = 700ms;
   scripts[0].error = Error{ErrorCode::kReplicaStarting};
   ASSERT_TRUE(runtime.run_task(gateway->insert_batch({.body = "a", .idempotency_key = "key", .retry_age = 1h})));
-  EXPECT_GE(attempts.back().request.pieces.at(0).retry_age, 1h + 700ms);
+  EXPECT_GE(attempts.back().request.batches.at(0).retry_age, 1h + 700ms);
 }
 
 TEST_F(Gateway, PiecesOfAllShardsOfANodeShareACallAndKeepTheirOwnOutcomes) {
@@ -597,7 +602,7 @@ TEST_F(Gateway, OffersALargePieceInsteadOfPushingIt) {
   ASSERT_TRUE(insert_body(make_line("s", 100'000)));
   EXPECT_FALSE(attempts.back().request.offer);
   ASSERT_TRUE(insert_body(make_line("s", 300'000)));
-  EXPECT_TRUE(attempts.back().request.pieces.front().batch.rows.empty());
+  EXPECT_TRUE(attempts.back().request.batches.front().batch.rows.empty());
 
   attempts.clear();
   scripts[0].offer_error = Error{ErrorCode::kOverloaded};
@@ -644,7 +649,7 @@ TEST_F(Gateway, CongestedWriterTakesTheCreditOfABusyServiceOnly) {
     inserts.spawn_task(gateway->insert_batch({.body = make_line(service, 10'000)}));
   EXPECT_EQ(finish_inserts(inserts), 3);
   for (const Attempt& attempt : attempts) {
-    EXPECT_EQ(attempt.request.offer.has_value(), attempt.request.pieces.front().service_hash == compute_checksum("s"));
+    EXPECT_EQ(attempt.request.offer.has_value(), attempt.request.batches.front().service_hash == compute_checksum("s"));
   }
 }
 

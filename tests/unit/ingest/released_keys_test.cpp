@@ -12,7 +12,7 @@ std::string describe_request(const InsertRequest& request) {
   const auto [first, second, third] = batch.content_hash;
   std::string text = fmt::format("{:08x}{:08x}{:08x}{}", first, second, third, batch.identifies_retry ? "*" : "");
   for (const DecodedPiece& piece : batch.pieces) {
-    visit_batch_rows(piece.rows, [&](const Row& row) {
+    visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) {
       if (row.timestamp_ns != kAliasTimestampNs) text += fmt::format(" <{}>{}", piece.group, format_row(row));
     });
   }

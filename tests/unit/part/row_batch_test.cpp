@@ -15,9 +15,17 @@ std::string format_row(const Row& row) {
   return text;
 }
 
+std::vector<std::string> format_rows(const SharedBytes& batch) {
+  std::vector<std::string> rows;
+  visit_batch_rows(batch, [&](const Row& row) { rows.push_back(format_row(row)); });
+  return rows;
+}
+
 TEST(RowBatchTest, EachGroupGetsItsRowsInOrder) {
   std::mt19937_64 engine(3);
   RowBatchBuilder builder;
+  std::vector<RowSelection> selections;
+  std::vector<std::string> gathered_rows;
   for (int round = 0; round < 200; ++round) {
     const size_t group_count = 1 + (engine() % 40);
     std::vector<std::vector<std::string>> expected_rows(group_count);
@@ -33,13 +41,34 @@ TEST(RowBatchTest, EachGroupGetsItsRowsInOrder) {
       expected_rows[group].push_back(format_row(row));
     }
     std::vector<std::vector<std::string>> rows;
-    for (const SharedBytes& batch : builder.finish_groups(row_groups, group_count, UINT64_MAX)) {
-      rows.emplace_back();
-      if (!batch.empty()) visit_batch_rows(batch, [&](const Row& row) { rows.back().push_back(format_row(row)); });
+    for (const RowSelection& selection : builder.finish_groups(row_groups, group_count, UINT64_MAX)) {
+      ASSERT_LE(selection.encode_rows().size(), selection.size());
+      rows.push_back(format_rows(selection.encode_rows()));
+      ASSERT_EQ(selection.get_row_count(), rows.back().size());
+      selections.push_back(selection);
+      std::ranges::copy(rows.back(), std::back_inserter(gathered_rows));
     }
+    std::erase_if(expected_rows, [](const std::vector<std::string>& group) { return group.empty(); });
     ASSERT_EQ(rows, expected_rows) << "round " << round;
     ASSERT_EQ(builder.get_row_count(), 0);
   }
+  EXPECT_GT(std::ranges::count_if(selections, &RowSelection::is_whole_batch), 0);
+  EXPECT_EQ(format_rows(gather_rows(selections)), gathered_rows);
+}
+
+TEST(RowBatchTest, GatheredBatchListsASharedShapeOnce) {
+  const std::string path(1000, 'k');
+  const std::array<Field, 1> fields{{{path, "value"}}};
+  RowBatchBuilder builder;
+  std::vector<RowSelection> selections;
+  for (int batch = 0; batch < 10; ++batch) {
+    builder.add_row({.service = "shop", .fields = fields});
+    builder.add_row({.service = "mail"});
+    selections.push_back(builder.finish_groups(std::vector<uint32_t>{0, 1}, 2, UINT64_MAX).front());
+  }
+  EXPECT_EQ(selections.back().list_services(), std::vector<std::string_view>{"shop"});
+  EXPECT_EQ(format_rows(selections.back().get_source_batch()).size(), 2);
+  EXPECT_LT(gather_rows(selections).size(), 2000);
 }
 
 TEST(RowBatchTest, AShapeCountsAgainstTheLimitInEachGroup) {

@@ -33,5 +33,21 @@ TEST(RowOrigins, CountTheKeysOfEachBatchAndEndWithAMerge) {
   EXPECT_THAT(read_row_origins(*make_part_input(merge_in_memory(parts).bytes), 4).batch_key_counts, testing::IsEmpty());
 }
 
+TEST(BlockRows, KeepNothingOfTheRowsOutsideTheirPieces) {
+  const Rows kept_rows{{2, "api", "info", "b"}, {3, "api", "info", "c"}, {5, "web", "info", "e"}};
+  const OwnedRow omitted_row{1, "QZXJKVWY", "info", "QZXJKVWY", {{"QZXJKVWY", "QZXJKVWY"}}};
+  BlockRows block;
+  block.batches = {encode_batch(Rows{omitted_row, kept_rows[0], kept_rows[1], omitted_row, kept_rows[2], omitted_row})};
+  block.add_piece({1, 1, 1}, {}, 1, 2);
+  block.add_piece({2, 2, 2}, {}, 4, 1);
+  const BuiltPart part = build_part(block, 0, 0);
+  EXPECT_EQ(OpenPart(part.bytes).read_all_rows(), compute_expected_rows({&kept_rows, 1}));
+  EXPECT_THAT(read_row_origins(*make_part_input(part.bytes), 3).row_batch_indexes, testing::ElementsAre(0, 0, 1));
+  EXPECT_EQ(read_batch_keys(*make_part_input(part.bytes), 0, 0).at(0).keys, block.keys);
+  EXPECT_EQ(part.bytes.get_view().find("QZXJKVWY"), std::string::npos);
+  block.add_piece({3, 3, 3}, {}, 5, 2);
+  EXPECT_EQ(capture_failure([&] { build_part(block, 0, 0); }).get_error().code, ErrorCode::kCorrupt);
+}
+
 }  // namespace
 }  // namespace wintrail::part_model

@@ -1,0 +1,28 @@
+// The pieces of one client's batch, as a gateway holds them until their writers have answered.
+#pragma once
+
+#include "part/row_selection.h"
+#include "replica/insert/insert_messages.h"
+
+namespace wintrail {
+
+// ShardBatch describes the members of these two.
+struct OutgoingPiece {
+  ShardId shard;
+  RoutingVersion fence_version;
+  BatchKey key;
+  PieceClass piece_class = PieceClass::kOrdinary;
+  RowSelection rows;
+  uint64_t service_hash = 0;
+  std::vector<BatchKey> omission_keys;
+};
+
+struct OutgoingBatch {
+  std::vector<OutgoingPiece> pieces;
+  bool is_sender_waiting = false;
+  uint32_t restore_count = UINT32_MAX;
+  Duration retry_age{};
+  GiveUpId lineage_id;
+};
+
+}  // namespace wintrail
