@@ -30,8 +30,8 @@ Keys that digest a file cannot make two runs safe, because copies of a block nee
 - After a run on a damaged copy, the intact holder returned. Its block's keys were absent, so it was appended, with 16,912 lines twice.
 
 Both are a search that something overtakes, so one counter in the cluster map now orders all writers of such rows. It is odd during a run, a run's inserts name it, and a returning block is
-appended only under the value at which its rows were searched. A log entry in every shard would fence exactly, but each insert would have to carry it through the gateway. So a run waits instead: 3 s for
-an append that had passed its check, and 15 s after an unfinished run. This replaced the limit of 30 minutes on the age of a search.
+appended only under the value at which its rows were searched. A log entry in every shard would fence exactly, but each insert would have to carry it through the gateway. So a run waits 15 s instead, for
+an append or insert that had passed its check. This replaced the limit of 30 minutes on the age of a search.
 
 ## Limits
 

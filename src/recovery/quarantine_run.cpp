@@ -3,20 +3,17 @@
 namespace wintrail {
 namespace {
 
-// Longer than a transaction of the store, which is all that follows BranchRecovery's check.
-constexpr Duration kAppendDelay = 3s;
-// Longer than a gateway works on an insert.
-constexpr Duration kInsertDelay = 15s;
+// Longer than a gateway works on an insert, and than the store on the append that follows BranchRecovery's check.
+constexpr Duration kStartDelay = 15s;
 
 }  // namespace
 
 Task<Result<QuarantineRun>> begin_quarantine_run(ClusterDirectory& directory) {
-  QuarantineRun run;
+  QuarantineRun run{.start_delay = kStartDelay};
   const Status status = co_await directory.update_map([&](ClusterMap& map) {
     if (!map.has_newest_format())
       throw_failure(ErrorCode::kConflict, "recover-quarantine needs format version {}; upgrade every node first",
                     kClusterFormatVersion);
-    run.start_delay = has_quarantine_run(map) ? kInsertDelay : kAppendDelay;
     map.quarantine_run_count += has_quarantine_run(map) ? 2 : 1;
     run.id = map.quarantine_run_count;
   });
