@@ -308,8 +308,8 @@ Task<> WriterClient::monitor_calls() {
 
 bool WriterClient::can_bypass_writer(const Call& call) const {
   const ClusterMap& map = *environment_.directory.get_map();
-  return std::ranges::all_of(call.message.attempts, [&](const PieceAttempt& attempt) {
-    return std::ranges::all_of(get_placement(map, attempt.shard).replicas, [&](NodeId node) {
+  return std::ranges::all_of(call.message.batches, [&](const PendingBatch& pending) {
+    return std::ranges::all_of(get_placement(map, pending.batch.shard).replicas, [&](NodeId node) {
       return node == call.message.writer || environment_.network.is_responsive(node);
     });
   });
