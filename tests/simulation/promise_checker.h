@@ -44,6 +44,7 @@ class PromiseChecker {
     given_up_nodes_.insert(given_up_node);
     has_consent_ = true;
   }
+  void record_quarantine_run() { has_consent_ = true; }
 
   void record_attempt(const TestPiece& piece) {
     ++pieces_[piece.id].attempt_count;
@@ -127,7 +128,7 @@ class PromiseChecker {
   std::set<PieceId> deletable_pieces_;
   std::set<NodeId> damaged_nodes_;
   std::set<NodeId> given_up_nodes_;
-  // The operator has given up a node, in this round or an earlier one.
+  // The operator has given up a node or begun a recover-quarantine, in this round or an earlier one.
   bool has_consent_ = false;
   // The acknowledged blocks that each given-up node must recover.
   std::multimap<NodeId, const ModelBlock*> recoverable_blocks_;

@@ -2,6 +2,7 @@
 
 #include "part/service_alias.h"
 #include "recovery/block_quarantine.h"
+#include "recovery/quarantine_run.h"
 #include "simulation/convergence.h"
 #include "support/string_file.h"
 
@@ -14,24 +15,37 @@ constexpr int kBlocksPerSearch = 4;
 
 Task<> RowSearchClient::generate_searches() {
   TaskScope searches;
+  if (random_.draw_bool(0.2)) searches.spawn_task(run_empty_recovery());
   while (true) {
     co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2s));
     searches.spawn_task(check_search(draw_search()));
   }
 }
 
+// Returning blocks are quarantined until its end, which a fault may prevent, and searched from then on.
+Task<> RowSearchClient::run_empty_recovery() {
+  cluster_.get_checker().record_quarantine_run();
+  const auto run = co_await cluster_.run_on_node<QuarantineRun>(
+      random_.draw_element(cluster_.get_nodes()),
+      [](NodeProcess& process) { return begin_quarantine_run(*process.directory); });
+  if (!run) co_return;
+  co_await sleep_for(cluster_.get_clock(), run->start_delay);
+  const Status status = co_await cluster_.run_on_node<Ok>(
+      random_.draw_element(cluster_.get_nodes()),
+      [id = run->id](NodeProcess& process) { return end_quarantine_run(*process.directory, id); });
+  if (status) cluster_.count_event("quarantine run ended");
+}
+
 RowSearchClient::Search RowSearchClient::draw_search() {
   PromiseChecker& checker = cluster_.get_checker();
-  Search search;
+  RowSearchBuilder builder;
   std::map<uint64_t, PieceId> row_pieces;
   std::string buffer;
   const auto add_row = [&](RowLocation /*location*/, const Row& row) {
     if (is_alias_key(row.service)) return;
-    row_pieces[compute_row_checksum(row, buffer)] = get_row_piece(row.timestamp_ns);
-    auto& [min_ns, max_ns] =
-        search.request.services.try_emplace(std::string(row.service), INT64_MAX, INT64_MIN).first->second;
-    min_ns = std::min(min_ns, row.timestamp_ns);
-    max_ns = std::max(max_ns, row.timestamp_ns);
+    const uint64_t checksum = compute_row_checksum(row, buffer);
+    row_pieces[checksum] = get_row_piece(row.timestamp_ns);
+    builder.add_row(row.service, row.timestamp_ns, checksum);
   };
   for (int count = 0; count < kBlocksPerSearch; ++count) {
     const auto& blocks =
@@ -42,10 +56,8 @@ RowSearchClient::Search RowSearchClient::draw_search() {
     const WrittenPart* const part = checker.get_inventory().find_written_part(block.entry->entry.part.summary.checksum);
     if (part != nullptr) visit_part_rows(make_part_input(SharedBytes(std::string(part->contents))), add_row);
   }
-  for (const auto& [checksum, piece] : row_pieces) {
-    search.request.checksums.push_back(checksum);
-    search.pieces.push_back(piece);
-  }
+  Search search{builder.finish()};
+  for (const uint64_t checksum : search.request.checksums) search.pieces.push_back(row_pieces.at(checksum));
   return search;
 }
 
