@@ -11,19 +11,19 @@ The checkers excused more than the guarantees do, so a loss could pass. This ent
 | The round with two give-ups | It checked only its own lines. | Earlier lines must neither vanish nor return, and the other history's must not repeat. |
 
 Only the last change made a seed fail, one of 4,000. After `--keep-lineage`, every log of a shard had a routing change of the other history, and
-`--allow-data-loss` quarantined even the lines from before both give-ups. The refusal says so, and the checker now excuses exactly that consent.
+`--allow-data-loss` quarantined even the lines from before both give-ups. The refusal says so, and the checker now accepts quarantined earlier lines after those two flags together.
 
 ## What found bugs
 
 Reading found three bugs in `recover-quarantine` and given-up shards, and each was confirmed on real processes. A random driver of real processes took about a
-minute a run, and found only further triggers of a known bug in 70 runs. The same scenario as a simulator round (`LostGrowth`) takes 6 ms.
-It passed 3,000 seeds with only a late start and a restart. With the injector's lossless faults beside it, 5 of 40,000 rounds failed, for three causes:
+minute a run, and found only further triggers of a known bug in about 70 runs. The same scenario as a simulator round (`LostGrowth`) takes about 17 ms.
+It passed 3,000 seeds with only a late start and a restart. With the injector's lossless faults beside it, 5 of about 15,000 rounds failed, for three causes:
 
 - A part of a given-up shard was deleted after one read error.
 - A merged part that returned between `StartEpoch` and `ReplaceLostPart` lost its blocks from before the fork.
 - A replica copied a routing change from a holder that ran only briefly, and its shard restarted empty.
 
-Only about one seed in twenty reaches that round, so those 40,000 rounds came from a temporary edit that called it first in every seed with three nodes and a long retention.
+Only about one seed in twenty reaches that round, so those rounds came from a temporary edit that called it first in each of 40,000 seeds that had three nodes and a long retention. After the fixes, 50,000 such seeds passed.
 
 ## What remains
 

@@ -137,10 +137,10 @@ ForkedHistories::History ForkedHistories::create_history(NodeId absent_node) {
 // Follows the refusals, as an operator would.
 void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId> absent_node) {
   for (int attempt = 1; !has_failed(); ++attempt) {
+    may_quarantine_logs_ |= consent.allows_data_loss && !consent.kept_lineages.empty();
     const Status status = cluster_.run_call(cluster_.restore_logs(draw_node(absent_node), consent));
     cluster_.run_for(3s);
     if (status) return;
-    has_accepted_unusable_log_ |= attempt > 2 && absl::StrContains(status.get_error().message, "a give-up has lost");
     consent.allows_data_loss |= attempt > 2 && absl::StrContains(status.get_error().message, "--allow-data-loss");
     if (attempt == kMaxAttemptCount)
       cluster_.get_checker().report_violation("P3: restore-log keeps failing: {}", status.get_error().message);
@@ -236,7 +236,7 @@ std::optional<std::string> ForkedHistories::find_changed_piece(const History& re
   const bool may_expire = cluster_.get_options().replica.retention < 1h;
   std::set<PieceId> excused_pieces;
   for (const NodeId node : cluster_.get_nodes()) {
-    if (has_accepted_unusable_log_) excused_pieces.merge(cluster_.get_checker().list_quarantined_pieces(node));
+    if (may_quarantine_logs_) excused_pieces.merge(cluster_.get_checker().list_quarantined_pieces(node));
   }
   for (PieceId id(1); id < first_new_piece_; id = id + 1) {
     const size_t count = pieces->count(id);

@@ -48,8 +48,8 @@ class ForkedHistories {
   // Those that were visible before the round.
   std::multiset<PieceId> common_pieces_;
   PieceId first_new_piece_;
-  // The operator has agreed to quarantine a whole log, because its routing is lost.
-  bool has_accepted_unusable_log_ = false;
+  // The operator has chosen a lineage with --allow-data-loss, which quarantines each log with the other routing.
+  bool may_quarantine_logs_ = false;
 };
 
 }  // namespace wintrail
