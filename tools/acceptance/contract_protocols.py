@@ -80,9 +80,8 @@ def _check_loki_queries(cluster: LocalCluster, now: int) -> None:
     vector = get("query", query='sum(count_over_time({k="v"}[1h]))').parse_json()["data"]
     cluster.expect_equal("PR4", "query", [vector["resultType"], vector["result"][0]["value"][1]], ["vector", "5"])
     # Only stream labels are listed: `k` is a field or structured metadata in every protocol.
-    for parameters in [{}, {"query": '{k="v"}'}]:
-        cluster.expect_equal("PR4", f"labels with {parameters}", get("labels", **parameters).parse_json()["data"],
-                             ["level", "service", "service_name"])
+    for name, response in [("labels", get("labels")), ("labels of a selector", get("labels", query='{k="v"}'))]:
+        cluster.expect_equal("PR4", name, response.parse_json()["data"], ["level", "service", "service_name"])
     cluster.expect_equal("PR4", "k among the detected fields", "k" in [
         field["label"] for field in get("detected_fields", query='{level="error"}').parse_json()["fields"]], True)
     cluster.expect_equal("PR4", "label values", get("label/k/values").parse_json()["data"], ["v"])
