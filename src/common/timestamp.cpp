@@ -160,6 +160,15 @@ std::optional<int64_t> parse_epoch_time(std::string_view text) {
       return narrow_nanoseconds(__int128{*value} * kPowersOfTen[19 - text.size()]);
     }
   }
+  // Seconds of this era with a fraction, as zap and Fluent Bit write them.
+  if (constexpr size_t kPointOffset = 10; text.size() > kPointOffset + 1 && text.size() <= kPointOffset + 10 &&
+                                          text[kPointOffset] == '.' && text[0] != '0') {
+    const size_t digit_count = text.size() - kPointOffset - 1;
+    const std::optional<uint64_t> seconds = read_digits_before(&text[kPointOffset], kPointOffset);
+    const std::optional<uint64_t> fraction = read_digits_before(text.end(), digit_count);
+    if (seconds && fraction)
+      return narrow_nanoseconds((__int128{*seconds} * kPowersOfTen[9]) + (*fraction * kPowersOfTen[9 - digit_count]));
+  }
   const bool is_negative = text.starts_with('-');
   size_t index = is_negative ? 1 : 0;
   // The value is significand * 10^exponent. Nineteen digits always reach nanoseconds.

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 #include <filesystem>
 #include <protozero/pbf_reader.hpp>
@@ -11,6 +10,7 @@
 #include <ranges>
 #include <system_error>
 
+#include "common/crc32c.h"
 #include "common/file_descriptor.h"
 #include "common/result.h"
 #include "disk/posix_file_system.h"
@@ -37,12 +37,6 @@ constexpr uint64_t kStateType = 3;
 // Carries the running checksum over from the previous segment.
 constexpr uint64_t kChecksumType = 4;
 constexpr uint64_t kMaxType = 5;
-
-uint32_t extend_checksum(uint32_t checksum, std::string_view bytes) {
-  boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true> crc32c(__builtin_bitreverse32(~checksum));
-  crc32c.process_bytes(bytes.data(), bytes.size());
-  return crc32c.checksum();
-}
 
 uint64_t read_integer(std::string_view message, uint32_t field) {
   protozero::pbf_reader reader(message.data(), message.size());
@@ -72,7 +66,7 @@ bool apply_record(WalSegment& segment, std::string_view record) {
     const std::string data = reader.next(kData, protozero::pbf_wire_type::length_delimited) ? reader.get_bytes() : "";
     const uint64_t type = read_integer(record, kType);
     const auto checksum = static_cast<uint32_t>(read_integer(record, kChecksum));
-    if (type != kChecksumType && checksum != extend_checksum(segment.checksum, data)) return false;
+    if (type != kChecksumType && checksum != compute_crc32c(data, segment.checksum)) return false;
     if (type > kMaxType || has_unknown_field(record) || (type == kStateType && has_unknown_field(data)))
       throw_unknown_layout(segment.end_offset);
     if (type == kStateType) segment.state = {read_integer(data, kTerm), read_integer(data, kCommitIndex)};
@@ -102,7 +96,7 @@ std::string encode_state_frame(RaftState state, uint32_t previous_checksum) {
   std::string frame(kHeaderBytes, '\0');
   protozero::pbf_writer record_writer(frame);
   record_writer.add_uint64(kType, kStateType);
-  record_writer.add_uint32(kChecksum, extend_checksum(previous_checksum, data));
+  record_writer.add_uint32(kChecksum, compute_crc32c(data, previous_checksum));
   record_writer.add_bytes(kData, data);
   boost::endian::store_little_u64(reinterpret_cast<uint8_t*>(frame.data()),
                                   make_frame_header(frame.size() - kHeaderBytes));

@@ -54,19 +54,31 @@ void add_action_field(FieldList& event, std::string_view name, std::string_view 
   if (field->path != name || field->value != value) event.add_field(event.arena.store_text(name, "_raw"), value);
 }
 
+absl::InlinedVector<Field, 2> list_action_fields(const BulkAction& action) {
+  absl::InlinedVector<Field, 2> fields;
+  if (!action.index.empty()) fields.push_back({"_index", action.index});
+  if (!action.id.empty()) fields.push_back({"_id", action.id});
+  return fields;
+}
+
+std::string_view get_fallback_service(const BulkAction& action) {
+  return is_valid_service(action.index) ? action.index : kUnknownService;
+}
+
+// The id of an `index` action names an entity, whose state can return to an earlier one.
+void count_document_id(const BulkAction& action, RowSink& sink) {
+  if (!action.id.empty() && action.item == BulkItem::kCreated) sink.count_identified_row();
+}
+
 // `text` is stored if the reader's line is no object.
 void add_document(LineReader& reader, std::string_view text, const BulkAction& action, EventMapper& mapper,
                   DecodeContext& context) {
   FieldList& event = context.row_fields;
   const bool is_object = reader.read_object(event);
   if (!is_object) event.clear_fields();
-  if (!action.index.empty()) add_action_field(event, "_index", action.index);
-  if (!action.id.empty()) {
-    add_action_field(event, "_id", action.id);
-    // The id of an `index` action names an entity, whose state can return to an earlier one.
-    if (action.item == BulkItem::kCreated) context.sink.count_identified_row();
-  }
-  const std::string_view service = is_valid_service(action.index) ? action.index : kUnknownService;
+  for (const Field& field : list_action_fields(action)) add_action_field(event, field.path, field.value);
+  count_document_id(action, context.sink);
+  const std::string_view service = get_fallback_service(action);
   if (is_object) return mapper.add_event(event, reader.get_line_number(), service);
   mapper.add_text(text, event.fields, service);
   reader.warn_about_text_line();
@@ -98,7 +110,9 @@ void decode_elasticsearch_bulk(std::string_view body, const InsertRequest& reque
   std::string action_line;
   uint64_t rejected_count = 0;
   DecodeReport& report = context.sink.get_report();
-  for (LineReader reader(body, context.cursor, &context.sink); reader.advance_line();) {
+  LineReader reader(body, context.cursor, &context.sink);
+  JsonLineEncoder encoder(reader, mapper, context.sink, context.line_buffers);
+  while (reader.advance_line()) {
     // Shippers repeat one action line throughout a request.
     if (reader.get_line() != action_line) {
       action = read_action(reader, request.parameters.default_index, context.shared_fields);
@@ -113,6 +127,11 @@ void decode_elasticsearch_bulk(std::string_view body, const InsertRequest& reque
       throw_failure(ErrorCode::kTooLarge, "the request has more than {} update or delete actions", kMaxRejectedCount);
     }
     if (action.item == BulkItem::kDeleteRejected) continue;
+    if (!is_rejected(action.item) &&
+        encoder.encode_document(list_action_fields(action), get_fallback_service(action))) {
+      count_document_id(action, context.sink);
+      continue;
+    }
     const uint64_t action_line_number = reader.get_line_number();
     if (!reader.advance_line()) {
       throw_failure(ErrorCode::kBadRequest, "the bulk action on line {} has no document", action_line_number);

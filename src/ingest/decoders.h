@@ -2,8 +2,8 @@
 // and adds its rows to the sink. They throw Failure(kBadRequest) for a body whose records cannot be told apart.
 #pragma once
 
-#include "ingest/canonical_line_encoder.h"
 #include "ingest/field_list.h"
+#include "ingest/json_line_encoder.h"
 #include "ingest/row_sink.h"
 
 namespace wintrail {
@@ -16,7 +16,7 @@ struct DecodeContext {
   FieldList row_fields;
   // What several rows have in common: a Loki stream's labels, an OTLP resource, or a bulk action.
   FieldList shared_fields;
-  CanonicalLineEncoder::Buffers canonical_buffers;
+  JsonLineEncoder::Buffers line_buffers;
   // The next three are part of the batch key.
   // Events were read from an array or an object that has an irregular layout or invalid UTF-8.
   bool has_repaired = false;

@@ -7,9 +7,9 @@
 #include <zstd.h>
 #include <zstd_errors.h>
 
-#include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "common/crc32c.h"
 #include "common/result.h"
 #include "http/http.h"
 
@@ -19,11 +19,7 @@ namespace {
 // The first chunk of a framed snappy stream. No valid raw block starts with it.
 constexpr std::string_view kSnappyStreamHeader("\xff\x06\0\0sNaPpY", 10);
 
-uint32_t compute_snappy_checksum(std::string_view bytes) {
-  boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true> crc32c;
-  crc32c.process_bytes(bytes.data(), bytes.size());
-  return std::rotr(static_cast<uint32_t>(crc32c.checksum()), 15) + 0xa282ead8;
-}
+uint32_t compute_snappy_checksum(std::string_view bytes) { return std::rotr(compute_crc32c(bytes), 15) + 0xa282ead8; }
 
 uint32_t load_uint32(const char* bytes) {
   return boost::endian::load_little_u32(reinterpret_cast<const uint8_t*>(bytes));

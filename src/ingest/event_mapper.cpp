@@ -1,87 +1,16 @@
 #include "ingest/event_mapper.h"
 
-#include <absl/strings/ascii.h>
-
 #include <charconv>
 #include <ranges>
 
+#include "ingest/field_aliases.h"
 #include "ingest/level.h"
 #include "ingest/level_detection.h"
-#include "ingest/name_table.h"
 
 namespace wintrail {
 
-struct FieldAlias {
-  std::string_view name;
-  CoreRole role = kTimestampRole;
-  // The name also has other meanings, so it counts only in an event that has one of these fields.
-  std::array<std::string_view, 3> required_fields;
-  // The field stays, because users query it under its own name.
-  bool is_kept = false;
-  // A service that is only inferred, and so yields to DecodeParameters::default_service.
-  bool is_inferred = false;
-};
-
 namespace {
 
-constexpr FieldAlias make_kept_service(std::string_view name) { return {name, kServiceRole, {}, true, true}; }
-
-// Within a role, an earlier alias wins. "\xff" is kPathSeparator.
-constexpr auto kAliases = std::to_array<FieldAlias>({
-    {"timestamp", kTimestampRole},
-    {"@timestamp", kTimestampRole},
-    {"@t", kTimestampRole},
-    {"__realtime_timestamp", kTimestampRole},
-    {"timereported", kTimestampRole},
-    {"time", kTimestampRole},
-    {"ts", kTimestampRole},
-    {"_time", kTimestampRole},
-    {"time_stamp", kTimestampRole},
-    {"datetime", kTimestampRole},
-    {"asctime", kTimestampRole},
-    {"date", kTimestampRole},
-    {"service", kServiceRole},
-    {"service_name", kServiceRole},
-    {"service.name", kServiceRole},
-    {"service\xffname", kServiceRole},
-    {"servicename", kServiceRole},
-    {"service-name", kServiceRole},
-    {"name", kServiceRole, {"v", "hostname", "pid"}, false, true},
-    {"_systemd_unit", kServiceRole, {}, false, true},
-    make_kept_service("app"),
-    make_kept_service("application"),
-    make_kept_service("app_name"),
-    make_kept_service("appname"),
-    make_kept_service("app-name"),
-    make_kept_service("programname"),
-    make_kept_service("syslog_identifier"),
-    make_kept_service("container_name"),
-    make_kept_service("kubernetes\xff"
-                      "container_name"),
-    {"level", kLevelRole},
-    {"@l", kLevelRole},
-    {"log.level", kLevelRole},
-    {"log\xfflevel", kLevelRole},
-    {"loglevel", kLevelRole},
-    {"log_level", kLevelRole},
-    {"levelname", kLevelRole},
-    {"lvl", kLevelRole},
-    {"severity", kLevelRole},
-    {"severity_text", kLevelRole},
-    {"severitytext", kLevelRole},
-    {"level_name", kLevelRole},
-    {"priority", kLevelRole, {"__realtime_timestamp", "_systemd_unit", "timereported"}},
-    {"message", kMessageRole},
-    {"msg", kMessageRole},
-    {"@m", kMessageRole},
-    {"@message", kMessageRole},
-    {"_msg", kMessageRole},
-    {"short_message", kMessageRole},
-    {"event", kMessageRole},
-    {"log", kMessageRole},
-    {"@mt", kMessageRole},
-});
-constexpr NameTable kAliasTable(kAliases);
 constexpr std::array<FieldAlias, 4> kCustomAliases = {
     {{{}, kTimestampRole}, {{}, kServiceRole}, {{}, kLevelRole}, {{}, kMessageRole}}};
 
@@ -90,18 +19,6 @@ constexpr std::array<FieldAlias, 4> kCustomAliases = {
 constexpr size_t kDateLength = 10;
 constexpr int64_t kMinPlausibleEpochNs = 946'684'800'000'000'000;
 constexpr int64_t kYearNs = int64_t{366} * 86'400'000'000'000;
-
-bool is_ambiguous_time_name(const FieldAlias& alias) { return !alias.name.empty() && !alias.name.ends_with("stamp"); }
-
-// For the text of a valid timestamp. Every date has a separator or a letter among its first nine characters.
-bool is_epoch_time(const Field& field) {
-  return field.type == FieldType::kJson || std::ranges::all_of(field.value.substr(0, 9), absl::ascii_isdigit);
-}
-
-bool is_level_number(std::string_view text) {
-  if (text.starts_with('-')) text.remove_prefix(1);
-  return !text.empty() && absl::ascii_isdigit(text.front()) && absl::ascii_isdigit(text.back());
-}
 
 // A dot in `name` also matches a path separator.
 bool matches_custom_name(std::string_view path, std::string_view name) {
@@ -123,20 +40,6 @@ bool outranks_candidate(const Field& field, const FieldAlias& alias, const Field
   return !best_alias.name.empty() && (&alias < &best_alias || (&alias == &best_alias && field.path > best.path));
 }
 
-bool has_expected_type(const Field& field, CoreRole role) {
-  const bool is_string = field.type == FieldType::kString;
-  switch (role) {
-    case kServiceRole:
-      return is_string && is_valid_service(field.value);
-    case kLevelRole:
-      return is_string || is_number(field);
-    case kMessageRole:
-      return is_string;
-    default:
-      return true;
-  }
-}
-
 // journald writes a message that has control characters as an array of bytes. Returns an empty string for any other
 // `json_text`.
 std::string_view decode_byte_array(std::string_view json_text, TextArena& arena) {
@@ -155,14 +58,12 @@ std::string_view decode_byte_array(std::string_view json_text, TextArena& arena)
 // Charts give the main container of many unrelated pods one name, and then name the application in a label of the pod.
 // Changing these lists would move the rows of a retry to other shards.
 std::string_view find_container_service(std::string_view container_name, const FieldList& event) {
-  constexpr auto kGenericNames = std::to_array<std::string_view>(
-      {"app", "application", "container", "main", "server", "service", "user-container", "web", "worker"});
   // Fluent Bit and Fluentd, and then Vector. Fluentd replaces the dots of a label's name.
   constexpr auto kLabelParents =
       std::to_array<std::string_view>({"kubernetes\xfflabels\xff", "kubernetes\xffpod_labels\xff"});
   constexpr auto kLabels =
       std::to_array<std::string_view>({"app", "app.kubernetes.io/name", "app_kubernetes_io/name", "k8s-app"});
-  if (std::ranges::count(kGenericNames, container_name) == 0) return container_name;
+  if (!is_generic_container_name(container_name)) return container_name;
   std::string_view service = container_name;
   const auto* best_label = kLabels.end();
   for (const Field& field : event.fields) {
@@ -387,9 +288,8 @@ std::string_view EventMapper::take_level(FieldList& event) {
     if (is_consumed) consume_field(*field);
     return level;
   }
-  // Serilog omits its default level.
   const FieldAlias* time_alias = candidates_[kTimestampRole].alias;
-  return time_alias != nullptr && time_alias->name == "@t" ? "info" : "";
+  return time_alias != nullptr && time_alias->name == kSerilogTimeName ? "info" : "";
 }
 
 // True if the message is a line of text that a collector has read from a container or a file, and wrapped in `event`.
@@ -397,12 +297,7 @@ bool EventMapper::is_collected_line(const FieldList& event) const {
   const FieldAlias* alias = candidates_[kMessageRole].alias;
   if (alias == nullptr) return false;
   return alias->name == "log" || custom_names_[kMessageRole] == "log" ||
-         std::ranges::any_of(event.fields, [](const Field& field) {
-           // Those of Vector, Fluentd and Filebeat.
-           return has_first_key(field.path, "kubernetes") || field.path == "source_type" ||
-                  field.path == "log\xffoffset" ||
-                  (field.path == "stream" && (field.value == "stdout" || field.value == "stderr"));
-         });
+         std::ranges::any_of(event.fields, marks_collected_line);
 }
 
 std::string_view EventMapper::take_message(FieldList& event) {
@@ -411,12 +306,7 @@ std::string_view EventMapper::take_message(FieldList& event) {
     const size_t index = event.find_field("MESSAGE");
     return index < event.fields.size() ? decode_byte_array(event.fields[index].value, event.arena) : "";
   }
-  std::string_view message = consume_field(*candidate.field);
-  // Docker keeps the terminator of the container's line.
-  if (candidate.alias->name == "log" && message.ends_with('\n')) {
-    message.remove_suffix(message.ends_with("\r\n") ? 2 : 1);
-  }
-  return message;
+  return strip_line_terminator(consume_field(*candidate.field), *candidate.alias);
 }
 
 }  // namespace wintrail

@@ -28,7 +28,12 @@ class EventMapper {
   void add_text(std::string_view text, std::span<const Field> fields = {},
                 std::string_view fallback_service = kUnknownService);
 
+  // The rest is for JsonLineEncoder.
   bool has_custom_names() const { return has_custom_names_; }
+  bool detects_wrapped_levels() const { return detects_wrapped_levels_; }
+  std::string_view get_default_service() const { return default_service_; }
+  std::optional<int64_t> parse_timestamp_text(std::string_view text) { return timestamp_parser_.parse_text(text); }
+  std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias);
 
  private:
   // The best field found so far for one role.
@@ -43,7 +48,6 @@ class EventMapper {
   void select_candidates(FieldList& event);
   void select_custom_candidates(FieldList& event);
   CoreRole find_custom_role(const Field& field) const;
-  std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias);
   void replace_unlikely_timestamp(FieldList& event, int64_t& timestamp_ns);
   void warn_about_timestamp_object(const FieldList& event, uint64_t line_number);
   std::optional<int64_t> take_timestamp(FieldList& event, uint64_t line_number);

@@ -59,10 +59,10 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
   if (request.follows_text) framer.mark_preceding_text();
   // An array with an irregular element is read as NDJSON, so that the other elements are not affected.
   LineReader reader(request.may_be_array ? framer.split_body(body) : body, context.cursor, &context.sink);
-  CanonicalLineEncoder encoder(reader, context.sink, context.canonical_buffers);
+  JsonLineEncoder encoder(reader, mapper, context.sink, context.line_buffers);
   FieldList& event = context.row_fields;
   for (;;) {
-    if (!mapper.has_custom_names()) encoder.encode_lines();
+    encoder.encode_lines();
     const RecordType type = framer.read_record(reader, event);
     if (type == RecordType::kNone) break;
     if (type == RecordType::kEvent) {

@@ -110,7 +110,9 @@ bool consume_symbol(std::string_view& text, char symbol) {
 // Consumes a Go string literal in double quotes.
 std::optional<std::string_view> consume_quoted(std::string_view& text, TextArena& arena) {
   if (!consume_symbol(text, '"')) return std::nullopt;
-  size_t length = 0;
+  // Few values have an escape, and a search passes the text before the first one faster than the loop.
+  const std::string_view unescaped = text.substr(0, text.find('"'));
+  size_t length = std::min(unescaped.find('\\'), unescaped.size());
   bool has_escape = false;
   for (; length < text.size() && text[length] != '"'; ++length) {
     if (text[length] != '\\') continue;

@@ -91,8 +91,10 @@ class ProtobufDecoder {
     visit_bytes_fields(message, 2, [&](std::string_view record) { read_record(record); });
   }
 
-  void read_attribute(std::string_view message, FieldList& list) {
-    const auto [key, value_message] = read_bytes_pair(message);
+  [[gnu::always_inline]] void read_attribute(std::string_view message, FieldList& list) {
+    auto [key, value_message] = read_bytes_pair(message);
+    if (const auto text = consume_short_field(value_message, 1))
+      return list.add_field(ensure_utf8(key, list.arena), ensure_utf8(*text, list.arena));
     const AnyValue value = read_any_value(value_message, list.arena, containers_);
     writer_.add_attribute(list, ensure_utf8(key, list.arena), value);
   }

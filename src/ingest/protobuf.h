@@ -1,6 +1,7 @@
 // protozero checks wire types only with assertions, so every switch here dispatches on the tag and the type together.
 #pragma once
 
+#include <optional>
 #include <protozero/pbf_reader.hpp>
 #include <string_view>
 
@@ -50,9 +51,23 @@ inline std::string_view find_bytes_field(std::string_view message, uint32_t numb
   return last_bytes;
 }
 
+// Encoders write the fields of a short message once each, in order and with one-byte sizes, which needs no loop. If
+// `message` starts with such a field `number`, removes the field and returns its bytes.
+[[gnu::always_inline]] inline std::optional<std::string_view> consume_short_field(std::string_view& message,
+                                                                                  uint32_t number) {
+  if (message.size() < 2 || static_cast<uint8_t>(message[0]) != make_bytes_tag(number)) return std::nullopt;
+  const size_t size = static_cast<uint8_t>(message[1]);
+  if (size >= 0x80 || size > message.size() - 2) return std::nullopt;
+  const std::string_view bytes(message.data() + 2, size);
+  message.remove_prefix(size + 2);
+  return bytes;
+}
+
 // Returns fields 1 and 2 of a message that is a name and a value.
-inline std::pair<std::string_view, std::string_view> read_bytes_pair(std::string_view message) {
+[[gnu::always_inline]] inline std::pair<std::string_view, std::string_view> read_bytes_pair(std::string_view message) {
   std::pair<std::string_view, std::string_view> pair("", "");
+  if (const auto name = consume_short_field(message, 1)) pair.first = *name;
+  if (const auto value = consume_short_field(message, 2)) pair.second = *value;
   for (ProtobufReader reader(message.data(), message.size()); read_next_field(reader);) {
     if (reader.tag_and_type() == make_bytes_tag(1)) {
       pair.first = read_bytes(reader);

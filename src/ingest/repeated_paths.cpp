@@ -1,18 +1,20 @@
 #include "ingest/repeated_paths.h"
 
 #include <absl/container/flat_hash_map.h>
+// A path is so short that the calls of compute_checksum would take longer than its hash.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 #include <ranges>
 
-#include "common/checksum.h"
 #include "ingest/field_list.h"
 #include "part/column.h"
 
 namespace wintrail {
 
-void PathFilter::add_paths(std::span<const Field> fields) {
+[[gnu::flatten]] void PathFilter::add_paths(std::span<const Field> fields) {
   for (const Field& field : fields) {
-    const uint64_t hash = compute_checksum(field.path);
+    const uint64_t hash = XXH3_64bits(field.path.data(), field.path.size());
     auto first_bit = hashes_[hash % hashes_.size()];
     auto second_bit = hashes_[(hash >> 32) % hashes_.size()];
     may_have_repeated_path_ |= first_bit && second_bit;

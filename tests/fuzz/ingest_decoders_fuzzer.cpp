@@ -56,11 +56,12 @@ std::string describe_json_line(std::string line, const ShardRouter& router) {
   return text;
 }
 
-// A tab after the brace makes ObjectScanner decline a line. With core members, CanonicalLineEncoder may take it.
+// A tab after the brace makes ObjectScanner decline a line. With core members, JsonLineEncoder may take it.
 void compare_scanner_with_cursor(std::string_view body, const ShardRouter& router) {
   if (!body.starts_with('{')) return;
   const std::string_view members = body.substr(1, body.find_first_of("\r\n") - 1);
-  for (const char* core : {"", R"("timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"m",)"}) {
+  for (const char* core : {"", R"("timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"m",)",
+                           R"("ts":1799375856.5,"msg":"m",)", R"("time":"2027-01-08T02:37:36Z","log":"ERROR m\n",)"}) {
     WINTRAIL_CHECK(describe_json_line(fmt::format("{{{}{}", core, members), router) ==
                        describe_json_line(fmt::format("{{\t{}{}", core, members), router),
                    "the scanner and the cursor disagree");

@@ -212,9 +212,9 @@ void run_benchmark(const std::vector<std::string>& arguments) {
     std::vector<InsertRequest> requests = make_requests(arguments[0], lines_per_request, format);
     measure_requests(name, requests);
     if (arguments.size() > 3) write_bodies(std::filesystem::path(arguments[3]) / name, requests);
-    if (format != BodyFormat::kLines || selection != "all") continue;
+    if ((format != BodyFormat::kLines && format != BodyFormat::kOtlpProtobuf) || selection != "all") continue;
     for (InsertRequest& request : requests)
-      request = {.compression = Compression::kGzip, .body = compress_gzip(request.body)};
+      request = {.format = format, .compression = Compression::kGzip, .body = compress_gzip(request.body)};
     measure_requests(name + " with gzip", requests);
   }
 }
