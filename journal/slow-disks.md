@@ -1,0 +1,42 @@
+# Slow disks beside a stopped peer
+
+## Problem
+
+With nine nodes, one stopped and another whose fsyncs took 300 ms, acknowledgements took 4.7 to 18 s, and the status never named
+the disk. We suspected the three fsyncs in a row: the part's data, its directory after the rename, and the local log.
+
+Those explain only 0.9 s, which with the part interval is within the limit of 2.5 s. The logs showed the rest. The writer became
+overdue, so the gateways moved its shards to the standby, which needed the same slow disk and became overdue too. The two then
+discarded each other's parts.
+
+## What each change gained
+
+The longest acknowledgement in 30 s at each delay, with 60 shards and 100,000 lines/s, at a host load average of 25 to 60.
+
+| | 100 ms | 300 ms | 500 ms |
+|---|--:|--:|--:|
+| Before, one run | 1.27 s | 7.3 s | 8.3 s |
+| The data and the directory are synced at once, two runs | 1.23, 1.21 s | 3.2, 4.4 s | 9.4, 9.5 s |
+| Also no handover while a shard has only two responsive replicas, two runs | 1.17, 1.24 s | 1.62, 1.63 s | 4.1, 3.8 s |
+
+The second change was not measured alone. With two replicas every commit needs both, so neither a late call nor a long commit
+tells which is slow. A slow round trip still demotes a machine, because it does tell.
+
+## Ways to save an fsync
+
+| Option | Verdict |
+|---|---|
+| Sync the directory with the log entry, after the append | The log could name a part whose name a power cut has removed from both disks. |
+| Write under the final name | A start adopts files by name and size. After a power cut such a file may hold zeros, and would count as a copy. |
+| Verify every inserted part at a start instead | It reads about 100 MB a replica, and release 0.3.0 would not do it after a rollback. |
+| Write the part into the log file | It saves two fsyncs, but parts would have two forms on disk. |
+| **Put the checksum in the temporary name, and sync the file and the directory at once** | Chosen. The rename becomes durable with the next part, so a start verifies only the last one or two files. |
+
+The first design copied such a file at the start, as a resumed fetch does, because an earlier fsync of it may have failed. A full disk
+would then have kept the replica closed, and with it the expiry that frees the disk. `resync_file` overwrites the file in place instead.
+
+## Naming the disk
+
+The node times a test write every 5 s, and every second once one has taken 200 ms. It reports the disk after 2 s of such writes.
+The time is taken on the worker, so that a starved event loop is not taken for a slow disk. A slow disk makes the status `DEGRADED`,
+which stops a rolling restart. It starts no repair, because the replica still keeps up and a move would add writes.
