@@ -384,8 +384,11 @@ BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::option
   writer.add_row_origins(block.pieces, rows.list_batch_indexes());
   key_writer.add_block({0, insert_time_ns, block.keys});
   PartSummary summary = writer.finish(1, window_end_ns.value_or(insert_time_ns));
-  summary.may_have_id_after_escape = std::ranges::any_of(
-      block.batches, [](const SharedBytes& batch) { return has_id_after_escape(batch.get_view()); });
+  // The encoder has searched only its dictionaries, while they were in the cache.
+  summary.may_have_id_after_escape = writer.get_encoder().may_have_written_escape() &&
+                                     std::ranges::any_of(block.batches, [](const SharedBytes& batch) {
+                                       return has_id_after_escape(batch.get_view());
+                                     });
   return {summary, share_bytes(writer.take_bytes())};
 }
 

@@ -7,6 +7,10 @@ from pathlib import Path
 from cluster import DEFAULT_BIN_DIRECTORY
 
 SERVICES_PER_SHARD = 500
+# ClickHouse drops each field that has no column.
+CONTAINER_COLUMNS = ("stream", "kubernetes")
+NESTED_COLUMNS = ("request", "response", "context", "usage", "tags")
+REQUEST_COLUMNS = ("method", "route", "status", "duration_ms", "bytes", "customer_id", "request_id")
 
 
 @dataclass(frozen=True)
@@ -27,12 +31,12 @@ class Scenario:
 SCENARIOS = {
     "reference": Scenario(33_334, "reference"),
     "standard": Scenario(33_334, "standard"),
-    "incident": Scenario(33_334, "incident"),
+    "incident": Scenario(33_334, "incident", extra_columns=CONTAINER_COLUMNS + NESTED_COLUMNS + REQUEST_COLUMNS),
     "direct": Scenario(33_334, "standard", clients="direct"),
     "one-line": Scenario(1_000, "standard", clients="one-line"),
     "large": Scenario(33_334, "standard", clients="large"),
-    "container": Scenario(17_000, "container", extra_columns=("stream", "kubernetes")),
-    "nested": Scenario(4_200, "nested", extra_columns=("request", "response", "context", "usage", "tags")),
+    "container": Scenario(17_000, "container", extra_columns=CONTAINER_COLUMNS),
+    "nested": Scenario(4_200, "nested", extra_columns=NESTED_COLUMNS),
     "stack-trace": Scenario(2_700, "stack-trace"),
     "real": Scenario(33_334, "corpus"),
 }

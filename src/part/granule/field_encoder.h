@@ -80,6 +80,10 @@ class FieldEncoder {
   void describe_keys(RowTraits& traits);
   // Follows writing. With `includes_paths`, the id tokens of the keys count too.
   void collect_ids(Buffer<uint32_t>& hashes, bool includes_paths) const;
+  // False only if no value has `text`, which must have no hex digit.
+  bool may_contain(std::string_view text) const {
+    return find_substring(records_.get_dictionary().get_strings().bytes.get_view(), text, 0) != std::string_view::npos;
+  }
   void clear();
 
   // Whether the key table is large, or handles are about to wrap around.

@@ -82,6 +82,8 @@ const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effor
   describe_runs();
   granule_.traits.has_empty_message = messages_.measure_messages(runs_);
   fields_.describe_keys(granule_.traits);
+  if (!may_have_written_escape_ && !messages_.has_copied_rows())
+    may_have_written_escape_ = messages_.may_contain("\\u") || fields_.may_contain("\\u");
   location_.has_field_table = effort == Effort::kHigh;
   const bool has_message_table = location_.has_field_table && messages_.prepare_table();
   location_.offset = output.get_offset();

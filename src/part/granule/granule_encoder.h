@@ -51,6 +51,8 @@ class GranuleEncoder {
   const Granule& write_granule(SectionWriter& output, Effort effort);
   IdBounds collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
+  // False only if no message or value that was written has a Unicode escape. Copied rows do not count.
+  bool may_have_written_escape() const { return may_have_written_escape_; }
 
   // Key ids and handles stay valid for as long as this is unchanged.
   uint64_t get_epoch() const { return epoch_; }
@@ -72,6 +74,7 @@ class GranuleEncoder {
   MessageEncoder messages_;
   FieldEncoder fields_;
   uint64_t epoch_ = 1;
+  bool may_have_written_escape_ = false;
 
   Granule granule_;
   GranuleLocation location_;

@@ -177,6 +177,12 @@ IdBounds MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
   return bounds;
 }
 
+bool MessageEncoder::may_contain(std::string_view text) const {
+  return find_substring(templates_.get_dictionary().get_strings().bytes.get_view(), text, 0) !=
+             std::string_view::npos ||
+         find_substring(lines_.get_dictionary().bytes.get_view(), text, 0) != std::string_view::npos;
+}
+
 void MessageEncoder::clear() {
   templates_.clear();
   numbers_.clear();

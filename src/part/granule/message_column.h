@@ -107,6 +107,10 @@ class MessageEncoder {
   // Sets the message_byte_count of each run. Returns false if no message is empty.
   bool measure_messages(std::span<ServiceRun> runs) const;
   IdBounds collect_ids(Buffer<uint32_t>& hashes) const;
+  // Rows come either from add_message or from copy_row.
+  bool has_copied_rows() const { return message_sizes_.empty(); }
+  // False only if no message has `text`, which must have no hex digit and no line break.
+  bool may_contain(std::string_view text) const;
   void clear();
 
   bool are_handles_exhausted() const { return templates_.are_handles_exhausted() || lines_.are_handles_exhausted(); }
@@ -120,8 +124,6 @@ class MessageEncoder {
   static constexpr size_t kMaxWeightPerByte = 3;
   static constexpr size_t kQueuedMessageOverhead = 16;
 
-  // Rows come either from add_message or from copy_row.
-  bool has_copied_rows() const { return message_sizes_.empty(); }
   void measure_copied_messages(std::span<ServiceRun> runs) const;
   void split_queue();
 
