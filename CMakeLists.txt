@@ -24,7 +24,7 @@ endif()
 # The shared library does not export the hooks that query/pipeline/regex_limits.cpp sets.
 find_library(RE2_LIBRARY libre2.a REQUIRED)
 wintrail_add_module(http wintrail_net ${RE2_LIBRARY} boost_url boost_json)
-wintrail_add_module(rpc wintrail_net zstd)
+wintrail_add_module(rpc wintrail_net zstd lz4)
 wintrail_add_module(object_store wintrail_disk curl crypto ${RE2_LIBRARY} boost_url)
 wintrail_add_module(part wintrail_disk zstd lz4 hwy ${RE2_LIBRARY})
 wintrail_add_module(shard_state wintrail_part)

@@ -77,8 +77,16 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
   command.add_option("--merge-fan-in", replica.merge_policy.fan_in, "Size of a merge relative to its largest source")
       ->check(CLI::Range(2, 1000));
   add_size_option(command, "--max-part-size", replica.merge_policy.max_part_bytes, "Largest result of a merge");
-  command.add_flag("--compress-between-sites,!--no-compress-between-sites", options.compresses_between_sites,
-                   "Compress the rows that a gateway sends to another site (default: on)");
+  const auto set_codec = [&options](const std::string& name) {
+    options.codec_between_sites = name == "lz4"    ? PayloadCodec::kLz4
+                                  : name == "zstd" ? PayloadCodec::kZstd
+                                                   : PayloadCodec::kNone;
+  };
+  command
+      .add_option_function<std::string>("--compression-between-sites", set_codec,
+                                        "Of the rows that a gateway sends to another site")
+      ->check(CLI::IsMember({"none", "lz4", "zstd"}))
+      ->default_str("lz4");
   command.add_flag("--reproduce-merges", replica.reproduces_merges, "Repeat merges instead of fetching their results");
   add_duration_option(command, "--repair-after", options.repair.repair_after,
                       "Absence after which a machine's replicas move; 0 turns repair off");

@@ -34,7 +34,7 @@ Error PeerContext::make_too_large_error(size_t message_bytes) const {
 }
 
 bool PeerContext::should_compress(NodeId peer, MessageType type, size_t byte_count) const {
-  return options.compresses_between_sites && is_worth_compressing(type, byte_count) &&
+  return options.codec_between_sites != PayloadCodec::kNone && is_worth_compressing(type, byte_count) &&
          options.get_required_version() >= kMinCompressingVersion &&
          options.find_site(peer) != options.find_site(options.node);
 }

@@ -1,6 +1,9 @@
 #include "rpc/payload_compression.h"
 
+#include <lz4.h>
 #include <zstd.h>
+
+#include <cstring>
 
 #include "rpc/peer_frame.h"
 
@@ -11,12 +14,39 @@ constexpr size_t kMinCompressibleBytes = 1024;
 // Less than this takes the event loop about as long as submitting it to a worker does.
 constexpr size_t kMinWorkerBytes = 8 << 10;
 
+struct [[gnu::packed]] PayloadHeader {
+  PayloadCodec codec = PayloadCodec::kNone;
+  uint32_t byte_count = 0;
+};
+
 template <class Context>
 using ContextPointer = std::unique_ptr<Context, size_t (*)(Context*)>;
 
-size_t check_compression(size_t result) {
-  if (ZSTD_isError(result) != 0) throw_failure(ErrorCode::kInternal, "zstd failed: {}", ZSTD_getErrorName(result));
-  return result;
+PayloadHeader read_header(const SharedBytes& payload) {
+  PayloadHeader header;
+  if (payload.size() >= sizeof header) std::memcpy(&header, payload.data(), sizeof header);
+  return header;
+}
+
+// Returns the compressed size, or 0 if it exceeds `output`.
+size_t compress_bytes(std::string_view input, PayloadCodec codec, std::span<char> output) {
+  if (codec == PayloadCodec::kLz4)
+    return LZ4_compress_default(input.data(), output.data(), input.size(), output.size());
+  thread_local const ContextPointer<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  // Rows have few short repetitions worth coding, and a small hash table stays in the cache.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, 14);
+  const size_t size = ZSTD_compress2(context.get(), output.data(), output.size(), input.data(), input.size());
+  return ZSTD_isError(size) != 0 ? 0 : size;
+}
+
+// Returns false unless `input` fills `output` exactly.
+bool decompress_bytes(std::string_view input, PayloadCodec codec, std::span<char> output) {
+  if (codec == PayloadCodec::kLz4)
+    return LZ4_decompress_safe(input.data(), output.data(), input.size(), output.size()) == std::ssize(output);
+  thread_local const ContextPointer<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size()) == output.size();
 }
 
 }  // namespace
@@ -25,48 +55,41 @@ bool is_worth_compressing(MessageType type, size_t byte_count) {
   return (type == MessageType::kInsertPieces || type == MessageType::kReadRows) && byte_count >= kMinCompressibleBytes;
 }
 
-SharedBytes compress_payload(const ByteSegments& payload) {
-  thread_local const ContextPointer<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  const size_t byte_count = count_bytes(payload);
-  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only);
-  // Rows have few short repetitions worth coding, and a small hash table stays in the cache.
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, 14);
-  ZSTD_CCtx_setPledgedSrcSize(context.get(), byte_count);
-  const auto buffer = std::make_shared_for_overwrite<char[]>(byte_count);
-  ZSTD_outBuffer output{buffer.get(), byte_count, 0};
-  for (const SharedBytes& segment : payload) {
-    for (ZSTD_inBuffer input{segment.data(), segment.size(), 0}; input.pos < input.size && output.pos < output.size;)
-      check_compression(ZSTD_compressStream(context.get(), &output, &input));
-  }
-  if (output.pos < output.size) check_compression(ZSTD_endStream(context.get(), &output));
-  if (output.pos == output.size) return {};
-  return {buffer, {buffer.get(), output.pos}};
+SharedBytes compress_payload(const ByteSegments& payload, PayloadCodec codec) {
+  const SharedBytes input = join_segments(payload);
+  const PayloadHeader header{codec, static_cast<uint32_t>(input.size())};
+  // LZ4 takes a slower loop unless the output has room for the worst case.
+  const size_t capacity = LZ4_COMPRESSBOUND(input.size());
+  const auto buffer = std::make_shared_for_overwrite<char[]>(sizeof header + capacity);
+  std::memcpy(buffer.get(), &header, sizeof header);
+  const size_t size = compress_bytes(input.get_view(), codec, {buffer.get() + sizeof header, capacity});
+  if (size == 0 || sizeof header + size >= input.size()) return {};
+  return {buffer, {buffer.get(), sizeof header + size}};
 }
 
 SharedBytes decompress_payload(const SharedBytes& payload, size_t max_bytes) {
-  thread_local const ContextPointer<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  const uint64_t size = ZSTD_getFrameContentSize(payload.data(), payload.size());
-  if (size >= ZSTD_CONTENTSIZE_ERROR) throw_failure(ErrorCode::kCorrupt, "a compressed payload states no size");
+  const PayloadHeader header = read_header(payload);
+  const size_t size = header.byte_count;
+  if (header.codec != PayloadCodec::kLz4 && header.codec != PayloadCodec::kZstd)
+    throw_failure(ErrorCode::kCorrupt, "a compressed payload of {} bytes names no known codec", payload.size());
   if (size > max_bytes)
     throw_failure(ErrorCode::kTooLarge, "a payload decompresses to {} bytes, but the limit is {}", size, max_bytes);
   const auto buffer = std::make_shared_for_overwrite<char[]>(size + kPayloadPadding);
-  if (ZSTD_decompressDCtx(context.get(), buffer.get(), size, payload.data(), payload.size()) != size)
+  if (!decompress_bytes(payload.get_view().substr(sizeof header), header.codec, {buffer.get(), size}))
     throw_failure(ErrorCode::kCorrupt, "a payload of {} bytes does not decompress", payload.size());
   return {buffer, {buffer.get(), size}};
 }
 
-Task<SharedBytes> run_compression(Runtime& runtime, ByteSegments payload) {
+Task<SharedBytes> run_compression(Runtime& runtime, ByteSegments payload, PayloadCodec codec) {
   const bool is_small = count_bytes(payload) < kMinWorkerBytes;
-  auto compress = [payload = std::move(payload)] { return compress_payload(payload); };
+  auto compress = [payload = std::move(payload), codec] { return compress_payload(payload, codec); };
   if (is_small) co_return compress();
   Result<SharedBytes> compressed = co_await run_work(runtime, WorkClass::kSocket, std::move(compress));
   co_return compressed ? std::move(*compressed) : SharedBytes();
 }
 
 Task<Result<SharedBytes>> run_decompression(Runtime& runtime, SharedBytes payload, size_t max_bytes) {
-  const bool is_small = ZSTD_getFrameContentSize(payload.data(), payload.size()) < 4 * kMinWorkerBytes;
+  const bool is_small = read_header(payload).byte_count < 8 * kMinWorkerBytes;
   auto decompress = [payload = std::move(payload), max_bytes] { return decompress_payload(payload, max_bytes); };
   if (is_small) co_return capture_failure(decompress);
   co_return co_await run_work(runtime, WorkClass::kSocket, std::move(decompress));

@@ -10,6 +10,7 @@
 #include "ingest/gateway.h"
 #include "query/options.h"
 #include "replica/options.h"
+#include "rpc/payload_codec.h"
 
 namespace wintrail {
 
@@ -27,7 +28,7 @@ struct NodeOptions {
   TlsOptions store_tls;
   std::string token_file;
 
-  bool compresses_between_sites = true;
+  PayloadCodec codec_between_sites = PayloadCodec::kLz4;
 
   Duration shutdown_delay = 1s;
   Duration shutdown_timeout = 15s;

@@ -45,7 +45,7 @@ std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node
     const std::vector<NodeRecord>& nodes = directory.get_map()->nodes;
     return peer.value < nodes.size() ? std::optional(nodes[peer.value].site) : std::nullopt;
   };
-  network.compresses_between_sites = options.compresses_between_sites;
+  network.codec_between_sites = options.codec_between_sites;
   if (!options.peer_tls.certificate_file.empty()) {
     network.tls = options.peer_tls;
     network.list_expected_peers = std::move(list_expected_peers);

@@ -9,7 +9,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   WINTRAIL_CHECK(!decompressed || decompressed->size() <= kMaxBytes, "{} bytes exceed the limit", decompressed->size());
   const size_t split_offset = size == 0 ? 0 : data[0] * size / 256;
   const SharedBytes compressed = compress_payload({input.make_slice(input.get_view().substr(0, split_offset)),
-                                                   input.make_slice(input.get_view().substr(split_offset))});
+                                                   input.make_slice(input.get_view().substr(split_offset))},
+                                                  size % 2 == 0 ? PayloadCodec::kLz4 : PayloadCodec::kZstd);
   WINTRAIL_CHECK(compressed.empty() || decompress_payload(compressed, size).get_view() == input.get_view(),
                  "a payload of {} bytes has changed", size);
   return 0;

@@ -124,17 +124,19 @@ TEST_P(TcpNetworkTest, CompressesRowsOnlyBetweenSitesOfTheNewestFormat) {
 }
 
 TEST(PayloadCompression, RefusesADamagedPayloadAndOneThatExceedsTheLimit) {
-  const SharedBytes compressed =
-      compress_payload({SharedBytes(std::string(600, 'a')), SharedBytes(std::string(400, 'b'))});
-  const auto decompress = [&](size_t prefix_size, size_t max_bytes) {
-    return capture_failure([&] {
-      return decompress_payload(compressed.make_slice(compressed.get_view().substr(0, prefix_size)), max_bytes);
-    });
-  };
-  EXPECT_EQ(decompress(compressed.size(), 1000)->get_view(), std::string(600, 'a') + std::string(400, 'b'));
-  EXPECT_EQ(decompress(compressed.size(), 999).get_error().code, ErrorCode::kTooLarge);
-  for (size_t size = 0; size < compressed.size(); ++size)
-    EXPECT_EQ(decompress(size, 1000).get_error().code, ErrorCode::kCorrupt);
+  for (const PayloadCodec codec : {PayloadCodec::kLz4, PayloadCodec::kZstd}) {
+    const SharedBytes compressed =
+        compress_payload({SharedBytes(std::string(600, 'a')), SharedBytes(std::string(400, 'b'))}, codec);
+    const auto decompress = [&](size_t prefix_size, size_t max_bytes) {
+      return capture_failure([&] {
+        return decompress_payload(compressed.make_slice(compressed.get_view().substr(0, prefix_size)), max_bytes);
+      });
+    };
+    EXPECT_EQ(decompress(compressed.size(), 1000)->get_view(), std::string(600, 'a') + std::string(400, 'b'));
+    EXPECT_EQ(decompress(compressed.size(), 999).get_error().code, ErrorCode::kTooLarge);
+    for (size_t size = 0; size < compressed.size(); ++size)
+      EXPECT_EQ(decompress(size, 1000).get_error().code, ErrorCode::kCorrupt);
+  }
 }
 
 TEST_P(TcpNetworkTest, SendsMoreSegmentsThanOneWriteTakes) {
