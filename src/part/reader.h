@@ -234,6 +234,7 @@ class GranuleReader {
 
  private:
   friend class FragmentCollector;
+  friend class TemplateReader;
   const Granule& get_granule() const;
   columnar::GranuleDecoder& get_decoder();
 

@@ -7,7 +7,10 @@
 // Variables replace the first placeholders; bytes after those are literal whatever their value.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "part/codec/string_list.h"
@@ -88,6 +91,34 @@ class MessageTemplate {
 
   std::string_view text_;
 };
+
+// Writes `text` with its variables, and returns the end. All ranges must be padded.
+WINTRAIL_KERNEL char* substitute_variables(std::string_view text, std::span<const uint32_t> numbers,
+                                           const StringList& hex_values, size_t hex_index, size_t hex_end,
+                                           char* output) {
+  std::array<uint64_t, MessageTemplate::kMaxNumberCount + (kPaddingBytes / sizeof(uint64_t))> storage;
+  format_numbers(numbers, storage.data());
+  std::span<const uint64_t> number_texts(storage.data(), numbers.size());
+  size_t literal_start = 0;
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    uint64_t placeholders = TextWindow(&text[offset]).match_range(kHexPlaceholder, kNumberPlaceholder) &
+                            make_low_mask(text.size() - offset);
+    for (; placeholders != 0; placeholders &= placeholders - 1) {
+      const size_t position = offset + std::countr_zero(placeholders);
+      const bool is_number = static_cast<uint8_t>(text[position]) == kNumberPlaceholder;
+      if (is_number ? number_texts.empty() : hex_index == hex_end) continue;
+      output = append_short_text(output, {&text[literal_start], position - literal_start});
+      literal_start = position + 1;
+      if (is_number) {
+        output = append_number_text(output, number_texts.front());
+        number_texts = number_texts.subspan(1);
+      } else {
+        output = append_short_text(output, hex_values[hex_index++]);
+      }
+    }
+  }
+  return append_short_text(output, {text.data() + literal_start, text.size() - literal_start});
+}
 
 // Inverts MessageSplitter. The variables start at padded `numbers` and at hex_values[first_hex_index]. Sets `message`.
 void render_message(MessageTemplate message_template, const uint32_t* numbers, const StringList& hex_values,

@@ -228,6 +228,10 @@ bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bo
     if (!has_error_) set_error("TooManyLabels", "");
     return false;
   }
+  return add_captured_label(name, value, replaces_stage_label);
+}
+
+bool LogLine::add_captured_label(std::string_view name, std::string_view value, bool replaces_stage_label) {
   Label* existing = find_label(name);
   if (existing != nullptr && existing->value == kPlaceholderService && existing->origin == Origin::kStream) {
     *existing = {name, accept_value(value)};

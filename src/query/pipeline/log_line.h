@@ -89,6 +89,8 @@ class LogLine {
   // Adds kConflictSuffix if a stored label has the name. Replaces the label of a stage only if `replaces_stage_label`,
   // and a field with the suffixed name only in the Loki dialect. Returns true if it has set a label called `name`.
   bool add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label = false);
+  // The same without a limit on the number of labels, since the query names each capture.
+  bool add_captured_label(std::string_view name, std::string_view value, bool replaces_stage_label = false);
   // If the text is derived and `name` is one of its fields, marks that as parsed and returns true.
   // `indexes` speeds up the calls of one stage on a wide line. It starts empty.
   bool mark_parsed_field(std::string_view name, LabelIndexes& indexes);

@@ -121,6 +121,11 @@ class MessagePredicate {
   }
   // A match contains one of these. Empty if nothing is known.
   const std::vector<RequiredLiteral>& get_substrings() const { return substrings_; }
+  // Returns the regular expression that alone decides is_found_in, or null.
+  const re2::RE2* find_only_regex() const {
+    const bool is_alone = regexes_.size() == 1 && plain_texts_.empty() && patterns_.empty() && address_ranges_.empty();
+    return is_alone ? regexes_[0].get() : nullptr;
+  }
   // True if containing one of the substrings is also sufficient.
   bool is_substring_search() const { return is_substring_search_; }
   const IdTokenSets& get_id_token_sets() const { return id_token_sets_; }

@@ -16,12 +16,25 @@ using Role = PlannedStage::Role;
 constexpr size_t kMaxIdTokenSetCount = 1500;
 // The lookup of each may return every granule.
 constexpr size_t kMaxIdSubstringCount = 32;
+// Each input of each format is a column of the granule in memory.
+constexpr size_t kMaxFormatInputCount = 16;
+constexpr size_t kMaxColumnFormatCount = 8;
 
 // Two spellings of a label, such as a folded name or an alias, always get the same code.
 NameCode compute_label_code(std::string_view name) { return compute_name_code(resolve_label_alias(name)); }
 
 // True if alias rows lead to every row that has `name` as its service label.
 bool has_alias_rows(std::string_view name) { return !name.empty() && name.size() <= kMaxServiceBytes; }
+
+bool reads_computed_label(const ColumnFilter& filter) {
+  return filter.label.is_computed() || std::ranges::any_of(filter.operands, reads_computed_label);
+}
+
+// True if a stage sets the label `name` as it is, and no other.
+bool is_plain_label_name(const std::string& name) {
+  static const re2::LazyRE2 kPlainName = {R"(_?(?:[A-Za-z]\w*)?)"};
+  return RE2::FullMatch(name, *kPlainName);
+}
 
 void narrow_id_tokens(IdTokenSets& known_sets, const IdTokenSets& sets) {
   if (sets.empty() || sets.size() > kMaxIdTokenSetCount) return;
@@ -48,9 +61,13 @@ class PlanBuilder {
       if (plan_.keeps_oversized_lines && stage.may_discard && stage.role == Role::kReplaced)
         stage.role = Role::kReplacedWithEffect;
       is_message_changed_ |= stage.may_change_message;
+      if (stage.may_change_message && stage.role != Role::kColumnFormat) message_format_.reset();
       if (stage.may_discard && stage.role == Role::kLinesOnly) plan_.filtering_stage_count = plan_.stages.size() + 1;
       plan_.stages.push_back(std::move(stage));
     }
+    plan_.automata.resize(plan_.message_filters.size());
+    // The query is charged for the memory of further expressions, which would not include their automata.
+    if (compiler_.get_charged_bytes() > 0) std::ranges::generate(plan_.automata, [] { return nullptr; });
     plan_.regex_bytes = compiler_.get_charged_bytes();
     return std::move(plan_);
   }
@@ -73,16 +90,23 @@ class PlanBuilder {
 
   PlannedStage plan_stage(const logql::LineFilter& filter) {
     const MessagePredicate predicate(filter, compiler_);
+    const bool has_column = message_format_ && !predicate.searches_fields();
+    if (has_column) {
+      plan_.column_filters.push_back(
+          {.label = {.format = message_format_}, .line_predicate = predicate, .is_late = true});
+    }
     if (!is_message_changed_) add_message_filter(predicate);
     return {.run = [predicate](LogLine& line) { return predicate.matches_line(line); },
-            .role = is_message_changed_ ? Role::kLinesOnly : Role::kReplaced,
+            .role = is_message_changed_ && !has_column ? Role::kLinesOnly : Role::kReplaced,
             .may_discard = true};
   }
 
   PlannedStage plan_stage(const logql::UnwrapStage& unwrap) {
     PlannedStage stage{.may_discard = true, .may_set_error = true};
     if (std::optional<LabelReference> label = plan_.find_label_reference(unwrap.name, plan_.dialect)) {
-      plan_.sample = plan_.column_filters.emplace_back(ColumnFilter{unwrap.conversion, *std::move(label)});
+      const bool is_late = label->is_computed();
+      plan_.sample = plan_.column_filters.emplace_back(
+          ColumnFilter{.kind = unwrap.conversion, .label = *std::move(label), .is_late = is_late});
       stage.role = Role::kReplacedWithEffect;
     }
     return stage;
@@ -98,18 +122,53 @@ class PlanBuilder {
     return stage;
   }
 
-  static PlannedStage plan_stage(const logql::LabelFormatStage& format) {
+  // Returns null unless columns give all that the template reads. A stage that may exceed a limit affects the filters
+  // after it if the plan keeps oversized lines.
+  std::shared_ptr<const ColumnFormat> make_column_format(const std::string& source) const {
+    ColumnFormat format{LineTemplate(source), plan_.dialect};
+    if (plan_.keeps_oversized_lines || !format.line_template.reads_only_named_labels()) return nullptr;
+    for (const std::string& name : format.line_template.get_label_names()) {
+      if (std::ranges::count(format.inputs, name, &LabelReference::name) > 0) continue;
+      std::optional<LabelReference> label = plan_.find_label_reference(name, plan_.dialect);
+      if (!label || name.starts_with("__") || format.inputs.size() == kMaxFormatInputCount) return nullptr;
+      format.inputs.push_back(*std::move(label));
+    }
+    return std::make_shared<const ColumnFormat>(std::move(format));
+  }
+
+  void use_column_formats(PlannedStage& stage, std::span<const std::shared_ptr<const ColumnFormat>> formats) {
+    column_format_count_ += formats.size();
+    if (std::ranges::count(formats, nullptr) > 0 || column_format_count_ > kMaxColumnFormatCount) return;
+    stage.role = Role::kColumnFormat;
+    stage.may_set_error = false;
+    for (const auto& format : formats) {
+      if (!format->line_template.may_fail()) continue;
+      stage.may_set_error = true;
+      plan_.failing_formats.push_back(format);
+    }
+  }
+
+  PlannedStage plan_stage(const logql::LabelFormatStage& format) {
     PlannedStage stage{.may_set_error = true};
     for (const auto& assignment : format.assignments) {
+      const bool is_plain = assignment.is_template && is_plain_label_name(assignment.name) &&
+                            get_label_source(assignment.name) == LabelSource::kField &&
+                            std::ranges::count(stage.listed_labels, assignment.name) == 0;
+      stage.formats.push_back(is_plain ? make_column_format(assignment.source) : nullptr);
       stage.listed_labels.push_back(assignment.name);
       if (!assignment.is_template) stage.listed_labels.push_back(assignment.source);
     }
+    use_column_formats(stage, stage.formats);
     return stage;
   }
 
-  static PlannedStage plan_stage(const logql::LineFormatStage&) {
-    return {.may_change_message = true, .may_set_error = true};
+  PlannedStage plan_stage(const logql::LineFormatStage& format) {
+    PlannedStage stage{.may_change_message = true, .may_set_error = true};
+    message_format_ = make_column_format(format.template_text);
+    use_column_formats(stage, {&message_format_, 1});
+    return stage;
   }
+
   static PlannedStage plan_stage(const logql::DecolorizeStage&) { return {.may_change_message = true}; }
 
   PlannedStage plan_stage(const logql::JsonStage& json) {
@@ -142,11 +201,34 @@ class PlanBuilder {
             .changes_listed_labels = false};
   }
 
-  template <class Parser>
-  static PlannedStage plan_stage(const Parser&) {
-    return {.may_change_message = std::is_same_v<Parser, logql::UnpackStage>,
-            .may_set_error = true,
-            .changes_listed_labels = false};
+  PlannedStage plan_stage(const logql::PatternStage& stage) {
+    const LinePattern pattern(stage.pattern);
+    const bool has_plain_names =
+        std::ranges::all_of(pattern.get_captures(), is_plain_label_name, &LinePattern::Capture::name);
+    return plan_captures(has_plain_names ? make_pattern_extractor(pattern, hints_.names) : nullptr);
+  }
+
+  PlannedStage plan_stage(const logql::RegexpStage& stage) {
+    const auto regex = compiler_.compile_regex(stage.expression, /*dot_matches_newline=*/false);
+    const auto has_plain_name = [](const auto& group) { return is_plain_label_name(group.second); };
+    const bool has_columns =
+        compiler_.get_charged_bytes() == 0 && std::ranges::all_of(regex->CapturingGroupNames(), has_plain_name);
+    PlannedStage planned = plan_captures(has_columns ? make_regexp_extractor(regex, hints_.names) : nullptr);
+    planned.run = make_regexp_stage(stage, regex);
+    return planned;
+  }
+
+  PlannedStage plan_captures(std::unique_ptr<CaptureExtractor> captures) {
+    const auto has_paths = [](const auto& parser) { return !parser->paths.empty(); };
+    if (!captures || is_message_changed_ || plan_.keeps_oversized_lines ||
+        std::ranges::any_of(plan_.parsers, has_paths))
+      return {.may_set_error = true, .changes_listed_labels = false};
+    plan_.parsers.push_back(std::make_shared<const ColumnParser>(ColumnParser{.captures = std::move(captures)}));
+    return {.role = Role::kColumnParser, .changes_listed_labels = false};
+  }
+
+  static PlannedStage plan_stage(const logql::UnpackStage&) {
+    return {.may_change_message = true, .may_set_error = true, .changes_listed_labels = false};
   }
 
   std::optional<ColumnFilter> make_column_filter(const logql::LabelFilter& filter, const LabelPredicate& predicate) {
@@ -198,6 +280,7 @@ class PlanBuilder {
     } else if (!needs_columns && predicate.reads_only(LabelSource::kLevel, LabelSource::kLevel)) {
       plan_.level_filters.push_back(std::move(filter));
     } else {
+      filter.is_late = reads_computed_label(filter) || (filter.reads_error && plan_.has_late_filters());
       plan_.column_filters.push_back(std::move(filter));
     }
   }
@@ -221,10 +304,21 @@ class PlanBuilder {
   RegexCompiler compiler_;
   ParserHints hints_;
   ScanPlan plan_;
+  size_t column_format_count_ = 0;
   bool is_message_changed_ = false;
+  std::shared_ptr<const ColumnFormat> message_format_;  // Set if it gives the changed message.
 };
 
 }  // namespace
+
+bool ColumnParser::may_set_label(const std::string& name) const {
+  if (captures) return std::ranges::count(captures->get_names(), name) > 0;
+  return paths.empty() || paths.contains(name) || name == kErrorLabel;
+}
+
+bool LabelReference::is_computed() const {
+  return format || std::ranges::any_of(parsers, [](const auto& parser) { return parser->captures != nullptr; });
+}
 
 bool PlannedStage::may_change_label(std::string_view name) const {
   if (may_set_error && (name == kErrorLabel || name == kErrorDetailsLabel)) return true;
@@ -252,10 +346,32 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   label.ignores_other_services = label.is_routing_label || (has_routing_name && dialect == logql::Dialect::kNative);
   label.has_events = has_events(name_dialect, label_rules);
   label.ignores_stream_fields = name == kServiceAliasLabel;
-  std::ranges::copy_if(parsers, std::back_inserter(label.parsers), [&](const auto& parser) {
-    return parser->paths.empty() || parser->paths.contains(name) || name == kErrorLabel;
-  });
+  std::ranges::copy_if(parsers, std::back_inserter(label.parsers),
+                       [&](const auto& parser) { return parser->may_set_label(name); });
+  for (const PlannedStage& stage : stages) {
+    if (stage.role != Role::kColumnFormat || !stage.may_change_label(name)) continue;
+    const auto listed = std::ranges::find(stage.listed_labels, name);
+    // An extraction replaces the label of an earlier stage.
+    const auto has_paths = [](const auto& parser) { return !parser->paths.empty(); };
+    if (listed == stage.listed_labels.end() || std::ranges::any_of(label.parsers, has_paths)) return std::nullopt;
+    label.format = stage.formats[listed - stage.listed_labels.begin()];
+  }
+  // A stage's label can take the name that a stored one would be shown under.
+  const auto computes_labels = [](const PlannedStage& stage) { return !stage.formats.empty(); };
+  const auto has_captures = [](const auto& parser) { return parser->captures != nullptr; };
+  if (label.raw_source_code &&
+      (std::ranges::any_of(stages, computes_labels) || std::ranges::any_of(parsers, has_captures)))
+    return std::nullopt;
   return label;
+}
+
+TemplateAutomaton* ScanPlan::find_automaton(const MessagePredicate& filter) const {
+  auto& automaton = automata[&filter - message_filters.data()];
+  if (!automaton) {
+    const RE2* const regex = filter.searches_fields() ? nullptr : filter.find_only_regex();
+    automaton = regex != nullptr ? TemplateAutomaton::compile_automaton(regex->pattern()) : nullptr;
+  }
+  return automaton->get();
 }
 
 bool ScanPlan::run_leading_stages(LogLine& line, size_t stage_count, bool runs_replaced_stages) const {

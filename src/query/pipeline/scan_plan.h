@@ -10,23 +10,32 @@
 #include <vector>
 
 #include "part/column.h"
+#include "query/pipeline/capture_extractor.h"
 #include "query/pipeline/stages.h"
+#include "query/pipeline/template_automaton.h"
+#include "query/template/line_template.h"
 
 namespace wintrail {
 
 // The __error__ of a line that LogScan::keeps_oversized_lines has kept.
 inline constexpr std::string_view kLimitError = "LimitExceededErr";
 
-// A json or logfmt stage that parses the stored message.
+// A json, logfmt, pattern or regexp stage that parses the stored message.
 struct ColumnParser {
   ColumnSource source = ColumnSource::kJsonMessage;
   // The path or key of each label that it extracts. Empty if it extracts all.
   std::map<std::string, std::string> paths;
   bool cleans_values = false;  // See clean_parsed_value.
   bool reads_events = false;   // See LogLine::is_event.
+  // Set for pattern and regexp, to which the other members do not apply.
+  std::unique_ptr<CaptureExtractor> captures;
+
+  bool may_set_label(const std::string& name) const;
 };
 
 using ColumnParsers = std::vector<std::shared_ptr<const ColumnParser>>;
+
+struct ColumnFormat;
 
 // A label as one point of the pipeline sees it.
 struct LabelReference {
@@ -41,9 +50,20 @@ struct LabelReference {
   bool has_events = false;              // See LogLine::is_event.
   // Of the stored name that a native line may show as `name`, which ends with kRawSuffix.
   std::optional<NameCode> raw_source_code;
+  std::shared_ptr<const ColumnFormat> format;  // If set, it alone gives the value.
+
+  // True if its column comes from captures or a format, and so is computed only for the selected rows.
+  bool is_computed() const;
 };
 
-// A label filter, or an unwrap stage, which discards the rows without its label.
+// A template of line_format or label_format whose labels columns can give.
+struct ColumnFormat {
+  LineTemplate line_template;
+  logql::Dialect dialect = logql::Dialect::kNative;
+  std::vector<LabelReference> inputs;  // Distinct.
+};
+
+// A label filter, a line filter after line_format, or an unwrap stage, which discards the rows without its label.
 struct ColumnFilter {
   logql::LabelFilter::Kind kind = logql::LabelFilter::Kind::kText;
   LabelReference label;
@@ -55,6 +75,9 @@ struct ColumnFilter {
   bool reads_error = false;
   ColumnParsers excusing_parsers;      // Loki's ip() passes every line on which one of these has set an error.
   std::vector<ColumnFilter> operands;  // For kAnd and kOr.
+  std::optional<MessagePredicate> line_predicate;  // Instead of `predicate`. The label has only a format.
+  // It runs on the rows that all line filters and the other column filters have left.
+  bool is_late = false;
 };
 
 struct PlannedStage {
@@ -63,6 +86,7 @@ struct PlannedStage {
     kReplaced,            // Its column form does all that it does.
     kReplacedWithEffect,  // Likewise, but it changes the lines that are rendered.
     kColumnParser,        // Columns give each label that is asked for by name.
+    kColumnFormat,        // Columns give the text of each of its templates.
   };
 
   bool may_change_label(std::string_view name) const;
@@ -75,6 +99,8 @@ struct PlannedStage {
   // It may change the listed labels, or else all the others.
   bool changes_listed_labels = true;
   std::vector<std::string> listed_labels;
+  // For kColumnFormat, that of each listed label.
+  std::vector<std::shared_ptr<const ColumnFormat>> formats;
 };
 
 struct ScanPlan {
@@ -98,6 +124,8 @@ struct ScanPlan {
   std::vector<ColumnFilter> level_filters;
   std::vector<ColumnFilter> column_filters;  // In the order of the query.
   std::vector<MessagePredicate> message_filters;
+  // For each of those, compiled on first use, or null. See find_automaton.
+  mutable std::vector<std::optional<std::unique_ptr<TemplateAutomaton>>> automata;
   std::vector<PlannedStage> stages;
   // The stages after these discard no row that the filters above have accepted.
   size_t filtering_stage_count = 0;
@@ -106,7 +134,11 @@ struct ScanPlan {
   ColumnParsers parsers;
   // Those whose errors no later stage is sure to drop.
   ColumnParsers failing_parsers;
+  std::vector<std::shared_ptr<const ColumnFormat>> failing_formats;
 
+  bool has_late_filters() const { return std::ranges::any_of(column_filters, &ColumnFilter::is_late); }
+  // Returns the automaton that decides one of message_filters, without its negation, or null.
+  TemplateAutomaton* find_automaton(const MessagePredicate& filter) const;
   // Returns std::nullopt if only running the stages gives the value that the label has after them.
   std::optional<LabelReference> find_label_reference(const std::string& name, logql::Dialect name_dialect) const;
   bool run_leading_stages(LogLine& line, size_t stage_count, bool runs_replaced_stages) const;

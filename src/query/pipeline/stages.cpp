@@ -66,24 +66,7 @@ struct StageCompiler {
   LineStage operator()(const logql::UnpackStage&) const { return make_unpack_stage(hints); }
 
   LineStage operator()(const logql::RegexpStage& stage) const {
-    auto regex = compiler.compile_regex(stage.expression, /*dot_matches_newline=*/false);
-    std::vector<int> group_indexes;
-    std::vector<std::string> names;
-    for (const auto& [index, name] : regex->CapturingGroupNames()) {
-      group_indexes.push_back(index);
-      names.push_back(logql::sanitize_label_name(name));
-    }
-    check_capture_names(names, fmt::format("regexp `{}`", stage.expression), "(?P<name>.*)");
-    return [matcher = CaptureMatcher(std::move(regex), group_indexes.back() + 1), group_indexes,
-            names = std::move(names)](LogLine& line) mutable {
-      line.begin_parsing();
-      const std::span<const re2::StringPiece> groups = matcher.find_groups(line.get_message());
-      for (size_t index = 0; index < names.size() && !groups.empty(); ++index) {
-        const re2::StringPiece group = groups[group_indexes[index]];
-        line.add_parsed_label(names[index], {group.data(), group.size()});
-      }
-      return true;
-    };
+    return make_regexp_stage(stage, compiler.compile_regex(stage.expression, /*dot_matches_newline=*/false));
   }
 
   LineStage operator()(const logql::PatternStage& stage) const {
@@ -103,7 +86,7 @@ struct StageCompiler {
       line.begin_parsing();
       if (line.get_message().empty()) return true;
       pattern.match_text(line.get_message(), [&](const LinePattern::Capture& capture, std::string_view value) {
-        if (is_needed[&capture - pattern.get_captures().data()] != 0) line.add_parsed_label(capture.name, value);
+        if (is_needed[&capture - pattern.get_captures().data()] != 0) line.add_captured_label(capture.name, value);
       });
       return true;
     };
@@ -212,6 +195,26 @@ struct HintCollector {
 };
 
 }  // namespace
+
+LineStage make_regexp_stage(const logql::RegexpStage& stage, std::shared_ptr<const RE2> regex) {
+  std::vector<int> group_indexes;
+  std::vector<std::string> names;
+  for (const auto& [index, name] : regex->CapturingGroupNames()) {
+    group_indexes.push_back(index);
+    names.push_back(logql::sanitize_label_name(name));
+  }
+  check_capture_names(names, fmt::format("regexp `{}`", stage.expression), "(?P<name>.*)");
+  return [matcher = CaptureMatcher(std::move(regex), group_indexes.back() + 1), group_indexes,
+          names = std::move(names)](LogLine& line) mutable {
+    line.begin_parsing();
+    const std::span<const re2::StringPiece> groups = matcher.find_groups(line.get_message());
+    for (size_t index = 0; index < names.size() && !groups.empty(); ++index) {
+      const re2::StringPiece group = groups[group_indexes[index]];
+      line.add_captured_label(names[index], {group.data(), group.size()});
+    }
+    return true;
+  };
+}
 
 ParserHints make_parser_hints(const logql::LogQuery& query) {
   ParserHints hints{query.output_labels.value_or(std::vector<std::string>()), query.output_labels.has_value()};

@@ -29,6 +29,7 @@ Verdicts simplify_verdicts(const OpenGranule& granule, Verdicts verdicts) {
 
 Verdict evaluate_value(const ColumnFilter& filter, std::string_view value) {
   if (value == kUndecidedValue) return Verdict::kUndecided;
+  if (filter.line_predicate) return make_verdict(filter.line_predicate->matches_message(value));
   if (!filter.predicate) {
     if (value.empty()) return Verdict::kRejected;
     return logql::parse_label_value(filter.kind, value) ? Verdict::kAccepted : Verdict::kUndecided;
@@ -40,9 +41,9 @@ Verdict evaluate_value(const ColumnFilter& filter, std::string_view value) {
 // To a filter on a quantity or an address, a label that a parser has left empty is not absent.
 bool is_empty_value_undecided(const ColumnFilter& filter, bool is_absent) {
   const ColumnParsers& parsers = filter.label.parsers;
-  return !parsers.empty() && filter.predicate &&
+  return (!parsers.empty() || filter.label.format) && filter.predicate &&
          (filter.predicate->may_set_error() || filter.kind == FilterKind::kAddress) &&
-         (!is_absent || !parsers[0]->paths.empty());
+         (!is_absent || (!parsers.empty() && !parsers[0]->paths.empty()));
 }
 
 std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const ColumnFilter& filter,

@@ -83,8 +83,8 @@ std::optional<uint32_t> GranuleCounter::count_decoded_rows(uint32_t first_row) {
   const Granule& index = granule_.get_index();
   const bool uses_groups = !grouper_.needs_lines() && scan_.labels.mode != Mode::kLabelNames;
   bool are_columns_read = false;
-  const bool may_skip_rows =
-      uses_groups && first_row == 0 && !blocks_ && plan_.message_filters.empty() && !plan_.sample;
+  const bool may_skip_rows = uses_groups && first_row == 0 && !blocks_ && plan_.message_filters.empty() &&
+                             !plan_.sample && !plan_.has_late_filters() && !grouper_.needs_selected_rows();
   if (may_skip_rows && scan_.counts_bytes) {
     if (is_uniformly(verdicts, Verdict::kAccepted) && index_counter_.count_open_granule_bytes()) return std::nullopt;
   } else if (may_skip_rows) {

@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "part/service_key.h"
+#include "query/shard/regex_filter.h"
 
 namespace wintrail {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 // Beyond this many index lookups in a part, listing all its services is cheaper.
 constexpr size_t kMaxLookupCount = 128;
 
+// Fewer rows are not worth building the states of an automaton for.
+constexpr size_t kMinAutomatonRowCount = 4;
 // With this many candidates among 64 rows, they are listed by ranges.
 constexpr int kMinDenseCandidateCount = 56;
 // Rough costs, which only decide where slices end.
@@ -95,7 +98,7 @@ bool are_in_index(const std::vector<ColumnFilter>& filters, const ScannedPart& p
 
 GranuleScanner::GranuleScanner(const ScanPlan& plan, Slice& slice) : plan_(plan), slice_(slice) {
   for (const ColumnFilter& filter : plan.column_filters) {
-    if (!filter.operands.empty() || filter.reads_error || !filter.label.parsers.empty() ||
+    if (filter.is_late || !filter.operands.empty() || filter.reads_error || !filter.label.parsers.empty() ||
         filter.label.raw_source_code || filter.label.source != LabelSource::kField ||
         (filter.predicate && filter.predicate->matches_value(""))) {
       continue;
@@ -295,10 +298,18 @@ bool GranuleScanner::accepts_service(std::string_view service_key) {
 }
 
 Verdicts GranuleScanner::evaluate_label_filters() {
+  const Verdicts verdicts = evaluate_early_filters();
+  if (!plan_.has_late_filters()) return verdicts;
+  return granule_.map_entries(verdicts, [](Verdict verdict) { return std::min(verdict, Verdict::kUndecided); });
+}
+
+Verdicts GranuleScanner::evaluate_early_filters() {
   if (verdicts_) return *verdicts_;
   Verdicts verdicts = make_uniform_verdicts(Verdict::kAccepted);
   const auto apply_filters = [&](const std::vector<ColumnFilter>& filters) {
-    for (const ColumnFilter& filter : filters) verdicts = apply_column_filter(granule_, filter, verdicts);
+    for (const ColumnFilter& filter : filters) {
+      if (!filter.is_late) verdicts = apply_column_filter(granule_, filter, verdicts);
+    }
   };
   if (!are_services_in_index_) apply_filters(plan_.service_filters);
   if (!are_levels_in_index_) apply_filters(plan_.level_filters);
@@ -316,7 +327,7 @@ RowRange GranuleScanner::find_rows_in_time_range(const ServiceRun& run) {
 }
 
 RowList& GranuleScanner::select_rows(RowRange range, BlockRange blocks) {
-  select_by_labels_and_time(range);
+  select_by_labels_and_time(range, evaluate_early_filters());
   if (const RowMask* const mask = granule_.get_part().mask) {
     intersect_rows(rows_, mask->list_rows(granule_.get_index().index), /*keeps_members=*/false);
   }
@@ -327,12 +338,27 @@ RowList& GranuleScanner::select_rows(RowRange range, BlockRange blocks) {
     });
   }
   for (const MessagePredicate& filter : plan_.message_filters) apply_message_filter(filter);
+  granule_.set_selected_rows(rows_);
+  if (plan_.has_late_filters()) apply_late_filters();
   return rows_;
 }
 
-void GranuleScanner::select_by_labels_and_time(RowRange range) {
+void GranuleScanner::apply_late_filters() {
+  Verdicts verdicts = evaluate_early_filters();
+  std::span<const Verdict> row_verdicts;
+  for (const ColumnFilter& filter : plan_.column_filters) {
+    if (!filter.is_late || rows_.empty()) continue;
+    verdicts = apply_column_filter(granule_, filter, verdicts);
+    row_verdicts = granule_.expand_to_rows(verdicts, rows_);
+    keep_rows(rows_, [&](uint32_t row) { return row_verdicts[row] != Verdict::kRejected; });
+  }
+  for (const uint32_t row : rows_) {
+    if (row_verdicts[row] == Verdict::kUndecided) require_check({&row, 1}, RowCheck::kAllStages);
+  }
+}
+
+void GranuleScanner::select_by_labels_and_time(RowRange range, Verdicts verdicts) {
   rows_.clear();
-  const Verdicts verdicts = evaluate_label_filters();
   if (is_uniformly(verdicts, Verdict::kRejected)) return;
   RowConditions conditions;
   if (verdicts.scope) conditions.verdicts = granule_.expand_entries(verdicts, EntryKind::kRow).data();
@@ -436,7 +462,11 @@ void GranuleScanner::apply_text_filter(const MessagePredicate& predicate) {
     intersect_rows(empty_rows, rows_);
     require_check(empty_rows, RowCheck::kAllStages);
   }
-  const FoundRows found = find_substring_rows(predicate);
+  FoundRows found = find_substring_rows(predicate);
+  if (found.possible.size() >= kMinAutomatonRowCount) {
+    if (TemplateAutomaton* const automaton = plan_.find_automaton(predicate))
+      add_rows(found.certain, take_matching_rows(granule_, *automaton, found.possible));
+  }
   require_check(found.possible, predicate.searches_fields() ? RowCheck::kAllStages : RowCheck::kMessage);
   if (predicate.is_negated()) {
     intersect_rows(rows_, found.certain, /*keeps_members=*/false);

@@ -42,7 +42,7 @@ class GranuleScanner {
   bool accepts_level(uint32_t level_index) const { return accepted_levels_[level_index] != 0; }
   bool accepts_all_levels() const { return std::ranges::find(accepted_levels_, 0) == accepted_levels_.end(); }
 
-  // Returns the result of the label filters that the index does not decide.
+  // Returns the result of the label filters that the index does not decide. Only select_rows decides late ones.
   Verdicts evaluate_label_filters();
   // Returns the rows of `run` that are in the time range.
   RowRange find_rows_in_time_range(const ServiceRun& run);
@@ -74,7 +74,10 @@ class GranuleScanner {
   bool decide_level(std::string_view level);
   LogLine& load_line(uint32_t row);
   bool verify_message(uint32_t row);
-  void select_by_labels_and_time(RowRange range);
+  // Without the late filters.
+  Verdicts evaluate_early_filters();
+  void apply_late_filters();
+  void select_by_labels_and_time(RowRange range, Verdicts verdicts);
   bool has_built_in_match(const ScannedPart& part, TimeRange time_range, std::optional<uint32_t> segment_index);
   std::vector<GranuleMatch> look_up_granules(const ScannedPart& part, TimeRange time_range,
                                              std::optional<uint32_t> segment_index,

@@ -4,6 +4,8 @@
 #include <functional>
 
 #include "part/service_key.h"
+#include "query/shard/capture_columns.h"
+#include "query/shard/format_columns.h"
 #include "query/shard/message_columns.h"
 
 namespace wintrail {
@@ -79,7 +81,7 @@ EntryValues<bool> read_stream_presence(OpenGranule& granule) {
 }
 
 LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : granule_(granule), label_(label) {
-  if (granule.get_part().is_label_in_index(label, &granule.get_match())) return;
+  if (label.format || granule.get_part().is_label_in_index(label, &granule.get_match())) return;
   granule.get_slice().add_cost(kColumnCostNs);
   if (label.raw_source_code &&
       !granule.get_reader().find_columns(ColumnSource::kFields, *label.raw_source_code).empty()) {
@@ -105,6 +107,10 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
   add_rank(std::move(stream_labels));
   add_rank(std::move(fields));
   for (const auto& parser : label.parsers) {
+    if (parser->captures) {
+      add_rank({.parser = parser.get(), .computed = read_capture_column(granule, *parser->captures, label.name)});
+      continue;
+    }
     if (!parser->paths.empty() && !parser->paths.contains(label.name)) continue;
     add_rank({find_parsed_keys(granule, *parser, label.name), parser.get(),
               find_unparsed_rows(granule, *parser, label.name)});
@@ -112,7 +118,7 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
 }
 
 void LabelReader::add_rank(Rank rank) {
-  if (!rank.keys.empty() || rank.unparsed_rows.values.size() > 1) ranks_.push_back(std::move(rank));
+  if (!rank.keys.empty() || rank.unparsed_rows.values.size() > 1 || rank.computed) ranks_.push_back(std::move(rank));
 }
 
 const ColumnKey* LabelReader::find_only_key() const {
@@ -129,6 +135,7 @@ bool LabelReader::has_absent_rows(const LabelColumn& column) const {
 }
 
 LabelColumn LabelReader::read_column() {
+  if (label_.format) return read_format_column(granule_, *label_.format);
   LabelColumn column = get_absent_column();
   const auto add_layer = [&](auto read_layer) {
     if (has_absent_rows(column)) column = overlay_column(column, read_layer());
@@ -148,6 +155,7 @@ LabelColumn LabelReader::read_column() {
 }
 
 LabelColumn LabelReader::read_rank_column(const Rank& rank) {
+  if (rank.computed) return *rank.computed;
   if (rank.keys.size() > kMaxKeyCount) return kUndecidedColumn;
   LabelColumn result = rank.unparsed_rows;
   for (const ColumnKey& key : rank.keys) {

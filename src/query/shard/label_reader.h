@@ -39,6 +39,7 @@ class LabelReader {
     const ColumnParser* parser = nullptr;
     LabelColumn unparsed_rows = get_absent_column();
     bool has_stream_labels = false;
+    std::optional<LabelColumn> computed;  // Captures, instead of keys.
   };
 
   void add_rank(Rank rank);

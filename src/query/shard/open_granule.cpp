@@ -96,6 +96,7 @@ void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRa
   part_ = &part;
   match_ = &match;
   rows_ = rows;
+  selected_rows_ = nullptr;
   timestamps_ = {};
   block_indexes_ = {};
   number_key_.reset();

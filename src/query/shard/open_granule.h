@@ -100,6 +100,13 @@ class OpenGranule {
   const Granule& get_index() const { return *match_->granule; }
   std::span<const ServiceRun> get_runs() const { return match_->runs; }
   RowRange get_rows() const { return rows_; }
+  // The rows for which columns of captures and formats are computed, or null, which leaves those undecided.
+  const RowList* get_selected_rows() const { return selected_rows_; }
+  // From here until the next call or granule, `rows` must exist, and may only lose rows.
+  void set_selected_rows(const RowList& rows) {
+    selected_rows_ = &rows;
+    results_.clear();
+  }
   bool has_reader() const { return reader_ != nullptr; }
   GranuleReader& get_reader();
 
@@ -136,6 +143,18 @@ class OpenGranule {
   std::span<Value> allocate_array(size_t size) {
     return {static_cast<Value*>(arena_.allocate((size * sizeof(Value)) + columnar::kPaddingBytes, alignof(Value))),
             size};
+  }
+
+  // Returns compute(), which runs once for each `key` and selection of rows.
+  template <class Compute, class Value = std::invoke_result_t<Compute>>
+  Value load_result(const void* key, Compute compute) {
+    static_assert(std::is_trivially_destructible_v<Value>);
+    for (const auto& [known_key, result] : results_) {
+      if (known_key == key) return *static_cast<const Value*>(result);
+    }
+    const Value* const result = std::construct_at(allocate_array<Value>(1).data(), compute());
+    results_.emplace_back(key, result);
+    return *result;
   }
 
   // Returns the entries of `entries` that are defined.
@@ -217,6 +236,8 @@ class OpenGranule {
   const ScannedPart* part_ = nullptr;
   const GranuleMatch* match_ = nullptr;
   RowRange rows_;
+  const RowList* selected_rows_ = nullptr;
+  std::vector<std::pair<const void*, const void*>> results_;
   GranuleReader* reader_ = nullptr;  // Null until the granule is first read.
   std::optional<GranuleCharge> charge_;
   std::span<const int64_t> timestamps_;

@@ -6,15 +6,15 @@
 
 #include "part/service_key.h"
 #include "query/series_key.h"
+#include "query/shard/format_columns.h"
 #include "query/shard/message_columns.h"
+#include "query/shard/row_groups.h"
 
 namespace wintrail {
 namespace {
 
 using Mode = LabelSelection::Mode;
 
-// Up to this many combinations of values are numbered by multiplication, and more through a hash table.
-constexpr uint64_t kMaxDirectGroupCount = 1 << 15;
 // Each key costs a pass over the granule, so with more than this it is cheaper to read rows.
 constexpr size_t kMaxKeyColumnCount = 128;
 
@@ -52,6 +52,10 @@ SeriesGrouper::SeriesGrouper(const CountScan& scan, GranuleScanner& scanner)
 
 bool SeriesGrouper::is_stage_needed(const PlannedStage& stage) const {
   if (stage.role == PlannedStage::Role::kColumnParser) return scan_.labels.mode != Mode::kNamed;
+  if (stage.role == PlannedStage::Role::kColumnFormat) {
+    return (stage.may_change_message && scan_.counts_bytes) ||
+           (scan_.labels.mode != Mode::kNamed && (stage.may_set_error || !stage.listed_labels.empty()));
+  }
   if (stage.role != PlannedStage::Role::kLinesOnly) return false;
   if (stage.may_discard || (stage.may_change_message && scan_.counts_bytes)) return true;
   // Every stage that adds a label may also set an error. One that only removes labels treats a whole group alike.
@@ -63,12 +67,20 @@ bool SeriesGrouper::fails_on_parser_error() const {
   return scan_.fails_on_error && !scan_.counts_parser_errors && !scanner_.get_plan().failing_parsers.empty();
 }
 
+bool SeriesGrouper::fails_on_format_error() const {
+  return scan_.fails_on_error && !scanner_.get_plan().failing_formats.empty();
+}
+
+bool SeriesGrouper::needs_selected_rows() const {
+  return fails_on_format_error() || (labels_ && std::ranges::any_of(*labels_, &LabelReference::is_computed));
+}
+
 bool SeriesGrouper::uses_labels(const RowTraits& traits) const {
   return labels_ && (scan_.labels.mode == Mode::kNamed || !traits.has_stream_label);
 }
 
 bool SeriesGrouper::is_in_index(const ScannedPart& part, const GranuleMatch* match) const {
-  return !needs_lines_ && !fails_on_parser_error() && uses_labels(part.get_traits(match)) &&
+  return !needs_lines_ && !fails_on_parser_error() && !fails_on_format_error() && uses_labels(part.get_traits(match)) &&
          std::ranges::all_of(*labels_,
                              [&](const LabelReference& label) { return part.is_label_in_index(label, match); });
 }
@@ -107,6 +119,13 @@ EntryScope SeriesGrouper::read_columns() {
     if (!fails_on_parser_error()) break;
     if (const LabelColumn errors = read_parser_errors(granule_, *parser); errors.values.size() > 1)
       error_columns_.push_back(errors);
+  }
+  for (const auto& format : scanner_.get_plan().failing_formats) {
+    if (!fails_on_format_error()) break;
+    const LabelColumn texts = read_format_column(granule_, *format);
+    if (!has_undecided_value(texts)) continue;
+    const auto mark_error = [&](uint32_t code) { return texts.values[code] == kUndecidedValue ? code : kAbsentCode; };
+    error_columns_.push_back({granule_.map_entries(texts.codes, mark_error), texts.values});
   }
   EntryScope scope;
   for (const LabelColumn& column : columns_) scope = intersect_scopes(scope, column.codes.scope);
@@ -177,39 +196,9 @@ void SeriesGrouper::mark_undecided_rows(const RowList& rows) {
 }
 
 EntryValues<uint32_t> SeriesGrouper::assign_groups(const RowList& rows) {
-  static constexpr uint32_t kFirstGroup = 0;
-  EntryValues<uint32_t> groups{{}, {&kFirstGroup, 1}};
-  uint64_t group_count = 1;
-  // Columns of records are combined while that takes no pass over the rows.
-  for (const EntryKind kind : {EntryKind::kRecord, EntryKind::kTemplate, EntryKind::kRow}) {
-    for (const LabelColumn& column : columns_) {
-      if (column.codes.scope != kind) continue;
-      const auto value_count = static_cast<uint32_t>(column.values.size());
-      group_count *= value_count;
-      if (!groups.scope) {
-        groups = column.codes;
-      } else if (group_count <= kMaxDirectGroupCount) {
-        groups = granule_.combine_entries(groups, column.codes,
-                                          [=](uint32_t group, uint32_t code) { return (group * value_count) + code; });
-      } else {
-        const EntryScope scope = intersect_scopes(groups.scope, kind);
-        const std::span previous = granule_.expand_entries(groups, scope);
-        const std::span codes = granule_.expand_entries(column.codes, scope);
-        const std::span numbered = granule_.allocate_array<uint32_t>(codes.size());
-        const size_t entry_count = scope == EntryKind::kRow ? rows.size() : codes.size();
-        absl::flat_hash_map<uint64_t, uint32_t> numbers;
-        for (size_t index = 0; index < entry_count; ++index) {
-          const size_t entry = scope == EntryKind::kRow ? rows[index] : index;
-          numbered[entry] =
-              numbers.try_emplace((uint64_t{previous[entry]} << 32) | codes[entry], numbers.size()).first->second;
-        }
-        groups = {scope, numbered};
-        group_count = numbers.size();
-      }
-    }
-  }
-  group_count_ = group_count;
-  return groups;
+  const RowGroups groups = group_rows(granule_, columns_, rows);
+  group_count_ = groups.count;
+  return groups.groups;
 }
 
 void SeriesGrouper::append_group_key(columnar::ByteBuffer& key, const ServiceRun& run, EntryScope scope,

@@ -16,6 +16,8 @@ class SeriesGrouper {
   // True if only running the stages on each line tells whether and how it counts. Nothing below then applies.
   bool needs_lines() const { return needs_lines_; }
 
+  // True if read_columns must follow GranuleScanner::select_rows, or else leaves rows undecided.
+  bool needs_selected_rows() const;
   // True if the service and level of a row of `match`, or if null of `part`, decide its series.
   bool is_in_index(const ScannedPart& part, const GranuleMatch* match) const;
   bool reads_source(LabelSource source) const;
@@ -39,6 +41,7 @@ class SeriesGrouper {
  private:
   bool is_stage_needed(const PlannedStage& stage) const;
   bool fails_on_parser_error() const;
+  bool fails_on_format_error() const;
   bool uses_labels(const RowTraits& traits) const;
   void read_key_columns();
 

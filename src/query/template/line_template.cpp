@@ -26,7 +26,8 @@ size_t get_text_size(const TemplateValue& value) {
 
 class TemplateInterpreter {
  public:
-  TemplateInterpreter(const TemplateSyntax& syntax, LogLine& line) : line_(line), variables_(syntax.variable_count) {}
+  TemplateInterpreter(const TemplateSyntax& syntax, LogLine& line, LineTemplate::LabelLookup get_value)
+      : line_(line), get_value_(get_value), variables_(syntax.variable_count) {}
 
   // Returns kBreak or kContinue if one of them has ended the statements.
   std::optional<Statement::Kind> run_statements(const std::vector<Statement>& statements) {
@@ -110,7 +111,7 @@ class TemplateInterpreter {
 
   std::string_view get_label_value(std::string_view name) {
     cost_ += line_.get_labels().size();
-    const std::string_view value = line_.get_label_value(name);
+    const std::string_view value = get_value_(name);
     count_copy(value.size());
     return value;
   }
@@ -194,6 +195,7 @@ class TemplateInterpreter {
   }
 
   LogLine& line_;
+  LineTemplate::LabelLookup get_value_;
   std::vector<TemplateValue> variables_;
   TemplateMapPointer label_map_;
   std::string output_;
@@ -210,13 +212,28 @@ LineTemplate::LineTemplate(std::string_view source) {
 }
 
 Result<std::string> LineTemplate::expand_line(LogLine& line) const {
+  return expand_labels(line, [&](std::string_view name) { return line.get_label_value(name); });
+}
+
+Result<std::string> LineTemplate::expand_labels(LogLine& line, LabelLookup get_value) const {
   Result<std::string> text = capture_failure([&] {
-    TemplateInterpreter interpreter(*syntax_, line);
+    TemplateInterpreter interpreter(*syntax_, line, get_value);
     interpreter.run_statements(syntax_->statements);
     return interpreter.take_output();
   });
   if (!text && text.get_error().code != ErrorCode::kBadRequest) throw Failure(text.get_error());
   return text;
+}
+
+bool LineTemplate::reads_only_named_labels() const {
+  return !syntax_->reads_all_labels && !syntax_->reads_clock && !syntax_->reads_line;
+}
+
+bool LineTemplate::may_fail() const {
+  return std::ranges::any_of(syntax_->statements, [](const Statement& statement) {
+    return statement.kind != Statement::Kind::kPrint || (statement.expression.kind != Expression::Kind::kConstant &&
+                                                         statement.expression.kind != Expression::Kind::kLabel);
+  });
 }
 
 const std::vector<std::string>& LineTemplate::get_label_names() const { return syntax_->label_names; }

@@ -169,6 +169,7 @@ class TemplateParser {
     if (!is_next(TokenKind::kIdentifier)) throw_unexpected("a function");
     const TemplateFunction& function = get_template_function(tokens_[index_++].text);
     syntax_.reads_clock |= function.name == "now";
+    syntax_.reads_line |= function.name == "__line__" || function.name == "__timestamp__";
     Expression call{.kind = Expression::Kind::kCall, .function = &function};
     while (takes_arguments && is_argument_next()) call.operands.push_back(parse_operand());
     if (piped_value) call.operands.push_back(*std::move(piped_value));

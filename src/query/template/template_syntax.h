@@ -37,6 +37,7 @@ struct TemplateSyntax {
   std::vector<std::string> label_names;
   bool reads_all_labels = false;
   bool reads_clock = false;
+  bool reads_line = false;  // Its text or its timestamp.
 };
 
 // Throws Failure with kBadRequest, kUnsupported or kLimitExceeded.

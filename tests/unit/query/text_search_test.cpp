@@ -41,8 +41,15 @@ class TextGenerator {
   }
 
   std::string draw_query() {
+    const bool has_parser = random.draw_bool(0.5);
     std::string query = draw_text({"{}", "{}", R"({service="api"})", R"({host="a"})", R"({level="error"})"});
-    for (size_t count = random.draw_element<size_t>({1, 1, 2}); count > 0; --count) query += " " + draw_line_filter();
+    for (size_t count = random.draw_element<size_t>({1, 1, 2}); count > 0; --count) {
+      if (!has_parser || random.draw_bool(0.3)) query += " " + draw_line_filter();
+    }
+    for (size_t count = has_parser ? random.draw_element<size_t>({1, 1, 2}) : 0; count > 0; --count) {
+      query += " " + draw_parser();
+      while (random.draw_bool(0.5)) query += " " + draw_later_stage();
+    }
     return query;
   }
 
@@ -124,6 +131,47 @@ class TextGenerator {
                       R"(took=\d{3,}ms|after 1)", R"((?m)^request)", R"(\B00\B)"});
   }
 
+  std::string draw_parser() {
+    if (random.draw_bool(0.2)) return draw_text({"| json", "| logfmt", "| json status"});
+    if (random.draw_bool(0.4)) {
+      return fmt::format("| pattern `{}`", draw_text({R"(<client> "<method> <_>" <status> <_>)", "<_> rt=<took>",
+                                                      "<method> <level> <_>", R"(<_> HTTP/1.1" <status> <took> <_>)",
+                                                      "request <client> was <status> after <took>", "<method>e<status>",
+                                                      "10.<client>.<took> <host>", "<status>\n<method>", "<client>"}));
+    }
+    return fmt::format(
+        "| regexp `{}`",
+        draw_text({R"(^(?P<client>[0-9.]+) ")", R"( rt=(?P<took>[0-9.]+))", R"(" (?P<status>\d{3}) )",
+                   R"(^(?P<client>\S+) "(?P<method>[A-Z]+) .*?" (?P<status>\d+)(?: x(?P<took>\d+))?)",
+                   R"((?P<took>\d+) ?ms\b)", R"((?i)was (?P<status>reset|killed)|(?P<method>get))",
+                   R"((?P<status>\d+?))", R"((?P<client>[0-9a-f]{8,}))", R"((?s)(?P<method>\w+).*:(?P<status>\d+)\)$)",
+                   R"((?P<level>\w+)$)", R"(/v2/(?P<method>\C\C\C))", R"((?P<host>[^ ]*) (?P<took>.*)(\d+))"}));
+  }
+
+  std::string draw_later_stage() {
+    return draw_text({"| status >= 404",
+                      R"(| status="404")",
+                      R"(| method!="")",
+                      R"(| method=~"G.*" or took > 500)",
+                      R"(| client=ip("10.1.2.0/24"))",
+                      R"(| client!=ip("10.1.2.0/24"))",
+                      R"(| __error__="")",
+                      R"(| __error__!="")",
+                      R"(| level="info")",
+                      R"(| host="a")",
+                      "| drop method",
+                      "| line_format `{{.method}} {{.status}}` |= `GET 4`",
+                      "| line_format `{{.host}}{{.took}}` !~ `a1`",
+                      "| line_format `{{div 1000 .status}}` |= `2`",
+                      "| line_format `{{.level}}{{.service}}`",
+                      "| line_format `{{__line__}}{{.host}}` |= `0a`",
+                      "|= `GET`",
+                      "| label_format method=`{{.method | lower}}`",
+                      "| label_format took=`{{.status}}`, status=`{{.took}}`",
+                      "| label_format status=`{{div .status 100}}`",
+                      "| label_format host=`{{trunc 3 .client}}{{.host}}`"});
+  }
+
   std::string draw_line_filter() {
     const bool is_negated = random.draw_bool(0.2);
     const std::string prefix = is_negated ? "|= `` !" : "|";
@@ -179,10 +227,16 @@ void check_scans(TestShard& shard, TextGenerator& generator) {
   CountScan scan{.query = query, .time_range = time_range, .dialect = dialect};
   scan.step = scan.range = random.draw_element({Duration(10s), Duration(time_range.max_ns - time_range.min_ns + 1)});
   scan.fails_on_error = dialect == logql::Dialect::kLoki;
+  scan.counts_bytes = random.draw_bool(0.05);
+  if (!scan.counts_bytes && random.draw_bool(0.15)) {
+    scan.query += random.draw_element({" | unwrap took", R"( | unwrap status | __error__="")"});
+    scan.accumulation = Accumulation::kDistribution;
+  }
+  if (random.draw_bool(0.05)) scan.labels.mode = LabelSelection::Mode::kStream;
   std::set<std::string> names;
   for (size_t count = random.draw_index(3); count > 0; --count) names.insert(generator.draw_name());
   scan.labels.names.assign(names.begin(), names.end());
-  SCOPED_TRACE(fmt::format("by ({})", fmt::join(names, ", ")));
+  SCOPED_TRACE(fmt::format("{} by ({})", scan.query, fmt::join(names, ", ")));
   ASSERT_EQ(shard.run_scan(scan, tenant), shard.compute_expected(scan, tenant));
 }
 
