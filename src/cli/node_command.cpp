@@ -90,6 +90,8 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
   command.add_flag("--reproduce-merges", replica.reproduces_merges, "Repeat merges instead of fetching their results");
   add_duration_option(command, "--repair-after", options.repair.repair_after,
                       "Absence after which a machine's replicas move; 0 turns repair off");
+  add_duration_option(command, "--temporary-replica-after", options.repair.temporary_replica_after,
+                      "Absence after which temporary replicas stand in for a machine's; 0 turns them off");
 }
 
 void add_limit_options(CLI::App& command, NodeOptions& options) {

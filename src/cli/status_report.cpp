@@ -89,6 +89,7 @@ TableCell make_replica_cell(const json::value& replica) {
   const std::string state = get_text(replica, "state");
   if (state == "unreachable") return {node + " down", Style::kRed};
   if (state == "starting") return {node + " starting", Style::kYellow};
+  if (get_flag(replica, "temporary")) return {node + " temporary", Style::kYellow};
   if (state == "lost") {
     return {fmt::format("{} rebuilding, {} left", node, format_byte_count(get_count(replica, "pending_bytes"))),
             Style::kYellow};

@@ -39,6 +39,15 @@ struct NodeRecord {
   bool operator==(const NodeRecord&) const = default;
 };
 
+// The replica for which a temporary one stands in.
+struct AbsentReplica {
+  NodeId node;
+  // Its former index in ShardPlacement::replicas.
+  uint32_t index = 0;
+
+  bool operator==(const AbsentReplica&) const = default;
+};
+
 // To move a replica, overwrite one element of `replicas` and add the old node to `retiring_replicas`. The shard's
 // replicas then log the change, the new one rebuilds and clears `retiring_replicas`, and the old one deletes its
 // files. `replicas` must never be more than one node away from the set that the shard's log last named: while a move
@@ -48,8 +57,23 @@ struct ShardPlacement {
   std::vector<NodeId> retiring_replicas;
   // The node that the move in progress is rebuilding. Meaningful only while retiring_replicas is not empty.
   NodeId incoming_replica;
+  // Set while the move is temporary: it does not finish, so this node stays in `retiring_replicas` and keeps its files.
+  // The incoming replica is then the last of `replicas`. Never set before format version 4.
+  std::optional<AbsentReplica> absent_replica;
 
   bool operator==(const ShardPlacement&) const = default;
+  bool is_moving() const { return !retiring_replicas.empty(); }
+  bool is_temporary_replica(NodeId node) const { return absent_replica && incoming_replica == node; }
+  bool is_absent_replica(NodeId node) const { return absent_replica && absent_replica->node == node; }
+  // `replicas` as it will be once the absent replica has returned.
+  ReplicaSet list_permanent_replicas() const {
+    ReplicaSet nodes = replicas;
+    if (absent_replica) {
+      std::erase(nodes, incoming_replica);
+      nodes.insert(nodes.begin() + std::min<ptrdiff_t>(absent_replica->index, std::ssize(nodes)), absent_replica->node);
+    }
+    return nodes;
+  }
 };
 
 struct ClusterMap {

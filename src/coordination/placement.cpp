@@ -24,8 +24,6 @@ void check_machine_count(const PlacementPlanner& planner) {
   }
 }
 
-bool is_moving(const ShardPlacement& shard) { return !shard.retiring_replicas.empty(); }
-
 }  // namespace
 
 void place_shards(ClusterMap& map, uint32_t shard_count) {
@@ -86,7 +84,8 @@ void drain_node(ClusterMap& map, NodeId node) {
   const NodeState previous_state = std::exchange(record.state, NodeState::kDraining);
   const PlacementPlanner planner(map, {});
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    if (std::ranges::count(map.shards[shard.value].replicas, node) > 0 && !planner.has_possible_target(shard, node)) {
+    if (contains_node(map.shards[shard.value].list_permanent_replicas(), node) &&
+        !planner.has_possible_target(shard, node)) {
       record.state = previous_state;
       throw_failure(ErrorCode::kBadRequest,
                     "no active node can take shard {} from {}: it must be on another machine than the other two "
@@ -136,11 +135,13 @@ void start_rebalance(ClusterMap& map) { map.is_rebalancing = true; }
 
 std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& policy) {
   PlacementPlanner planner(map, policy);
+  planner.plan_returns();
   for (const NodeId node : policy.failed_nodes) planner.plan_evacuation(node);
   planner.plan_redirections();
   for (NodeId node; node.value < map.nodes.size(); node = node + 1) {
     if (map.nodes[node.value].state == NodeState::kDraining) planner.plan_evacuation(node);
   }
+  if (map.has_newest_format()) planner.plan_temporary_moves();
   if (map.is_rebalancing) planner.plan_rebalance();
   return planner.get_moves();
 }
@@ -148,18 +149,29 @@ std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& pol
 void start_move(ClusterMap& map, const ReplicaMove& move) {
   ShardPlacement& shard = map.shards.at(move.shard.value);
   const auto replica = std::ranges::find(shard.replicas, move.source);
-  WINTRAIL_CHECK(replica != shard.replicas.end() && (!is_moving(shard) || shard.incoming_replica == move.source),
+  WINTRAIL_CHECK(replica != shard.replicas.end() && (!shard.is_moving() || shard.incoming_replica == move.source),
                  "shard {} cannot move off node {}", move.shard, move.source);
-  *replica = move.target;
+  if (move.is_temporary) {
+    if (!shard.absent_replica)
+      shard.absent_replica = {move.source, static_cast<uint32_t>(replica - shard.replicas.begin())};
+    // The last replica is neither the writer nor its standby, so it loads no batch keys.
+    shard.replicas.erase(replica);
+    shard.replicas.push_back(move.target);
+  } else {
+    const NodeId replaced_node = shard.absent_replica ? shard.absent_replica->node : move.source;
+    shard.replicas = shard.list_permanent_replicas();
+    shard.absent_replica.reset();
+    std::ranges::replace(shard.replicas, replaced_node, move.target);
+  }
+  shard.retiring_replicas.push_back(move.source);
   // A replica may return to the source of an unfinished move.
   std::erase(shard.retiring_replicas, move.target);
-  shard.retiring_replicas.push_back(move.source);
   shard.incoming_replica = move.target;
 }
 
 void advance_moves(ClusterMap& map, const MovePolicy& policy) {
   for (const ReplicaMove& move : plan_moves(map, policy)) start_move(map, move);
-  if (!map.is_rebalancing || std::ranges::any_of(map.shards, is_moving)) return;
+  if (!map.is_rebalancing || std::ranges::any_of(map.shards, &ShardPlacement::is_moving)) return;
   // A failed node without replicas is not waited for.
   MovePolicy healthy_policy{.failed_nodes = policy.failed_nodes, .unwritable_nodes = policy.abandoned_targets};
   for (const ShardPlacement& shard : map.shards) {

@@ -42,6 +42,12 @@ struct MovePolicy {
   std::set<std::pair<NodeId, ShardId>> unwritable_replicas;
   // Those of unwritable_replicas whose local log cannot be written.
   std::set<std::pair<NodeId, ShardId>> unwritable_logs;
+  // The placed and the absent replicas whose logs are current and agree with the store, so that they could vote.
+  std::set<std::pair<NodeId, ShardId>> current_replicas;
+  // The unreachable nodes that have been away for so long that temporary replicas stand in for theirs.
+  std::set<NodeId> absent_nodes;
+  // The nodes that have answered again for so long that their absent replicas return.
+  std::set<NodeId> returned_nodes;
 };
 
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.
@@ -77,13 +83,16 @@ struct ReplicaMove {
   ShardId shard;
   NodeId source;
   NodeId target;
+  // A move off a temporary replica that is not temporary itself ends that state. Its target may be the absent replica,
+  // or the source, which then becomes permanent.
+  bool is_temporary = false;
 
   bool operator==(const ReplicaMove&) const = default;
 };
 
-// The moves that may start now, in priority order: off failed nodes, off draining nodes, then those of a rebalance.
-// At most one for each shard, and none that would leave a shard without two reachable replicas that it has now, or
-// without a complete one.
+// The moves that may start now, in priority order: back to absent replicas, off failed nodes, off draining nodes, to
+// temporary replicas, then those of a rebalance. None would leave a shard without two reachable replicas that it has
+// now, or without a complete one.
 std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& policy);
 // Edits the shard's placement as ShardPlacement describes.
 void start_move(ClusterMap& map, const ReplicaMove& move);

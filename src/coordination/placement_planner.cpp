@@ -11,7 +11,7 @@ namespace wintrail {
 namespace {
 
 ReplicaSet list_peers(const ShardPlacement& shard, NodeId node) {
-  ReplicaSet peers = shard.replicas;
+  ReplicaSet peers = shard.is_absent_replica(node) ? shard.list_permanent_replicas() : shard.replicas;
   std::erase(peers, node);
   return peers;
 }
@@ -44,10 +44,7 @@ PlacementPlanner::PlacementPlanner(ClusterMap map, MovePolicy policy)
     usable_sites.insert(node.site);
   }
   required_site_count_ = std::min(kReplicasPerShard, usable_sites.size());
-  for (const ShardPlacement& shard : map_.shards) {
-    count_replicas(shard.replicas, 1);
-    if (!shard.retiring_replicas.empty()) ++machines_[nodes_[shard.incoming_replica.value].machine].incoming_count;
-  }
+  for (const ShardPlacement& shard : map_.shards) count_placement(shard, 1);
 }
 
 size_t PlacementPlanner::count_usable_machines() const {
@@ -64,6 +61,16 @@ void PlacementPlanner::count_replicas(const ReplicaSet& replicas, int increment)
       node_pair_counts_[{node, peer}] += increment;
       machine_pair_counts_[{machine, nodes_[peer.value].machine}] += increment;
     }
+  }
+}
+
+// A temporary move copies no history, so it delays no other move.
+void PlacementPlanner::count_placement(const ShardPlacement& shard, int increment) {
+  count_replicas(shard.list_permanent_replicas(), increment);
+  if (shard.absent_replica) {
+    nodes_[shard.incoming_replica.value].temporary_count += increment;
+  } else if (shard.is_moving()) {
+    machines_[nodes_[shard.incoming_replica.value].machine].incoming_count += increment;
   }
 }
 
@@ -89,16 +96,22 @@ bool PlacementPlanner::can_take(const ShardPlacement& shard, const ReplicaSet& p
   return can_join(peers, node) && !contains_node(shard.replicas, node);
 }
 
+bool PlacementPlanner::is_current(ShardId shard, NodeId node) const {
+  return nodes_[node.value].is_reachable && policy_.current_replicas.contains({node, shard}) &&
+         !policy_.unwritable_logs.contains({node, shard});
+}
+
+bool PlacementPlanner::is_active(ShardId shard, NodeId node) const {
+  return nodes_[node.value].is_reachable && !policy_.incomplete_replicas.contains({node, shard});
+}
+
 bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   const ShardPlacement& shard = map_.shards[id.value];
-  if (!contains_node(shard.replicas, source)) return false;
-  if (!shard.retiring_replicas.empty() && shard.incoming_replica != source) return false;
+  if (!contains_node(shard.replicas, source) || shard.absent_replica) return false;
+  if (shard.is_moving() && shard.incoming_replica != source) return false;
   const auto is_reachable = [&](NodeId node) { return nodes_[node.value].is_reachable; };
-  const auto is_active = [&](NodeId node) {
-    return is_reachable(node) && !policy_.incomplete_replicas.contains({node, id});
-  };
   const auto is_complete = [&](NodeId node) {
-    return is_active(node) && !policy_.lagging_replicas.contains({node, id});
+    return is_active(id, node) && !policy_.lagging_replicas.contains({node, id});
   };
   // A change of replicas completes only once it is in the local logs of two of the old ones.
   const auto can_write_log = [&](NodeId node) { return !policy_.unwritable_logs.contains({node, id}); };
@@ -114,12 +127,12 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   const auto is_fetching = [&](NodeId node) {
     // A node that only lags in other shards still finishes its rebuild of this one.
     const bool is_overdue =
-        policy_.overdue_nodes.contains(node) && (is_active(node) || policy_.unwritable_nodes.contains(node));
+        policy_.overdue_nodes.contains(node) && (is_active(id, node) || policy_.unwritable_nodes.contains(node));
     return !is_complete(node) && !policy_.abandoned_targets.contains(node) && !is_overdue &&
            !(has_disk_problem(node) && has_disk_problem(source));
   };
   const bool has_complete_peer = std::ranges::any_of(peers, is_complete);
-  if (is_active(source)) return has_complete_peer && std::ranges::none_of(peers, is_fetching);
+  if (is_active(id, source)) return has_complete_peer && std::ranges::none_of(peers, is_fetching);
   // The shard may take no insert until this move, so it waits only if the source may return as the last complete one.
   const bool may_return = policy_.interrupted_replicas.contains({source, id}) &&
                           !policy_.failed_nodes.contains(source) && shard.retiring_replicas.empty();
@@ -240,11 +253,12 @@ std::optional<NodeId> PlacementPlanner::select_evacuation_target(const ShardPlac
   if (const auto successor = map_.nodes[source.value].successor; successor && can_take(shard, peers, *successor)) {
     return is_ready(*successor) ? successor : std::nullopt;
   }
-  return select_node(peers, shard.replicas.front() == source,
+  return select_node(peers, shard.list_permanent_replicas().front() == source,
                      [&](NodeId node) { return is_ready(node) && can_take(shard, peers, node); });
 }
 
 void PlacementPlanner::evacuate_replica(ShardId shard, NodeId source) {
+  if (map_.shards[shard.value].is_absent_replica(source)) return replace_absent_replica(shard);
   if (!can_start_move(shard, source)) return;
   if (const auto target = select_evacuation_target(map_.shards[shard.value], source)) {
     plan_move({shard, source, *target});
@@ -256,10 +270,95 @@ void PlacementPlanner::plan_evacuation(NodeId source) {
 }
 
 void PlacementPlanner::plan_redirections() {
+  for (ShardId id; id.value < map_.shards.size(); id = id + 1) {
+    const std::optional<AbsentReplica>& absent = map_.shards[id.value].absent_replica;
+    if (absent && policy_.abandoned_targets.contains(absent->node)) replace_absent_replica(id);
+  }
   for (const auto& [node, id] : policy_.incomplete_replicas) {
     if (!policy_.abandoned_targets.contains(node) || id.value >= map_.shards.size()) continue;
     const ShardPlacement& shard = map_.shards[id.value];
     if (!shard.retiring_replicas.empty() && shard.incoming_replica == node) evacuate_replica(id, node);
+  }
+}
+
+bool PlacementPlanner::is_returning(ShardId id) const {
+  const std::optional<AbsentReplica>& absent = map_.shards[id.value].absent_replica;
+  return absent && is_current(id, absent->node) && nodes_[absent->node.value].is_writable;
+}
+
+// The temporary replica stays if it may. That needs no entry in the log, and so works while a second voter is down.
+void PlacementPlanner::replace_absent_replica(ShardId id) {
+  // It has the history, so it returns first, and then moves like any other.
+  if (is_returning(id)) return;
+  const ShardPlacement& shard = map_.shards[id.value];
+  const NodeId absent_node = shard.absent_replica->node;
+  const NodeId temporary_node = shard.incoming_replica;
+  const NodeLoad& load = nodes_[temporary_node.value];
+  const ReplicaSet peers = list_peers(shard, temporary_node);
+  const bool can_redirect = std::ranges::all_of(peers, [&](NodeId node) { return nodes_[node.value].is_reachable; });
+  const std::optional<NodeId> successor = map_.nodes[absent_node.value].successor;
+  const bool is_preferred = can_join(peers, temporary_node) && !(successor && can_take(shard, peers, *successor));
+  if (load.is_usable && load.is_reachable && load.is_writable && (is_preferred || !can_redirect)) {
+    if (!is_throttled(temporary_node)) plan_move({id, temporary_node, temporary_node});
+  } else if (const auto target = can_redirect ? select_evacuation_target(shard, absent_node) : std::nullopt) {
+    plan_move({id, temporary_node, *target});
+  }
+}
+
+// The site rule is only a preference, because a whole site may be down.
+std::optional<NodeId> PlacementPlanner::select_temporary_target(const ShardPlacement& shard, NodeId source) const {
+  const ReplicaSet peers = list_peers(shard, source);
+  std::optional<NodeId> best_node;
+  std::tuple<bool, bool, int, int> best_cost;
+  for (NodeId node; node.value < nodes_.size(); node = node + 1) {
+    const NodeLoad& load = nodes_[node.value];
+    const auto shares_machine = [&](NodeId peer) { return nodes_[peer.value].machine == load.machine; };
+    if (!load.is_usable || !load.is_reachable || !load.is_writable || node == source || shard.is_absent_replica(node) ||
+        std::ranges::any_of(peers, shares_machine)) {
+      continue;
+    }
+    // A retiring node has the log already, and reusing it keeps the list of those short.
+    const std::tuple cost(!can_join(peers, node), !contains_node(shard.retiring_replicas, node),
+                          load.replica_count + load.temporary_count, load.temporary_count);
+    if (!best_node || cost < best_cost) std::tie(best_node, best_cost) = std::tuple(node, cost);
+  }
+  return best_node;
+}
+
+void PlacementPlanner::plan_temporary_moves() {
+  for (ShardId id; id.value < map_.shards.size(); id = id + 1) {
+    const ShardPlacement& shard = map_.shards[id.value];
+    const auto source = std::ranges::find_if(shard.replicas, [&](NodeId node) {
+      if (shard.is_moving() && node != shard.incoming_replica) return false;
+      return policy_.absent_nodes.contains(node) ||
+             (shard.absent_replica && (!nodes_[node.value].is_usable || policy_.abandoned_targets.contains(node)));
+    });
+    if (source == shard.replicas.end()) continue;
+    // Both must log the change. A retiring replica serves no queries, so one must be able to.
+    const ReplicaSet peers = list_peers(shard, *source);
+    if (!std::ranges::all_of(peers, [&](NodeId node) { return is_current(id, node); }) ||
+        std::ranges::none_of(peers, [&](NodeId node) { return is_active(id, node); })) {
+      continue;
+    }
+    if (const auto target = select_temporary_target(shard, *source))
+      plan_move({id, *source, *target, /*is_temporary=*/true});
+  }
+}
+
+// A node that has only just returned may crash again, so the shard waits unless it gains from the return.
+void PlacementPlanner::plan_returns() {
+  for (ShardId id; id.value < map_.shards.size(); id = id + 1) {
+    if (!is_returning(id)) continue;
+    const ShardPlacement& shard = map_.shards[id.value];
+    const NodeId absent_node = shard.absent_replica->node;
+    const NodeId temporary_node = shard.incoming_replica;
+    const ReplicaSet peers = list_peers(shard, temporary_node);
+    const bool gains_voter = !is_current(id, temporary_node);
+    const bool gains_queries = std::ranges::none_of(shard.replicas, [&](NodeId node) { return is_active(id, node); });
+    const bool gains_site = count_sites(peers, absent_node) > count_sites(peers, temporary_node) &&
+                            std::ranges::all_of(peers, [&](NodeId node) { return is_current(id, node); });
+    if (policy_.returned_nodes.contains(absent_node) || gains_voter || gains_queries || gains_site)
+      plan_move({id, temporary_node, absent_node});
   }
 }
 
@@ -305,11 +404,10 @@ void PlacementPlanner::plan_rebalance() {
 }
 
 void PlacementPlanner::plan_move(const ReplicaMove& move) {
-  const ReplicaSet& replicas = map_.shards[move.shard.value].replicas;
-  count_replicas(replicas, -1);
+  const ShardPlacement& shard = map_.shards[move.shard.value];
+  count_placement(shard, -1);
   start_move(map_, move);
-  count_replicas(replicas, 1);
-  ++machines_[nodes_[move.target.value].machine].incoming_count;
+  count_placement(shard, 1);
   moves_.push_back(move);
 }
 

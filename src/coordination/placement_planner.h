@@ -25,6 +25,10 @@ class PlacementPlanner {
   void plan_evacuation(NodeId source);
   // See MovePolicy::abandoned_targets.
   void plan_redirections();
+  // Gives the replicas of absent nodes temporary ones, and replaces those that cannot vote.
+  void plan_temporary_moves();
+  // Ends the temporary moves whose absent replica is back.
+  void plan_returns();
   void plan_rebalance();
   const std::vector<ReplicaMove>& get_moves() const { return moves_; }
   // Whether any node could take the replica, now or after other moves.
@@ -37,8 +41,10 @@ class PlacementPlanner {
     bool is_usable = false;  // Active, and not failed.
     bool is_reachable = true;
     bool is_writable = true;
+    // An absent replica counts, and a temporary one does not.
     int replica_count = 0;
     int writer_count = 0;
+    int temporary_count = 0;
   };
   struct MachineLoad {
     int usable_node_count = 0;
@@ -47,6 +53,7 @@ class PlacementPlanner {
   };
 
   void count_replicas(const ReplicaSet& replicas, int increment);
+  void count_placement(const ShardPlacement& shard, int increment);
   size_t count_sites(const ReplicaSet& replicas, NodeId additional_node) const;
   bool can_join(const ReplicaSet& peers, NodeId node) const;
   bool can_take(const ShardPlacement& shard, const ReplicaSet& peers, NodeId node) const;
@@ -56,6 +63,11 @@ class PlacementPlanner {
   std::optional<NodeId> select_node(const ReplicaSet& peers, bool is_writer, Predicate is_eligible) const;
   std::optional<NodeId> select_evacuation_target(const ShardPlacement& shard, NodeId source) const;
   void evacuate_replica(ShardId shard, NodeId source);
+  bool is_current(ShardId shard, NodeId node) const;
+  bool is_active(ShardId shard, NodeId node) const;
+  bool is_returning(ShardId id) const;
+  void replace_absent_replica(ShardId id);
+  std::optional<NodeId> select_temporary_target(const ShardPlacement& shard, NodeId source) const;
   bool plan_rebalancing_move(NodeId source);
   void plan_move(const ReplicaMove& move);
   bool shift_writer(NodeId source);

@@ -17,7 +17,9 @@ namespace {
 
 constexpr Duration kMinIdleInterval = 200ms;
 constexpr Duration kMaxIdleInterval = 30s;
-// While moves wait for others to finish.
+constexpr int kRoundsPerRepairDelay = 10;
+constexpr int kRoundsPerTemporaryDelay = 5;
+// While moves wait for others to finish, or a node is about to count as absent or as returned.
 constexpr Duration kBusyInterval = 1s;
 constexpr Duration kProbeTimeout = 2s;
 // With more of the nodes unreachable than one in this many, on several machines, rebuilding would do more harm than
@@ -49,6 +51,7 @@ struct ProbeReply {
   std::set<ShardId> lagging_shards;
   std::set<ShardId> unwritable_shards;
   std::set<ShardId> unwritable_log_shards;
+  std::set<ShardId> current_shards;
 };
 
 // The receiver answers for itself, and probes `nodes` in turn.
@@ -57,12 +60,42 @@ struct ProbeRequest {
   using Reply = ProbeReply;
 
   std::vector<NodeId> nodes;
+  // Without it, the reply has only its first two fields.
+  bool reads_health = true;
 };
 
+Duration select_idle_interval(const SelfRepairOptions& options) {
+  Duration interval = kMaxIdleInterval;
+  if (options.repair_after != 0s) interval = std::min(interval, options.repair_after / kRoundsPerRepairDelay);
+  if (options.temporary_replica_after != 0s)
+    interval = std::min(interval, options.temporary_replica_after / kRoundsPerTemporaryDelay);
+  return std::max(interval, kMinIdleInterval);
+}
+
+// An absent replica counts. Otherwise the temporary moves would end a mass outage, and every rebuild would follow.
 std::set<NodeId> list_replica_holders(const ClusterMap& map) {
   std::set<NodeId> nodes;
-  for (const ShardPlacement& shard : map.shards) nodes.insert(shard.replicas.begin(), shard.replicas.end());
+  for (const ShardPlacement& shard : map.shards) {
+    for (const NodeId node : shard.list_permanent_replicas()) nodes.insert(node);
+  }
   return nodes;
+}
+
+bool has_temporary_replicas(const ClusterMap& map) {
+  return std::ranges::any_of(map.shards, [](const ShardPlacement& shard) { return shard.absent_replica.has_value(); });
+}
+
+std::string describe_move(const ClusterMap& map, const MovePolicy& policy, const ReplicaMove& move) {
+  const std::string& source = map.nodes[move.source.value].name;
+  const std::string& target = map.nodes[move.target.value].name;
+  if (move.source == move.target)
+    return fmt::format("making the temporary replica of shard {} on {} permanent", move.shard, target);
+  return fmt::format("moving shard {} from {}{} {}to {}", move.shard, source,
+                     policy.unreachable_nodes.contains(move.source) ? " (unreachable)" : "",
+                     move.is_temporary                                             ? "temporarily "
+                     : map.shards[move.shard.value].is_absent_replica(move.target) ? "back "
+                                                                                   : "",
+                     target);
 }
 
 std::set<std::pair<NodeId, ShardId>> list_inactive_replicas(const ClusterMap& map, const MovePolicy& policy) {
@@ -78,7 +111,8 @@ std::set<std::pair<NodeId, ShardId>> list_inactive_replicas(const ClusterMap& ma
 bool has_requested_moves(const ClusterMap& map) {
   const auto is_draining = [&](NodeId node) { return map.nodes[node.value].state == NodeState::kDraining; };
   return map.is_rebalancing || std::ranges::any_of(map.shards, [&](const ShardPlacement& shard) {
-           return std::ranges::any_of(shard.replicas, is_draining);
+           return std::ranges::any_of(shard.replicas, is_draining) ||
+                  (shard.absent_replica && is_draining(shard.absent_replica->node));
          });
 }
 
@@ -107,8 +141,8 @@ class SelfRepair::Implementation {
         directory_(directory),
         read_health_(std::move(read_health)),
         repair_after_(options.repair_after),
-        idle_interval_(repair_after_ == 0s ? kMaxIdleInterval
-                                           : std::clamp(repair_after_ / 10, kMinIdleInterval, kMaxIdleInterval)) {
+        temporary_replica_after_(options.temporary_replica_after),
+        idle_interval_(select_idle_interval(options)) {
     serve_requests<ProbeRequest>(network,
                                  [this](NodeId, ProbeRequest request) { return answer_probe(std::move(request)); });
     tasks_.spawn_task(run_rounds());
@@ -117,7 +151,7 @@ class SelfRepair::Implementation {
   // A node's isolation can be an interval old, so it delays only moves that are planned again, not a command.
   Task<MovePolicy> survey_nodes(bool avoids_isolated_nodes) {
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
-    const ProbeResults replies = co_await probe_nodes(list_present_nodes(*map));
+    const ProbeResults replies = co_await probe_nodes(list_present_nodes(*map), {});
     MovePolicy policy;
     for (const auto& [node, reply] : replies) {
       if (!reply) policy.unreachable_nodes.insert(node);
@@ -126,9 +160,13 @@ class SelfRepair::Implementation {
         policy.unwritable_nodes.insert(node);
     }
     for (ShardId shard; shard.value < map->shards.size(); shard = shard + 1) {
-      for (const NodeId node : map->shards[shard.value].replicas) {
+      const ShardPlacement& placement = map->shards[shard.value];
+      ReplicaSet nodes = placement.replicas;
+      if (placement.absent_replica) nodes.push_back(placement.absent_replica->node);
+      for (const NodeId node : nodes) {
         const auto reply = replies.find(node);
         if (reply == replies.end() || !reply->second || !reply->second->active_shards) continue;
+        if (reply->second->current_shards.contains(shard)) policy.current_replicas.emplace(node, shard);
         if (!reply->second->active_shards->contains(shard)) policy.incomplete_replicas.emplace(node, shard);
         if (reply->second->lagging_shards.contains(shard)) policy.lagging_replicas.emplace(node, shard);
         if (reply->second->unwritable_shards.contains(shard)) policy.unwritable_replicas.emplace(node, shard);
@@ -148,7 +186,7 @@ class SelfRepair::Implementation {
     co_return std::pair(node, co_await call_node(network_, node, request, {.timeout = timeout}));
   }
 
-  Task<ProbeResults> probe_nodes(std::vector<NodeId> nodes, ProbeRequest request = {}) {
+  Task<ProbeResults> probe_nodes(std::vector<NodeId> nodes, ProbeRequest request = {.reads_health = false}) {
     TaskGroup<std::pair<NodeId, Result<ProbeReply>>> probes(runtime_);
     for (const NodeId node : nodes) probes.spawn_task(probe_node(node, request));
     ProbeResults results;
@@ -166,11 +204,12 @@ class SelfRepair::Implementation {
 
   Task<Result<ProbeReply>> answer_probe(ProbeRequest request) {
     std::set<NodeId> unreachable_nodes = co_await find_unreachable_nodes(std::move(request.nodes));
-    LocalHealth health = co_await read_health_();
+    LocalHealth health;
+    if (request.reads_health) health = co_await read_health_();
     co_return ProbeReply{directory_.has_quorum() && !is_isolated_, std::move(unreachable_nodes),
                          std::move(health.active_shards),          health.has_disk_problem,
                          std::move(health.lagging_shards),         std::move(health.unwritable_shards),
-                         std::move(health.unwritable_log_shards)};
+                         std::move(health.unwritable_log_shards),  std::move(health.current_shards)};
   }
 
   // Probes the earlier nodes from the nearest, in batches that double.
@@ -203,12 +242,14 @@ class SelfRepair::Implementation {
         witnesses.push_back(node);
     }
     if (witnesses.empty()) suspects.clear();
-    for (const auto& [witness, reply] : co_await probe_nodes(witnesses, {{suspects.begin(), suspects.end()}})) {
+    const ProbeRequest request{{suspects.begin(), suspects.end()}, /*reads_health=*/false};
+    for (const auto& [witness, reply] : co_await probe_nodes(witnesses, request)) {
       for (const NodeId suspect : std::set(suspects)) {
         if (reply && reply->unreachable_nodes.contains(suspect)) continue;
         suspects.erase(suspect);
         if (!reply) continue;
         absence_start_times_.erase(suspect);
+        silence_start_times_.erase(suspect);
         std::erase_if(interruption_start_times_, [&](const auto& entry) { return entry.first.first == suspect; });
       }
     }
@@ -234,6 +275,31 @@ class SelfRepair::Implementation {
     }
     if (suspects.empty()) co_return suspects;
     co_return co_await confirm_failures(std::move(suspects), std::move(unreachable_nodes));
+  }
+
+  // Unlike a repair, this goes on in a mass outage: it copies no history, and a site's outage is its main use.
+  Task<std::set<NodeId>> find_absent_nodes(std::set<NodeId> unreachable_nodes) {
+    std::set<NodeId> suspects;
+    const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+    if (temporary_replica_after_ == 0s || !map->has_newest_format()) co_return suspects;
+    for (const ShardPlacement& shard : map->shards) {
+      for (const NodeId node : shard.replicas) {
+        if (unreachable_nodes.contains(node)) suspects.insert(node);
+      }
+    }
+    suspects =
+        select_overdue_keys(silence_start_times_, std::move(suspects), runtime_.get_time(), temporary_replica_after_);
+    if (suspects.empty()) co_return suspects;
+    co_return co_await confirm_failures(std::move(suspects), std::move(unreachable_nodes));
+  }
+
+  std::set<NodeId> find_returned_nodes(const std::set<NodeId>& unreachable_nodes) {
+    std::set<NodeId> nodes;
+    for (const ShardPlacement& shard : directory_.get_map()->shards) {
+      if (shard.absent_replica && !unreachable_nodes.contains(shard.absent_replica->node))
+        nodes.insert(shard.absent_replica->node);
+    }
+    return select_overdue_keys(return_start_times_, std::move(nodes), runtime_.get_time(), temporary_replica_after_);
   }
 
   std::set<NodeId> find_abandoned_targets(const std::set<NodeId>& unwritable_nodes) {
@@ -281,6 +347,8 @@ class SelfRepair::Implementation {
   Task<bool> observe_cluster() {
     MovePolicy policy = co_await survey_nodes(/*avoids_isolated_nodes=*/true);
     policy.failed_nodes = co_await find_failed_nodes(policy.unreachable_nodes);
+    policy.absent_nodes = co_await find_absent_nodes(policy.unreachable_nodes);
+    policy.returned_nodes = find_returned_nodes(policy.unreachable_nodes);
     policy.abandoned_targets = find_abandoned_targets(policy.unwritable_nodes);
     policy.overdue_nodes = find_overdue_nodes(policy);
     policy.interrupted_replicas = co_await find_interrupted_replicas(policy);
@@ -289,16 +357,15 @@ class SelfRepair::Implementation {
       return policy.unreachable_nodes.contains(node) ||
              map->nodes[node.value].machine == map->nodes.at(local_node_.value).machine;
     });
-    if (policy.failed_nodes.empty() && policy.abandoned_targets.empty() && !has_requested_moves(*map)) co_return false;
+    if (policy.failed_nodes.empty() && policy.absent_nodes.empty() && policy.abandoned_targets.empty() &&
+        !has_requested_moves(*map) && !has_temporary_replicas(*map)) {
+      co_return false;
+    }
     ClusterMap planned_map = *map;
     advance_moves(planned_map, policy);
     if (planned_map == *map) co_return false;
 
-    for (const ReplicaMove& move : plan_moves(*map, policy)) {
-      spdlog::info("moving shard {} from {}{} to {}", move.shard, map->nodes[move.source.value].name,
-                   policy.failed_nodes.contains(move.source) ? " (unreachable)" : "",
-                   map->nodes[move.target.value].name);
-    }
+    for (const ReplicaMove& move : plan_moves(*map, policy)) spdlog::info("{}", describe_move(*map, policy, move));
     const Status status =
         co_await directory_.update_map([&policy](ClusterMap& stored_map) { advance_moves(stored_map, policy); });
     if (!status) spdlog::warn("cannot start moves: {}", status.get_error().message);
@@ -314,17 +381,21 @@ class SelfRepair::Implementation {
         return directory_.get_map() != map &&
                (!absence_start_times_.empty() || has_requested_moves(*directory_.get_map()));
       });
-      const bool is_active =
-          (repair_after_ != 0s || has_requested_moves(*directory_.get_map())) && co_await is_observer();
+      const bool has_work = repair_after_ != 0s || temporary_replica_after_ != 0s ||
+                            has_requested_moves(*directory_.get_map()) || has_temporary_replicas(*directory_.get_map());
+      const bool is_active = has_work && co_await is_observer();
       if (!is_active) {
         absence_start_times_.clear();
+        silence_start_times_.clear();
+        return_start_times_.clear();
         disk_problem_start_times_.clear();
         lag_start_times_.clear();
         interruption_start_times_.clear();
         is_isolated_ = false;
       }
       const bool has_moved = is_active && co_await observe_cluster();
-      const bool is_busy = has_moved || (is_active && has_requested_moves(*directory_.get_map()));
+      const bool is_busy = has_moved || !silence_start_times_.empty() || !return_start_times_.empty() ||
+                           (is_active && has_requested_moves(*directory_.get_map()));
       round_time = runtime_.get_time() + (is_busy ? std::min(kBusyInterval, idle_interval_) : idle_interval_);
     }
   }
@@ -335,9 +406,13 @@ class SelfRepair::Implementation {
   ClusterDirectory& directory_;
   HealthReader read_health_;
   Duration repair_after_;
+  Duration temporary_replica_after_;
   Duration idle_interval_;
   // On the observer only.
   std::map<NodeId, TimePoint> absence_start_times_;
+  // Unlike those, they run in a mass outage.
+  std::map<NodeId, TimePoint> silence_start_times_;
+  std::map<NodeId, TimePoint> return_start_times_;
   std::map<NodeId, TimePoint> disk_problem_start_times_;
   std::map<NodeId, TimePoint> lag_start_times_;
   std::map<std::pair<NodeId, ShardId>, TimePoint> interruption_start_times_;

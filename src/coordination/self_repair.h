@@ -1,4 +1,5 @@
-// Moves replicas without an operator: off machines that stay away, off draining nodes, and for a rebalance.
+// Moves replicas without an operator: to temporary replicas and back, off machines that stay away, off draining nodes,
+// and for a rebalance.
 // Every node runs one instance. For the event loop thread.
 #pragma once
 
@@ -14,6 +15,9 @@ namespace wintrail {
 struct SelfRepairOptions {
   // How long a node must be unreachable before its replicas move. Zero turns repair off, but not drains.
   Duration repair_after = 30min;
+  // How long a node must be unreachable before temporary replicas stand in for its own, and reachable again before
+  // those return. Zero starts no temporary move.
+  Duration temporary_replica_after = 10s;
 };
 
 class SelfRepair {
@@ -27,6 +31,8 @@ class SelfRepair {
     std::set<ShardId> unwritable_shards;
     // Those of unwritable_shards whose local log cannot be written.
     std::set<ShardId> unwritable_log_shards;
+    // See MovePolicy::current_replicas.
+    std::set<ShardId> current_shards;
   };
   using HealthReader = std::function<Task<LocalHealth>()>;
 

@@ -119,7 +119,7 @@ Task<bool> Quorum::propose_entry(ChainPoint head, LogEntry entry) {
 }
 
 Task<bool> Quorum::find_agreeing_voter() {
-  for (const NodeId node : ReplicaSet(get_voters(core_.log.get_state()))) {
+  for (const NodeId node : core_.order_by_responsiveness(get_voters(core_.log.get_state()))) {
     if (node == core_.context.node) continue;
     const auto reply = co_await core_.follower.sync_with_peer(node);
     if (reply && reply->is_current) co_return true;
@@ -252,7 +252,7 @@ Task<Status> Quorum::confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, 
 
 Task<Status> Quorum::confirm_locally(ChainPoint point, BlockRange blocks, TimePoint deadline) {
   const ShardLog& log = core_.log;
-  fetcher_.expedite_block(blocks.first);
+  if (!blocks.empty()) fetcher_.expedite_block(blocks.first);
   const auto history = std::pair(log.get_epoch(), log.get_generation());
   const bool is_durable = co_await core_.changed.wait_until(
       deadline, [&] { return log.get_durable_position() >= point.position && core_.parts.holds_blocks(blocks); });

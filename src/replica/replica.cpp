@@ -160,11 +160,15 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.has_lost_part = !state.lost_parts.empty();
   status.has_pending_deletion = state.deletion_log.is_pending();
   status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);
+  status.voters = get_voters(state);
+  status.is_current = log.is_current();
   status.is_incomplete_for_space = core_.parts.is_incomplete_for_space();
   status.is_log_unwritable = !log.get_disk_problem().empty();
   status.disk_error = status.is_log_unwritable ? ErrorCode::kDiskFailure : fetcher_.get_recent_push_error();
   for (const auto& [block, missing] : core_.parts.get_missing_parts()) {
-    status.pending_byte_count += fetcher_.get_remaining_byte_count(missing.part);
+    const uint64_t byte_count = fetcher_.get_remaining_byte_count(missing.part);
+    status.pending_byte_count += byte_count;
+    if (fetcher_.is_postponed(missing.part)) status.postponed_byte_count += byte_count;
   }
   if (detail == StatusDetail::kFiles) status.files = core_.parts.list_files();
   if (const auto snapshot = log.get_phase() == ReplicaPhase::kActive ? snapshots_.get_snapshot() : Error{}) {

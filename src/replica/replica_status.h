@@ -68,6 +68,12 @@ struct ReplicaStatus {
   // Its log may then be old without its knowledge.
   bool lacks_store_quorum = false;
   bool is_log_unwritable = false;  // Implies disk_error.
+  // Its log holds every entry that it ever confirmed. Unlike is_voting, this can hold for a retiring replica.
+  bool is_current = false;
+  // Those of the pending bytes that a temporary replica does not fetch for now.
+  uint64_t postponed_byte_count = 0;
+  // See get_voters. Release 0.3.0 names none.
+  ReplicaSet voters;
 };
 
 inline bool is_disk_error(const Error& error) {

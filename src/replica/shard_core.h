@@ -46,6 +46,14 @@ struct ShardCore {
     return holders;
   }
 
+  // Puts the nodes last whose answer may take a timeout: the unresponsive ones, and the absent replica.
+  ReplicaSet order_by_responsiveness(ReplicaSet nodes) const {
+    const ShardPlacement& placement = context.get_placement(shard);
+    std::ranges::partition(
+        nodes, [&](NodeId node) { return !placement.is_absent_replica(node) && context.network.is_responsive(node); });
+    return nodes;
+  }
+
   // Nothing expires while its duration is 0.
   RetentionSetting get_retention() const {
     return std::max(context.directory.get_map()->get_retention_setting(), log.get_state().retention);

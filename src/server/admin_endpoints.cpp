@@ -88,16 +88,22 @@ Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpReque
 }
 
 // A shard's log records a move only with two of the replicas from before it.
-void check_moves_can_start(const ClusterMap& map, NodeId old_node, const std::set<NodeId>& unreachable_nodes) {
+void check_moves_can_start(const ClusterMap& map, NodeId old_node, const MovePolicy& policy) {
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
     const ShardPlacement& placement = map.shards[shard.value];
     ReplicaSet nodes = placement.replicas;
-    if (!placement.retiring_replicas.empty())
+    // A temporary replica that has become permanent votes already.
+    if (placement.is_moving() && !placement.absent_replica &&
+        policy.current_replicas.contains({placement.incoming_replica, shard}) &&
+        contains_node(placement.retiring_replicas, old_node)) {
+      continue;
+    }
+    if (placement.is_moving())
       std::ranges::replace(nodes, placement.incoming_replica, placement.retiring_replicas.front());
     if (!contains_node(nodes, old_node)) continue;
     std::vector<std::string> names;
     for (const NodeId node : nodes) {
-      if (unreachable_nodes.contains(node)) names.push_back(map.nodes[node.value].name);
+      if (policy.unreachable_nodes.contains(node)) names.push_back(map.nodes[node.value].name);
     }
     if (names.size() < 2) continue;
     throw_failure(ErrorCode::kConflict,
@@ -125,7 +131,7 @@ Task<HttpResponse> start_replacement(NodeEnvironment environment, SelfRepair& re
   };
   HttpResponse response = co_await edit_map(environment, edit, request);
   const ClusterMap& map = *environment.directory.get_map();
-  check_moves_can_start(map, find_node_parameter(map, request, "old"), policy.unreachable_nodes);
+  check_moves_can_start(map, find_node_parameter(map, request, "old"), policy);
   co_return response;
 }
 

@@ -97,6 +97,7 @@ json::object describe_replica(const std::string& node_name, const ReplicaStatus&
   return {{"node", node_name},
           {"state", get_replica_state_name(replica.state)},
           {"accepts_inserts", replica.accepts_inserts},
+          {"voting", replica.is_voting},
           {"position", replica.position.value},
           {"log_position", replica.log_position.value},
           {"lag", (head - replica.position.value).value},
@@ -107,6 +108,7 @@ json::object describe_replica(const std::string& node_name, const ReplicaStatus&
           {"bytes", replica.target_byte_count},
           {"pending_parts", replica.pending_part_count},
           {"pending_bytes", replica.pending_byte_count},
+          {"postponed_bytes", replica.postponed_byte_count},
           {"needs_restore", replica.needs_restore},
           {"problem", replica.problem}};
 }
@@ -126,6 +128,7 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
     }
     const Position head = std::max(replica->log_position, leading != nullptr ? leading->log_position : Position());
     json::object description = describe_replica(name, *replica, head);
+    if (placement.is_temporary_replica(node)) description["temporary"] = true;
     if (status->probe && status->probe->read_errors.contains(shard)) {
       description["query_error"] = status->probe->read_errors.at(shard).message;
     }
@@ -136,6 +139,7 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
           {"health", get_health_name(health.health)},
           {"accepts_inserts", !health.insert_error},
           {"insert_error", health.insert_error ? get_error_name(*health.insert_error) : ""},
+          {"missing_voters", list_node_names(map, health.missing_voters)},
           {"serves_queries", health.serves_queries},
           {"log_position", leading != nullptr ? json::value(leading->log_position.value) : json::value()},
           {"part_count", leading != nullptr ? json::value(leading->target_part_count) : json::value()},
@@ -143,6 +147,8 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
           {"bytes", leading != nullptr ? json::value(leading->target_byte_count) : json::value()},
           {"placement", list_node_names(map, placement.replicas)},
           {"retiring", list_node_names(map, placement.retiring_replicas)},
+          {"absent", placement.absent_replica ? json::value(map.nodes.at(placement.absent_replica->node.value).name)
+                                              : json::value()},
           {"replicas", std::move(replicas)}};
 }
 

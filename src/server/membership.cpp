@@ -26,7 +26,9 @@ Status check_machine(const ClusterMap& map, NodeId node, const std::string& mach
   const NodeRecord& record = map.nodes.at(node.value);
   if (record.machine == machine) return Ok{};
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    const ReplicaSet& replicas = map.shards[shard.value].replicas;
+    const ShardPlacement& placement = map.shards[shard.value];
+    ReplicaSet replicas = placement.replicas;
+    if (placement.absent_replica) replicas.push_back(placement.absent_replica->node);
     for (const NodeId peer : replicas) {
       if (map.nodes[peer.value].machine != machine || !contains_node(replicas, node)) continue;
       return make_error(ErrorCode::kConflict,

@@ -5,6 +5,7 @@
 
 #include "query/gateway/query_gateway.h"
 #include "recovery/node_recovery.h"
+#include "replica/membership/repair_health.h"
 #include "server/admin_endpoints.h"
 #include "server/backup_endpoints.h"
 #include "server/component_metrics.h"
@@ -111,8 +112,11 @@ Status NodeServices::check_readiness() const {
   const NodeStatus status = get_node_status();
   // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.
   // Nor does one that waits for an absent node, or every node that shares a shard with it would lose its clients.
+  // Nor does one that is moving here, because a site's outage opens temporary replicas on every node at once.
   const auto starting_count = std::ranges::count_if(status.replicas, [&](const ReplicaStatus& replica) {
-    return replica.state == ReplicaState::kStarting &&
+    const ShardPlacement& placement = get_placement(*environment_.directory.get_map(), replica.shard);
+    const bool is_incoming = placement.is_moving() && placement.incoming_replica == environment_.node;
+    return replica.state == ReplicaState::kStarting && !is_incoming &&
            (replica.awaited_nodes.empty() || status.uptime < kPeerStartTime);
   });
   if (starting_count == 0) return Ok{};
@@ -154,21 +158,12 @@ std::vector<NodeId> NodeServices::list_expected_peers() const {
 
 Task<SelfRepair::LocalHealth> NodeServices::get_repair_health() {
   const NodeStatus status = get_node_status();
-  std::set<ShardId> active_shards;
-  std::set<ShardId> unwritable_shards;
-  std::set<ShardId> unwritable_log_shards;
-  for (const ReplicaStatus& replica : status.replicas) {
-    if (replica.state == ReplicaState::kActive) active_shards.insert(replica.shard);
-    if (replica.disk_error) unwritable_shards.insert(replica.shard);
-    if (replica.is_log_unwritable) unwritable_log_shards.insert(replica.shard);
-  }
-  std::set<ShardId> lagging_shards = co_await find_lagging_shards(environment_.runtime, replicas_, status.replicas);
+  SelfRepair::LocalHealth health = summarize_repair_health(status.replicas);
+  health.has_disk_problem |= status.disk_problem.has_value();
+  health.lagging_shards = co_await find_lagging_shards(environment_.runtime, replicas_, status.replicas);
   // Without the store, a log may be old although the replica has all of its parts.
-  if (!status.has_store_quorum) lagging_shards = active_shards;
-  co_return SelfRepair::LocalHealth{
-      std::move(active_shards),
-      status.disk_problem || std::ranges::any_of(status.replicas, &ReplicaStatus::is_incomplete_for_space),
-      std::move(lagging_shards), std::move(unwritable_shards), std::move(unwritable_log_shards)};
+  if (!status.has_store_quorum) health.lagging_shards = *health.active_shards;
+  co_return health;
 }
 
 Task<> NodeServices::drain_inserts() {

@@ -62,6 +62,18 @@ std::optional<ErrorCode> find_observed_error(const ClusterReport& report, ShardI
   return latest.error;
 }
 
+// During a move, the voters are not the placed nodes.
+ReplicaSet list_missing_voters(const ClusterReport& report, const ReplicaSet& placed_nodes,
+                               const ReplicaStatus* leading_replica) {
+  ReplicaSet nodes =
+      leading_replica != nullptr && !leading_replica->voters.empty() ? leading_replica->voters : placed_nodes;
+  std::erase_if(nodes, [&](NodeId node) {
+    return node.value >= report.nodes.size() || find_node_status(report, node) != nullptr;
+  });
+  std::ranges::sort(nodes);
+  return nodes.size() >= 2 ? nodes : ReplicaSet();
+}
+
 }  // namespace
 
 const ReplicaStatus* find_replica(const ClusterReport& report, NodeId node, ShardId shard) {
@@ -79,6 +91,8 @@ ShardHealth judge_shard(const ClusterMap& map, const ClusterReport& report, Shar
   const ReplicaSet& nodes = map.shards[shard.value].replicas;
   ShardHealth result{.insert_error = find_probed_error(report, nodes, shard)};
   if (!result.insert_error) result.insert_error = find_observed_error(report, shard);
+  // A shard has one move at a time, so until that ends, no temporary replica could stand in for another node.
+  if (map.shards[shard.value].is_moving()) result.health = Health::kDegraded;
   for (const NodeId node : nodes) {
     const ReplicaStatus* replica = find_replica(report, node, shard);
     const bool is_active = replica != nullptr && replica->state == ReplicaState::kActive;
@@ -100,6 +114,7 @@ ShardHealth judge_shard(const ClusterMap& map, const ClusterReport& report, Shar
   }
   if (const auto query = report.own_queries.outcomes.find(shard); query != report.own_queries.outcomes.end())
     result.serves_queries &= !query->second.error;
+  if (result.insert_error) result.missing_voters = list_missing_voters(report, nodes, result.leading_replica);
   if (result.insert_error || !result.serves_queries) result.health = Health::kUnavailable;
   return result;
 }

@@ -14,6 +14,8 @@ struct ShardHealth {
   bool serves_queries = false;
   // The replica that is furthest in the log. Null if none knows the log, so that the shard's size is unknown.
   const ReplicaStatus* leading_replica = nullptr;
+  // The unreachable voters, if inserts fail because fewer than two remain.
+  ReplicaSet missing_voters;
 };
 
 const ReplicaStatus* find_replica(const ClusterReport& report, NodeId node, ShardId shard);

@@ -1,5 +1,6 @@
 #include "server/status_problems.h"
 
+#include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -109,15 +110,28 @@ void find_shard_outages(const json::value& shard, Findings& findings) {
                          get_shard_name(shard));
   }
   if (!get_flag(shard, "serves_queries")) findings.add_finding("Queries fail for shards", get_shard_name(shard));
+  // No administrative command can stand in for them, because either may hold the only copy of the newest lines.
+  std::vector<std::string> names;
+  for (const json::value& node : get_array(shard, "missing_voters")) names.emplace_back(node.as_string());
+  if (names.empty()) return;
+  findings.add_finding(fmt::format("Start {} of {} with the old disk (`systemctl start wintrail-node@{}`) for shards",
+                                   names.size() == 2 ? "one" : "two", fmt::join(names, ", "),
+                                   std::string(absl::StripPrefix(names.front(), "node-"))),
+                       get_shard_name(shard));
 }
 
 void find_replica_problems(const json::value& status, const json::value& shard, Findings& findings) {
   const std::string name = get_shard_name(shard);
-  if (!get_array(shard, "retiring").empty()) findings.add_finding("A replica is moving for shards", name);
+  if (const std::string absent = get_text(shard, "absent"); !absent.empty()) {
+    findings.add_finding(fmt::format("Temporary replicas stand in for {} in shards", absent), name);
+  } else if (!get_array(shard, "retiring").empty()) {
+    findings.add_finding("A replica is moving for shards", name);
+  }
   for (const json::value& replica : get_array(shard, "replicas")) {
     const std::string node = get_text(replica, "node");
     const std::string problem = get_text(replica, "problem");
-    if (get_text(replica, "state") == "lost") findings.add_finding(node + " is rebuilding shards", name);
+    if (get_text(replica, "state") == "lost" && !get_flag(replica, "temporary"))
+      findings.add_finding(node + " is rebuilding shards", name);
     if (get_flag(replica, "catching_up")) findings.add_finding(node + " is catching up on shards", name);
     // Every replica reports a lost quorum, which has a finding of its own.
     if (!get_flag(status, "store_quorum") && problem.ends_with("store has no quorum")) continue;

@@ -64,9 +64,7 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options, bool prints_trace)
 void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction) {
   for (const KeyValue& put : transaction.puts) {
     add_to_digest(compute_checksum(put.value));
-    if (put.key == "map")
-      give_up_times_.try_emplace(decode_value<ClusterMap>(std::string_view(put.value).substr(1)).lineage.get_id(),
-                                 get_time());
+    if (put.key == "map") observe_map(decode_value<ClusterMap>(std::string_view(put.value).substr(1)));
     if (!put.key.starts_with("log/")) {
       if (put.key.starts_with("head/") || put.key == "map_version")
         print_trace("store: node {} sets {} to {}", node, put.key, put.value);
@@ -89,6 +87,23 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
     count_event("restore");
     for (const std::string& event : checker_.check_restore(shard, get_store_head(shard)->point)) count_event(event);
     deletion_checker_.record_restore(shard);
+  }
+}
+
+void CheckedCluster::observe_map(const ClusterMap& map) {
+  give_up_times_.try_emplace(map.lineage.get_id(), get_time());
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    const ShardPlacement& placement = map.shards[shard.value];
+    const std::optional<AbsentReplica>& absent = placement.absent_replica;
+    print_trace("store: map {} places shard {} on [{}], retiring [{}]{}", map.version, shard,
+                fmt::join(placement.replicas, " "), fmt::join(placement.retiring_replicas, " "),
+                absent ? fmt::format(", absent {}", absent->node) : "");
+    if (!absent) continue;
+    count_event("map with a temporary replica");
+    if (!contains_node(placement.retiring_replicas, absent->node) || contains_node(placement.replicas, absent->node) ||
+        placement.incoming_replica != placement.replicas.back()) {
+      checker_.report_violation("placement: map {} has a malformed temporary move of shard {}", map.version, shard);
+    }
   }
 }
 

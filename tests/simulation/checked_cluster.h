@@ -93,6 +93,7 @@ class CheckedCluster : public SimulatedCluster {
                                        Duration read_time);
   void verify_pinned_files(NodeProcess& process, const Snapshot& snapshot);
   void observe_writes(NodeId node, const Transaction& transaction);
+  void observe_map(const ClusterMap& map);
   void check_give_up_delay(const EpochStart& start);
   void add_to_digest(uint64_t value) { digest_ = (digest_ ^ value) * 0x9e3779b97f4a7c15 + (digest_ >> 32); }
 

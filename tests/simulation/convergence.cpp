@@ -179,9 +179,10 @@ std::string describe_replicas(CheckedCluster& cluster) {
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
     const ShardPlacement& placement = map.shards[shard.value];
     const StoreHead head = cluster.get_store_head(shard).value_or(StoreHead{});
-    text += fmt::format("shard {}: store at {} of epoch {}; map {} of epoch {} has replicas [{}], retiring [{}]\n",
+    text += fmt::format("shard {}: store at {} of epoch {}; map {} of epoch {} has replicas [{}], retiring [{}]{}\n",
                         shard, head.point.position, head.epoch, map.version, map.epoch,
-                        fmt::join(placement.replicas, " "), fmt::join(placement.retiring_replicas, " "));
+                        fmt::join(placement.replicas, " "), fmt::join(placement.retiring_replicas, " "),
+                        placement.absent_replica ? fmt::format(", absent {}", placement.absent_replica->node) : "");
     for (const NodeId node : cluster.get_nodes()) {
       const auto status = cluster.get_replica_status(node, shard);
       text += !status ? fmt::format("  {}\n", status.get_error().message)

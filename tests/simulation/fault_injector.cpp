@@ -12,11 +12,18 @@ namespace {
 constexpr Duration kMaxStall = 4s;
 
 // Does nothing if the rules of ShardPlacement forbid the move.
-void move_if_allowed(ClusterMap& map, const ReplicaMove& move) {
+void move_if_allowed(ClusterMap& map, ReplicaMove move) {
   const ShardPlacement& placement = get_placement(map, move.shard);
   if (move.target.value >= map.nodes.size() || map.nodes[move.target.value].state == NodeState::kRemoved) return;
-  if (contains_node(placement.replicas, move.source) && !contains_node(placement.replicas, move.target) &&
-      (placement.retiring_replicas.empty() || placement.incoming_replica == move.source)) {
+  if (move.is_temporary && placement.is_absent_replica(move.target)) return;
+  const bool replaces_absent_replica = !move.is_temporary && placement.is_absent_replica(move.source);
+  if (replaces_absent_replica) {
+    if (move.target == move.source) return;
+    move.source = placement.incoming_replica;
+  }
+  if (contains_node(placement.replicas, move.source) &&
+      (!contains_node(placement.replicas, move.target) || (replaces_absent_replica && move.target == move.source)) &&
+      (!placement.is_moving() || placement.incoming_replica == move.source)) {
     start_move(map, move);
   }
 }
@@ -46,6 +53,8 @@ FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
            {"cut off store", &FaultInjector::cut_off_store},
            {"toggle merges", &FaultInjector::toggle_merges},
            {"move replica", &FaultInjector::move_replica},
+           {"move replica temporarily", &FaultInjector::move_replica_temporarily},
+           {"stop node for long", &FaultInjector::stop_node_for_long},
            {"join node", &FaultInjector::join_node},
            {"remove node", &FaultInjector::remove_node},
            {"run restore-log", &FaultInjector::run_restore_log}}) {
@@ -116,6 +125,7 @@ void FaultInjector::stop_faults() {
   cluster_.print_trace("faults stop");
   is_round_running_ = false;
   has_formed_ = true;
+  has_long_outage_ = false;
   round_tasks_.cancel_tasks();
   cluster_.set_entry_observer({});
   cluster_.get_network().set_conditions({});
@@ -313,12 +323,31 @@ void FaultInjector::toggle_merges() {
   round_tasks_.spawn_task(update_map([is_paused](ClusterMap& map) { map.are_merges_paused = is_paused; }));
 }
 
-void FaultInjector::move_replica() {
-  const ShardId shard(random_.draw_index(cluster_.get_newest_map().shards.size()));
-  const ReplicaMove move{shard, random_.draw_element(cluster_.get_newest_map().shards[shard.value].replicas),
-                         draw_node()};
+void FaultInjector::move_any_replica(bool is_temporary) {
+  const ClusterMap map = cluster_.get_newest_map();
+  const ShardId shard(random_.draw_index(map.shards.size()));
+  const ShardPlacement& placement = map.shards[shard.value];
+  const NodeId source =
+      random_.draw_element(random_.draw_bool(0.5) ? placement.replicas : placement.list_permanent_replicas());
+  const ReplicaMove move{shard, source, draw_node(), is_temporary};
   if (move.target != absent_node_)
-    round_tasks_.spawn_task(update_map([move](ClusterMap& map) { move_if_allowed(map, move); }));
+    round_tasks_.spawn_task(update_map([move](ClusterMap& stored_map) { move_if_allowed(stored_map, move); }));
+}
+
+// As by an observer whose survey is out of date: the source may be running, and its peers may not.
+void FaultInjector::move_replica_temporarily() {
+  if (cluster_.get_options().repair) move_any_replica(/*is_temporary=*/true);
+}
+
+// For long enough that temporary replicas join, and meet the round's other faults.
+void FaultInjector::stop_node_for_long() {
+  if (!cluster_.get_options().repair || std::exchange(has_long_outage_, true)) return;
+  const NodeId node = draw_node();
+  random_.draw_bool(0.5) ? cluster_.cut_power(node) : cluster_.kill_node(node);
+  round_tasks_.spawn_task(run_later(random_.draw_duration(4s, 15s), [this, node] {
+    has_long_outage_ = false;
+    start_node_later(node);
+  }));
 }
 
 void FaultInjector::join_node() {
@@ -344,7 +373,7 @@ Task<> FaultInjector::complete_move(NodeId source, ReplicaSet excluded_nodes) {
     const ShardPlacement placement = cluster_.get_newest_map().shards[0];
     if (!contains_node(placement.replicas, source) && placement.retiring_replicas.empty()) co_return;
     const ReplicaMove move{ShardId(0), source, draw_node()};
-    if (contains_node(placement.replicas, source) && !contains_node(excluded_nodes, move.target)) {
+    if (contains_node(placement.list_permanent_replicas(), source) && !contains_node(excluded_nodes, move.target)) {
       co_await update_map([move](ClusterMap& map) { move_if_allowed(map, move); });
     }
     co_await sleep_for(cluster_.get_clock(), 200ms);

@@ -63,7 +63,10 @@ class FaultInjector {
   void lose_quorum();
   void cut_off_store();
   void toggle_merges();
-  void move_replica();
+  void move_any_replica(bool is_temporary);
+  void move_replica() { move_any_replica(/*is_temporary=*/false); }
+  void move_replica_temporarily();
+  void stop_node_for_long();
   void join_node();
   void remove_node();
   void run_restore_log();
@@ -121,6 +124,7 @@ class FaultInjector {
   // At most one node is removed in a seed. It keeps running, as it does while it has a replica.
   std::optional<NodeId> removed_node_;
   bool is_round_running_ = false;
+  bool has_long_outage_ = false;
   bool is_replacing_replicas_ = false;
   std::vector<std::vector<DiskImage>> disk_images_;
   std::vector<StoreImage> store_images_;

@@ -10,6 +10,7 @@
 #include "simulation/forked_histories.h"
 #include "simulation/late_retry_client.h"
 #include "simulation/lost_growth.h"
+#include "simulation/machine_outage.h"
 #include "simulation/routed_client.h"
 #include "simulation/row_search_client.h"
 
@@ -61,6 +62,10 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
     options.max_shard_count = options.shard_count + random.draw_element({1U, 2U, 3U});
   }
   options.has_joining_node = options.node_count > 3 && random.draw_bool(0.4);
+  if (options.node_count > 3 && random.draw_bool(0.7)) {
+    options.repair = {.repair_after = random.draw_element<Duration>({6s, 30min, 30min}),
+                      .temporary_replica_after = random.draw_element<Duration>({1s, 1s, 3s})};
+  }
   return options;
 }
 
@@ -83,6 +88,8 @@ class SeededRun {
     for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
     if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_))
       cluster_.count_event("garbage check");
+    if (!has_failed() && !injector_.get_absent_node() && random_.draw_bool(0.4))
+      MachineOutage(cluster_, random_.draw_bits()).run_round();
     if (!has_failed() && !injector_.get_absent_node()) run_last_round();
     for (const NodeId node : cluster_.get_nodes()) {
       const NodeProcess* const process = cluster_.find_process(node);

@@ -1,12 +1,20 @@
 #include "simulation/simulated_cluster.h"
 
 #include "recovery/node_recovery.h"
+#include "replica/membership/repair_health.h"
 
 namespace wintrail {
 namespace {
 
 NodeRecord make_node_record(uint32_t index) {
   return {fmt::format("node-{}", index), fmt::format("machine-{}", index)};
+}
+
+Task<SelfRepair::LocalHealth> read_repair_health(const ReplicaHost& host) {
+  std::vector<ReplicaStatus> replicas;
+  for (const ShardId shard : host.list_shards())
+    replicas.push_back(*host.get_replica_status(shard, StatusDetail::kSummary));
+  co_return summarize_repair_health(replicas);
 }
 
 }  // namespace
@@ -105,6 +113,11 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
       std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory, create_node_recovery);
   process.sender = std::make_unique<PieceSender>(process.get_environment(), options_.replica.part_interval);
   process.batch_router = std::make_unique<BatchRouter>(process.get_environment(), *process.sender);
+  if (options_.repair) {
+    process.self_repair =
+        std::make_unique<SelfRepair>(process.node, process.runtime, *process.network, directory, *options_.repair,
+                                     std::bind_front(read_repair_health, std::cref(*process.host)));
+  }
 }
 
 void SimulatedCluster::kill_node(NodeId node) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "coordination/self_repair.h"
 #include "ingest/batch_router.h"
 #include "replica/replica_host.h"
 #include "support/memory_file_system.h"
@@ -33,6 +34,8 @@ struct ClusterOptions {
   // The last node is not in the first map. It registers whenever it starts with a map that lacks it.
   bool has_joining_node = false;
   uint32_t format_version = kClusterFormatVersion;
+  // Without it, no replica moves by itself.
+  std::optional<SelfRepairOptions> repair;
 
   uint32_t get_max_shard_count() const { return std::max(shard_count, max_shard_count); }
 };
@@ -56,6 +59,7 @@ struct NodeProcess {
   std::unique_ptr<ReplicaHost> host;
   std::unique_ptr<PieceSender> sender;
   std::unique_ptr<BatchRouter> batch_router;
+  std::unique_ptr<SelfRepair> self_repair;
   TaskScope tasks;
 };
 

@@ -14,6 +14,7 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {number} [bytes]
  * @property {number} [pending_parts]
  * @property {number} [pending_bytes]
+ * @property {boolean} [temporary]
  * @property {string} [problem]
  * @property {string} [query_error]
  */
@@ -112,6 +113,7 @@ export function getReplicaProblem(replica) {
 export function describeReplica(replica) {
   const { state, lag = 0, problem } = replica;
   if (state === "unreachable") return { condition: "down", text: "down" };
+  if (replica.temporary && state !== "starting") return { condition: "behind", text: "temporary" };
   if (state === "lost") {
     const percent = Math.floor(100 * getRebuildProgress(replica));
     return { condition: "rebuilding", text: `rebuilding ${percent}%, ${formatBytes(replica.pending_bytes ?? 0)} left` };

@@ -88,6 +88,8 @@ Task<> MembershipChanger::repair_map() {
         map.version = std::max(map.version, logged.map_version + 1);
         ShardPlacement& placement = map.shards.at(shard.value);
         for (const NodeId node : list_unplaced_replicas(map, shard, logged)) {
+          // The log may be more than one move away, and only a permanent move can follow it.
+          placement.absent_replica.reset();
           placement.retiring_replicas.push_back(node);
           placement.incoming_replica = *std::ranges::find_if(
               placement.replicas, [&](NodeId placed) { return !contains_node(logged.replicas, placed); });
@@ -136,7 +138,7 @@ Task<> MembershipChanger::complete_replica_change() {
   co_await core_.log.wait_for_save(core_.context.get_time() + kChangeSaveTimeout);
   for (int attempt = 0; attempt < kChangeSyncAttempts && !is_recorded(); ++attempt) {
     if (attempt > 0) co_await sleep_for(core_.context.runtime, kChangeSyncDelay);
-    for (const NodeId node : old_replicas) {
+    for (const NodeId node : core_.order_by_responsiveness(old_replicas)) {
       if (node != core_.context.node && !is_recorded()) (void)co_await core_.follower.sync_with_peer(node);
     }
   }
@@ -147,7 +149,7 @@ Task<> MembershipChanger::complete_replica_change() {
 bool MembershipChanger::is_move_finished() const {
   const ShardPlacement& placement = core_.context.get_placement(core_.shard);
   const ShardState& state = core_.log.get_state();
-  return !placement.retiring_replicas.empty() && placement.incoming_replica == core_.context.node &&
+  return placement.is_moving() && !placement.absent_replica && placement.incoming_replica == core_.context.node &&
          have_same_nodes(placement.replicas, state.replicas) && state.previous_replicas.empty() &&
          !core_.log.is_lost() && core_.parts.get_missing_parts().empty() && core_.masks.has_target_masks();
 }

@@ -79,16 +79,31 @@ void PartFetcher::pull_merged_part(const LoggedPart& part, NodeId source, Positi
 void PartFetcher::expedite_block(BlockNumber block) {
   const auto& missing_parts = core_.parts.get_missing_parts();
   const auto next = missing_parts.upper_bound(block);
-  if (next == missing_parts.begin() || !core_.log.is_current() || urgent_count_ == 2 * kMaxUrgentFetches) return;
+  if (next == missing_parts.begin() || !core_.log.is_current()) return;
   const auto& [part, next_attempt_time, has_failed, lacks_space] = std::prev(next)->second;
+  if (part.blocks.last < block) return;
+  const bool was_postponed = is_postponed(part);
+  ++transfers_[part.id].request_count;
+  // Waiters run later, so `part` stays valid.
+  if (was_postponed) core_.changed.notify_all();
   // A large part would hold up the newest ones.
-  if (part.blocks.last < block || part.summary.byte_count > kFullBufferBytes ||
+  if (urgent_count_ == 2 * kMaxUrgentFetches || part.summary.byte_count > kFullBufferBytes ||
       next_attempt_time > core_.context.get_time() || pushed_parts_.contains(part.id) ||
       std::exchange(transfers_[part.id].is_running, true)) {
     return;
   }
   ++urgent_count_;
   tasks_.spawn_task(fetch_missing_part(part, /*is_urgent=*/true));
+}
+
+bool PartFetcher::is_postponed(const LoggedPart& part) const {
+  if (!postponer_.is_postponing()) return false;
+  // The writer asks again only if the other peer has not confirmed either, which justifies the copy of a large part.
+  const uint32_t required_count = part.summary.byte_count > kFullBufferBytes ? 2 : 1;
+  const auto transfer = transfers_.find(part.id);
+  if (transfer != transfers_.end() && transfer->second.request_count >= required_count) return false;
+  // Only the result of a merge lets the replica delete its sources.
+  return core_.parts.find_cover(part.blocks).empty();
 }
 
 uint64_t PartFetcher::get_remaining_byte_count(const LoggedPart& part) const {
@@ -99,7 +114,10 @@ uint64_t PartFetcher::get_remaining_byte_count(const LoggedPart& part) const {
 
 void PartFetcher::remove_abandoned_transfers() {
   const auto& missing_parts = core_.parts.get_missing_parts();
-  if (missing_parts.empty()) problem_.clear();
+  if (!problem_.empty() &&
+      std::ranges::all_of(missing_parts, [this](const auto& entry) { return is_postponed(entry.second.part); })) {
+    problem_.clear();
+  }
   if (transfers_.empty() || !core_.log.is_current()) return;
   std::set<PartId> missing_ids;
   for (const auto& [block, missing] : missing_parts) missing_ids.insert(missing.part.id);
@@ -129,6 +147,7 @@ TimePoint PartFetcher::start_due_fetches() {
     const auto& [part, next_attempt_time, has_failed, lacks_space] = entry->second;
     const bool is_near_head = part.blocks.last + kUrgentBlockCount > core_.log.get_state().blocks.last;
     if (!is_near_head && background_count_ == kMaxBackgroundFetches) break;
+    if (is_postponed(part)) continue;
     if (next_attempt_time > now) {
       due_time = std::min(due_time, next_attempt_time);
       continue;
@@ -151,7 +170,7 @@ Task<> PartFetcher::fetch_missing_part(LoggedPart part, bool is_urgent) {
   TransferPurpose purpose = part.level == 0 ? TransferPurpose::kCatchUp : TransferPurpose::kMerge;
   if (core_.log.is_lost() && !is_urgent) purpose = TransferPurpose::kClone;
   const Status status = co_await obtain_part(part, purpose);
-  if (!status && core_.parts.is_missing(part)) {
+  if (!status && core_.parts.is_missing(part) && !is_postponed(part)) {
     // Only a lasting lack of space fails the next attempt too.
     if (status.get_error().code == ErrorCode::kDiskFull)
       space_error_expiry_time_ = core_.context.get_time() + 2 * kRetryDelay;
@@ -330,7 +349,7 @@ ReplicaSet PartFetcher::list_sources(const Transfer& transfer) {
 }
 
 bool PartFetcher::is_needed(const LoggedPart& part) const {
-  if (core_.parts.is_missing(part)) return true;
+  if (core_.parts.is_missing(part)) return !is_postponed(part);
   if (core_.parts.find_file(part.id) || is_outdated(core_.log.get_state(), part)) return false;
   const Transfer& transfer = transfers_.at(part.id);
   if (transfer.logged_generation == core_.log.get_generation()) {

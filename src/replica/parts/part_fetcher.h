@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "replica/membership/history_postponer.h"
 #include "replica/parts/part_messages.h"
 #include "replica/shard_core.h"
 
@@ -13,7 +14,7 @@ namespace wintrail {
 
 class PartFetcher {
  public:
-  explicit PartFetcher(ShardCore& core) : core_(core) {}
+  explicit PartFetcher(ShardCore& core) : core_(core), postponer_(core) {}
 
   // `partial_files` are the transfers that a crash interrupted.
   void start_fetching(std::map<PartId, FoundFile> partial_files);
@@ -24,6 +25,9 @@ class PartFetcher {
   void pull_merged_part(const LoggedPart& part, NodeId source, Position last_position);
   // Fetches the part of `block` out of turn, because the retry of an old batch waits for it.
   void expedite_block(BlockNumber block);
+
+  // True if the missing `part` is not fetched for now; see HistoryPostponer.
+  bool is_postponed(const LoggedPart& part) const;
 
   // Deletes the partial files of parts that are no longer needed.
   void remove_abandoned_transfers();
@@ -51,6 +55,8 @@ class PartFetcher {
     std::optional<uint64_t> logged_generation;
     bool is_running = false;
     bool has_tried_merging = false;
+    // The confirmations that have found the part missing.
+    uint32_t request_count = 0;
   };
 
   // What the missing blocks still need on the disk. 0 during a rebuild.
@@ -73,6 +79,7 @@ class PartFetcher {
   void finish_transfer(PartId id);
 
   ShardCore& core_;
+  HistoryPostponer postponer_;
   std::map<PartId, Transfer> transfers_;
   // Pushed parts that are being written.
   std::multiset<PartId> pushed_parts_;

@@ -17,14 +17,14 @@ constexpr uint32_t kMachineCount = 6;
 
 struct RepairingNode {
   RepairingNode(NodeId node, SimulatedRuntime& clock, SimulatedNetwork& simulated_network,
-                SimulatedStore& simulated_store, const ClusterMap& map)
+                SimulatedStore& simulated_store, const ClusterMap& map, SelfRepairOptions options = {})
       : network(simulated_network.attach_node(node, clock)),
         store(simulated_store.connect_node(node, clock)),
         directory(clock, *file_system, *store, map.cluster_id, "/data") {
     file_system->create_directories("/data");
     directory.adopt_map(map);
     directory.start_polling();
-    repair.emplace(node, clock, *network, directory, SelfRepairOptions(), [this] { return read_health(); });
+    repair.emplace(node, clock, *network, directory, options, [this] { return read_health(); });
   }
   Task<SelfRepair::LocalHealth> read_health() const { co_return health; }
 
@@ -358,8 +358,143 @@ TEST_F(SelfRepairTest, SendsTwoProbesPerNodeAndIntervalWhenIdle) {
     return Duration(0);
   });
   clock.run_for(5min);
-  EXPECT_LE(probe_count, 2 * kNodeCount * 10);
+  EXPECT_LE(probe_count, 2 * kNodeCount * (5min / 2s));
   EXPECT_GT(probe_count, 0U);
+}
+
+// Twelve machines in three sites, with 600 shards and a repair after 3 minutes.
+// Every replica is current, and a temporary one is not active.
+class TemporaryMoveTest : public testing::Test {
+ protected:
+  static ClusterMap make_map() {
+    ClusterMap map = make_placed_map(kNodeCount, kNodeCount, 600, 3);
+    map.format_version = kClusterFormatVersion;
+    return map;
+  }
+
+  void SetUp() override {
+    ASSERT_TRUE(clock.run_task(initialize_cluster(store, initial_map)));
+    nodes.resize(kNodeCount);
+    for (uint32_t node = 0; node < kNodeCount; ++node) start_node(node);
+    clock.run_for(5s);
+  }
+
+  void start_node(uint32_t node) {
+    nodes[node] = std::make_unique<RepairingNode>(NodeId(node), clock, network, store, initial_map,
+                                                  SelfRepairOptions{.repair_after = 3min});
+    SelfRepair::LocalHealth& health = nodes[node]->health;
+    health.active_shards.emplace();
+    for (ShardId shard; shard.value < initial_map.shards.size(); shard = shard + 1) {
+      health.current_shards.insert(shard);
+      if (contains_node(initial_map.shards[shard.value].replicas, NodeId(node))) health.active_shards->insert(shard);
+    }
+  }
+
+  const ClusterMap& get_map() const { return *nodes.back()->directory.get_map(); }
+  int count_temporary_moves() const {
+    return std::ranges::count_if(get_map().shards, [](const auto& shard) { return shard.absent_replica.has_value(); });
+  }
+  int count_permanent_moves() const {
+    return std::ranges::count_if(get_map().shards, &ShardPlacement::is_moving) - count_temporary_moves();
+  }
+  void expect_original_replicas() const {
+    EXPECT_EQ(count_temporary_moves(), 0);
+    EXPECT_TRUE(std::ranges::equal(get_map().shards, initial_map.shards, {}, &ShardPlacement::replicas,
+                                   &ShardPlacement::replicas));
+  }
+
+  const ClusterMap initial_map = make_map();
+  SimulatedRuntime clock;
+  SimulatedNetwork network{clock};
+  SimulatedStore store{clock};
+  std::vector<std::unique_ptr<RepairingNode>> nodes;
+};
+
+TEST_F(TemporaryMoveTest, LostSiteWithTheObserverCausesNoRebuildAndReturnsAtOnce) {
+  for (uint32_t node = 0; node < kNodeCount; node += 3) nodes[node].reset();
+  clock.run_for(15s);
+  EXPECT_EQ(count_temporary_moves(), 600);
+  std::vector<int> counts = count_replicas(get_map());
+  EXPECT_EQ(std::erase(counts, 0), 4U);
+  EXPECT_LE(get_spread(counts), 2);
+  const uint64_t version = get_map().version;
+  clock.run_for(4min);
+  EXPECT_EQ(get_map().version, version);
+  for (uint32_t node = 0; node < kNodeCount; node += 3) start_node(node);
+  clock.run_for(5s);
+  expect_original_replicas();
+}
+
+TEST_F(TemporaryMoveTest, MachineIsReplacedWithinItsSiteAndReturnsOnlyOnceItStays) {
+  nodes[4].reset();
+  clock.run_for(15s);
+  EXPECT_EQ(count_temporary_moves(), 150);
+  for (const ShardPlacement& shard : get_map().shards) {
+    if (shard.absent_replica) EXPECT_EQ(get_map().nodes[shard.incoming_replica.value].site, "site-1");
+  }
+  const uint64_t version = get_map().version;
+  for (int count = 0; count < 3; ++count) {
+    start_node(4);
+    clock.run_for(7s);
+    nodes[4].reset();
+    clock.run_for(5s);
+  }
+  EXPECT_EQ(get_map().version, version);
+  start_node(4);
+  clock.run_for(15s);
+  expect_original_replicas();
+}
+
+TEST_F(TemporaryMoveTest, BecomesPermanentAtTheRateOfARepair) {
+  nodes[4].reset();
+  clock.run_for(2min);
+  EXPECT_EQ(count_permanent_moves(), 0);
+  clock.run_for(2min);
+  // Two for each other machine of the site, which keeps what it has received.
+  EXPECT_EQ(count_permanent_moves(), 6);
+  EXPECT_EQ(count_temporary_moves(), 144);
+  for (const ShardPlacement& shard : get_map().shards) EXPECT_LE(shard.retiring_replicas.size(), 1U);
+}
+
+TEST_F(TemporaryMoveTest, ReplacementTakesOverFromTheTemporaryReplicas) {
+  nodes[4].reset();
+  clock.run_for(15s);
+  ClusterMap map = get_map();
+  EXPECT_THROW(remove_node(map, NodeId(4)), Failure);
+  const NodeId new_node = add_node(map, make_node_record(kNodeCount, 13, 3));
+  replace_node(map, NodeId(4), new_node, clock.run_task(nodes.back()->repair->survey_nodes()));
+  for (size_t index = 0; index < map.shards.size(); ++index) {
+    ReplicaSet expected_replicas = initial_map.shards[index].replicas;
+    std::ranges::replace(expected_replicas, NodeId(4), new_node);
+    EXPECT_EQ(map.shards[index].replicas, expected_replicas);
+    EXPECT_FALSE(map.shards[index].absent_replica);
+  }
+}
+
+TEST_F(TemporaryMoveTest, DrainOfATemporaryReplicasNodeKeepsTheMoveTemporary) {
+  nodes[4].reset();
+  clock.run_for(15s);
+  ASSERT_TRUE(clock.run_task(nodes.back()->directory.update_map([](ClusterMap& map) { drain_node(map, NodeId(7)); })));
+  clock.run_for(5s);
+  EXPECT_EQ(count_temporary_moves(), 150);
+  for (const ShardPlacement& shard : get_map().shards) EXPECT_FALSE(shard.is_temporary_replica(NodeId(7)));
+}
+
+TEST_F(TemporaryMoveTest, NodeWithAFullDiskDoesNotReturn) {
+  nodes[4].reset();
+  clock.run_for(15s);
+  start_node(4);
+  nodes[4]->health.has_disk_problem = true;
+  clock.run_for(2min);
+  EXPECT_EQ(count_temporary_moves(), 150);
+  clock.run_for(2min);
+  EXPECT_GT(count_permanent_moves(), 0);
+}
+
+TEST_F(TemporaryMoveTest, IgnoresANodeThatOnlyTheObserverCannotReach) {
+  network.block_link(NodeId(0), NodeId(4));
+  clock.run_for(1min);
+  expect_original_replicas();
 }
 
 }  // namespace

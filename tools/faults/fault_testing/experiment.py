@@ -48,6 +48,7 @@ class Layout:
     link_megabits: int = 0  # If set, each machine's link has this rate, instead of delay and random loss.
     shards_per_group: int = 0  # For simulated machines. 0 selects the default.
     starts_with_old_release: bool = False
+    site_count: int = 0  # On loopback only. 0 names no sites.
 
 
 class Experiment:
@@ -139,7 +140,8 @@ def _start_cluster(settings: Settings, layout: Layout) -> Cluster:
         return Cluster(_start_on_machines(binary_directory / "wintrail", directory, layout))
     launcher = LoopbackCluster(binary_directory / "wintrail", directory)
     launcher.start_all("--nodes", layout.node_count, "--shards", layout.shard_count, "--base-port", settings.base_port,
-                       "--machines", layout.packed_machine_count or layout.node_count, "--", *layout.node_flags.split())
+                       "--machines", layout.packed_machine_count or layout.node_count,
+                       *(["--sites", layout.site_count] if layout.site_count else []), "--", *layout.node_flags.split())
     return Cluster(launcher)
 
 

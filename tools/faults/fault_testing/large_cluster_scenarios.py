@@ -32,7 +32,7 @@ def _prioritize_coordinators(cluster: Cluster) -> None:
 
 
 @contextmanager
-def _delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
+def delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
     """Routes the peer and coordinator ports, which follow the client ports, through delay_packets."""
     node_count = len(experiment.cluster.nodes)
     first_port = experiment.settings.base_port + node_count
@@ -78,7 +78,7 @@ def _kill_machines(experiment: Experiment, lines_per_second: float) -> None:
     os.setsid()  # The generator inherits this session, and must keep its schedule.
     _raise_priority(os.getpid())
     _prioritize_coordinators(cluster)
-    with _delay_internal_traffic(experiment), experiment.run_benchmark("load", flags) as report:
+    with delay_internal_traffic(experiment), experiment.run_benchmark("load", flags) as report:
         time.sleep(20)
         leader = cluster.find_store_leader()
         if leader is None:
