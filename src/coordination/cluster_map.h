@@ -60,6 +60,8 @@ struct ShardPlacement {
   // Set while the move is temporary: it does not finish, so this node stays in `retiring_replicas` and keeps its files.
   // The incoming replica is then the last of `replicas`. Never set before format version 4.
   std::optional<AbsentReplica> absent_replica;
+  // The copyset to which a rebalance is moving the shard, one replica at a time. Empty before format version 4.
+  ReplicaSet planned_replicas;
 
   bool operator==(const ShardPlacement&) const = default;
   bool is_moving() const { return !retiring_replicas.empty(); }
