@@ -16,12 +16,13 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 from clickhouse import ClickHouse, start_clickhouse
 from clickhouse_server import ClickHouseServer, start_clickhouse_server
 from cluster import DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
+from harness import HttpClient
 from scenarios import SCENARIOS, SERVICES_PER_SHARD, Producers, Scenario
 
 # Lets the producers start and the generators build their tables.
@@ -44,6 +45,16 @@ def start_process(command: list[str], stdout: int) -> Iterator[subprocess.Popen[
 
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(unix_time - time.time(), 0))
+
+
+def count_sent_bytes(cluster: Cluster) -> dict[str, float]:
+    """Return the bytes that the nodes have sent to other sites, and those of inserted and of merged parts."""
+    credentials = (cluster.make_tls_context(), cluster.read_token("admin")) if cluster.is_secure() else (None, None)
+    with closing(HttpClient(*credentials)) as client:
+        samples = [sample for url in cluster.list_urls() for sample in client.get_metrics(url).items()]
+    labels = {"between sites": 'scope="remote"', "inserted parts": 'sent_total{purpose="stage"',
+              "merged parts": 'sent_total{purpose="merge"'}
+    return {name: sum(value for series, value in samples if label in series) for name, label in labels.items()}
 
 
 class Comparison:
@@ -124,6 +135,7 @@ class Comparison:
         subprocess.run([DEFAULT_BIN_DIRECTORY / "wintrail-bench", "merge", *reports, "--json", merged],
                        stdout=sys.stderr)
         result: Json = json.loads(merged.read_text())
+        result["sent_bytes"] = count_sent_bytes(cluster)
         return result
 
     def record_profile(self, cluster: Cluster) -> None:
@@ -155,6 +167,10 @@ def format_summary(name: str, results: Json) -> str:
     missed = [f"{limit} ({check['value']:g})" for limit, check in wintrail["limits"].items()
               if check["passed"] is False]
     text = f"{name}: Wintrail {format_figures(wintrail['figures'])}, missed limits: {', '.join(missed) or 'none'}"
+    if wintrail["sent_bytes"]["between sites"] > 0:
+        line_count = wintrail["counters"]["acknowledged_lines"]
+        text += "; B/line sent: " + ", ".join(f"{name} {byte_count / line_count:.1f}"
+                                              for name, byte_count in wintrail["sent_bytes"].items())
     if "clickhouse" in results:
         ratio = wintrail["figures"]["megabytes_per_cpu_second"] / results["clickhouse"]["megabytes_per_cpu_second"]
         text += f"; ClickHouse {format_figures(results['clickhouse'])}; ratio {ratio:.2f}"
