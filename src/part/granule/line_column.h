@@ -21,6 +21,9 @@ class LineDecoder {
 
   bool empty() const { return index_count_ == 0; }
   bool has_row_lines(uint32_t row) const { return !empty() && row_offsets_[row] != row_offsets_[row + 1]; }
+  void prefetch_after(uint32_t row) const {
+    if (!empty()) prefetch_next_line(&row_offsets_[row]);
+  }
   const StringList& get_dictionary() const { return dictionary_; }
   // The column must not be empty.
   std::span<const uint32_t> get_row_lines(uint32_t row) const {

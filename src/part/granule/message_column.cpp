@@ -44,6 +44,7 @@ void MessageEncoder::prefetch_rows(const MessageDecoder& source, uint32_t row, u
   prefetch_next_line(&source.template_indexes[row]);
   prefetch_next_line(&source.number_offsets[row]);
   prefetch_next_line(&source.hex_offsets[row]);
+  source.lines.prefetch_after(row);
   const uint32_t* numbers = &source.numbers[source.number_offsets[row + row_count]];
   for (size_t offset = 0; offset < 64; offset += 16) prefetch_next_line(numbers + offset);
   source.hex_values.prefetch_after(source.hex_offsets[row]);

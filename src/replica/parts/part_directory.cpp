@@ -128,16 +128,15 @@ std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const Foun
 }
 
 Task<Result<std::shared_ptr<OwnedFile>>> PartDirectory::store_file(LoggedPart part, SharedBytes bytes,
-                                                                   uint64_t needed_bytes, bool will_merge) {
+                                                                   uint64_t needed_bytes) {
   // Release 0.3.0 would not adopt a file under the temporary name.
   const bool has_checksum_name = context_.directory.get_map()->has_newest_format();
   // The temporary and the final name share a number, so that an adoption cannot reuse the name of another file.
   const std::string name = has_checksum_name ? fmt::format("{:016x}-{:012x}.{:016x}{}", part.id, next_sequence_number_,
                                                            part.summary.checksum, kTemporaryExtension)
                                              : format_part_file_name(part.id, next_sequence_number_, true);
-  const auto writer =
-      register_writer(part.id, register_file(name, /*is_kept=*/false), {},
-                      will_merge || context_.get_time() < cached_until_ ? WriteMode::kCached : WriteMode::kBulk);
+  const auto writer = register_writer(part.id, register_file(name, /*is_kept=*/false), {},
+                                      context_.get_time() < cached_until_ ? WriteMode::kCached : WriteMode::kBulk);
   const auto run_step = [this](auto step) { return run_work(context_.runtime, WorkClass::kDisk, std::move(step)); };
   const Status status = co_await run_step([writer, bytes, summary = part.summary, has_checksum_name, needed_bytes,
                                            &file_system = context_.file_system, path = path_,

@@ -41,10 +41,8 @@ class PartDirectory {
   // The writer continues `partial` if that has a file. Its files are deleted unless they are marked as kept.
   std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {});
   // Durably stores `bytes` as the file of `part`, in the time of one fsync. Fails with kDiskFull unless `needed_bytes`
-  // stay free above the reserve. `will_merge`: this replica is likely to read it for a merge. The file is deleted
-  // unless it is marked as kept.
-  Task<Result<std::shared_ptr<OwnedFile>>> store_file(LoggedPart part, SharedBytes bytes, uint64_t needed_bytes,
-                                                      bool will_merge);
+  // stay free above the reserve. The file is deleted unless it is marked as kept.
+  Task<Result<std::shared_ptr<OwnedFile>>> store_file(LoggedPart part, SharedBytes bytes, uint64_t needed_bytes);
 
   // The ids of the files that exist, or that a writer may still create. No other file returns after a power cut.
   Task<Result<std::set<PartId>>> list_file_ids();

@@ -44,7 +44,7 @@ Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, 
     core_.changed.notify_all();
   };
   // A running fetch finds the disk full only later.
-  const auto file = co_await core_.directory.store_file(part, bytes, count_gap_bytes(), core_.get_rank() == 0);
+  const auto file = co_await core_.directory.store_file(part, bytes, count_gap_bytes());
   const Status status = file ? Status(Ok{}) : file.get_error();
   if (status) {
     core_.parts.add_unlogged_part(part.id, {*file, bytes.size()}, last_position);
