@@ -14,11 +14,15 @@ class PartInput final : public ReadableFile {
  public:
   using FileOpener = std::function<std::unique_ptr<ReadableFile>()>;
 
-  PartInput(uint64_t salt, FileOpener open_file) : salt_(salt), open_file_(std::move(open_file)) {}
+  PartInput(uint64_t salt, FileOpener open_file, int64_t local_time_ns = INT64_MAX)
+      : salt_(salt), local_time_ns_(local_time_ns), open_file_(std::move(open_file)) {}
   PartInput(uint64_t salt, FileSystem& file_system, std::string path)
       : PartInput(salt, [&file_system, path = std::move(path)] { return file_system.open_file(path); }) {}
 
   uint64_t get_salt() const { return salt_; }
+  // True if the part is tiered, and its stub has every granule with a row from `time_ns` on. Reading those granules is
+  // then cheaper than asking an index that is in the object.
+  bool has_stub_granules(int64_t time_ns) const { return time_ns >= local_time_ns_; }
   uint64_t get_size() const override {
     get_file();
     return size_;
@@ -43,6 +47,7 @@ class PartInput final : public ReadableFile {
   }
 
   uint64_t salt_;
+  int64_t local_time_ns_;
   FileOpener open_file_;
   mutable std::mutex mutex_;
   mutable std::unique_ptr<ReadableFile> file_;

@@ -130,7 +130,9 @@ struct PartReader::State {
                      std::vector<GranuleMatch>& matches) const {
     if (entries.empty()) return;
     const GranuleRange range{entries[0].first_granule, entries.back().first_granule + entries.back().granule_count};
-    const auto indexed = find_indexed_granules(file, *footer, filter, range);
+    const auto indexed = file.has_stub_granules(filter.min_timestamp_ns)
+                             ? std::nullopt
+                             : find_indexed_granules(file, *footer, filter, range);
     std::optional<std::vector<uint32_t>> with_substring;
     if (filter.id_substring != nullptr) {
       const std::string_view token = filter.id_substring->token;

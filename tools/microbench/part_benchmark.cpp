@@ -14,6 +14,7 @@
 #include "part/file/index_page.h"
 #include "part/part.h"
 #include "support/string_file.h"
+#include "tier/object_builder.h"
 
 // Freed memory is reused, as in a node that has run for a while. See touch_heap.
 extern "C" const char* const malloc_conf =
@@ -324,6 +325,19 @@ void print_read_report(const BuiltPart& part, const Options& options) {
              match_count / kLookupCount);
 }
 
+void print_tier_report(const BuiltPart& part) {
+  for (const bool keeps_batch_keys : {false, true}) {
+    const ObjectPlan plan =
+        plan_object(*make_part_input(part.bytes), part.summary, {keeps_batch_keys}, std::atomic<bool>(false));
+    const auto get_percentage = [&](uint64_t byte_count) {
+      return 100.0 * static_cast<double>(byte_count) / static_cast<double>(part.bytes.size());
+    };
+    fmt::print("stub {} batch keys: {} B, {:.3f}% of the part's {} B; object: {:.1f}%\n",
+               keeps_batch_keys ? "with" : "without", plan.stub.size(), get_percentage(plan.stub.size()),
+               part.bytes.size(), get_percentage(plan.object.byte_count));
+  }
+}
+
 // In a virtual machine, the first touch of a huge page can cost more than sealing a block.
 void touch_heap() {
   const columnar::ByteBuffer bytes(size_t{384} << 20, 1);
@@ -369,6 +383,7 @@ int main(int argument_count, char** arguments) {
   }
   benchmark.finish();
   benchmark.print_write_report();
+  wintrail::print_tier_report(benchmark.get_final_parts().front());
   if (options.skips_reads) return 0;
   wintrail::print_read_report(benchmark.get_final_parts().front(), options);
   wintrail::print_row_reads("inserted", benchmark.get_inserted_part(), options);

@@ -1,0 +1,60 @@
+// An object store in memory that all nodes of a simulation share, with the faults of a remote service.
+#pragma once
+
+#include <optional>
+
+#include "common/ids.h"
+#include "object_store/object_store.h"
+#include "runtime/runtime.h"
+#include "support/seeded_random.h"
+
+namespace wintrail {
+
+// The probabilities are those of each request.
+struct BucketFaults {
+  // It fails without an effect.
+  double refusal_probability = 0;
+  // A write or a deletion fails, and takes effect up to `max_effect_delay` later.
+  double lost_reply_probability = 0;
+  Duration max_effect_delay{};
+  double damaged_read_probability = 0;
+  // It succeeds, and stores other bytes, or none, as a wrong endpoint would.
+  double damaged_write_probability = 0;
+};
+
+class SimulatedBucket {
+ public:
+  struct Object {
+    std::string bytes;
+    TimePoint write_time;
+  };
+  using DeletionObserver = std::function<void(NodeId node, const std::string& name)>;
+
+  // `clock` times late effects.
+  SimulatedBucket(Runtime& clock, uint64_t seed) : clock_(clock), random_(seed) {}
+
+  // The bucket must outlive the result.
+  std::unique_ptr<ObjectStore> connect_node(NodeId node);
+
+  std::map<std::string, Object> objects;
+  BucketFaults faults;
+  // Called when a node sends a deletion.
+  DeletionObserver on_deletion;
+  uint64_t read_count = 0;
+  uint64_t read_byte_count = 0;
+
+ private:
+  class Connection;
+
+  // Seeds without faults draw nothing.
+  bool draw_fault(double probability) { return probability > 0 && random_.draw_bool(probability); }
+  void admit_request();
+  void apply_change(std::function<void()> change);
+  const std::string& get_bytes(const std::string& name);
+  void flip_bit(std::string& bytes);
+
+  Runtime& clock_;
+  SeededRandom random_;
+};
+
+}  // namespace wintrail
