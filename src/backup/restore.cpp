@@ -80,6 +80,8 @@ void assign_restored_shards(RestoreSpecification& specification, ClusterId clust
   map.first_position = specification.first_position;
   map.format_version = kClusterFormatVersion;
   map.are_merges_paused = map.is_rebalancing = false;
+  // The new nodes may lack its credentials, and the operator may mean to leave that location.
+  map.tiering.reset();
   map.nodes = std::move(nodes);
   place_shards(map, map.shards.size());
 }

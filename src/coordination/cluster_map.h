@@ -78,6 +78,15 @@ struct ShardPlacement {
   }
 };
 
+// It decides only what is uploaded next. Each object's address is in its shard's log.
+struct TierSetting {
+  std::string location;
+  // A part is uploaded this long after its last insert.
+  Duration min_age{};
+
+  bool operator==(const TierSetting&) const = default;
+};
+
 struct ClusterMap {
   ClusterId cluster_id;
   Epoch epoch{1};
@@ -120,6 +129,8 @@ struct ClusterMap {
   bool names_containers_by_pod_label = false;
   // Grows when a recover-quarantine begins to insert and when it ends, so it is odd in between. See QuarantineRun.
   uint64_t quarantine_run_count = 0;
+  // Only from format version 4 on.
+  std::optional<TierSetting> tiering;
 
   bool operator==(const ClusterMap&) const = default;
   // False while a node of the previous release may be a member.

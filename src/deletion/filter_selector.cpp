@@ -3,6 +3,7 @@
 #include "query/pipeline/scan_query.h"
 #include "query/shard/granule_scanner.h"
 #include "query/shard/plan_pool.h"
+#include "replica/tier/object_work.h"
 
 namespace wintrail {
 namespace {
@@ -100,9 +101,10 @@ Task<Result<RowMask>> select_rows(std::shared_ptr<FilterScan> filter, std::share
   const auto scan = std::make_shared<PartScan>(std::move(visible), blocks);
   absl::Cleanup cancel_scan = [&filter] { filter->cancel(); };
   for (bool has_more = true; has_more;) {
+    const auto run_slice = [filter, snapshot, scan] { return filter->run_slice(snapshot, *scan); };
     const Result<bool> result =
-        co_await run_work(filter->get_runtime(), WorkClass::kLongQuery,
-                          [filter, snapshot, scan] { return filter->run_slice(snapshot, *scan); });
+        co_await (scan->visible.part.is_remote() ? run_object_work(filter->get_runtime(), run_slice)
+                                                 : run_work(filter->get_runtime(), WorkClass::kLongQuery, run_slice));
     if (!result) co_return result.get_error();
     has_more = *result;
   }

@@ -3,6 +3,7 @@
 #include "common/checksum.h"
 #include "recovery/row_checksums.h"
 #include "replica/shard_core.h"
+#include "replica/tier/object_work.h"
 #include "shard_state/lost_parts.h"
 
 namespace wintrail {
@@ -179,19 +180,19 @@ Task<Result<BlockDigests>> BlockComparison::serve_comparison(CompareBlockRequest
 
 Task<Result<BlockDigests>> BlockComparison::compute_digests(std::vector<VisiblePart> parts,
                                                             CompareBlockRequest request) {
-  return run_work(core_.context.runtime, WorkClass::kTransfer,
-                  [&file_system = core_.context.file_system, parts = std::move(parts), request] {
-                    BlockDigests digests;
-                    for (const VisiblePart& held : parts) {
-                      digests.has_deleted_rows |= held.part.get_deleted_row_count() > 0;
-                      if (request.row_time_range_ns) {
-                        add_row_digests(file_system, held, request, digests);
-                      } else {
-                        add_key_digests(file_system, held, request.blocks, digests);
-                      }
-                    }
-                    return digests;
-                  });
+  return run_part_reads(core_.context.runtime, WorkClass::kTransfer,
+                        [&file_system = core_.context.file_system, parts = std::move(parts), request] {
+                          BlockDigests digests;
+                          for (const VisiblePart& held : parts) {
+                            digests.has_deleted_rows |= held.part.get_deleted_row_count() > 0;
+                            if (request.row_time_range_ns) {
+                              add_row_digests(file_system, held, request, digests);
+                            } else {
+                              add_key_digests(file_system, held, request.blocks, digests);
+                            }
+                          }
+                          return digests;
+                        });
 }
 
 }  // namespace wintrail

@@ -7,6 +7,7 @@
 #include "part/service_alias.h"
 #include "recovery/quarantine_run.h"
 #include "recovery/row_search.h"
+#include "replica/tier/object_work.h"
 #include "shard_state/lost_parts.h"
 
 namespace wintrail {
@@ -251,8 +252,9 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   for (; blocks.first <= part.blocks.last; blocks.first = blocks.last + 1) {
     while (matches->common_blocks.contains(blocks.first)) blocks.first = blocks.first + 1;
     blocks.last = std::min(part.blocks.last, blocks.first + (kRowsPerPass / rows_per_block));
-    auto requests = co_await run_work(context.runtime, WorkClass::kTransfer,
-                                      std::bind_front(extract_blocks, std::ref(context.file_system), held, blocks));
+    auto requests =
+        co_await run_part_reads(context.runtime, WorkClass::kTransfer,
+                                std::bind_front(extract_blocks, std::ref(context.file_system), held, blocks));
     if (!requests) co_return co_await handle_read_error(held, requests.get_error());
     branches_.clear_deferral();
     KeySearch search;
@@ -273,7 +275,10 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
 
 Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
   const LoggedPart& part = held.part;
-  if (error.code == ErrorCode::kDiskFailure) branches_.defer_recovery(error);
+  // The kept log may have collected the object of blocks that both histories share.
+  if (error.code == ErrorCode::kObjectLost) error.code = ErrorCode::kCorrupt;
+  if (error.code == ErrorCode::kDiskFailure || error.code == ErrorCode::kObjectUnavailable)
+    branches_.defer_recovery(error);
   if (error.code == ErrorCode::kNotEnoughReplicas) branches_.clear_deferral();
   if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
   // Unless it is a prefix of the log, no replica may have a better copy.

@@ -4,6 +4,7 @@
 
 #include "recovery/row_checksums.h"
 #include "replica/removal/row_masker.h"
+#include "replica/tier/object_work.h"
 
 namespace wintrail {
 namespace {
@@ -99,9 +100,9 @@ Task<Status> DeletionReplay::serve_replay(NodeId sender, ReplayDeletionRequest r
 
 Task<Result<RowMask>> DeletionReplay::extend_mask(std::shared_ptr<const ReplayDeletionRequest> request,
                                                   VisiblePart visible) {
-  auto mask =
-      co_await run_work(core_.context.runtime, WorkClass::kTransfer,
-                        std::bind_front(select_deleted_rows, std::ref(core_.context.file_system), request, visible));
+  auto mask = co_await run_part_reads(
+      core_.context.runtime, WorkClass::kTransfer,
+      std::bind_front(select_deleted_rows, std::ref(core_.context.file_system), request, visible));
   if (!mask) co_return mask.get_error();
   if (*mask) co_return std::move(**mask);
   if (const Status status = co_await report_deletions(std::vector(1, request->deletion)); !status)
@@ -125,12 +126,15 @@ Task<> DeletionReplay::replay_deletions() {
       const LoggedPart part = branches_.get_abandoned_deletions().front().parts.back();
       if (const Status status = co_await replay_part(branches_.get_abandoned_deletions().front()); !status) {
         const Error& error = status.get_error();
-        const bool is_damaged = error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound;
+        const bool is_damaged = error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound ||
+                                error.code == ErrorCode::kObjectLost;
         // The peers have an intact copy of a part that the log still names, but not of its mask.
-        const bool awaits_fetch = is_damaged && part.mask && core_.parts.find_file(part.mask->file_id) &&
+        const bool awaits_fetch = is_damaged && error.code != ErrorCode::kObjectLost && part.mask &&
+                                  core_.parts.find_file(part.mask->file_id) &&
                                   std::ranges::count(log.get_state().parts, part.id, &LoggedPart::id) > 0;
         if (awaits_fetch) core_.verifier.report_suspect_part(part.id);
-        if (awaits_fetch || error.code == ErrorCode::kDiskFailure) branches_.defer_deletion_replay(error);
+        if (awaits_fetch || error.code == ErrorCode::kDiskFailure || error.code == ErrorCode::kObjectUnavailable)
+          branches_.defer_deletion_replay(error);
         if (awaits_fetch || !is_damaged ||
             !co_await report_deletions(branches_.get_abandoned_deletions().front().requests)) {
           co_await sleep_for(core_.context.runtime, kRetryDelay);
@@ -166,13 +170,13 @@ Task<Status> DeletionReplay::replay_part(AbandonedDeletions abandoned) {
 
   for (const DeletionRequest& deletion : abandoned.requests) {
     const auto ranges =
-        co_await run_work(context.runtime, WorkClass::kTransfer,
-                          std::bind_front(split_blocks, std::ref(context.file_system), held, deletion, *blocks));
+        co_await run_part_reads(context.runtime, WorkClass::kTransfer,
+                                std::bind_front(split_blocks, std::ref(context.file_system), held, deletion, *blocks));
     if (!ranges) co_return ranges.get_error();
     for (const BlockRange range : *ranges) {
       auto request =
-          co_await run_work(context.runtime, WorkClass::kTransfer,
-                            std::bind_front(make_request, std::ref(context.file_system), held, deletion, range));
+          co_await run_part_reads(context.runtime, WorkClass::kTransfer,
+                                  std::bind_front(make_request, std::ref(context.file_system), held, deletion, range));
       if (!request) co_return request.get_error();
       if (const Status status = co_await send_request(std::move(*request), generation); !status) co_return status;
     }

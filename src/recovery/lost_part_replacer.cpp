@@ -19,6 +19,9 @@ LostPartReplacer::LostPartReplacer(ShardCore& core, Quorum& quorum) : core_(core
 Task<Result<bool>> LostPartReplacer::serve_check(NodeId sender, CheckLostPartRequest request) {
   if (const Status status = co_await core_.follower.catch_up_with(sender, request.log); !status)
     co_return status.get_error();
+  // The sender may have found an object lost, which this replica must see for itself.
+  for (const LoggedPart& part : find_target_parts(core_.log.get_state(), request.blocks))
+    core_.object_scrubber.report_suspect_object(part);
   co_return may_supply_blocks(request.blocks);
 }
 
@@ -41,17 +44,22 @@ std::optional<LoggedPart> LostPartReplacer::select_part() const {
   const ShardState& state = core_.log.get_state();
   const auto& missing_parts = core_.parts.get_missing_parts();
   const bool lacks_mask = !core_.masks.get_problem().empty();
-  if (state.epoch_starts.empty() || (missing_parts.empty() && !lacks_mask) || !core_.check_proposal())
+  const std::set<PartId>& lost_objects = core_.object_scrubber.get_lost_ids();
+  if (state.epoch_starts.empty() || (missing_parts.empty() && !lacks_mask && lost_objects.empty()) ||
+      !core_.check_proposal())
     return std::nullopt;
   for (const LoggedPart& part : state.parts) {
     const bool has_failed = core_.parts.is_missing(part) ? missing_parts.at(part.blocks.first).has_failed : lacks_mask;
-    if (has_failed && is_loss_accepted(state, part.blocks) && !may_supply_blocks(part.blocks)) return part;
+    if ((has_failed || lost_objects.contains(part.id)) && is_loss_accepted(state, part.blocks) &&
+        !may_supply_blocks(part.blocks))
+      return part;
   }
   return std::nullopt;
 }
 
 bool LostPartReplacer::may_supply_blocks(BlockRange blocks) const {
   auto cover = core_.parts.find_cover(blocks);
+  if (cover.size() == 1 && core_.object_scrubber.get_lost_ids().contains(cover[0].part.id)) return false;
   return core_.parts.may_recover_blocks(blocks) ||
          (core_.parts.holds_blocks(blocks) && core_.masks.attach_current_masks(cover));
 }

@@ -10,8 +10,8 @@ namespace {
 // The appended entries must fit the transaction that replaces the store's log.
 constexpr size_t kMaxAppendedPartCount = 16;
 
-// Returns the target parts after `fork_point`, unless one of them was merged, masked, dropped or fenced, or there are
-// too many.
+// Returns the target parts after `fork_point`, unless one of them was merged, tiered, masked, dropped or fenced, or
+// there are too many.
 std::optional<std::vector<LoggedPart>> list_inserted_parts(const LogChain& chain, ChainPoint fork_point) {
   const ShardState& state = chain.get_state();
   const BlockNumber fork_block = chain.find_last_block(fork_point.position);
@@ -19,7 +19,7 @@ std::optional<std::vector<LoggedPart>> list_inserted_parts(const LogChain& chain
   const RoutingFences& fences = state.routing.fences;
   if ((!fences.empty() && fences.back().last_block > fork_block) || fork_block + parts.size() != state.blocks.last ||
       parts.size() > kMaxAppendedPartCount || std::ranges::any_of(parts, [](const LoggedPart& part) {
-        return part.level > 0 || part.get_deleted_row_count() > 0;
+        return part.level > 0 || part.is_remote() || part.get_deleted_row_count() > 0;
       })) {
     return std::nullopt;
   }
@@ -278,7 +278,8 @@ bool RestorePlan::has_contested_block(const LogChain& chain) const {
 
 std::vector<BlockRange> RestorePlan::list_lost_ranges(const LogChain& chain) const {
   const auto is_held = [this](PartId id) {
-    return std::ranges::any_of(reports_, [&](const auto& pair) { return pair.second.held_parts.contains(id); });
+    return std::ranges::any_of(reports_, [&](const auto& pair) { return pair.second.held_parts.contains(id); }) &&
+           std::ranges::none_of(reports_, [&](const auto& pair) { return pair.second.lost_objects.contains(id); });
   };
   std::vector<BlockRange> ranges;
   for (const LoggedPart& part : chain.get_state().parts) {

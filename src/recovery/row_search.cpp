@@ -2,6 +2,7 @@
 
 #include "replica/routing/routing_admin.h"
 #include "replica/shard_calls.h"
+#include "replica/tier/object_work.h"
 
 namespace wintrail {
 namespace {
@@ -75,9 +76,9 @@ Task<Result<RowSearchResult>> search_cluster_rows(NodeEnvironment environment, S
 Task<Result<RowSearchResult>> serve_row_search(ShardCore& core, SnapshotSource& snapshots, SearchRowsRequest request) {
   const auto snapshot = co_await snapshots.acquire_snapshot({});
   if (!snapshot) co_return snapshot.get_error();
-  auto row_counts =
-      co_await run_work(core.context.runtime, WorkClass::kTransfer,
-                        std::bind_front(count_rows, std::ref(core.context.file_system), *snapshot, std::move(request)));
+  auto row_counts = co_await run_part_reads(
+      core.context.runtime, WorkClass::kTransfer,
+      std::bind_front(count_rows, std::ref(core.context.file_system), *snapshot, std::move(request)));
   if (!row_counts) co_return row_counts.get_error();
   const ShardState& state = core.log.get_state();
   RowSearchResult result{std::move(*row_counts)};

@@ -15,12 +15,14 @@ namespace wintrail {
 struct NodeContext : NodeEnvironment {
   // Bounds the memory of fetches when many shards rebuild onto one node.
   static constexpr size_t kMaxChunksInFlight = 16;
+  // Each holds up to 64 MiB.
+  static constexpr size_t kMaxRunningUploads = 2;
   static constexpr uint64_t kMinChunksPerSecond = 32;
 
   NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string data_path,
               RecoveryFactory create_recovery)
       : NodeEnvironment(environment),
-        options(replica_options),
+        options(std::move(replica_options)),
         data_directory(std::move(data_path)),
         shards_directory(data_directory + "/shards"),
         recovery(create_recovery(*this)),
@@ -63,6 +65,11 @@ struct NodeContext : NodeEnvironment {
   // Notified once a second. One timer for all periodic work minimizes the wake-ups of an idle node, and lets polls
   // share a request.
   Signal tick;
+  std::shared_ptr<ObjectClient> objects =
+      std::make_shared<ObjectClient>(options.objects, [&clock = runtime] { return clock.get_time(); });
+  Semaphore upload_permits{runtime, kMaxRunningUploads};
+  // When the scrub of objects has paid for the bytes that it has read.
+  TimePoint object_scrub_time;
   std::shared_ptr<DeletionQueue> deletions = std::make_shared<DeletionQueue>();
 };
 

@@ -5,6 +5,7 @@
 #include "common/time.h"
 #include "shard_state/merge_policy.h"
 #include "shard_state/seal_policy.h"
+#include "tier/object_client.h"
 
 namespace wintrail {
 
@@ -32,6 +33,10 @@ struct ReplicaOptions {
   // and is off because it triples the CPU of merges. Turn it on where links between replicas are slow or metered.
   // See journal/merge-replication.md.
   bool reproduces_merges = false;
+  ObjectClientOptions objects;
+  // The object of an abandoned upload is deleted only after this long, because its last request may still be in
+  // transit.
+  Duration late_write_timeout = 1min;
 };
 
 }  // namespace wintrail

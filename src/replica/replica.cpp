@@ -6,6 +6,7 @@
 #include "replica/membership/retirement_record.h"
 #include "replica/parts/disk_repair.h"
 #include "replica/removal/row_masker.h"
+#include "replica/tier/upload_policy.h"
 
 namespace wintrail {
 namespace {
@@ -29,7 +30,7 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       membership_(core_, quorum_),
       retention_(core_, quorum_, deduplicator_),
       snapshots_(core_),
-      deletion_verifier_(core_, quorum_, merger_),
+      deletion_verifier_(core_, quorum_, merger_, collector_),
       recovery_(context_->recovery->create_shard_recovery(core_, quorum_, deduplicator_, snapshots_)),
       open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {
   tasks_.spawn_task(run_replica());
@@ -82,6 +83,7 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
   report.predecessors =
       core_.log.may_have_retired() ? list_storage_nodes(*context_->directory.get_map()) : core_.log.list_predecessors();
   for (const PartFileStatus& file : core_.parts.list_files()) report.held_parts.insert(file.id);
+  report.lost_objects = core_.object_scrubber.get_lost_ids();
   for (const LoggedPart& part : request.key_parts) {
     const VisiblePart held{part, core_.parts.find_file(part.id)};
     if (!held.file) continue;
@@ -122,6 +124,14 @@ Task<Status> Replica::serve_request(NodeId sender, VerifyDeletionRequest request
   return deletion_verifier_.serve_verify(sender, std::move(request));
 }
 
+Task<Status> Replica::serve_request(NodeId /*sender*/, VerifyObjectRequest request) {
+  return uploader_.serve_verify(std::move(request));
+}
+
+Task<Result<std::set<PartId>>> Replica::serve_request(NodeId sender, ListUnusedObjectsRequest request) {
+  return collector_.serve_list(sender, std::move(request));
+}
+
 Task<Result<uint64_t>> Replica::mask_rows(DeletionRequest request, RowSelector select_rows,
                                           std::optional<BlockNumber> last_selected_block) {
   if (!open_status_) co_return open_status_.get_error();
@@ -156,6 +166,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     status.target_row_count += part.get_visible_line_count();
     status.masked_row_count += part.get_masked_row_count();
   }
+  status.tier = get_tier_status();
   status.lacks_store_quorum = !context_->directory.has_quorum();
   status.has_lost_part = !state.lost_parts.empty();
   status.has_pending_deletion = state.deletion_log.is_pending();
@@ -182,6 +193,25 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   } else if (log.is_current() || (log.is_lost() && open_status_)) {
     // A current replica without a complete cover at any position is rebuilding part of its data.
     status.state = ReplicaState::kLost;
+  }
+  return status;
+}
+
+TierStatus Replica::get_tier_status() const {
+  const ShardState& state = core_.log.get_state();
+  TierStatus status{.obsolete_object_count = state.tier.obsolete_objects.size(),
+                    .lost_object_count = core_.object_scrubber.get_lost_ids().size(),
+                    .can_upload = uploader_.can_upload(),
+                    .is_uploading = uploader_.is_uploading(),
+                    .problem = core_.object_scrubber.describe_loss()};
+  if (status.problem.empty()) status.problem = uploader_.get_problem();
+  if (status.problem.empty()) status.problem = collector_.get_problem();
+  const UploadPolicy policy(core_);
+  for (const LoggedPart& part : state.parts) {
+    if (policy.is_due(part)) status.backlog_byte_count += part.summary.byte_count;
+    if (!part.remote_object) continue;
+    ++status.remote_part_count;
+    status.remote_byte_count += part.remote_object->byte_count;
   }
   return status;
 }

@@ -11,6 +11,7 @@
 #include "replica/removal/deletion_verifier.h"
 #include "replica/removal/retention_enforcer.h"
 #include "replica/removal/row_selector.h"
+#include "replica/tier/uploader.h"
 
 namespace wintrail {
 
@@ -33,6 +34,8 @@ class Replica {
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
   Task<Result<SharedBytes>> serve_request(NodeId sender, ReadMaskFileRequest request);
   Task<Status> serve_request(NodeId sender, VerifyDeletionRequest request);
+  Task<Status> serve_request(NodeId sender, VerifyObjectRequest request);
+  Task<Result<std::set<PartId>>> serve_request(NodeId sender, ListUnusedObjectsRequest request);
 
   Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows,
                                    std::optional<BlockNumber> last_selected_block);
@@ -51,6 +54,7 @@ class Replica {
   Task<Result<EpochPosition>> open_files();
   Task<> finish_rebuilds();
   std::string describe_problem() const;
+  TierStatus get_tier_status() const;
 
   std::shared_ptr<NodeContext> context_;
   ShardCore core_;
@@ -62,6 +66,8 @@ class Replica {
   RoutingLog routing_log_;
   Inserter inserter_;
   Merger merger_;
+  Uploader uploader_{core_, quorum_, merger_};
+  ObjectCollector collector_{core_, quorum_};
   MembershipChanger membership_;
   RetentionEnforcer retention_;
   SnapshotSource snapshots_;

@@ -18,7 +18,8 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
       spread_controller_(std::make_unique<SpreadController>(*context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                        ReadCheckpointRequest, FenceLogRequest, ChangeRoutingRequest, ReadKeyFilterRequest,
-                       ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest>();
+                       ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest, VerifyObjectRequest,
+                       ListUnusedObjectsRequest>();
   context_->recovery->start_serving(*registry_);
   serve_requests<VerifyDeletionRequest>(context_->network, std::bind_front(&ReplicaHost::serve_verify_deletion, this));
   insert_server_ =
@@ -41,7 +42,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
   if (options.scrub_bytes_per_second > 0) tasks_.spawn_task(scrub_parts(*context_, *registry_));
 }
 
-ReplicaHost::~ReplicaHost() = default;
+ReplicaHost::~ReplicaHost() { context_->objects->cancel_requests(); }
 
 Task<Result<std::vector<PieceOutcome>>> ReplicaHost::insert_pieces(InsertShardRequest request) {
   return serve_shard_request(context_->node, std::move(request));
@@ -56,7 +57,7 @@ Task<Result<std::shared_ptr<const Snapshot>>> ReplicaHost::acquire_snapshot(Shar
 }
 
 void ReplicaHost::report_suspect_part(ShardId shard, PartId part) {
-  if (const auto replica = registry_->find_replica(shard)) (*replica)->get_core().verifier.report_suspect_part(part);
+  if (const auto replica = registry_->find_replica(shard)) (*replica)->get_core().report_suspect_part(part);
 }
 
 Task<Result<uint64_t>> ReplicaHost::mask_rows(ShardId shard, DeletionRequest request, RowSelector select_rows,
@@ -94,6 +95,8 @@ Result<std::vector<EncodedEntry>> ReplicaHost::list_log_entries(ShardId shard) c
 }
 
 const ReplicaStatistics& ReplicaHost::get_statistics() const { return context_->statistics; }
+
+const ObjectStatistics& ReplicaHost::get_object_statistics() const { return context_->objects->get_statistics(); }
 
 Task<> ReplicaHost::drain_inserts() {
   std::vector<std::shared_ptr<Replica>> replicas;

@@ -47,7 +47,7 @@ class ReplicaHost {
   // that does not meet `requirement`. To follow a shard, ask for the position after the last one, with a long timeout.
   Task<Result<std::shared_ptr<const Snapshot>>> acquire_snapshot(ShardId shard, ReadRequirement requirement);
 
-  // Call this when reading a part fails with kCorrupt, kNotFound or kDiskFailure. The replica verifies the file, and
+  // Call this when reading a part fails with an error that indicates_damage. The replica verifies the file, and
   // fetches it again if it is damaged.
   void report_suspect_part(ShardId shard, PartId part);
 
@@ -64,6 +64,7 @@ class ReplicaHost {
   // The entries of the current epoch that the local log still holds. Their positions are consecutive.
   Result<std::vector<EncodedEntry>> list_log_entries(ShardId shard) const;
   const ReplicaStatistics& get_statistics() const;
+  const ObjectStatistics& get_object_statistics() const;
   BackupSource& get_backup_source() { return *backup_source_; }
 
   // For a graceful shutdown: refuses new pieces, seals the buffered ones, and returns when all are answered.

@@ -23,6 +23,20 @@ struct PartFileStatus {
   bool is_logged = false;
 };
 
+struct TierStatus {
+  // Of the target parts.
+  uint64_t remote_part_count = 0;
+  uint64_t remote_byte_count = 0;
+  // The local parts that are due for their upload.
+  uint64_t backlog_byte_count = 0;
+  uint64_t obsolete_object_count = 0;
+  uint64_t lost_object_count = 0;
+  bool can_upload = false;
+  bool is_uploading = false;
+  // It affects neither inserts nor queries of local parts.
+  std::string problem;
+};
+
 // Taken at one instant.
 struct ReplicaStatus {
   ShardId shard;
@@ -74,6 +88,7 @@ struct ReplicaStatus {
   uint64_t postponed_byte_count = 0;
   // See get_voters. Release 0.3.0 names none.
   ReplicaSet voters;
+  TierStatus tier;
 };
 
 inline bool is_disk_error(const Error& error) {

@@ -5,6 +5,7 @@
 #include "replica/log/start_verifier.h"
 #include "replica/parts/part_verifier.h"
 #include "replica/removal/mask_cache.h"
+#include "replica/tier/object_scrubber.h"
 
 namespace wintrail {
 
@@ -59,6 +60,12 @@ struct ShardCore {
     return std::max(context.directory.get_map()->get_retention_setting(), log.get_state().retention);
   }
 
+  // Verifies a held part's file, and its object, in the background.
+  void report_suspect_part(PartId id) {
+    if (const auto held = parts.find_logged_part(id)) object_scrubber.report_suspect_object(held->part);
+    verifier.report_suspect_part(id);
+  }
+
   // Fails unless the replica may propose an entry now.
   Status check_proposal() const {
     if (Status status = log.check_participation(); !status) return status;
@@ -77,6 +84,7 @@ struct ShardCore {
   LogFollower follower;
   StartVerifier start_verifier;
   MaskCache masks;
+  ObjectScrubber object_scrubber{context, log};
   // A push from a sender before this position is refused: it may be a late copy of lines that have been deleted since.
   Position min_stage_position;
 };

@@ -64,6 +64,10 @@ enum class MessageType : uint8_t {
   // recovery/
   kReducePart = 75,
   kSearchRows = 76,
+  // replica/tier/
+  kVerifyObject = 80,
+  kListUnusedObjects = 81,
+  kProbeLocation = 82,
 };
 
 inline constexpr Duration kMaxReplyDelay = 1s;

@@ -47,6 +47,12 @@ std::string_view get_entry_type_name(EntryType type) {
       return "ReplaceLostPart";
     case EntryType::kRenewKeys:
       return "RenewKeys";
+    case EntryType::kBeginUpload:
+      return "BeginUpload";
+    case EntryType::kCommitUpload:
+      return "CommitUpload";
+    case EntryType::kConfirmObjectDeletion:
+      return "ConfirmObjectDeletion";
   }
   return "Unknown";
 }

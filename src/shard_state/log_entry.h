@@ -11,6 +11,7 @@
 #include "shard_state/renewed_keys.h"
 #include "shard_state/retention_setting.h"
 #include "shard_state/routing_state.h"
+#include "shard_state/tier_state.h"
 
 namespace wintrail {
 
@@ -40,6 +41,9 @@ enum class EntryType : uint8_t {
   kSetRetention = 12,
   kReplaceLostPart = 13,
   kRenewKeys = 14,
+  kBeginUpload = 20,
+  kCommitUpload = 21,
+  kConfirmObjectDeletion = 22,
 };
 
 // Returns a name such as "CreatePart".
@@ -86,8 +90,8 @@ struct LogEntry {
   // Random, so that two proposals never have the same hash.
   uint64_t id = 0;
   EntryType type = EntryType::kCreatePart;
-  // kCreatePart, kMergeParts and kReplaceLostPart: the new part. kDropRange: only part.blocks is set, to the expired
-  // blocks, of which there may be none.
+  // kCreatePart, kMergeParts, kReplaceLostPart and kCommitUpload: the new part. kDropRange: only part.blocks is set, to
+  // the expired blocks, of which there may be none.
   LoggedPart part;
   // kChangeReplicas: the new set. An entry that repeats the current set completes the change before it.
   ReplicaSet replicas;
@@ -109,6 +113,8 @@ struct LogEntry {
   std::optional<ExpiredKeyChange> key_change;
   // Only kRenewKeys has one.
   std::optional<KeyRenewal> key_renewal;
+  // Only kBeginUpload and kConfirmObjectDeletion have one.
+  std::optional<TierStep> tier;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

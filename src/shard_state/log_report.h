@@ -35,6 +35,8 @@ struct LogReport {
   int64_t unix_time_ns = 0;
   // Of the node's cluster map.
   Lineage map_lineage;
+  // The target parts whose objects are missing or damaged.
+  std::set<PartId> lost_objects;
 };
 
 // Where a branch left the history that restore-log kept.

@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "part/part.h"
+#include "tier/remote_object.h"
 
 namespace wintrail {
 
@@ -46,7 +47,10 @@ struct LoggedPart {
   // The deleted rows of its blocks that the file does not hold.
   uint64_t omitted_row_count = 0;
   std::optional<LoggedMask> mask;
+  // Set if the part is tiered. Its file is then a stub, which summary.checksum and summary.byte_count describe.
+  std::optional<RemoteObject> remote_object;
 
+  bool is_remote() const { return remote_object.has_value(); }
   uint64_t get_masked_row_count() const { return mask ? mask->row_count : 0; }
   uint64_t get_visible_row_count() const { return summary.row_count - get_masked_row_count(); }
   uint64_t get_visible_line_count() const { return summary.get_line_count() - get_masked_row_count(); }

@@ -28,7 +28,9 @@ PartTotals& PartTotals::operator+=(const PartTotals& other) {
 
 PartTotals sum_parts(std::span<const LoggedPart> parts) {
   PartTotals totals;
-  for (const LoggedPart& part : parts) totals += {1, part.get_visible_line_count(), part.summary.byte_count};
+  for (const LoggedPart& part : parts)
+    totals +=
+        {1, part.get_visible_line_count(), part.is_remote() ? part.remote_object->byte_count : part.summary.byte_count};
   return totals;
 }
 

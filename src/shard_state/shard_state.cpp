@@ -5,6 +5,7 @@
 #include "common/checksum.h"
 #include "shard_state/deletion_fold.h"
 #include "shard_state/lost_parts.h"
+#include "shard_state/tier_fold.h"
 
 namespace wintrail {
 namespace {
@@ -46,9 +47,16 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
   const BlockRange blocks = entry.part.blocks;
   switch (entry.type) {
     case EntryType::kCreatePart:
-      return blocks.first == state.blocks.last + 1 && blocks.last == blocks.first;
+      return blocks.first == state.blocks.last + 1 && blocks.last == blocks.first && !entry.part.remote_object;
     case EntryType::kMergeParts:
-      return is_valid_merge(state, entry.part);
+      return !entry.part.remote_object && is_valid_merge(state, entry.part);
+    case EntryType::kBeginUpload:
+      return entry.tier && entry.tier->upload && is_valid_upload(state, *entry.tier->upload) &&
+             entry.tier->upload != state.tier.pending_upload;
+    case EntryType::kCommitUpload:
+      return is_valid_stub(state, entry.part);
+    case EntryType::kConfirmObjectDeletion:
+      return entry.tier.has_value();
     case EntryType::kDropRange:
       return blocks.first == state.blocks.first && entry.retention.value_or(state.retention) >= state.retention &&
              (blocks.last + 1 == blocks.first || is_tiled_exactly(find_target_parts(state, blocks), blocks));
@@ -148,6 +156,7 @@ LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, 
   merged.blocks.last = sources.back().blocks.last;
   merged.omitted_row_count = 0;
   merged.mask.reset();
+  merged.remote_object.reset();
   for (const LoggedPart& source : sources) {
     merged.omitted_row_count += source.get_deleted_row_count();
     if (sources.size() > 1) merged.level = std::max(merged.level, source.level + 1);
@@ -158,7 +167,9 @@ LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, 
 }
 
 bool is_valid_merge(const ShardState& state, const LoggedPart& merged) {
+  if (merged.remote_object) return is_valid_stub(state, merged);
   const auto sources = find_target_parts(state, merged.blocks);
+  if (sources.size() > 1 && std::ranges::any_of(sources, &LoggedPart::is_remote)) return false;
   uint64_t row_count = 0;
   for (const LoggedPart& source : sources) row_count += source.get_visible_row_count();
   // A merge that began before a deletion has too many rows.
@@ -175,6 +186,7 @@ Status validate_entry(const ShardState& state, const LogEntry& entry) {
 
 void apply_entry(ShardState& state, const EncodedEntry& encoded) {
   const LogEntry& entry = encoded.entry;
+  release_removed_objects(state, encoded);
   switch (entry.type) {
     case EntryType::kCreatePart:
       state.parts.push_back(entry.part);
@@ -184,6 +196,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
                      state.blocks.first);
       break;
     case EntryType::kMergeParts:
+    case EntryType::kCommitUpload:
       state.parts.insert(erase_target_parts(state, entry.part.blocks), entry.part);
       break;
     case EntryType::kDropRange:
@@ -229,7 +242,11 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
     case EntryType::kRenewKeys:
       apply_renewal(state.renewed_keys, *entry.key_renewal, state.blocks.last, state.expired_keys);
       break;
+    case EntryType::kBeginUpload:
+    case EntryType::kConfirmObjectDeletion:
+      break;
   }
+  update_pending_upload(state, encoded);
   state.head = encoded.point;
 }
 

@@ -42,6 +42,7 @@ struct ShardState {
   std::map<uint32_t, ReservedAliasRecord> reserved_alias_records;
   ExpiredKeys expired_keys;
   RenewedKeys renewed_keys;
+  TierState tier;
 
   bool operator==(const ShardState&) const = default;
 };
@@ -71,6 +72,7 @@ LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, 
 // The rows of `lost` count as omitted, so that no older part of its blocks is fetched or read.
 LoggedPart describe_empty_replacement(const LoggedPart& lost, PartId id, const PartSummary& summary);
 
+// Also takes the stub of an upload, which is staged in the same way.
 bool is_valid_merge(const ShardState& state, const LoggedPart& merged);
 // Fails with kConflict unless `entry` may follow state.head.
 Status validate_entry(const ShardState& state, const LogEntry& entry);

@@ -36,6 +36,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest, NodeStatusRequest,
                  ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest,
                  ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest,
-                 ReadDeletionBoundRequest>(SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+                 ReadDeletionBoundRequest, VerifyObjectRequest, ListUnusedObjectsRequest>(
+      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

@@ -55,6 +55,10 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options, bool prints_trace)
   get_store().set_interceptor([this](NodeId node, const Transaction& transaction) {
     return store_interceptor_ ? store_interceptor_(node, transaction) : TransactionDelays{};
   });
+  get_bucket().on_deletion = [this](NodeId node, const std::string& name) {
+    print_trace("bucket: node {} deletes {}", node, name);
+    if (is_checking_) object_checker_.check_deletion(node, name);
+  };
   get_network().set_interceptor([this](const NetworkMessage& message) {
     if (prints_trace_) print_trace_line(describe_message(message));
     return message_interceptor_ ? message_interceptor_(message) : 0s;
@@ -79,6 +83,7 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
                 get_entry_type_name(entry.type), format_part_name(entry.part), fmt::join(entry.replicas, " "));
     count_event(fmt::format("entry {}", get_entry_type_name(entry.type)));
     if (is_checking_) deletion_checker_.check_entry(shard, encoded);
+    if (is_checking_) object_checker_.check_entry(shard, encoded.point);
     if (entry_observer_) entry_observer_(node, shard, entry);
   }
   // Only restore-log writes both the head and the evidence.
@@ -131,7 +136,9 @@ bool CheckedCluster::run_until(const std::function<bool()>& is_done, Duration ti
     add_to_digest(get_time().time_since_epoch().count());
     simultaneous_count = get_time() == previous_time ? simultaneous_count + 1 : 0;
     if (simultaneous_count > kMaxSimultaneousEvents) checker_.report_violation("livelock: time does not advance");
-    if (is_checking_) checker_.check_disks();
+    if (!is_checking_) continue;
+    checker_.check_disks();
+    object_checker_.check_disks();
   }
   return false;
 }
@@ -221,6 +228,8 @@ Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, Shard
   deletion_checker_.check_snapshot(process.node, **snapshot, expectation);
   co_await sleep_for(process.runtime, read_time);
   verify_pinned_files(process, **snapshot);
+  object_checker_.check_snapshot(process.node, **snapshot, expectation.start_time,
+                                 !expectation.requirement.allows_stale);
   co_return snapshot;
 }
 
@@ -265,6 +274,7 @@ Task<Status> CheckedCluster::restore_logs(NodeId node, RestoreConsent consent) {
 void CheckedCluster::replace_disk(NodeId node, const DiskImage& image) {
   if (is_checking_) checker_.record_disk_loss(node);
   deletion_checker_.record_disk_loss(node);
+  object_checker_.record_disk_loss(node);
   cut_power(node);
   get_disk(node).restore_image(image);
 }

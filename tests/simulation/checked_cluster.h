@@ -4,6 +4,7 @@
 #include "coordination/log_store.h"
 #include "recovery/restore_log.h"
 #include "simulation/deletion_checker.h"
+#include "simulation/object_checker.h"
 #include "simulation/promise_checker.h"
 
 namespace wintrail {
@@ -20,6 +21,7 @@ class CheckedCluster : public SimulatedCluster {
 
   PromiseChecker& get_checker() { return checker_; }
   const DeletionChecker& get_deletion_checker() const { return deletion_checker_; }
+  ObjectChecker& get_object_checker() { return object_checker_; }
   // Called after each new entry.
   void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
   // These replace the interceptors of the network and the store, which this class uses itself.
@@ -99,6 +101,7 @@ class CheckedCluster : public SimulatedCluster {
 
   PromiseChecker checker_;
   DeletionChecker deletion_checker_{*this, checker_};
+  ObjectChecker object_checker_{*this, checker_};
   bool prints_trace_;
   bool is_checking_ = true;
   TimePoint start_time_ = get_time();

@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 
-// A deletion waits for paused merges, for a node that is down, and for the operator to remove quarantined blocks.
+// A deletion waits for paused merges, for a node that is down, and for the operator to remove quarantined blocks and
+// the objects that no log names.
 bool can_complete_deletions(CheckedCluster& cluster) {
   return !cluster.get_newest_map().are_merges_paused && std::ranges::all_of(cluster.get_nodes(), [&](NodeId node) {
     return cluster.find_process(node) != nullptr &&
@@ -36,7 +37,9 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   if (status->confirmed_routing.fence_version != router.get_fence_version(shard)) return "has not confirmed its fence";
   if (status->routing.change_version > router.get_version()) return "has a routing change that the map lacks";
   if (status->pending_part_count > 0) return "has pending parts";
-  if (status->has_pending_deletion && can_complete_deletions(cluster)) return "has a pending deletion";
+  if (status->has_pending_deletion && can_complete_deletions(cluster) &&
+      !cluster.get_object_checker().has_unreferenced_object(shard, head->point))
+    return "has a pending deletion";
   if (!have_same_nodes(status->replicas, replicas)) return "has another replica set than the map";
   const auto first_status = cluster.get_replica_status(replicas.front(), shard, StatusDetail::kParts);
   if (status->parts != first_status->parts) return "has other parts than the first replica";
@@ -154,8 +157,9 @@ Result<std::vector<PieceId>> read_shard_pieces(CheckedCluster& cluster, NodeId n
   return capture_failure([&] {
     std::vector<PieceId> pieces;
     for (const VisiblePart& visible : (*snapshot)->parts) {
-      const std::string contents = read_whole_file(cluster.get_disk(node), visible.file->path);
-      std::ranges::copy(read_part_pieces(contents, visible.mask.get()), std::back_inserter(pieces));
+      const auto contents = cluster.find_part_contents(node, visible);
+      if (!contents) throw_failure(ErrorCode::kNotFound, "part {} is missing", format_part_name(visible.part));
+      std::ranges::copy(read_part_pieces(*contents, visible.mask.get()), std::back_inserter(pieces));
     }
     return pieces;
   });

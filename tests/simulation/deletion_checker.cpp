@@ -2,22 +2,19 @@
 
 #include <charconv>
 
+#include "replica/tier/object_work.h"
+
 namespace wintrail {
 namespace {
 
 Task<Result<RowMask>> select_piece_rows(NodeProcess& process, std::set<PieceId> pieces,
                                         std::shared_ptr<const Snapshot> /*snapshot*/, VisiblePart visible,
                                         BlockRange /*blocks*/) {
-  return run_work(process.runtime, WorkClass::kLongQuery, [&file_system = *process.file_system, pieces, visible] {
+  return run_part_reads(process.runtime, WorkClass::kLongQuery, [&file_system = *process.file_system, pieces, visible] {
     RowMask mask = visible.mask ? *visible.mask : RowMask();
     add_piece_rows(mask, visible.make_input(file_system), pieces);
     return mask;
   });
-}
-
-bool is_ancestor(const ModelEntry* ancestor, const ModelEntry* entry) {
-  while (entry != nullptr && entry != ancestor) entry = entry->previous;
-  return entry != nullptr;
 }
 
 }  // namespace
@@ -44,8 +41,9 @@ const std::vector<PieceId>& DeletionChecker::read_visible_pieces(const VisiblePa
   const auto [entry, is_new] =
       visible_pieces_.try_emplace({part.summary.checksum, visible.mask ? part.mask->checksum : 0});
   if (is_new) {
-    entry->second = read_part_pieces(promises_.get_inventory().find_written_part(part.summary.checksum)->contents,
-                                     visible.mask.get());
+    const uint64_t checksum = part.remote_object ? part.remote_object->source_checksum : part.summary.checksum;
+    entry->second =
+        read_part_pieces(promises_.get_inventory().find_written_part(checksum)->contents, visible.mask.get());
   }
   return entry->second;
 }
@@ -94,7 +92,7 @@ void DeletionChecker::check_entry(ShardId shard, const EncodedEntry& encoded) {
   }
 }
 
-// A partial or damaged file counts as holding all of the part that it is named after.
+// A partial or damaged file, a stub or an object counts as holding all of the part that it is named after.
 std::vector<PieceId> DeletionChecker::read_file_pieces(ShardId shard, const std::string& path,
                                                        std::string_view contents) {
   if (auto pieces = capture_failure([&] { return read_part_pieces(contents); })) return *pieces;
@@ -108,6 +106,16 @@ void DeletionChecker::check_files(const Deletion& deletion) {
   const ReplicaOptions& options = cluster_.get_options().replica;
   // A retry that P6 does not cover is a new insert, which may be staged now.
   const bool keeps_keys = options.deduplication_time >= 1h && options.retention >= 1h;
+  const auto is_deleted = [&](PieceId piece) {
+    return deletion.pieces.contains(piece) && !promises_.is_stored_twice(piece) &&
+           (keeps_keys || !promises_.is_retried(piece));
+  };
+  for (const auto& [name, object] : cluster_.get_bucket().objects) {
+    // A late write may arrive after the listing.
+    if (object.write_time >= *deletion.acknowledgement_time) continue;
+    if (std::ranges::any_of(read_file_pieces(deletion.shard, name, object.bytes), is_deleted))
+      promises_.report_violation("deletion: the object {} holds a deleted piece at the completion", name);
+  }
   for (const NodeId node : cluster_.get_nodes()) {
     // A deletion covers the nodes of the cluster.
     const auto is_removed = [&](NodeId observer) {
@@ -127,9 +135,7 @@ void DeletionChecker::check_files(const Deletion& deletion) {
       files.emplace(fmt::format("{}/{}", directory, file.name), file.contents);
     for (const auto& [path, contents] : files) {
       for (const PieceId piece : read_file_pieces(deletion.shard, path, contents)) {
-        if (!deletion.pieces.contains(piece) || promises_.is_stored_twice(piece) ||
-            (!keeps_keys && promises_.is_retried(piece)))
-          continue;
+        if (!is_deleted(piece)) continue;
         promises_.report_violation("deletion: {} on node {} holds piece {} at the completion", path, node, piece);
       }
     }

@@ -47,6 +47,11 @@ void ForkedHistories::run_round() {
   std::erase_if(first.pieces,
                 [&](const auto& acknowledged) { return first.lost_shards.contains(acknowledged.piece.shard); });
 
+  std::set<ShardId> shards_without_witness;
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    if (!contains_node(map.shards[shard.value].replicas, witness)) shards_without_witness.insert(shard);
+  }
+
   // Unless every other holder of the first give-up loses it, the second descends from it.
   const bool is_incomparable = random_.draw_bool(0.7);
   for (const NodeId node : cluster_.get_nodes()) {
@@ -77,7 +82,7 @@ void ForkedHistories::run_round() {
     }
   }
   restore_logs(consent, std::nullopt);
-  give_up_lost_parts();
+  give_up_lost_parts(shards_without_witness);
   if (wait_until_solved(cluster_, [&] { return find_problem(second, first); })) check_positions(second, first);
 }
 
@@ -148,10 +153,17 @@ void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId>
 }
 
 // The store may have returned to the first history, whose parts in a shard without the witness are gone.
-void ForkedHistories::give_up_lost_parts() {
+// All disks of such a shard are from before the first history, which may have collected an object that they name.
+void ForkedHistories::give_up_lost_parts(const std::set<ShardId>& shards_without_witness) {
   cluster_.run_for(10s);
-  if (absl::StrContains(describe_replicas(cluster_), "cannot obtain part"))
-    restore_logs({.allows_data_loss = true}, std::nullopt);
+  bool has_loss = absl::StrContains(describe_replicas(cluster_), "cannot obtain part");
+  for (const ShardId shard : shards_without_witness) {
+    for (const NodeId node : cluster_.get_nodes()) {
+      const auto status = cluster_.get_replica_status(node, shard);
+      has_loss |= status && status->tier.lost_object_count > 0;
+    }
+  }
+  if (has_loss) restore_logs({.allows_data_loss = true}, std::nullopt);
 }
 
 // With `consent`, a restore-log runs among the faults.

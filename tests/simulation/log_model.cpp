@@ -27,6 +27,11 @@ bool is_predecessor(const ModelBlock* block, const ModelBlock* tip) {
   return tip == block;
 }
 
+bool is_ancestor(const ModelEntry* ancestor, const ModelEntry* entry) {
+  while (entry != nullptr && entry != ancestor) entry = entry->previous;
+  return entry != nullptr;
+}
+
 const ModelEntry* LogModel::add_entry(const EncodedEntry& encoded) {
   if (find_entry(encoded.point) != nullptr) return nullptr;
   const LogEntry& entry = encoded.entry;
@@ -46,7 +51,7 @@ const ModelEntry* LogModel::add_entry(const EncodedEntry& encoded) {
     added.blocks.last = range.last;
     added.last_block = &blocks_.emplace_back(ModelBlock{range.last, added.last_block, &added});
     add_part(added);
-  } else if (entry.type == EntryType::kMergeParts) {
+  } else if (entry.type == EntryType::kMergeParts || entry.type == EntryType::kCommitUpload) {
     check_tiling(added, range);
     add_part(added);
   } else if (entry.type == EntryType::kDropRange) {

@@ -60,6 +60,9 @@ struct ModelPart {
 // True if `block` is `tip` or one of its predecessors. A null `block` precedes everything.
 bool is_predecessor(const ModelBlock* block, const ModelBlock* tip);
 
+// True if `ancestor` is `entry` or one of its predecessors.
+bool is_ancestor(const ModelEntry* ancestor, const ModelEntry* entry);
+
 class LogModel {
  public:
   // Returns null if the entry is known already. Throws Failure if it is not a valid continuation.

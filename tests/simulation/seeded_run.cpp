@@ -66,6 +66,12 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
     options.repair = {.repair_after = random.draw_element<Duration>({6s, 30min, 30min}),
                       .temporary_replica_after = random.draw_element<Duration>({1s, 1s, 3s})};
   }
+  // From a generator of its own, so that tiering changes no other option of a seed.
+  if (SeededRandom tier_random(options.seed); tier_random.draw_bool(0.5)) {
+    options.tiering_age = tier_random.draw_element<Duration>({200ms, 2s, 8s});
+    replica.late_write_timeout = tier_random.draw_element<Duration>({0s, 5s});
+    replica.objects.cache_bytes = tier_random.draw_element({0, 1 << 20});
+  }
   return options;
 }
 
@@ -86,8 +92,10 @@ class SeededRun {
   SeedReport run_rounds() {
     if (random_.draw_bool(0.8)) cluster_.run_for(1s);
     for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
-    if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_))
+    if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_)) {
       cluster_.count_event("garbage check");
+      if (is_tiered()) check_object_collection();
+    }
     if (!has_failed() && !injector_.get_absent_node() && random_.draw_bool(0.4))
       MachineOutage(cluster_, random_.draw_bits()).run_round();
     if (!has_failed() && !injector_.get_absent_node()) run_last_round();
@@ -128,6 +136,7 @@ class SeededRun {
       generators_.spawn_task(generate_routed_calls(random_.draw_element<Duration>({100ms, 400ms})));
     }
     generators_.spawn_task(follow_tail(draw_shard()));
+    if (is_tiered() && bucket_random_.draw_bool(0.6)) generators_.spawn_task(generate_bucket_faults());
     if (retry_random_.draw_bool(0.5)) generators_.spawn_task(row_search_client_.generate_searches());
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
     if (cluster_.get_options().replica.deduplication_time < 1min) {
@@ -138,6 +147,7 @@ class SeededRun {
     cluster_.run_for(random_.draw_duration(3s, 20s));
     injector_.stop_round();
     generators_.cancel_tasks();
+    cluster_.get_bucket().faults = {};
     const TimePoint stop_time = cluster_.get_time();
     const bool has_converged = wait_until_solved(cluster_, [&]() -> std::optional<std::string> {
       if (cluster_.get_time() < stop_time + kSettlingTime) return "the cluster is settling";
@@ -152,6 +162,63 @@ class SeededRun {
     late_retry_client_.check_stored_pieces();
     row_search_client_.check_exact_counts();
     check_service();
+    if (is_tiered() && !has_failed() && bucket_random_.draw_bool(0.3)) check_bucket_independence();
+  }
+
+  bool is_tiered() const { return cluster_.get_options().tiering_age.has_value(); }
+
+  Task<> generate_bucket_faults() {
+    const auto draw_probability = [this] { return bucket_random_.draw_element({0.0, 0.0, 0.0, 0.2, 1.0}); };
+    while (true) {
+      const BucketFaults& faults = cluster_.get_bucket().faults = {draw_probability(), draw_probability(),
+                                                                   bucket_random_.draw_skewed_duration(10s),
+                                                                   draw_probability(), draw_probability()};
+      cluster_.print_trace("fault: the bucket refuses {}, loses {}, and damages {} of reads and {} of writes",
+                           faults.refusal_probability, faults.lost_reply_probability, faults.damaged_read_probability,
+                           faults.damaged_write_probability);
+      co_await sleep_for(cluster_.get_clock(), bucket_random_.draw_duration(0s, 5s));
+    }
+  }
+
+  // Returns the first replica for which `has_work` holds.
+  std::optional<std::string> find_tier_work(const std::function<bool(const TierStatus&)>& has_work) {
+    const ClusterMap map = cluster_.get_newest_map();
+    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+      const auto status = cluster_.get_replica_status(map.shards[shard.value].replicas.front(), shard);
+      if (!status || !has_work(status->tier)) continue;
+      return fmt::format("shard {} has {} bytes to upload and {} objects to delete: {}", shard,
+                         status->tier.backlog_byte_count, status->tier.obsolete_object_count, status->tier.problem);
+    }
+    return std::nullopt;
+  }
+
+  // Every due part is uploaded. Then, without the bucket, the cluster starts, rebuilds a replica and takes inserts.
+  void check_bucket_independence() {
+    const auto find_divergence_now = [this] { return find_divergence(cluster_, injector_.get_absent_node()); };
+    if (cluster_.get_newest_map().are_merges_paused || injector_.get_absent_node() || !wait_until_solved(cluster_, [&] {
+          const auto backlog = find_tier_work([](const TierStatus& tier) { return tier.backlog_byte_count > 0; });
+          return backlog ? backlog : find_divergence_now();
+        })) {
+      return;
+    }
+    cluster_.print_trace("fault: the bucket is down, and every node restarts");
+    cluster_.count_event("start without the bucket");
+    cluster_.get_bucket().faults = {.refusal_probability = 1};
+    for (const NodeId node : cluster_.get_nodes()) cluster_.kill_node(node);
+    cluster_.replace_disk(bucket_random_.draw_element(cluster_.get_nodes()));
+    for (const NodeId node : cluster_.get_nodes()) cluster_.start_node(node);
+    if (wait_until_solved(cluster_, find_divergence_now)) {
+      cluster_.record_repair();
+      check_service();
+    }
+    cluster_.get_bucket().faults = {};
+  }
+
+  // Every stub of a failed upload is gone by now.
+  void check_object_collection() {
+    wait_until_solved(cluster_, [this] {
+      return find_tier_work([](const TierStatus& tier) { return tier.obsolete_object_count > 0; });
+    });
   }
 
   // These exceed the fault model of the PromiseChecker, so nothing can follow them.
@@ -318,6 +385,7 @@ class SeededRun {
   std::vector<std::vector<TestPiece>> routed_batches_;
   SeededRandom deletion_random_;
   SeededRandom retry_random_;
+  SeededRandom bucket_random_{cluster_.get_options().seed + 1};
   LateRetryClient late_retry_client_{cluster_, routed_client_, retry_random_.draw_bits()};
   RowSearchClient row_search_client_{cluster_, retry_random_.draw_bits()};
   std::vector<std::vector<TestPiece>> sent_batches_;

@@ -40,6 +40,10 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     ReplicaSet& replicas = initial_map_.shards.emplace_back().replicas;
     for (uint32_t rank = 0; rank < 3; ++rank) replicas.emplace_back((shard + rank) % initial_map_.nodes.size());
   }
+  if (options.tiering_age) {
+    initial_map_.tiering = {"simulated", *options.tiering_age};
+    bucket_.objects[format_cluster_directory(initial_map_.cluster_id, 0) + "/marker"] = {"marker"};
+  }
   clock_.run_task(initialize_cluster(store_, initial_map_)).throw_if_error();
   if (options.has_coordinators) surviving_coordinator_.spawn_task(run_coordinator(0s, /*starts_incarnation=*/false));
   for (NodeId node; node.value < initial_map_.nodes.size(); node = node + 1) start_node(node);
@@ -67,6 +71,13 @@ SimulatedCluster::~SimulatedCluster() {
 NodeProcess* SimulatedCluster::find_process(NodeId node) const {
   NodeProcess* const process = machines_.at(node.value)->process.get();
   return process != nullptr && process->host ? process : nullptr;
+}
+
+std::optional<std::string_view> SimulatedCluster::find_part_contents(NodeId node, const VisiblePart& visible) {
+  const std::optional<RemoteObject>& remote = visible.part.remote_object;
+  if (!remote) return get_disk(node).find_contents(visible.file->path);
+  if (!bucket_.objects.contains(remote->address.name)) return std::nullopt;
+  return std::string_view(bucket_.objects.at(remote->address.name).bytes).substr(0, remote->source_byte_count);
 }
 
 std::vector<ReplicaStatistics> SimulatedCluster::list_statistics() const {
@@ -109,8 +120,11 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   process.network = network_.attach_node(process.node, process.runtime);
   process.flow_control = std::make_unique<FlowControl>(process.node, process.runtime, *process.network,
                                                        [&directory] { return directory.get_map(); });
+  ReplicaOptions replica = options_.replica;
+  replica.objects.open_store = [this, node = process.node](const std::string&) { return bucket_.connect_node(node); };
+  replica.objects.retry_delay = 0s;
   process.host =
-      std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory, create_node_recovery);
+      std::make_unique<ReplicaHost>(process.get_environment(), replica, kDataDirectory, create_node_recovery);
   process.sender = std::make_unique<PieceSender>(process.get_environment(), options_.replica.part_interval);
   process.batch_router = std::make_unique<BatchRouter>(process.get_environment(), *process.sender);
   if (options_.repair) {

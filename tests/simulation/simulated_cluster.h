@@ -10,6 +10,7 @@
 #include "replica/replica_host.h"
 #include "support/memory_file_system.h"
 #include "support/node_runtime.h"
+#include "support/simulated_bucket.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
 
@@ -36,6 +37,8 @@ struct ClusterOptions {
   uint32_t format_version = kClusterFormatVersion;
   // Without it, no replica moves by itself.
   std::optional<SelfRepairOptions> repair;
+  // Parts of this age move to the bucket.
+  std::optional<Duration> tiering_age;
 
   uint32_t get_max_shard_count() const { return std::max(shard_count, max_shard_count); }
 };
@@ -74,6 +77,9 @@ class SimulatedCluster {
   TimePoint get_time() const { return clock_.get_time(); }
   SimulatedNetwork& get_network() { return network_; }
   SimulatedStore& get_store() { return store_; }
+  SimulatedBucket& get_bucket() { return bucket_; }
+  // Like VisiblePart::make_input, but without a request or a fault. Empty if the file or the object is missing.
+  std::optional<std::string_view> find_part_contents(NodeId node, const VisiblePart& visible);
   MemoryFileSystem& get_disk(NodeId node) { return machines_.at(node.value)->disk; }
   const std::vector<NodeId>& get_nodes() const { return nodes_; }
   const ClusterMap& get_initial_map() const { return initial_map_; }
@@ -135,6 +141,7 @@ class SimulatedCluster {
   SimulatedRuntime clock_;
   SimulatedNetwork network_;
   SimulatedStore store_;
+  SimulatedBucket bucket_{clock_, ~options_.seed};
   ClusterMap initial_map_;
   std::vector<NodeId> nodes_;
   std::vector<ReplicaStatistics> ended_statistics_;

@@ -21,16 +21,21 @@ class OpenParts {
       : cache_(cache),
         files_(file_system, std::min(options.max_open_part_count, options.max_part_descriptor_count),
                options.spare_descriptors),
+        remote_cache_(options.index_cache_bytes / 2),
+        stubs_(file_system, kMaxStubDescriptorCount),
         capacity_(options.max_open_part_count),
         large_capacity_(options.max_open_large_part_count) {}
 
-  // Beyond either capacity, the reader is not kept. The caller must hold `visible` while it reads.
+  // Beyond either capacity, and for a tiered part, the reader is not kept. The caller must hold `visible` while it
+  // reads.
   std::shared_ptr<const PartReader> open_part(const VisiblePart& visible);
   // Drops the readers that no query has asked for since the previous call, so that deleted files release their disk
   // space. Blocks. Returns true if any reader remains.
   bool close_idle_parts();
 
  private:
+  static constexpr size_t kMaxStubDescriptorCount = 16;
+
   struct Entry {
     // A part that is fetched again has the same id and another file.
     std::weak_ptr<const PartFile> file;
@@ -42,6 +47,9 @@ class OpenParts {
   PartCache& cache_;
   // A query may read more parts at once than there are descriptors.
   FilePool files_;
+  // Tiered parts have their own, so that one query of a month cannot displace the parts of the last hour.
+  PartCache remote_cache_;
+  FilePool stubs_;
   size_t capacity_;
   size_t large_capacity_;
   std::mutex mutex_;

@@ -5,6 +5,7 @@
 
 #include "common/checksum.h"
 #include "common/units.h"
+#include "tier/remote_read_scope.h"
 
 namespace wintrail {
 namespace {
@@ -119,6 +120,26 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
     if (runtime.get_time() < parking_time) continue;
     if (const Status status = park_query(); !status) co_return status;
     tag = select_tag();
+  }
+}
+
+Task<Status> QueryQueue::Entry::run_remote_slice(SliceFunction function) {
+  Runtime& runtime = queue_.runtime_;
+  // Each query is a flow, so that a long one cannot keep the threads from a short one.
+  const WorkTag tag(WorkClass::kRemoteRead, tenant_hash_ + rank_);
+  while (true) {
+    const uint64_t finished_count = queue_.finished_slice_counts_[tag.work_class];
+    const auto cpu_time = co_await run_cancellable_work(runtime, tag, runtime.get_time() + kProgressPeriod, [function] {
+      const RemoteReadScope scope;
+      return function(kMaxSliceLength);
+    });
+    if (cpu_time) ++queue_.finished_slice_counts_[tag.work_class];
+    if (queue_.finished_slice_counts_[tag.work_class] > finished_count) ++progress_count_;
+    if (!cpu_time) continue;
+    if (!*cpu_time) co_return cpu_time->get_error();
+    cpu_time_ += **cpu_time;
+    queue_.cpu_time_ += **cpu_time;
+    co_return Ok{};
   }
 }
 

@@ -42,6 +42,8 @@ class QueryQueue {
 
     // Yields kOverloaded if the slice was refused, or was still waiting shortly before the deadline.
     Task<Status> run_slice(SliceFunction function);
+    // The same in WorkClass::kRemoteRead, in a RemoteReadScope. Its waits take no place from other queries.
+    Task<Status> run_remote_slice(SliceFunction function);
     void record_answer() const { queue_.history_.record_answer(shape_, queue_.runtime_.get_time()); }
     Duration get_cpu_time() const { return cpu_time_; }
 

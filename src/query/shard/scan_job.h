@@ -21,6 +21,7 @@
 #include "query/shard/result_cache.h"
 #include "query/shard/template_cache.h"
 #include "runtime/runtime.h"
+#include "tier/remote_read_scope.h"
 
 namespace wintrail {
 
@@ -88,10 +89,14 @@ struct Slice {
   std::shared_ptr<const PartReader> kept_part;
   const Granule* kept_granule = nullptr;
 
+  // If set, the slice ends with the step that has waited for object storage, so that more slices can join.
+  const RemoteReadScope* const remote_reads = RemoteReadScope::find_current();
+
+  bool has_waited() const { return remote_reads != nullptr && remote_reads->has_waited; }
   void add_cost(uint64_t nanoseconds) { remaining_ns -= static_cast<int64_t>(nanoseconds); }
   Duration get_cpu_time() const { return runtime.get_thread_cpu_time() - start_cpu_time; }
   bool is_over() {
-    if (remaining_ns <= 0 || context.is_cancelled.load(std::memory_order_relaxed)) return true;
+    if (remaining_ns <= 0 || has_waited() || context.is_cancelled.load(std::memory_order_relaxed)) return true;
     // A step that uses only the index costs a few clock reads. Reading the CPU time is even a system call.
     if (remaining_ns_at_clock_read - remaining_ns < kClockReadPeriodNs) return false;
     remaining_ns_at_clock_read = remaining_ns;

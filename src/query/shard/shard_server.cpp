@@ -22,10 +22,6 @@ constexpr Duration kMinStarvationTime = 400ms;
 constexpr int kStarvationRatio = 5;
 constexpr size_t kMaxRunningRequestCount = 65'536;
 
-bool indicates_damage(ErrorCode code) {
-  return code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound || code == ErrorCode::kDiskFailure;
-}
-
 }  // namespace
 
 Error make_time_limit_error(const QueryOptions& options) {
@@ -40,6 +36,7 @@ struct ShardServer::SliceOutcome {
   std::optional<Error> error;
   std::optional<PartId> last_part;
   Duration cpu_time{};
+  bool has_waited = false;  // For object storage.
 };
 
 // The scans of one request, which run one after the other. Worker threads share it.
@@ -67,7 +64,7 @@ class ShardServer::Execution {
     context.statistics += slice.statistics;
     if (!has_more)
       return {false, slice.scanned_row_count, has_more.get_error(), slice.current_part, slice.get_cpu_time()};
-    return {*has_more, slice.scanned_row_count, {}, {}, slice.get_cpu_time()};
+    return {*has_more, slice.scanned_row_count, {}, {}, slice.get_cpu_time(), slice.has_waited()};
   }
 
   const ShardQueryRequest& get_request() const { return request_; }
@@ -76,6 +73,7 @@ class ShardServer::Execution {
 
   ScanContext context;
   std::vector<SharedBytes> results;
+  bool is_remote = false;  // Its slices may wait for object storage.
 
  private:
   bool run_jobs(Slice& slice) {
@@ -171,10 +169,18 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                                                          const ShardQueryRequest& request, RunningRequest& progress,
                                                          TimePoint deadline, bool may_restart) {
   if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
-  const auto execution = std::make_shared<Execution>(context_, caches_, snapshot, request, deadline);
-  execution->context.may_restart = may_restart;
+  std::shared_ptr<Execution> execution;
   const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
-  if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
+  // A job cannot resume after a failure, so one that needs an object starts again on the threads that may wait.
+  for (const bool is_remote : {false, true}) {
+    if (execution) execution->context.is_cancelled = true;
+    execution = std::make_shared<Execution>(context_, caches_, snapshot, request, deadline);
+    execution->context.may_restart = may_restart;
+    progress.is_remote = execution->is_remote = is_remote;
+    const Status status = co_await run_slices(execution, progress, deadline);
+    if (status) break;
+    if (is_remote || status.get_error().code != ErrorCode::kNeedsRemoteRead) co_return status.get_error();
+  }
   ShardQueryReply reply{.position = snapshot->position,
                         .last_block = snapshot->blocks.last,
                         .results = std::move(execution->results),
@@ -211,7 +217,9 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
   QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count);
   TaskGroup<SliceOutcome> slices(context_.runtime);
   uint64_t running_count = 0;
-  bool is_long = false;
+  uint64_t wait_count = 0;
+  // A remote request never leads, because its repetitions may need only local parts.
+  bool is_long = execution->is_remote;
   std::optional<BatchKey> led_key;
   const absl::Cleanup stop_leading = [&] {
     if (!led_key) return;
@@ -245,8 +253,11 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
       led_key = key;
       if (key) leaders_[*key] = std::make_shared<Leader>(context_.runtime, progress);
     }
-    const uint64_t target_count =
-        std::min<uint64_t>(entry.get_cpu_time() / kCpuTimePerParallelSlice, context_.options.max_parallel_slices);
+    // Each round trip to object storage doubles the requests in flight.
+    wait_count += outcome.has_waited ? 1 : 0;
+    const uint64_t target_count = std::max<uint64_t>(
+        std::min<uint64_t>(entry.get_cpu_time() / kCpuTimePerParallelSlice, context_.options.max_parallel_slices),
+        std::min(wait_count, kRemoteReadThreadCount));
     do {
       start_slice(/*is_alone=*/target_count <= 1);
     } while (running_count < target_count);
@@ -258,10 +269,12 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
 Task<ShardServer::SliceOutcome> ShardServer::run_slice(std::shared_ptr<Execution> execution, QueryQueue::Entry& entry,
                                                        bool is_alone) {
   const auto outcome = std::make_shared<SliceOutcome>();
-  const Status status = co_await entry.run_slice([execution, outcome, is_alone](Duration length) {
+  const auto run_steps = [execution, outcome, is_alone](Duration length) {
     *outcome = execution->run_slice(length, is_alone);
     return outcome->cpu_time;
-  });
+  };
+  const Status status =
+      co_await (execution->is_remote ? entry.run_remote_slice(run_steps) : entry.run_slice(run_steps));
   if (!status) outcome->error = status.get_error();
   co_return std::move(*outcome);
 }
@@ -286,8 +299,9 @@ Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressReques
     const RunningRequest& running = leader != nullptr && leader->request != nullptr ? *leader->request : *entry->second;
     const Duration age = context_.runtime.get_time() - running.start_time;
     const Duration cpu_time = queue_.get_cpu_time() - running.earlier_cpu_time;
-    return RequestProgress{running.is_scanning, running.finished_slice_count,
-                           running.is_scanning && age >= kMinStarvationTime && cpu_time * kStarvationRatio < age};
+    return RequestProgress{
+        running.is_scanning, running.finished_slice_count,
+        running.is_scanning && !running.is_remote && age >= kMinStarvationTime && cpu_time * kStarvationRatio < age};
   };
   ShardProgressReply reply{.requests = {find_progress(request.request_id)}};
   std::ranges::transform(request.other_request_ids, std::back_inserter(reply.requests), find_progress);

@@ -60,6 +60,7 @@ class ShardServer {
   struct RunningRequest {
     TimePoint start_time;
     bool is_scanning = false;
+    bool is_remote = false;  // It waits for object storage, which no other replica would read faster.
     uint64_t finished_slice_count = 0;
     Duration earlier_cpu_time{};            // QueryQueue::get_cpu_time at start_time.
     std::shared_ptr<const Leader> awaited;  // Its progress counts as that of this request.

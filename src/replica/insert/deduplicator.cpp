@@ -6,6 +6,7 @@
 #include <limits>
 #include <ranges>
 
+#include "replica/tier/object_work.h"
 #include "shard_state/lost_parts.h"
 
 namespace wintrail {
@@ -245,23 +246,23 @@ Task<Result<HeldKeys>> Deduplicator::read_held_keys(ReadKeysRequest request) {
       std::ranges::any_of(gaps, [this](BlockRange gap) { return core_.parts.may_recover_blocks(gap); });
   if (reads.empty()) co_return HeldKeys{.missing_ranges = gaps, .may_recover = may_recover};
   const auto current_part = std::make_shared<PartId>();
-  auto held = co_await run_work(core_.context.runtime, WorkClass::kSeal,
-                                [&file_system = core_.context.file_system, reads, window = request.window,
-                                 max_key_count = request.max_key_count, current_part] {
-                                  HeldKeys keys;
-                                  uint64_t key_count = 0;
-                                  for (const KeyRead& read : reads) {
-                                    *current_part = read.part.part.id;
-                                    key_count += append_part_keys(file_system, read, window, max_key_count - key_count,
-                                                                  keys.blocks);
-                                    if (key_count < max_key_count || keys.blocks.empty()) continue;
-                                    keys.last_block = BlockNumber(keys.blocks.back().block_index);
-                                    break;
-                                  }
-                                  return keys;
-                                });
+  auto held = co_await run_part_reads(core_.context.runtime, WorkClass::kSeal,
+                                      [&file_system = core_.context.file_system, reads, window = request.window,
+                                       max_key_count = request.max_key_count, current_part] {
+                                        HeldKeys keys;
+                                        uint64_t key_count = 0;
+                                        for (const KeyRead& read : reads) {
+                                          *current_part = read.part.part.id;
+                                          key_count += append_part_keys(file_system, read, window,
+                                                                        max_key_count - key_count, keys.blocks);
+                                          if (key_count < max_key_count || keys.blocks.empty()) continue;
+                                          keys.last_block = BlockNumber(keys.blocks.back().block_index);
+                                          break;
+                                        }
+                                        return keys;
+                                      });
   if (!held) {
-    core_.verifier.report_suspect_part(*current_part);
+    if (held.get_error().code != ErrorCode::kObjectUnavailable) core_.report_suspect_part(*current_part);
     co_return held;
   }
   held->may_recover = may_recover;
@@ -322,7 +323,7 @@ Task<Result<std::vector<BlockKeys>>> Deduplicator::salvage_keys(BlockRange range
     const auto copy = std::ranges::find(copies, part.id, [](const HeldPart& held) { return held.part.id; });
     if (copy != copies.end()) {
       // The keys have checksums of their own, which are salted for this part.
-      auto salvaged = co_await run_work(
+      auto salvaged = co_await run_part_reads(
           core_.context.runtime, WorkClass::kSeal,
           [&file_system = core_.context.file_system, read = KeyRead{{copy->part, copy->file}, range}, window] {
             std::vector<BlockKeys> keys;

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/parts/part_merge.h"
+#include "replica/tier/upload_policy.h"
+#include "shard_state/tier_fold.h"
 
 namespace wintrail {
 namespace {
@@ -14,12 +16,15 @@ constexpr Duration kStageTimeout = 60s;
 // With more target parts than this missing, a replica is too far behind to merge for the shard.
 constexpr size_t kMaxMissingParts = 4;
 constexpr int kPartsPerRetention = 8;
+// Bounds the disk space that a deletion from tiered parts takes.
+constexpr size_t kMaxRewritesBeforeUpload = 4;
 
 }  // namespace
 
 Merger::Merger(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
   tasks_.spawn_task(run_lane(kSmallLane));
   tasks_.spawn_task(run_lane(kLargeLane));
+  tasks_.spawn_task(run_lane(kRemoteLane));
 }
 
 bool Merger::can_merge() const {
@@ -41,6 +46,10 @@ Task<> Merger::run_lane(Lane lane) {
   NodeContext& context = core_.context;
   while (true) {
     co_await context.tick.wait_for_notification(kNoDeadline);
+    if (lane == kRemoteLane && !core_.log.get_state().deletion_log.is_pending()) {
+      problems_[lane].clear();
+      continue;
+    }
     if (select_sources(lane).empty()) continue;
     if (core_.get_rank() > 0) co_await sleep_for(context.runtime, kTakeoverDelay);
     while (!select_sources(lane).empty() && co_await check_merge_ownership()) {
@@ -49,18 +58,23 @@ Task<> Merger::run_lane(Lane lane) {
       busy_ranges_[lane] = {sources.front().part.blocks.first, sources.back().part.blocks.last};
       const Status status = co_await merge_sources(std::move(sources));
       busy_ranges_[lane] = {};
-      if (lane == kLargeLane) rewrite_problem_ = status ? "" : status.get_error().message;
+      problems_[lane] = status ? "" : status.get_error().message;
       if (status) continue;
       if (status.get_error().code != ErrorCode::kConflict) {
         spdlog::warn("shard {}: a merge failed: {}", core_.shard, status.get_error().message);
-        retry_time_ = context.get_time() + kFailureBackoff;
+        if (lane == kRemoteLane) {
+          co_await sleep_for(context.runtime, kFailureBackoff);
+        } else {
+          retry_time_ = context.get_time() + kFailureBackoff;
+        }
       }
       break;
     }
   }
 }
 
-// A part that cannot be obtained divides the shard, so that it does not hold up the merges of its neighbours.
+// A part that cannot be obtained divides the shard, so that it does not hold up the merges of its neighbours. So does a
+// tiered part.
 std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
   const NodeContext& context = core_.context;
   const ShardState& state = core_.log.get_state();
@@ -68,8 +82,12 @@ std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
                            core_.shard, boundaries_};
   std::vector<std::span<const LoggedPart>> runs;
   const auto add_runs = [&](BlockRange blocks) {
-    std::ranges::copy(select_merges(find_target_parts(state, blocks), context.options.merge_policy, limits),
-                      std::back_inserter(runs));
+    for (auto parts = find_target_parts(state, blocks); !parts.empty();) {
+      const auto local_end = std::ranges::find_if(parts, &LoggedPart::is_remote);
+      std::ranges::copy(select_merges({parts.begin(), local_end}, context.options.merge_policy, limits),
+                        std::back_inserter(runs));
+      parts = {std::find_if_not(local_end, parts.end(), std::mem_fn(&LoggedPart::is_remote)), parts.end()};
+    }
   };
   BlockRange rest = state.blocks;
   for (const auto& [first_block, missing] : core_.parts.get_missing_parts()) {
@@ -96,7 +114,10 @@ std::vector<VisiblePart> Merger::select_sources(Lane lane) const {
     const BlockRange blocks{run.front().blocks.first, run.back().blocks.last};
     uint64_t byte_count = 0;
     for (const LoggedPart& part : run) byte_count += part.summary.byte_count;
-    if (is_small_merge(run.size(), byte_count) != (lane == kSmallLane) ||
+    const Lane run_lane = run[0].is_remote()                       ? kRemoteLane
+                          : is_small_merge(run.size(), byte_count) ? kSmallLane
+                                                                   : kLargeLane;
+    if (run_lane != lane || (lane == kRemoteLane && !may_rewrite_remote_part(run[0])) ||
         std::ranges::any_of(busy_ranges_, [&](BlockRange busy) { return busy.overlaps(blocks); }) ||
         std::ranges::any_of(run, [&](const LoggedPart& part) { return core_.parts.is_missing(part); })) {
       continue;
@@ -105,6 +126,40 @@ std::vector<VisiblePart> Merger::select_sources(Lane lane) const {
     if (core_.masks.attach_masks(sources)) return sources;
   }
   return {};
+}
+
+bool Merger::may_rewrite_remote_part(const LoggedPart& part) const {
+  if (core_.object_scrubber.get_lost_ids().contains(part.id)) return false;
+  const std::vector<LoggedPart>& parts = core_.log.get_state().parts;
+  // Uploads go oldest first, so a local part before a tiered one is a rewrite.
+  const UploadPolicy policy(core_);
+  const auto last_remote = std::find_if(parts.rbegin(), parts.rend(), std::mem_fn(&LoggedPart::is_remote));
+  return std::cmp_less(std::count_if(last_remote, parts.rend(), std::bind_front(&UploadPolicy::is_due, policy)),
+                       kMaxRewritesBeforeUpload);
+}
+
+// The result has the stub's id, by which its mask is known. Its file is deleted with the last reference.
+Task<Result<VisiblePart>> Merger::download_source(VisiblePart source) {
+  Runtime& runtime = core_.context.runtime;
+  const LoggedPart stub = std::exchange(source.part, describe_source_part(source.part));
+  const PartSummary& summary = source.part.summary;
+  const auto writer = core_.directory.make_writer(PartId(runtime.draw_random()));
+  const ChunkConsumer append_chunk = [&](SharedBytes chunk) {
+    return run_work(runtime, WorkClass::kTransfer,
+                    [writer, chunk = std::move(chunk)] { writer->append_bytes(chunk.get_view()); });
+  };
+  Status status = co_await download_object(core_.context, stub.remote_object->address, summary.byte_count,
+                                           summary.checksum, append_chunk);
+  if (status)
+    status = co_await run_work(runtime, WorkClass::kTransfer, [writer, summary] { writer->commit_file(summary); });
+  if (!status) {
+    const ErrorCode code = status.get_error().code;
+    if (code == ErrorCode::kObjectLost || code == ErrorCode::kCorrupt)
+      core_.object_scrubber.report_suspect_object(stub);
+    co_return status.get_error();
+  }
+  source.file = writer->get_final_file();
+  co_return source;
 }
 
 // Two replicas that merge at once waste work, and nothing else: only one result is valid in the log.
@@ -126,6 +181,11 @@ Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources) {
   const uint64_t generation = core_.log.get_generation();
   std::vector<LoggedPart> source_parts(sources.size());
   std::ranges::transform(sources, source_parts.begin(), &VisiblePart::part);
+  if (sources[0].part.is_remote()) {
+    auto local = co_await download_source(sources[0]);
+    if (!local) co_return local.get_error();
+    sources[0] = std::move(*local);
+  }
   const PartId id(context.runtime.draw_random());
   const auto merged = co_await write_merged_file(core_, id, std::move(sources));
   if (!merged) co_return merged.get_error();
@@ -136,17 +196,20 @@ Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources) {
     boundaries_.insert(source_parts[source_parts.size() / 2].blocks.first);
     co_return make_error(ErrorCode::kConflict, "the result exceeds --max-part-size");
   }
-  core_.parts.add_unlogged_part(id, {merged->file, merged->summary.byte_count},
-                                core_.log.get_position() + kMergeStagePositions,
-                                BlockRange{source_parts.front().blocks.first, source_parts.back().blocks.last});
-  const Status status = co_await commit_merge(
-      {.part = describe_merged_part(source_parts, id, merged->summary), .generation = generation});
+  const Status status =
+      co_await commit_result(describe_merged_part(source_parts, id, merged->summary), merged->file, generation);
   if (status) {
     ++context.statistics.merge_count;
     context.statistics.merged_byte_count += merged->summary.byte_count;
-  } else if (!status.get_error().is_outcome_unknown) {
-    core_.parts.discard_unlogged_part(id);
   }
+  co_return status;
+}
+
+Task<Status> Merger::commit_result(LoggedPart part, std::shared_ptr<OwnedFile> file, uint64_t generation) {
+  core_.parts.add_unlogged_part(part.id, {std::move(file), part.summary.byte_count},
+                                core_.log.get_position() + kMergeStagePositions, part.blocks);
+  const Status status = co_await commit_merge({.part = part, .generation = generation});
+  if (!status && !status.get_error().is_outcome_unknown) core_.parts.discard_unlogged_part(part.id);
   co_return status;
 }
 
@@ -157,7 +220,8 @@ Task<Status> Merger::commit_merge(Proposal proposal) {
       8 * std::chrono::seconds(proposal.part.summary.byte_count / context.options.send_bytes_per_second);
   const uint64_t generation = proposal.generation;
   while (true) {
-    const LogEntry entry{core_.log.get_state().head, 0, EntryType::kMergeParts, proposal.part};
+    const LogEntry entry{core_.log.get_state().head, 0,
+                         proposal.part.is_remote() ? EntryType::kCommitUpload : EntryType::kMergeParts, proposal.part};
     if (generation != core_.log.get_generation() || context.directory.get_map()->are_merges_paused) {
       co_return make_error(ErrorCode::kConflict, "the log was replaced or merges were paused");
     }

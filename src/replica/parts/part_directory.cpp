@@ -192,6 +192,7 @@ std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, bool is_temporary
 
 std::shared_ptr<OwnedFile> PartDirectory::register_file(const std::string& name, bool is_kept) {
   auto file = std::make_shared<OwnedFile>(path_ + "/" + name, deletions_, is_kept);
+  file->objects = context_.objects;
   files_.push_back(file);
   return file;
 }

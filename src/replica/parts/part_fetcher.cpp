@@ -228,8 +228,10 @@ Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> 
 }
 
 Task<bool> PartFetcher::reproduce_merge(LoggedPart part) {
-  if (part.summary.format_version != kPartFormatVersion) co_return false;
+  if (part.summary.format_version != kPartFormatVersion || part.is_remote()) co_return false;
   auto sources = core_.parts.find_cover(part.blocks);
+  // Catching up never waits for object storage.
+  if (std::ranges::any_of(sources, &LoggedPart::is_remote, &VisiblePart::part)) co_return false;
   uint64_t deleted_row_count = 0;
   for (const VisiblePart& source : sources) deleted_row_count += source.part.get_deleted_row_count();
   const bool is_rewrite = sources.size() == 1 && sources[0].part.blocks == part.blocks && sources[0].part.mask;

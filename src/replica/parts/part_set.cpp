@@ -25,7 +25,7 @@ void PartSet::on_entry_applied(const LogEntry& entry) {
   }
   if (entry.type == EntryType::kReplaceLostPart) demote_parts(entry.part.blocks);
   const bool has_part = entry.type == EntryType::kCreatePart || entry.type == EntryType::kMergeParts ||
-                        entry.type == EntryType::kReplaceLostPart;
+                        entry.type == EntryType::kReplaceLostPart || entry.type == EntryType::kCommitUpload;
   if (has_part || entry.type == EntryType::kDropRange) erase_missing_parts(entry.part.blocks);
   if (entry.type == EntryType::kDropRange) {
     cleanups_.push_back({log_.get_position(), {BlockNumber(0), entry.part.blocks.last}});
@@ -335,7 +335,9 @@ bool PartSet::remove_older_version(const LoggedPart& part) {
   const auto held = logged_.find(part.blocks);
   if (held == logged_.end()) return true;
   const auto& [older, file] = held->second;
-  if (older.omitted_row_count >= part.omitted_row_count) return false;
+  // A rewrite omits more rows than its source, and a stub as many.
+  if (std::pair(older.omitted_row_count, older.is_remote()) >= std::pair(part.omitted_row_count, part.is_remote()))
+    return false;
   unlogged_[older.id] = {{file, older.summary.byte_count}, log_.get_position()};
   logged_ranges_.erase(older.id);
   logged_.erase(held);
@@ -380,6 +382,11 @@ void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position
   const std::vector<LoggedPart> branch_parts = log_.get_branches().list_branch_parts();
   for (const LoggedPart& part : branch_parts) needed_files.emplace(part.id, part);
   needed_files.merge(list_mask_files(branch_parts));
+  // The collection of an abandoned upload's object waits for its stub, which no entry can commit any more.
+  for (const ObsoleteObject& object : state.tier.obsolete_objects) {
+    if (object.is_uncommitted && object.position <= gc_position && !needed_files.contains(object.id))
+      discard_unlogged_part(object.id);
+  }
   for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {
     auto& [id, unlogged] = *entry++;
     if (needed_files.contains(id)) continue;

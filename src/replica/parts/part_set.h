@@ -11,8 +11,8 @@
 //   ones do. Only BranchRecovery deletes the file of a lost part. While the log has one, BranchRecovery also inspects
 //   each file of unknown origin first.
 //
-// A mask file counts as unlogged, and is kept while a target part refers to it. A part that a rewrite has replaced
-// becomes unlogged too, as does an obsolete part that DeletionReplay has yet to read.
+// A mask file counts as unlogged, and is kept while a target part refers to it. A part that a rewrite or a
+// stub has replaced becomes unlogged too, as does an obsolete part that DeletionReplay has yet to read.
 #pragma once
 
 #include <deque>

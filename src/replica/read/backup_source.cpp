@@ -3,6 +3,7 @@
 #include "common/encoding.h"
 #include "replica/replica_registry.h"
 #include "shard_state/deletion_fold.h"
+#include "shard_state/tier_fold.h"
 
 namespace wintrail {
 namespace {
@@ -14,7 +15,13 @@ constexpr Duration kMissingFileTimeout = 3s;
 constexpr Duration kBudgetTimeout = 5s;
 
 ShardImage make_image(const ShardLog& log) {
-  const ShardState& state = log.get_state();
+  ShardState state = log.get_state();
+  state.tier = {};
+  for (std::vector<LoggedPart>* const parts : {&state.parts, &state.lost_parts}) {
+    for (LoggedPart& part : *parts) {
+      if (part.is_remote()) part = describe_source_part(part);
+    }
+  }
   ShardImage image{.epoch = log.get_epoch(), .position = state.head.position, .state = encode_value(state)};
   for (const LoggedPart& part : state.parts) {
     image.row_count += part.get_visible_line_count();
@@ -53,8 +60,13 @@ Task<Result<BackupLease>> BackupSource::create_lease(ShardId shard) {
   }
   BackupLease reply{context_.runtime.draw_random(), make_image(core.log)};
   Lease lease{.shard = shard, .expiry_time = context_.get_time() + kLeaseTimeout};
+  for (const LoggedPart& part : core.log.get_state().parts) {
+    if (part.is_remote()) lease.files[describe_source_part(part).id].stub = part;
+  }
   for (const ShardFile& file : reply.image.files) {
-    const PinnedFile& pinned = lease.files[file.id] = {core.parts.find_file(file.id), file.byte_count};
+    PinnedFile& pinned = lease.files[file.id];
+    pinned.file = core.parts.find_file(pinned.stub ? pinned.stub->id : file.id);
+    pinned.byte_count = file.byte_count;
     if (!pinned.file) {
       co_return make_error(ErrorCode::kReplicaBehind, "node {} lacks file {:016x} of shard {}", context_.node, file.id,
                            shard);
@@ -80,15 +92,18 @@ Task<Result<std::string>> BackupSource::read_file(uint64_t lease_id, PartId file
   if (!co_await context_.send_budget.acquire_bytes(TransferPurpose::kBackup, byte_count, deadline)) {
     co_return make_error(ErrorCode::kOverloaded, "the send budget of node {} is exhausted", context_.node);
   }
-  auto bytes = co_await run_work(context_.runtime, WorkClass::kTransfer,
-                                 [&file_system = context_.file_system, pinned, offset, byte_count] {
-                                   std::string buffer(byte_count, '\0');
-                                   file_system.open_file(pinned.file->path)->read_bytes(offset, buffer);
-                                   return buffer;
-                                 });
+  auto bytes = co_await run_part_reads(
+      context_.runtime, WorkClass::kTransfer, [&file_system = context_.file_system, pinned, offset, byte_count] {
+        std::string buffer(byte_count, '\0');
+        const std::unique_ptr<ReadableFile> file = pinned.stub
+                                                       ? VisiblePart{*pinned.stub, pinned.file}.make_input(file_system)
+                                                       : file_system.open_file(pinned.file->path);
+        file->read_bytes(offset, buffer);
+        return buffer;
+      });
   if (bytes) {
     context_.statistics.sent_bytes[static_cast<size_t>(TransferPurpose::kBackup)] += byte_count;
-  } else {
+  } else if (bytes.get_error().code != ErrorCode::kObjectUnavailable) {
     release_lease(lease_id, file_id);
   }
   co_return bytes;
@@ -98,7 +113,9 @@ void BackupSource::release_lease(uint64_t lease_id, std::optional<PartId> suspec
   const auto lease = leases_.extract(lease_id);
   if (lease.empty() || !suspect_file) return;
   if (const auto replica = registry_.find_replica(lease.mapped().shard)) {
-    (*replica)->get_core().verifier.report_suspect_part(*suspect_file);
+    const auto pinned = lease.mapped().files.find(*suspect_file);
+    const bool is_stub = pinned != lease.mapped().files.end() && pinned->second.stub;
+    (*replica)->get_core().report_suspect_part(is_stub ? pinned->second.stub->id : *suspect_file);
   }
 }
 

@@ -1,5 +1,8 @@
 // Serves a node's replicas to backups. A lease pins the files of one ShardImage against merges and expiry, until it is
 // released or has not been read for a minute. For the event loop thread.
+//
+// An image has each tiered part as the local part that it was. So a backup needs no object of the cluster, an earlier
+// backup's file of the part still serves, and a restored cluster knows no object that it could delete.
 #pragma once
 
 #include <map>
@@ -29,6 +32,8 @@ class BackupSource {
   struct PinnedFile {
     std::shared_ptr<const PartFile> file;
     uint64_t byte_count = 0;
+    // Set if `file` is a stub.
+    std::optional<LoggedPart> stub;
   };
   struct Lease {
     ShardId shard;

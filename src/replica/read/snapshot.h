@@ -12,13 +12,22 @@
 #include "shard_state/log_entry.h"
 #include "shard_state/logged_part.h"
 #include "shard_state/writer_session.h"
+#include "tier/remote_part_file.h"
 
 namespace wintrail {
 
 // A part file, which is not deleted while a shared_ptr to this exists.
 struct PartFile {
   std::string path;
+  // For a file that is a stub.
+  std::shared_ptr<ObjectClient> objects;
 };
+
+// True if a read of a part that fails with `code` should be followed by the part's verification.
+inline bool indicates_damage(ErrorCode code) {
+  return code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound || code == ErrorCode::kDiskFailure ||
+         code == ErrorCode::kObjectLost;
+}
 
 struct VisiblePart {
   LoggedPart part;
@@ -28,8 +37,13 @@ struct VisiblePart {
   // No row of this part or of an earlier one in the snapshot is later.
   int64_t running_max_timestamp_ns = INT64_MAX;
 
+  // Reading a tiered part may need a RemoteReadScope.
+  std::unique_ptr<PartInput> make_input(PartInput::FileOpener open_file) const {
+    if (!part.remote_object) return std::make_unique<PartInput>(part.summary.salt, std::move(open_file));
+    return make_remote_input(part.id, part.summary.salt, *part.remote_object, file->objects, std::move(open_file));
+  }
   std::unique_ptr<PartInput> make_input(FileSystem& file_system) const {
-    return std::make_unique<PartInput>(part.summary.salt, file_system, file->path);
+    return make_input([&file_system, path = file->path] { return file_system.open_file(path); });
   }
 };
 

@@ -46,9 +46,10 @@ void DeletionVerifier::start_if_due() {
 // The position stays fixed, so that later deletions cannot postpone the completion.
 Task<> DeletionVerifier::complete_deletions(Position position) {
   const uint64_t generation = core_.log.get_generation();
+  const Position rewrite_position = core_.log.get_position();
   const absl::Cleanup forget_failure = [this] { failed_node_.reset(); };
   while (core_.check_proposal() && generation == core_.log.get_generation() && core_.get_rank() == 0) {
-    if (!co_await verify_nodes(position)) {
+    if (!co_await verify_nodes(position) || !co_await verify_objects(rewrite_position)) {
       co_await core_.context.tick.wait_for_notification(kNoDeadline);
       continue;
     }
@@ -81,6 +82,15 @@ Task<Status> DeletionVerifier::verify_nodes(Position position) {
     co_return status;
   }
   co_return Ok{};
+}
+
+// Every logged object with a deleted row was obsolete at `rewrite_position`.
+Task<Status> DeletionVerifier::verify_objects(Position rewrite_position) {
+  const Status status = co_await collector_.verify_absence(rewrite_position);
+  if (status) co_return status;
+  failed_node_ = core_.context.node;
+  failure_ = status.get_error().message;
+  co_return status;
 }
 
 Task<Status> DeletionVerifier::serve_verify(NodeId sender, VerifyDeletionRequest request) {
@@ -117,6 +127,7 @@ std::string DeletionVerifier::describe_pending_work() const {
   if (part_count > 0) {
     causes.push_back(fmt::format("{} parts await their rewrite{}", part_count,
                                  map->are_merges_paused ? ", and merges are paused" : ""));
+    if (std::string loss = core_.object_scrubber.describe_loss(); !loss.empty()) causes.push_back(std::move(loss));
     if (const std::string& problem = merger_.get_rewrite_problem(); !problem.empty()) {
       causes.push_back(fmt::format("{}: {}", map->nodes.at(core_.context.node.value).name, problem));
     }

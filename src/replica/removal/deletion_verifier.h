@@ -6,6 +6,7 @@
 
 #include "replica/parts/merger.h"
 #include "replica/quorum.h"
+#include "replica/tier/object_collector.h"
 
 namespace wintrail {
 
@@ -28,8 +29,8 @@ Task<Status> verify_node_files(NodeContext& context, ShardId shard, bool has_rep
 
 class DeletionVerifier {
  public:
-  DeletionVerifier(ShardCore& core, Quorum& quorum, const Merger& merger)
-      : core_(core), quorum_(quorum), merger_(merger) {}
+  DeletionVerifier(ShardCore& core, Quorum& quorum, const Merger& merger, ObjectCollector& collector)
+      : core_(core), quorum_(quorum), merger_(merger), collector_(collector) {}
 
   // Call this periodically.
   void start_if_due();
@@ -49,10 +50,12 @@ class DeletionVerifier {
 
   Task<> complete_deletions(Position position);
   Task<Status> verify_nodes(Position position);
+  Task<Status> verify_objects(Position rewrite_position);
 
   ShardCore& core_;
   Quorum& quorum_;
   const Merger& merger_;
+  ObjectCollector& collector_;
   std::optional<FileCheck> check_;
   Semaphore check_lock_{core_.context.runtime, 1};
   // The node that failed the last round, and why.

@@ -119,10 +119,7 @@ Task<Result<RowMasker::MaskBatch>> RowMasker::scan_parts(BlockRange blocks) {
     if (!part.blocks.overlaps(blocks)) continue;
     auto mask = co_await select_rows_(*snapshot, visible, blocks);
     if (!mask) {
-      const ErrorCode code = mask.get_error().code;
-      if (code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound || code == ErrorCode::kDiskFailure) {
-        core_.verifier.report_suspect_part(part.id);
-      }
+      if (indicates_damage(mask.get_error().code)) core_.report_suspect_part(part.id);
       co_return mask.get_error();
     }
     // A mask file is one message.

@@ -421,6 +421,9 @@ void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions =
       shard.merge_parts(first, random.draw_integer(first + 2, count));
     }
     if (shard.get_part_count() > 1 && random.draw_bool(0.1)) shard.drop_first_part();
+    // Without a draw, so that a seed has the same scans with and without stubs.
+    if (seed % 3 == 0 && block % 2 == 1)
+      shard.tier_parts({.future_time_ns = kStartNs + (block * kBlockNs) + (seed % 2 == 0 ? 0 : 9 * kBlockNs)});
     if (has_deletions && random.draw_bool(0.5)) {
       const uint64_t salt = random.draw_bits();
       const auto deleted_percent = random.draw_element<uint64_t>({1, 1, 30, 97});

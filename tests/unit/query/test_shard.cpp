@@ -11,6 +11,7 @@
 #include "query/shard/line_renderer.h"
 #include "query/sort_key.h"
 #include "query/window_buckets.h"
+#include "shard_state/tier_fold.h"
 #include "support/version_one_parts.h"
 
 namespace wintrail {
@@ -105,6 +106,7 @@ void TestShard::insert_rows(std::vector<TestRow> rows, uint32_t format_version) 
 }
 
 void TestShard::merge_parts(size_t first_index, size_t end_index) {
+  const RemoteReadScope scope;
   const auto first = snapshot_.parts.begin() + static_cast<ptrdiff_t>(first_index);
   const auto end = snapshot_.parts.begin() + static_cast<ptrdiff_t>(end_index);
   std::vector<std::unique_ptr<PartInput>> sources;
@@ -128,6 +130,7 @@ void TestShard::merge_parts(size_t first_index, size_t end_index) {
 }
 
 void TestShard::delete_rows(const std::function<bool(std::string_view)>& is_deleted) {
+  const RemoteReadScope scope;
   const Position position = snapshot_.position = snapshot_.position + 1;
   PartCache cache(0);
   GranuleReader granule_reader;
@@ -155,6 +158,18 @@ void TestShard::delete_rows(const std::function<bool(std::string_view)>& is_dele
   std::erase_if(rows_, [&](const TestRow& row) { return is_deleted(row.message); });
 }
 
+void TestShard::tier_parts(const StubOptions& options) {
+  for (VisiblePart& visible : snapshot_.parts) {
+    if (visible.mask || visible.part.is_remote()) continue;
+    const PartId id(++last_part_id_);
+    const ObjectPlan plan = tier_.upload_part(id, *visible.make_input(file_system_), visible.part.summary, options);
+    replace_file(file_system_, "parts", fmt::to_string(id.value), plan.stub.get_view());
+    visible.part = describe_stub_part(visible.part, id, plan.object, plan.stub.get_view());
+    visible.file = std::make_shared<const PartFile>(fmt::format("parts/{}", id), tier_.client);
+    snapshot_.position = snapshot_.position + 1;
+  }
+}
+
 void TestShard::drop_first_part() {
   snapshot_.blocks.first = snapshot_.parts.front().part.blocks.last + 1;
   snapshot_.parts.erase(snapshot_.parts.begin());
@@ -172,6 +187,7 @@ SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slic
   std::optional<SharedBytes> result;
   for (Duration cost{}; !result;) {
     if (cost >= cost_limit) throw_failure(ErrorCode::kCancelled, "the scan reached cost_limit");
+    const RemoteReadScope scope;
     Slice slice{context, runtime_, 2ms};
     const int64_t budget_ns = slice.remaining_ns;
     if (!job) job = make_job(slice);

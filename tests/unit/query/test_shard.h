@@ -4,6 +4,7 @@
 #include <map>
 
 #include "query/shard/scan_job.h"
+#include "support/test_tier.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -23,6 +24,8 @@ class TestShard {
   void delete_rows(const std::function<bool(std::string_view)>& is_deleted);
   // As if an earlier release had omitted a row of the first part.
   void add_unrecorded_deletion() { ++snapshot_.parts.front().part.omitted_row_count; }
+  // Replaces every local, unmasked part by a stub. A merge brings such a part back.
+  void tier_parts(const StubOptions& options);
   void drop_first_part();
   void change_history() { ++snapshot_.history_id; }
   ScanCaches& get_caches() { return *caches_; }
@@ -53,6 +56,7 @@ class TestShard {
   QueryOptions options_;
   SimulatedRuntime runtime_{1};
   MemoryFileSystem file_system_;
+  TestTier tier_;
   std::shared_ptr<ScanCaches> caches_ = std::make_shared<ScanCaches>(options_, file_system_);
   Snapshot snapshot_{.blocks = {BlockNumber(1), BlockNumber(0)}};
   std::vector<TestRow> rows_;

@@ -1,0 +1,29 @@
+#include "replica/tier/object_work.h"
+
+#include "tier/object_client.h"
+
+namespace wintrail {
+
+Task<Status> download_object(NodeContext& context, ObjectAddress address, uint64_t byte_count, uint64_t checksum,
+                             ChunkConsumer consume) {
+  const auto actual = std::make_shared<StreamingChecksum>();
+  for (uint64_t offset = 0; offset < byte_count; offset += kObjectChunkBytes) {
+    auto chunk = co_await run_object_work(context.runtime, [=, client = context.objects] {
+      SharedBytes bytes(client->read_range(address, offset, std::min(kObjectChunkBytes, byte_count - offset)));
+      actual->append(bytes.get_view());
+      return bytes;
+    });
+    if (!chunk) co_return chunk.get_error();
+    if (!consume) continue;
+    if (const Status status = co_await consume(std::move(*chunk)); !status) co_return status;
+  }
+  if (actual->get_value() == checksum) co_return Ok{};
+  co_return make_error(ErrorCode::kCorrupt, "the object {}/{} has checksum {:016x}; expected {:016x}", address.location,
+                       address.name, actual->get_value(), checksum);
+}
+
+ObjectAddress get_shard_objects_address(const ClusterMap& map, const std::string& location, ShardId shard) {
+  return {location, format_shard_directory(format_cluster_directory(map.cluster_id, map.bootstrap_id), shard)};
+}
+
+}  // namespace wintrail

@@ -1,0 +1,29 @@
+// The messages by which a shard's replicas agree on its objects.
+#pragma once
+
+#include <set>
+
+#include "replica/log/log_messages.h"
+
+namespace wintrail {
+
+// Succeeds once the receiver has read the whole object, and found its checksum.
+struct VerifyObjectRequest {
+  static constexpr MessageType kType = MessageType::kVerifyObject;
+  using Reply = Ok;
+
+  ShardId shard;
+  RemoteObject object;
+};
+
+// The reply names the objects that the receiver's fsynced log calls obsolete, and that it can never need again. It
+// fails unless that log is current, contains log.head and matches the store.
+struct ListUnusedObjectsRequest {
+  static constexpr MessageType kType = MessageType::kListUnusedObjects;
+  using Reply = std::set<PartId>;
+
+  ShardId shard;
+  LogExchange log;
+};
+
+}  // namespace wintrail

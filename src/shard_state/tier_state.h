@@ -1,0 +1,49 @@
+// What a shard's log records about objects that no target part names. See docs/replication.md.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "shard_state/logged_part.h"
+
+namespace wintrail {
+
+// An attempt to replace a local part by a stub. Its object may exist, in whole or in part.
+struct PendingUpload {
+  // Of the stub part. It is random for each attempt.
+  PartId id;
+  ObjectAddress address;
+  PartId source_id;
+  BlockRange blocks;
+
+  bool operator==(const PendingUpload&) const = default;
+};
+
+// No later entry of the chain can name it again.
+struct ObsoleteObject {
+  PartId id;
+  ObjectAddress address;
+  BlockRange blocks;
+  // Of the entry that made it obsolete.
+  Position position;
+  // Its upload was never committed, and may still be writing.
+  bool is_uncommitted = false;
+
+  bool operator==(const ObsoleteObject&) const = default;
+};
+
+struct TierState {
+  std::optional<PendingUpload> pending_upload;
+  // Oldest first.
+  std::vector<ObsoleteObject> obsolete_objects;
+
+  bool operator==(const TierState&) const = default;
+};
+
+// The contents of a BeginUpload or ConfirmObjectDeletion entry.
+struct TierStep {
+  std::optional<PendingUpload> upload;
+  std::vector<PartId> deleted_ids;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,276 @@
+// Interleavings of uploads and collection. The ObjectChecker judges every commit and deletion besides.
+#include <gmock/gmock.h>
+
+#include "replica/read/backup_source.h"
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+using testing::HasSubstr;
+
+class Tier : public Scenario {
+ protected:
+  Tier() {
+    options.tiering_age = 3s;
+    options.replica.late_write_timeout = 2s;
+  }
+
+  // Without the marker.
+  std::vector<std::string> list_objects() {
+    std::vector<std::string> names;
+    for (const auto& [name, object] : cluster->get_bucket().objects) {
+      if (!name.ends_with("/marker")) names.push_back(name);
+    }
+    return names;
+  }
+
+  void wait_until_tiered(NodeId node = kNodeA) {
+    wait_until([&] { return get_status(node).tier.remote_part_count == get_status(node).target_part_count; });
+  }
+
+  // The first two pieces are in one object.
+  void start_with_one_object(bool is_checked = true) {
+    options.replica.merge_policy.fan_in = 2;
+    start_cluster();
+    if (!is_checked) cluster->disable_checks();
+    insert_pieces(kNodeA, 2);
+    wait_until_tiered();
+    cluster->run_for(10s);
+    ASSERT_EQ(list_objects().size(), 1);
+    first_object = list_objects().front();
+  }
+
+  void delete_first_piece() {
+    const PieceId piece = *acknowledged_pieces[{}].begin();
+    ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeA, {}, {piece})));
+    acknowledged_pieces[{}].erase(piece);
+  }
+
+  std::string get_pending_work() {
+    return cluster->run_call(cluster->find_process(kNodeA)->host->list_deletions({}))->pending_work;
+  }
+
+  bool has_first_object() { return cluster->get_bucket().objects.contains(first_object); }
+
+  std::string first_object;
+};
+
+TEST_F(Tier, ReplicasKeepOnlyStubsAndNeedNoObjectToStartRebuildOrDeduplicate) {
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  insert_pieces(kNodeA, 4, /*message_bytes=*/5000);
+  wait_until_tiered();
+  cluster->run_for(10s);
+  EXPECT_EQ(list_part_paths(kNodeC).size(), list_objects().size());
+  EXPECT_LT(get_status(kNodeC).target_byte_count * 5, get_status(kNodeC).tier.remote_byte_count);
+
+  cluster->get_bucket().faults.refusal_probability = 1;
+  const uint64_t read_count = cluster->get_bucket().read_count;
+  cluster->replace_disk(kNodeA);
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  expect_convergence();
+  EXPECT_TRUE(try_insert(kNodeA, piece)->front().is_duplicate);
+  EXPECT_EQ(cluster->get_bucket().read_count, read_count);
+}
+
+TEST_F(Tier, SupersededUploaderResumesAndCommitsNothing) {
+  start_cluster();
+  // A has written its object, and waits for the verification.
+  cluster->intercept_messages([&](const NetworkMessage& message) {
+    if (message.type == MessageType::kVerifyObject && message.is_reply && count_entries(EntryType::kBeginUpload) == 1)
+      cluster->pause_node(kNodeA);
+    return 0s;
+  });
+  insert_pieces(kNodeA, 1);
+  wait_until_tiered(kNodeB);
+  cluster->run_for(30s);
+  EXPECT_EQ(list_objects().size(), 2) << "an object was deleted although a replica did not answer";
+  heal_faults();
+  wait_until([&] { return list_objects().size() == 1; });
+  expect_convergence();
+  EXPECT_EQ(count_entries(EntryType::kCommitUpload), 1);
+}
+
+TEST_F(Tier, DamagedUploadIsNeverCommitted) {
+  start_cluster();
+  cluster->get_bucket().faults.damaged_write_probability = 1;
+  insert_pieces(kNodeA, 1);
+  cluster->run_for(60s);
+  EXPECT_GT(count_entries(EntryType::kBeginUpload), 2);
+  EXPECT_EQ(count_entries(EntryType::kCommitUpload), 0);
+  EXPECT_THAT(get_status(kNodeA).tier.problem + get_status(kNodeB).tier.problem, HasSubstr("no peer has verified"));
+  cluster->get_bucket().faults = {};
+  wait_until_tiered();
+  wait_until([&] { return list_objects().size() == 1; });
+  expect_convergence();
+}
+
+TEST_F(Tier, NodesThatDoNotFindTheMarkerWriteAndConfirmNothing) {
+  start_with_one_object();
+  cluster->kill_node(kNodeC);
+  delete_first_piece();
+  wait_until([&] { return get_status(kNodeA).tier.obsolete_object_count == 1; });
+  // As after a restart without the mount.
+  auto objects = std::exchange(cluster->get_bucket().objects, {});
+  cluster->start_node(kNodeC);
+  cluster->run_for(60s);
+  EXPECT_TRUE(list_objects().empty());
+  EXPECT_THAT(get_pending_work(), HasSubstr("check this node's endpoint or mount"));
+  cluster->get_bucket().objects = std::move(objects);
+  expect_convergence();
+  EXPECT_FALSE(has_first_object());
+}
+
+TEST_F(Tier, RewrittenObjectStaysUntilEveryReplicaKnows) {
+  start_with_one_object();
+  cluster->kill_node(kNodeC);
+  delete_first_piece();
+  cluster->run_for(5min);
+  EXPECT_TRUE(has_first_object());
+  EXPECT_TRUE(get_status(kNodeA).has_pending_deletion);
+  heal_faults();
+  expect_convergence();
+  EXPECT_FALSE(has_first_object());
+  EXPECT_EQ(list_objects().size(), 1);
+}
+
+TEST_F(Tier, SnapshotKeepsAnExpiredObject) {
+  options.replica.retention = 60s;
+  start_with_one_object();
+  std::optional snapshot = cluster->run_call(cluster->read_shard(kNodeC, {}));
+  cluster->run_for(10min);
+  EXPECT_EQ(get_status(kNodeA).target_part_count, 0);
+  EXPECT_TRUE(has_first_object());
+  snapshot.reset();
+  wait_until([&] { return !has_first_object() && get_status(kNodeB).tier.obsolete_object_count == 0; });
+}
+
+TEST_F(Tier, DeletionKeepsFewRewritesOnTheDisk) {
+  options.replica.merge_policy.max_part_bytes = 1;
+  start_cluster();
+  std::set<PieceId> pieces;
+  for (int index = 0; index < 10; ++index) {
+    const TestPiece piece = cluster->make_piece();
+    const PendingInsert insert = start_insert(cluster->insert_at_writer(kNodeA, piece));
+    insert_pieces(kNodeA, 1);
+    ASSERT_TRUE(wait_for_insert(insert));
+    pieces.insert(piece.id);
+    wait_until_tiered();
+  }
+  cluster->get_bucket().faults.damaged_write_probability = 1;
+  ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeA, {}, pieces)));
+  cluster->run_for(60s);
+  EXPECT_EQ(get_status(kNodeA).target_part_count - get_status(kNodeA).tier.remote_part_count, 4);
+  cluster->get_bucket().faults = {};
+  expect_convergence();
+}
+
+TEST_F(Tier, UnreferencedObjectBlocksADeletionAndIsNeverDeleted) {
+  start_with_one_object();
+  const std::string name = first_object.substr(0, first_object.rfind('/')) + "/0123456789abcdef";
+  cluster->get_bucket().objects[name] = {"rows of another history"};
+  delete_first_piece();
+  cluster->run_for(2h);
+  EXPECT_THAT(get_pending_work(), HasSubstr(name));
+  EXPECT_EQ(cluster->get_bucket().objects.erase(name), 1);
+  expect_convergence();
+}
+
+TEST_F(Tier, CommitThatARollbackHidesHasDroppedNoCopy) {
+  start_cluster();
+  StoreImage old_store;
+  cluster->set_entry_observer([&](NodeId, ShardId, const LogEntry& entry) {
+    if (entry.type == EntryType::kBeginUpload && old_store.empty())
+      cluster->get_clock().post_callback([&] { old_store = cluster->get_store().get_image(); });
+    if (entry.type != EntryType::kCommitUpload || count_entries(entry.type) > 1) return;
+    for (const NodeId node : {kNodeB, kNodeC}) cluster->halt_and_crash(node, [=, this] { cluster->cut_power(node); });
+  });
+  insert_pieces(kNodeA, 1);
+  wait_until_tiered();
+  cluster->run_for(60s);
+  EXPECT_EQ(list_part_paths(kNodeA).size(), 2);
+  cluster->kill_node(kNodeA);
+  cluster->roll_back_store(old_store);
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+  wait_until_tiered(kNodeB);
+  expect_convergence();
+}
+
+TEST_F(Tier, GivenUpReplicaReturnsWithBlocksThatOnlyItsObjectsHold) {
+  start_with_one_object();
+  const DiskImage old_disk = cluster->get_disk(kNodeB).take_image();
+  const StoreImage old_store = cluster->get_store().get_image();
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 4);
+  wait_until_tiered();
+  cluster->run_for(10s);
+  ASSERT_EQ(list_part_paths(kNodeA).size(), list_objects().size());
+  cluster->kill_node(kNodeA);
+  cluster->replace_disk(kNodeB, old_disk);
+  cluster->roll_back_store(old_store);
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {{kNodeA}})));
+  cluster->run_for(10s);
+  insert_pieces(kNodeB, 2);
+
+  // An outage only postpones the recovery.
+  cluster->get_bucket().faults.refusal_probability = 1;
+  heal_faults();
+  cluster->run_for(5min);
+  EXPECT_THAT(get_status(kNodeA).branch_problem, HasSubstr("object storage"));
+  cluster->get_bucket().faults = {};
+  expect_convergence();
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+}
+
+TEST_F(Tier, LostObjectIsReportedUntilItIsRepaired) {
+  start_with_one_object();
+  const std::string bytes = cluster->get_bucket().objects.at(first_object).bytes;
+  cluster->get_bucket().objects.at(first_object).bytes[3] ^= 1;
+  wait_until([&] { return get_status(kNodeA).tier.lost_object_count == 1; }, 5min);
+  EXPECT_THAT(get_status(kNodeA).tier.problem, HasSubstr(first_object));
+  insert_pieces(kNodeA, 1);
+  cluster->get_bucket().objects.at(first_object).bytes = bytes;
+  wait_until([&] { return get_status(kNodeA).tier.problem.empty(); });
+  expect_convergence();
+}
+
+TEST_F(Tier, OnlyTheOperatorGivesALostObjectUp) {
+  // The checker's model has no such loss.
+  start_with_one_object(/*is_checked=*/false);
+  acknowledged_pieces.clear();
+  insert_pieces(kNodeA, 1);
+  cluster->get_bucket().objects.erase(first_object);
+  wait_until([&] { return get_status(kNodeA).tier.lost_object_count == 1; }, 5min);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+  cluster->run_for(60s);
+  EXPECT_EQ(count_entries(EntryType::kReplaceLostPart), 0);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.allows_data_loss = true})));
+  wait_until([&] { return count_entries(EntryType::kReplaceLostPart) == 1; });
+  expect_convergence();
+}
+
+TEST_F(Tier, BackupHasTheWholePartsAndNamesNoObject) {
+  start_with_one_object();
+  BackupSource& source = cluster->find_process(kNodeB)->host->get_backup_source();
+  const BackupLease lease = *cluster->run_call(source.create_lease({}));
+  EXPECT_THAT(lease.image.state, testing::Not(HasSubstr(first_object)));
+  // The lease keeps the object through a rewrite.
+  const std::vector expected_pieces(acknowledged_pieces[{}].begin(), acknowledged_pieces[{}].end());
+  delete_first_piece();
+  cluster->run_for(40s);
+  const ShardFile file = lease.image.files.at(0);
+  const std::string bytes = *cluster->run_call(source.read_file(lease.id, file.id, 0, file.byte_count));
+  EXPECT_EQ(compute_checksum(bytes), file.checksum);
+  EXPECT_EQ(read_part_pieces(bytes), expected_pieces);
+  source.release_lease(lease.id, std::nullopt);
+  expect_convergence();
+}
+
+}  // namespace
+}  // namespace wintrail
