@@ -38,7 +38,7 @@ uint64_t read_cluster_bytes(const NodeClient& client) {
   const json::value status = json::parse(*body);
   uint64_t byte_count = 0;
   for (const json::value& shard : status_fields::get_array(status, "shards")) {
-    byte_count += status_fields::get_count(shard, "bytes");
+    byte_count += status_fields::get_count(shard, "bytes") + status_fields::get_count(shard, "remote_bytes");
   }
   return byte_count;
 }

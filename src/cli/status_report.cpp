@@ -28,6 +28,23 @@ std::string format_retention(const json::value& status) {
   return ", retention " + format_duration(std::chrono::seconds(seconds->to_number<int64_t>()));
 }
 
+std::string format_tiering(const json::value& status) {
+  const json::value& tiering = get_field(status, "tiering");
+  uint64_t remote_bytes = 0;
+  uint64_t backlog_bytes = 0;
+  for (const json::value& shard : status.at("shards").as_array()) {
+    remote_bytes += get_count(shard, "remote_bytes");
+    backlog_bytes += get_count(shard, "upload_backlog_bytes");
+  }
+  if (tiering.is_null())
+    return remote_bytes == 0 ? ""
+                             : fmt::format("{} in object storage; uploads are off\n", format_byte_count(remote_bytes));
+  return fmt::format("{} in {}, where lines go after {}; {} await their upload\n", format_byte_count(remote_bytes),
+                     get_text(tiering, "location"),
+                     format_duration(std::chrono::seconds(get_count(tiering, "after_seconds"))),
+                     format_byte_count(backlog_bytes));
+}
+
 std::string format_summary(const json::value& status, const TextStyler& styler) {
   const json::array& nodes = status.at("nodes").as_array();
   const json::array& shards = status.at("shards").as_array();
@@ -50,11 +67,11 @@ std::string format_summary(const json::value& status, const TextStyler& styler) 
       std::ranges::count_if(nodes, [](const json::value& node) { return get_flag(node, "reachable"); });
   const std::string health = get_text(status, "health");
   return fmt::format(
-      "{}  {}/{} nodes up, {}/{} shards healthy, store {}\n{}{}; cluster {}, epoch {}, format version {}\n",
+      "{}  {}/{} nodes up, {}/{} shards healthy, store {}\n{}{}; cluster {}, epoch {}, format version {}\n{}",
       styler.format_text(absl::AsciiStrToUpper(health), get_health_style(health)), up_count, nodes.size(),
       healthy_count, shards.size(), get_flag(status, "store_quorum") ? "has a quorum" : "has no quorum", totals,
       format_retention(status), styler.format_text(get_text(status, "cluster_id")), get_count(status, "epoch"),
-      status.as_object().contains("format_version") ? get_count(status, "format_version") : 1);
+      status.as_object().contains("format_version") ? get_count(status, "format_version") : 1, format_tiering(status));
 }
 
 // In every kind of row, the second cell is green if nothing is wrong.

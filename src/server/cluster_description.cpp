@@ -110,7 +110,8 @@ json::object describe_replica(const std::string& node_name, const ReplicaStatus&
           {"pending_bytes", replica.pending_byte_count},
           {"postponed_bytes", replica.postponed_byte_count},
           {"needs_restore", replica.needs_restore},
-          {"problem", replica.problem}};
+          {"problem", replica.problem},
+          {"tier_problem", repair_utf8(replica.tier.problem)}};
 }
 
 json::object describe_shard(const ClusterMap& map, const ClusterReport& report, ShardId shard,
@@ -145,6 +146,8 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
           {"part_count", leading != nullptr ? json::value(leading->target_part_count) : json::value()},
           {"rows", leading != nullptr ? json::value(leading->target_row_count) : json::value()},
           {"bytes", leading != nullptr ? json::value(leading->target_byte_count) : json::value()},
+          {"remote_bytes", leading != nullptr ? json::value(leading->tier.remote_byte_count) : json::value()},
+          {"upload_backlog_bytes", leading != nullptr ? json::value(leading->tier.backlog_byte_count) : json::value()},
           {"placement", list_node_names(map, placement.replicas)},
           {"retiring", list_node_names(map, placement.retiring_replicas)},
           {"absent", placement.absent_replica ? json::value(map.nodes.at(placement.absent_replica->node.value).name)
@@ -227,6 +230,8 @@ json::object describe_cluster(const ClusterMap& map, const ClusterReport& report
                        {"routed_shards", router.get_shard_count()},
                        {"widened_services", router.get_spread_count()},
                        {"shards_per_group", router.get_shards_per_group()}};
+  if (map.tiering)
+    body["tiering"] = {{"location", map.tiering->location}, {"after_seconds", map.tiering->min_age / 1s}};
   const Health health =
       std::max({add_store(report, body), add_nodes(map, report, body), add_shards(map, report, body)});
   body["health"] = get_health_name(health);

@@ -32,6 +32,13 @@ void add_metrics(MetricSet& metrics, const ReplicaStatus& replica, bool is_place
   add_gauge("pending_deletion", "1 until no file holds a deleted line", replica.has_pending_deletion ? 1 : 0);
   add_gauge("pending_parts", "Parts still to be fetched", replica.pending_part_count);
   add_gauge("pending_bytes", "Size of the parts still to be fetched", replica.pending_byte_count);
+  add_gauge("remote_parts", "Parts whose rows are in object storage", replica.tier.remote_part_count);
+  add_gauge("remote_bytes", "Size of their objects", replica.tier.remote_byte_count);
+  add_gauge("upload_backlog_bytes", "Size of the parts that are due for their upload", replica.tier.backlog_byte_count);
+  add_gauge("obsolete_objects", "Objects that await their deletion", replica.tier.obsolete_object_count);
+  add_gauge("lost_objects", "Objects that are missing or damaged", replica.tier.lost_object_count);
+  add_gauge("tier_problem", "1 while an upload or a deletion fails, or an object is lost",
+            !replica.tier.problem.empty());
 }
 
 void add_process_metrics(MetricSet& metrics) {
@@ -110,6 +117,21 @@ void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
                       statistics.expired.part_count);
   metrics.add_counter("wintrail_expired_lines_total", "Lines in expired parts", statistics.expired.row_count);
   metrics.add_counter("wintrail_expired_bytes_total", "Size of expired parts", statistics.expired.byte_count);
+}
+
+void add_metrics(MetricSet& metrics, const ObjectStatistics& statistics) {
+  constexpr std::array<const char*, kObjectOperationCount> kOperationNames = {"read", "write", "delete", "list"};
+  for (size_t index = 0; index < kObjectOperationCount; ++index) {
+    const MetricSet::Labels labels = {{"operation", kOperationNames[index]}};
+    metrics.add_counter("wintrail_object_requests_total", "Requests to object storage",
+                        statistics.request_counts[index].load(), labels);
+    metrics.add_counter("wintrail_failed_object_requests_total", "Requests to object storage that failed",
+                        statistics.failure_counts[index].load(), labels);
+  }
+  metrics.add_counter("wintrail_object_read_bytes_total", "Bytes read from object storage",
+                      statistics.read_bytes.load());
+  metrics.add_counter("wintrail_object_written_bytes_total", "Bytes written to object storage",
+                      statistics.written_bytes.load());
 }
 
 void add_metrics(MetricSet& metrics, const FlowControl& flow_control) {

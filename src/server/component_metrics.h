@@ -9,6 +9,7 @@
 #include "server/allocator.h"
 #include "server/metric_set.h"
 #include "server/node_status.h"
+#include "tier/object_client.h"
 
 namespace wintrail {
 
@@ -18,6 +19,7 @@ void add_metrics(MetricSet& metrics, const HttpServerStatistics& statistics);
 void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics, const std::string& own_site);
 void add_metrics(MetricSet& metrics, const EtcdStatistics& statistics);
 void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics);
+void add_metrics(MetricSet& metrics, const ObjectStatistics& statistics);
 void add_metrics(MetricSet& metrics, const IngestStatistics& statistics);
 void add_metrics(MetricSet& metrics, const FlowControl& flow_control);
 void add_metrics(MetricSet& metrics, const QueryStatistics& statistics);

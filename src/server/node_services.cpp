@@ -129,6 +129,7 @@ void NodeServices::collect_metrics(MetricSet& metrics) const {
               environment_.directory.get_map()->nodes.at(environment_.node.value).site);
   add_metrics(metrics, *environment_.directory.get_map());
   add_metrics(metrics, replicas_.get_statistics());
+  add_metrics(metrics, replicas_.get_object_statistics());
   add_metrics(metrics, gateway_.get_statistics());
   add_metrics(metrics, flow_control_);
   add_metrics(metrics, query_engine_.get_statistics());

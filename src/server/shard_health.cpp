@@ -96,7 +96,8 @@ ShardHealth judge_shard(const ClusterMap& map, const ClusterReport& report, Shar
   for (const NodeId node : nodes) {
     const ReplicaStatus* replica = find_replica(report, node, shard);
     const bool is_active = replica != nullptr && replica->state == ReplicaState::kActive;
-    if (!is_active || !replica->problem.empty() || find_disk_error(report, node, shard))
+    if (!is_active || !replica->problem.empty() || !replica->tier.problem.empty() ||
+        find_disk_error(report, node, shard))
       result.health = Health::kDegraded;
     if (replica == nullptr) continue;
     const std::optional<NodeProbe>& probe = find_node_status(report, node)->probe;

@@ -133,6 +133,8 @@ void find_replica_problems(const json::value& status, const json::value& shard, 
     if (get_text(replica, "state") == "lost" && !get_flag(replica, "temporary"))
       findings.add_finding(node + " is rebuilding shards", name);
     if (get_flag(replica, "catching_up")) findings.add_finding(node + " is catching up on shards", name);
+    if (const std::string text = get_text(replica, "tier_problem"); !text.empty())
+      findings.add_finding(fmt::format("{} reports \"{}\" for shards", node, text), name);
     // Every replica reports a lost quorum, which has a finding of its own.
     if (!get_flag(status, "store_quorum") && problem.ends_with("store has no quorum")) continue;
     if (!problem.empty()) findings.add_finding(fmt::format("{} reports \"{}\" for shards", node, problem), name);

@@ -28,6 +28,8 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {number | null} part_count
  * @property {number | null} rows
  * @property {number | null} bytes
+ * @property {number | null} remote_bytes
+ * @property {number | null} upload_backlog_bytes
  * @property {string[]} placement
  * @property {string[]} retiring
  * @property {Replica[]} replicas
@@ -74,6 +76,7 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {string[]} store_alarms
  * @property {string} store_write_error
  * @property {number | null} retention_seconds
+ * @property {{location: string, after_seconds: number}} [tiering]
  * @property {number} format_version
  * @property {string[]} format_version_held_by
  * @property {boolean} rebalancing

@@ -87,7 +87,7 @@ function makeRatio(name, items, isGood) {
 
 /**
  * @param {ClusterStatus} status
- * @param {"rows" | "bytes"} field
+ * @param {"rows" | "bytes" | "remote_bytes" | "upload_backlog_bytes"} field
  * @param {(value: number) => string} formatValue
  */
 function formatTotal({ shards, totals_complete: isComplete }, field, formatValue) {
@@ -121,6 +121,10 @@ export function makeSummary(status) {
       rebuilding.length > 0 && makeStatistic("Left to rebuild", formatBytes(pendingBytes), "degraded"),
       makeStatistic("Lines", formatTotal(status, "rows", formatCompact)),
       makeStatistic("Size of one copy", formatTotal(status, "bytes", formatBytes)),
+      status.tiering !== undefined &&
+        makeStatistic("In object storage", formatTotal(status, "remote_bytes", formatBytes)),
+      status.tiering !== undefined &&
+        makeStatistic("Left to upload", formatTotal(status, "upload_backlog_bytes", formatBytes)),
       makeStatistic("Retention", formatRetention(status.retention_seconds)),
       makeStatistic("Format version", String(status.format_version),
         status.format_version_held_by.length > 0 ? "degraded" : undefined)),

@@ -37,8 +37,8 @@ bool is_link_error(const Error& error) {
 
 Error combine_errors(ShardId shard, const std::vector<Error>& errors) {
   Error combined = make_error(ErrorCode::kDataUnavailable, "no replica of shard {} can answer", shard);
-  for (const ErrorCode code :
-       {ErrorCode::kLogDiverged, ErrorCode::kReplicaLost, ErrorCode::kOverloaded, ErrorCode::kReplicaBehind}) {
+  for (const ErrorCode code : {ErrorCode::kObjectUnavailable, ErrorCode::kObjectLost, ErrorCode::kLogDiverged,
+                               ErrorCode::kReplicaLost, ErrorCode::kOverloaded, ErrorCode::kReplicaBehind}) {
     if (std::ranges::count(errors, code, &Error::code) > 0) combined.code = code;
   }
   for (const Error& error : errors) combined.message += "; " + error.message;
