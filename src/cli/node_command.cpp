@@ -116,10 +116,9 @@ void add_limit_options(CLI::App& command, NodeOptions& options) {
   command.add_option("--max-tails", query.max_concurrent_tails, "Concurrent live tails");
   add_size_option(command, "--count-cache", query.count_cache_bytes,
                   "Memory for the results of repeated queries, for each replica; 0 turns it off");
-  // Configurations of 0.1.0 may set it.
-  command.add_option("--granule-cache", "Has no effect")->type_name("SIZE")->expected(1)->group("");
-  add_size_option(command, "--template-cache", query.template_cache_bytes,
-                  "Memory for summaries of message templates, for each replica; 0 turns it off");
+  // Configurations of earlier releases may set them.
+  for (const char* name : {"--granule-cache", "--template-cache"})
+    command.add_option(name, "Has no effect")->type_name("SIZE")->expected(1)->group("");
   add_size_option(command, "--index-cache", query.index_cache_bytes,
                   "Memory for the indexes of parts, for each replica");
   command.add_option("--elasticsearch-version", options.ingest.elasticsearch_version,

@@ -10,10 +10,8 @@ namespace {
 
 constexpr Duration kSliceLength = 5ms;
 // A deletion reads each part once, and must not evict what queries have cached.
-const QueryOptions kScanOptions{.index_cache_bytes = uint64_t{1} << 20,
-                                .max_open_part_count = 0,
-                                .count_cache_bytes = 0,
-                                .template_cache_bytes = 0};
+const QueryOptions kScanOptions{
+    .index_cache_bytes = uint64_t{1} << 20, .max_open_part_count = 0, .count_cache_bytes = 0};
 
 // The scan of one part.
 struct PartScan {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -73,5 +75,29 @@ struct NumberColumn {
   // For each entry, what strtod gives for its value, or NaN if it lacks the key.
   std::span<const double> numbers;
 };
+
+// Bits that describe the keys of a record.
+enum RecordTrait : uint8_t { kHasKey = 1, kHasStreamLabel = 2, kHasLevelField = 4 };
+
+// The part of GranuleReader that labels are resolved from, which also describes the methods.
+class ColumnProvider {
+ public:
+  virtual ~ColumnProvider() = default;
+
+  virtual std::span<const uint8_t> read_level_indexes() = 0;
+  virtual std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name) = 0;
+  virtual std::optional<Column> read_column(const ColumnKey& key) = 0;
+  virtual std::optional<MatchColumn> match_column(const ColumnKey& key, std::string_view value) = 0;
+  virtual std::optional<NumberColumn> read_number_column(const ColumnKey& key) = 0;
+  virtual std::optional<NumberRange> read_number_range(const ColumnKey& key) = 0;
+  virtual std::span<const uint32_t> read_row_entries(EntryKind kind) = 0;
+  virtual std::span<const uint32_t> read_entry_row_counts(EntryKind kind) = 0;
+  virtual std::span<const uint8_t> read_record_traits() = 0;
+  virtual std::span<const MessageFormat> read_message_formats() = 0;
+  virtual bool has_message_object(std::string_view path) = 0;
+};
+
+// Thrown by a reader of a ColumnProvider that has no granule behind it, for anything that only a granule has.
+struct RowsUnavailable : std::exception {};
 
 }  // namespace wintrail

@@ -106,7 +106,12 @@ class Merger {
       : parts_(open_sources(files, options)),
         block_count_(parts_.back().block_index_offset + parts_.back().footer.block_count),
         writer_(&output, derive_salt(parts_), kMergeOptions),
-        is_cancelled_(is_cancelled) {}
+        is_cancelled_(is_cancelled) {
+    if (options.format_version == kPartFormatVersion) return;
+    std::vector<RollupBuilder::Source> sources;
+    for (const SourcePart& part : parts_) sources.push_back({part.file, part.footer, part.omitted_rows != nullptr});
+    writer_.add_rollups(sources, options.min_rollup_source_row_count, [this] { check_cancellation(); });
+  }
 
   PartSummary merge() {
     std::vector<SourceSegment> segments;
@@ -139,7 +144,7 @@ class Merger {
       open_sources_.push_back(&sources.emplace_back(parts_[source.source_index], source.segment_index));
 
     while (select_active_sources()) merge_service();
-    writer_.end_segment(segment.is_outlying);
+    writer_.end_segment(segment.is_outlying, segment.sources);
   }
 
   // Most sources have each service, so a scan takes fewer comparisons than a heap. Returns false if none has rows left.

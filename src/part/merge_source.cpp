@@ -7,7 +7,7 @@ namespace wintrail::columnar {
 MergeSource::MergeSource(SourcePart& part, size_t segment_index)
     : part_(part),
       block_index_offset_(part.block_index_offset),
-      has_result_format_(part.footer.format_version == kPartFormatVersion),
+      has_result_format_(part.footer.format_version >= kPartFormatVersion),
       next_page_index_(segment_index == 0 ? 0 : part.footer.segments[segment_index - 1].end_page),
       end_page_index_(part.footer.segments[segment_index].end_page) {
   advance_granule();

@@ -20,8 +20,10 @@
 
 namespace wintrail {
 
-// The format that this program writes, and the greatest that it reads.
+// The format of inserted parts, and the greatest that release 0.3.0 reads.
 inline constexpr uint32_t kPartFormatVersion = 2;
+// The greatest that this program reads. Only merges write it, and it adds rollups.
+inline constexpr uint32_t kMaxPartFormatVersion = 3;
 
 // Rows whose timestamps lie far from those of most rows are stored apart, so that a late batch or a wrong clock widens
 // no other time range. Each such set of rows, and the ordinary rows, is a segment. Their ranges may overlap.
@@ -118,6 +120,9 @@ struct MergeOptions {
   // Empty, or for each source null or the rows to leave out. Nothing of them reaches the result, but their batch keys
   // stay.
   std::vector<std::shared_ptr<const RowMask>> omitted_rows;
+  uint32_t format_version = kMaxPartFormatVersion;
+  // If the sources have fewer rows on average, the rollups are built from the rows again, which covers more.
+  uint64_t min_rollup_source_row_count = 1 << 16;
 };
 
 // Streams the merge of `sources`, which are adjacent and in block order, to `output` in bounded memory, without

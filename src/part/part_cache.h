@@ -18,6 +18,7 @@ struct PartCache::State {
   static constexpr uint32_t kFooterSlot = UINT32_MAX;
   static constexpr uint32_t kTimeHistogramSlot = UINT32_MAX - 1;
   static constexpr uint32_t kTieGapsSlot = UINT32_MAX - 2;
+  static constexpr uint32_t kRollupDirectorySlot = UINT32_MAX - 3;
 
   // Returns null if absent.
   std::shared_ptr<const void> find_value(Key key);

@@ -13,6 +13,12 @@ PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& optio
   summary_.format_version = kPartFormatVersion;
 }
 
+void PartWriter::add_rollups(std::span<const RollupBuilder::Source> sources, uint64_t min_source_row_count,
+                             std::function<void()> check_cancellation) {
+  summary_.format_version = footer_.format_version = kMaxPartFormatVersion;
+  rollups_ = std::make_unique<RollupBuilder>(output_, sources, min_source_row_count, std::move(check_cancellation));
+}
+
 void PartWriter::begin_service(std::string_view service, bool is_overlapped) {
   if (encoder_.get_row_count() >= options_.min_granule_rows ||
       (encoder_.get_run_count() == 1 && encoder_.get_weight() >= kFullGranuleWeight / 2)) {
@@ -33,7 +39,10 @@ void PartWriter::end_granule() {
   if (encoder_.get_row_count() == 0) return;
   encoder_.resolve_queues();
   const bool is_copyable = is_granule_copyable();
+  const bool holds_bytes = rollups_ && rollups_->needs_bytes(encoder_.get_weight());
+  if (holds_bytes) output_.hold_sections();
   const Granule& granule = encoder_.write_granule(output_, is_copyable ? Effort::kHigh : options_.effort);
+  if (rollups_) rollups_->add_granule(granule, output_.get_salt(), holds_bytes ? output_.release_sections() : "");
   GranuleLocation location = *granule.location;
   location.is_copyable = is_copyable;
   id_hashes_.clear();
@@ -56,6 +65,7 @@ uint32_t PartWriter::copy_granule(const PartInput& source, const Granule& granul
     output_.copy_section(source, granule.location->offset + offset, bytes.substr(offset, size));
     offset += size;
   }
+  if (rollups_) rollups_->add_granule(granule, source.get_salt(), bytes);
   return record_granule(granule, location);
 }
 
@@ -72,9 +82,10 @@ uint32_t PartWriter::record_granule(const Granule& granule, const GranuleLocatio
   return index_.add_granule(granule, location);
 }
 
-void PartWriter::end_segment(bool is_outlying) {
+void PartWriter::end_segment(bool is_outlying, std::span<const SourceSegment> sources) {
   end_granule();
   if (segment_.row_count == 0) return;
+  if (rollups_) rollups_->end_segment(sources);
   const bool is_first = summary_.row_count == 0;
   summary_.min_timestamp_ns = std::min(is_first ? INT64_MAX : summary_.min_timestamp_ns, segment_.min_timestamp_ns);
   summary_.max_timestamp_ns = std::max(is_first ? INT64_MIN : summary_.max_timestamp_ns, segment_.max_timestamp_ns);
@@ -99,6 +110,7 @@ PartSummary PartWriter::finish(uint32_t block_count, int64_t key_window_end_ns, 
   footer_.time_histogram = histogram_.finish(output_);
   footer_.time_histogram_version = kTimeHistogramVersion;
   write_tie_gaps(output_, tie_gaps, footer_);
+  if (rollups_) footer_.rollup_directory = rollups_->finish();
   write_footer(output_, footer_);
   if (summary_.segments.size() == 1) summary_.segments.clear();
   summary_.byte_count = output_.get_offset();

@@ -11,6 +11,7 @@
 #include "part/file/time_histogram.h"
 #include "part/granule/granule_encoder.h"
 #include "part/part.h"
+#include "part/rollup/rollup_builder.h"
 
 namespace wintrail::columnar {
 
@@ -27,6 +28,10 @@ class PartWriter {
 
   // Without `output`, take_bytes returns the file after finish.
   PartWriter(WritableFile* output, uint64_t salt, const Options& options);
+
+  // Makes it a part of kMaxPartFormatVersion. Must precede the first row. See RollupBuilder for the arguments.
+  void add_rollups(std::span<const RollupBuilder::Source> sources, uint64_t min_source_row_count,
+                   std::function<void()> check_cancellation);
 
   // The following rows belong to `service`, which must be padded and stay valid. `is_overlapped` predicts that
   // rows of neighbouring parts sort among them, so that no merge could copy their granules.
@@ -46,7 +51,8 @@ class PartWriter {
   uint32_t get_granule_count() const { return index_.get_granule_count(); }
   void end_granule();
   // The rows since the previous call, if any, form a time segment. It must follow the last row.
-  void end_segment(bool is_outlying);
+  // A merge names the `sources` of those rows.
+  void end_segment(bool is_outlying, std::span<const SourceSegment> sources = {});
   // Must be called before the memory of an added row is released.
   void resolve_queues() { encoder_.resolve_queues(); }
 
@@ -82,6 +88,7 @@ class PartWriter {
   IdIndexWriter id_index_;
   BatchKeyWriter batch_keys_;
   TimeHistogramWriter histogram_;
+  std::unique_ptr<RollupBuilder> rollups_;
   bool counts_rows_ = true;
   Footer footer_;
   PartSummary summary_;

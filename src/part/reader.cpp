@@ -14,6 +14,7 @@
 #include "part/granule/row_field_reader.h"
 #include "part/granule/row_search.h"
 #include "part/part_cache.h"
+#include "part/rollup/rollup_format.h"
 #include "part/service_alias.h"
 #include "part/service_key.h"
 
@@ -210,12 +211,21 @@ std::shared_ptr<const TieGaps> PartReader::load_tie_gaps() const {
   return state_->load_value(PartCache::State::kTieGapsSlot, [&] { return read_tie_gaps(state_->file, footer); });
 }
 
+std::shared_ptr<const RollupDirectory> PartReader::load_rollup_directory() const {
+  const FileRange range = state_->load_footer().rollup_directory;
+  return state_->load_value(PartCache::State::kRollupDirectorySlot,
+                            [&] { return read_rollup_directory(state_->file, range); });
+}
+
+const PartInput& PartReader::get_file() const { return state_->file; }
+
 struct GranuleReader::State {
   std::shared_ptr<const Granule> granule;
   GranuleDecoder decoder;
   ByteBuffer message;
   RowSearch search;
   ColumnReader column_reader;
+  ColumnProvider* columns = nullptr;
   RowFieldReader field_reader;
   Buffer<uint32_t> rows;
 };
@@ -226,11 +236,23 @@ GranuleReader::~GranuleReader() = default;
 void GranuleReader::free_buffers() { state_ = std::make_unique<State>(); }
 
 void GranuleReader::open_granule(const PartReader& part, std::shared_ptr<const Granule> granule) {
+  open_file_granule(part.state_->file, std::move(granule));
+}
+
+// Each step of decoding starts by reading a section, which opens the file.
+void GranuleReader::open_columns(ColumnProvider& columns, std::shared_ptr<const Granule> granule) {
+  static const PartInput kAbsentFile(0, []() -> std::unique_ptr<ReadableFile> { throw RowsUnavailable(); });
+  open_file_granule(kAbsentFile, std::move(granule));
+  state_->columns = &columns;
+}
+
+void GranuleReader::open_file_granule(const PartInput& file, std::shared_ptr<const Granule> granule) {
   // A reader that is reused must not keep the buffers of an exceptionally large row.
   if (state_->granule != nullptr && state_->granule->location->weight > 4 * kFullGranuleWeight) *state_ = {};
   state_->granule = std::move(granule);
-  state_->decoder.open_granule(part.state_->file, *state_->granule);
+  state_->decoder.open_granule(file, *state_->granule);
   state_->column_reader.open_granule(state_->decoder);
+  state_->columns = &state_->column_reader;
   state_->field_reader.open_granule(state_->decoder.get_fields());
 }
 
@@ -238,7 +260,7 @@ const Granule& GranuleReader::get_granule() const { return *state_->granule; }
 GranuleDecoder& GranuleReader::get_decoder() { return state_->decoder; }
 
 std::span<const int64_t> GranuleReader::read_timestamps() { return state_->decoder.read_timestamps(); }
-std::span<const uint8_t> GranuleReader::read_level_indexes() { return state_->decoder.read_level_indexes(); }
+std::span<const uint8_t> GranuleReader::read_level_indexes() { return state_->columns->read_level_indexes(); }
 std::span<const uint32_t> GranuleReader::read_block_indexes() { return state_->decoder.read_block_indexes(); }
 
 std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view substring, uint32_t first_row,
@@ -273,41 +295,39 @@ std::span<const uint32_t> GranuleReader::read_record_keys(uint32_t record) {
   return state_->decoder.get_fields().read_record_keys(record);
 }
 
+std::span<const uint8_t> GranuleReader::read_record_traits() { return state_->columns->read_record_traits(); }
+
 std::span<const ColumnKey> GranuleReader::find_columns(ColumnSource source, NameCode name) {
-  return state_->column_reader.find_columns(source, name);
+  return state_->columns->find_columns(source, name);
 }
 
-std::optional<Column> GranuleReader::read_column(const ColumnKey& key) {
-  return state_->column_reader.read_column(key);
-}
+std::optional<Column> GranuleReader::read_column(const ColumnKey& key) { return state_->columns->read_column(key); }
 
 std::optional<MatchColumn> GranuleReader::match_column(const ColumnKey& key, std::string_view value) {
-  return state_->column_reader.match_column(key, value);
+  return state_->columns->match_column(key, value);
 }
 
 std::optional<NumberColumn> GranuleReader::read_number_column(const ColumnKey& key) {
-  return state_->column_reader.read_number_column(key);
+  return state_->columns->read_number_column(key);
 }
 
 std::optional<NumberRange> GranuleReader::read_number_range(const ColumnKey& key) {
-  return state_->column_reader.read_number_range(key);
+  return state_->columns->read_number_range(key);
 }
 
 std::span<const uint32_t> GranuleReader::read_row_entries(EntryKind kind) {
   WINTRAIL_CHECK(kind != EntryKind::kRow, "kind must be kRecord or kTemplate");
-  return state_->column_reader.read_row_entries(kind);
+  return state_->columns->read_row_entries(kind);
 }
 
 std::span<const uint32_t> GranuleReader::read_entry_row_counts(EntryKind kind) {
   WINTRAIL_CHECK(kind != EntryKind::kRow, "kind must be kRecord or kTemplate");
-  return state_->column_reader.read_entry_row_counts(kind);
+  return state_->columns->read_entry_row_counts(kind);
 }
 
-std::span<const MessageFormat> GranuleReader::read_message_formats() {
-  return state_->column_reader.read_message_formats();
-}
+std::span<const MessageFormat> GranuleReader::read_message_formats() { return state_->columns->read_message_formats(); }
 
-bool GranuleReader::has_message_object(std::string_view path) { return state_->column_reader.has_message_object(path); }
+bool GranuleReader::has_message_object(std::string_view path) { return state_->columns->has_message_object(path); }
 
 Row GranuleReader::read_row(uint32_t row) {
   const Granule& granule = *state_->granule;

@@ -62,6 +62,7 @@ inline constexpr RowTraits kVersionOneTraits{.has_detected_level_key = true};
 struct GranuleLocation;
 namespace columnar {
 class GranuleDecoder;
+struct RollupDirectory;
 }  // namespace columnar
 
 // What the index knows about a granule. Using it reads no rows.
@@ -158,6 +159,9 @@ class PartReader {
   // Returns the entries of `tenant`, or null if the part has no histogram because it would be too large.
   std::shared_ptr<const TimeHistogram> load_time_histogram(std::string_view tenant = {}) const;
   std::shared_ptr<const TieGaps> load_tie_gaps() const;
+  // It is empty if the part has no rollups. They are read from get_file().
+  std::shared_ptr<const columnar::RollupDirectory> load_rollup_directory() const;
+  const PartInput& get_file() const;
 
  private:
   friend class GranuleReader;
@@ -180,6 +184,9 @@ class GranuleReader {
 
   // Reads nothing. `part` must outlive the calls that follow.
   void open_granule(const PartReader& part, std::shared_ptr<const Granule> granule);
+  // Serves the methods of `columns`, which must outlive the calls that follow, for the rows that `granule` describes.
+  // Every other read throws RowsUnavailable.
+  void open_columns(ColumnProvider& columns, std::shared_ptr<const Granule> granule);
   // Also closes the granule.
   void free_buffers();
 
@@ -205,6 +212,8 @@ class GranuleReader {
   std::span<const FieldKey> read_field_keys();
   // The keys of a record's fields, in order, as indexes into read_field_keys().
   std::span<const uint32_t> read_record_keys(uint32_t record);
+  // The RecordTrait bits of each record.
+  std::span<const uint8_t> read_record_traits();
 
   // Returns, in ascending order, the rows with a field value that contains `substring`; see find_message_rows.
   std::span<const uint32_t> find_field_rows(std::string_view substring, bool ignores_ascii_case = false);
@@ -233,10 +242,10 @@ class GranuleReader {
   Row read_row(uint32_t row);
 
  private:
-  friend class FragmentCollector;
   friend class TemplateReader;
   const Granule& get_granule() const;
   columnar::GranuleDecoder& get_decoder();
+  void open_file_granule(const PartInput& file, std::shared_ptr<const Granule> granule);
 
   struct State;
   std::unique_ptr<State> state_;

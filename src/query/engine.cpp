@@ -19,7 +19,6 @@ QueryOptions scale_caches(QueryOptions options, const NodeEnvironment& environme
       std::max<uint64_t>(std::ranges::count_if(environment.directory.get_map()->shards, is_held), 1);
   options.index_cache_bytes *= replica_count;
   options.count_cache_bytes *= replica_count;
-  options.template_cache_bytes *= replica_count;
   options.max_open_large_part_count *= replica_count;
   const DescriptorBudget descriptors(options.max_client_connection_count);
   options.max_open_part_count =

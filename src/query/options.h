@@ -39,8 +39,6 @@ struct QueryOptions {
   std::shared_ptr<SpareDescriptors> spare_descriptors;
   // The counts and the newest lines that queries have found, likewise for each replica; 0 turns the cache off.
   uint64_t count_cache_bytes = uint64_t{48} << 20;
-  // Row counts by fragment of message template, likewise for each replica; 0 turns the cache off.
-  uint64_t template_cache_bytes = uint64_t{64} << 20;
   // Slices of one shard query that may run at a time.
   uint32_t max_parallel_slices = 8;
 };

@@ -119,6 +119,11 @@ void SampleSummary::add_value(Accumulation accumulation, double sample, SampleKe
   merge(accumulation, {1, sample, std::isfinite(sample) ? 0 : NAN, sample_key});
 }
 
+void SampleSummary::add_repeated_value(Accumulation accumulation, double sample, uint64_t repeat_count) {
+  const double total = accumulation == Accumulation::kSum ? sample * static_cast<double>(repeat_count) : sample;
+  merge(accumulation, {repeat_count, total, std::isfinite(sample) ? 0 : NAN});
+}
+
 void SampleSummary::add_values(Accumulation accumulation, std::span<const double> values,
                                std::span<const SampleKey> keys) {
   if (accumulation == Accumulation::kSum) {

@@ -35,6 +35,7 @@ struct SampleSummary {
   // Of two samples with one key, that of `other` counts as the later.
   void merge(Accumulation accumulation, const SampleSummary& other);
   void add_value(Accumulation accumulation, double sample, SampleKey sample_key = {});
+  void add_repeated_value(Accumulation accumulation, double sample, uint64_t repeat_count);
   // `keys` is read only if needs_timestamps(accumulation).
   void add_values(Accumulation accumulation, std::span<const double> values, std::span<const SampleKey> keys);
 };

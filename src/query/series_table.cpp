@@ -5,6 +5,7 @@
 
 #include "query/distribution.h"
 #include "query/encoded_counts.h"
+#include "query/sort_key.h"
 
 namespace wintrail {
 namespace {
@@ -67,6 +68,17 @@ void SeriesTable::add_values(SeriesId series, uint64_t bucket, std::span<const d
   close_bucket(series);
   if (batch.capacity() > 4 * max_size)
     contents_.charge.remove_bytes(std::exchange(batch, {}).capacity() * sizeof(double));
+}
+
+void SeriesTable::add_distribution(SeriesId series, uint64_t bucket, const Distribution& distribution) {
+  if (accumulation_ == Accumulation::kDistribution) {
+    close_bucket(series);
+    const std::string payload = encode_distribution(distribution, is_cancelled_);
+    return append_entry(series, {bucket, payload.size(), payload.data()});
+  }
+  open_bucket(series, bucket);
+  for (const auto [key, count] : distribution)
+    contents_.open_summaries[series].add_repeated_value(accumulation_, get_sort_key_value(key), count);
 }
 
 BucketEntry SeriesTable::make_open_entry(SeriesId series) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "query/bucket_log.h"
+#include "query/distribution.h"
 #include "query/memory_charge.h"
 #include "query/sample_payload.h"
 #include "query/series_map.h"
@@ -38,6 +39,8 @@ class SeriesTable {
   void add_count(std::string_view key, BucketCount count) { add_count(find_series(key), count); }
   // For the other accumulations. `keys` is read only if needs_timestamps(accumulation).
   void add_values(SeriesId series, uint64_t bucket, std::span<const double> values, std::span<const SampleKey> keys);
+  // The same for at least one sample, unless needs_timestamps(accumulation).
+  void add_distribution(SeriesId series, uint64_t bucket, const Distribution& distribution);
 
   // Empties `other`, which must have the same memory and accumulation.
   void add_table(SeriesTable& other);

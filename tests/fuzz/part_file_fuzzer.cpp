@@ -4,6 +4,7 @@
 
 #include "part/file/row_origins.h"
 #include "support/part_model.h"
+#include "support/rollup_model.h"
 #include "support/string_file.h"
 #include "support/version_one_parts.h"
 
@@ -140,6 +141,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const BuiltPart part{{}, SharedBytes(bytes)};
   check_error(capture_failure([&] { read_part(part.bytes); }));
   check_error(capture_failure([&] { merge_in_memory(std::vector{samples[0], part}); }));
+  check_error(capture_failure([&] { read_rollups(part.bytes); }));
   return 0;
 }
 

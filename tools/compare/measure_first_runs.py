@@ -70,7 +70,7 @@ def main() -> None:
             print("| Query | Cold CPU, ms | Cold latency, ms | Warm CPU, ms | Warm latency, ms |\n" + "|---" * 5 + "|")
             for name in QUERIES:
                 make_cluster_cold(cluster)
-                # The second run completes the template cache.
+                # In release 0.3.0, the second run completes a cache.
                 cold, _, *warm = (measure_query(cluster, name, answers) for _ in range(2 + RUN_COUNT))
                 print(f"| {name} | {cold[0]:.0f} | {cold[1]:.0f} | {format_runs(warm)} |", flush=True)
         answers_path.write_text(json.dumps(answers))

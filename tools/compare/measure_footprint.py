@@ -20,7 +20,7 @@ PURGE_SECONDS = 62
 # The share of one of 60 shards at 2M lines/s.
 SHARD_LOAD = ("--shape", "standard", "--rate", 33_334, "--services", 500, "--senders", 67, "--query-rate", 8)
 # The default caches are still filling at ten times the data, which would hide any growth that has no bound.
-SMALL_CACHES = ("--index-cache", "1MiB", "--count-cache", 0, "--template-cache", 0)
+SMALL_CACHES = ("--index-cache", "1MiB", "--count-cache", 0)
 LIVE_SAMPLE_COUNT = 23
 
 

@@ -257,7 +257,6 @@ def main() -> None:
     parser.add_argument("--lines", type=int, default=120_000_000)
     parser.add_argument("--keep-directory", type=Path, help="keeps Wintrail's data here, and reuses it if it exists")
     parser.add_argument("--cold-runs", type=int, default=3)
-    parser.add_argument("--template-cache", default="64MiB", help="the nodes' flag of that name")
     parser.add_argument("--clickhouse", action="store_true", help="takes 8 GB of disk for 120M lines")
     add_cluster_arguments(parser)
     arguments = parser.parse_args()
@@ -265,8 +264,7 @@ def main() -> None:
         directory = arguments.keep_directory or scratch_directory
         directory.mkdir(parents=True, exist_ok=True)
         # Without the count cache, a repeated query does all its work again, as it does on the peers.
-        flags = ["--shards", 1, "--base-port", arguments.base_port, "--", "--count-cache", 0,
-                 "--template-cache", arguments.template_cache]
+        flags = ["--shards", 1, "--base-port", arguments.base_port, "--", "--count-cache", 0]
         cluster = stack.enter_context(start_cluster(directory / "cluster", arguments.bin_directory, flags))
         is_loaded = (cluster.directory / "insert.json").exists()
         load_lines(cluster, arguments.generator, arguments.lines, directory)

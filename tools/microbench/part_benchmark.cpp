@@ -13,6 +13,7 @@
 #include "ingest/batch_decoder.h"
 #include "part/file/index_page.h"
 #include "part/part.h"
+#include "part/rollup/rollup_format.h"
 #include "support/string_file.h"
 #include "tier/object_builder.h"
 
@@ -28,6 +29,7 @@ struct Options {
   size_t piece_rows = 50;
   std::vector<size_t> fan_ins = {24, 24};
   uint64_t group_count = 1;
+  MergeOptions merge;
   std::filesystem::path body_directory;
   std::string substring = "timeout";
   std::vector<std::string> columns;
@@ -39,6 +41,7 @@ struct Options {
 struct Stage {
   double cpu_ns = 0;
   double byte_count = 0;
+  std::array<double, columnar::kRollupSectionCount> rollup_byte_counts{};
 };
 
 template <class Function>
@@ -97,6 +100,11 @@ class ShardBenchmark {
       fmt::print("{:<10} {:8.1f} ns/line {:8.2f} B/line\n", name, stage.cpu_ns / line_count,
                  stage.byte_count / line_count);
       total_ns += stage.cpu_ns;
+      std::array rollup_bytes = stage.rollup_byte_counts;
+      if (rollup_bytes[0] == 0) return;
+      for (double& byte_count : rollup_bytes) byte_count /= line_count;
+      fmt::print("  B/line of rollup cells, fragments, postings, keys, values, tables: {:.3f}\n",
+                 fmt::join(rollup_bytes, " "));
     };
     print_stage("decode", decoding_);
     for (size_t level = 0; level < stages_.size(); ++level) {
@@ -141,6 +149,12 @@ class ShardBenchmark {
   void add_part(size_t level, BuiltPart part) {
     stages_[level].byte_count += static_cast<double>(part.bytes.size());
     checksum_sum_ += part.summary.checksum;
+    const std::unique_ptr<PartInput> file = make_part_input(part.bytes);
+    const columnar::FileRange directory = columnar::read_footer(*file).rollup_directory;
+    for (const columnar::RollupEntry& rollup : columnar::read_rollup_directory(*file, directory).rollups) {
+      for (size_t section = 0; const uint32_t size : rollup.section_sizes)
+        stages_[level].rollup_byte_counts[section++] += size;
+    }
     levels_[level].push_back(std::move(part));
     if (level + 1 < levels_.size() && levels_[level].size() == options_.fan_ins[level]) merge_level(level);
   }
@@ -157,7 +171,7 @@ class ShardBenchmark {
     output.reserve_bytes(byte_count);
     PartSummary summary;
     stages_[level + 1].cpu_ns +=
-        measure_cpu_ns([&] { summary = merge_parts(files, output, std::atomic<bool>(false)); });
+        measure_cpu_ns([&] { summary = merge_parts(files, output, std::atomic<bool>(false), options_.merge); });
     add_part(level + 1, {summary, output.take_bytes()});
   }
 
@@ -362,6 +376,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--block-rows", options.block_rows, "Rows in an inserted part")->check(CLI::PositiveNumber);
   app.add_option("--piece-rows", options.piece_rows, "Rows in a row batch")->check(CLI::PositiveNumber);
   app.add_option("--fan-in", options.fan_ins, "Sources of a merge, for each level");
+  app.add_option("--format-version", options.merge.format_version, "Of merged parts")
+      ->check(CLI::Range(wintrail::kPartFormatVersion, wintrail::kMaxPartFormatVersion));
   app.add_option("--groups", options.group_count, "Keep the services of one of this many groups")
       ->check(CLI::PositiveNumber);
   app.add_option("--bodies", options.body_directory, "Read the request bodies of ingest_decode instead of lines")

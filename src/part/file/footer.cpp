@@ -26,8 +26,8 @@ Trailer read_trailer(const ReadableFile& file) {
   return trailer;
 }
 
-std::string encode_extension(const VersionTwoFooter& footer) {
-  if (footer.row_origins.byte_count > 0) return encode_value(footer);
+std::string encode_extension(const Footer& footer) {
+  if (footer.format_version > kPartFormatVersion) return encode_value<VersionTwoFooter>(footer);
   struct LeadingFields {
     std::vector<SegmentEntry> segments;
     uint32_t trait_bits = 0;
@@ -40,6 +40,18 @@ std::string encode_extension(const VersionTwoFooter& footer) {
     uint64_t recorded_omitted_row_count = 0;
     FileRange tie_gaps;
   };
+  struct InsertedPartFields {
+    std::vector<SegmentEntry> segments;
+    uint32_t trait_bits = 0;
+    std::vector<uint32_t> unindexed_granules;
+    uint64_t recorded_omitted_row_count = 0;
+    FileRange tie_gaps;
+    FileRange row_origins;
+  };
+  if (footer.row_origins.byte_count > 0) {
+    return encode_value(InsertedPartFields{footer.segments, footer.trait_bits, footer.unindexed_granules,
+                                           footer.recorded_omitted_row_count, footer.tie_gaps, footer.row_origins});
+  }
   if (footer.recorded_omitted_row_count == 0)
     return encode_value(LeadingFields{footer.segments, footer.trait_bits, footer.unindexed_granules});
   return encode_value(FieldsAfterDeletion{footer.segments, footer.trait_bits, footer.unindexed_granules,
@@ -80,7 +92,7 @@ void check_footer(const Footer& footer, uint64_t file_size) {
 }  // namespace
 
 void write_footer(SectionWriter& output, const Footer& footer) {
-  write_varint(output.get_buffer(), kPartFormatVersion);
+  write_varint(output.get_buffer(), footer.format_version);
   write_text(output.get_buffer(), encode_extension(footer));
   output.get_buffer().append(encode_value<VersionOneFooter>(footer));
   const Trailer trailer{output.get_salt(), static_cast<uint32_t>(output.end_section().byte_count), kMagic};
@@ -95,9 +107,9 @@ Footer read_footer(const PartInput& file) {
   ByteReader input =
       read_section(file, {size - sizeof trailer - trailer.footer_byte_count, trailer.footer_byte_count}, buffer);
   const uint64_t version = input.read_varint();
-  if (version == 0 || version > kPartFormatVersion) {
+  if (version == 0 || version > kMaxPartFormatVersion) {
     throw_failure(ErrorCode::kUnsupported, "the part has format version {}, but this program reads versions 1 to {}",
-                  version, kPartFormatVersion);
+                  version, kMaxPartFormatVersion);
   }
   VersionTwoFooter extension;
   if (version > 1) extension = decode_value<VersionTwoFooter>(SharedBytes(nullptr, input.read_text()));

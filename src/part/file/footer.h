@@ -72,6 +72,8 @@ struct VersionTwoFooter {
   FileRange tie_gaps;  // Empty if the part has none.
   // Only in an inserted part. Otherwise it is left out, for the same reason.
   FileRange row_origins;
+  // From version 3 on. See RollupDirectory.
+  FileRange rollup_directory;
 };
 
 // The version comes first. From version 2 on, a VersionTwoFooter follows it, after its size.

@@ -24,7 +24,7 @@ class IdIndexWriter {
   // `hashes` may repeat. copy_segment can move only the entries of a granule that `is_copyable`.
   void add_granule(uint32_t granule, std::span<const uint32_t> hashes, bool is_copyable);
   // Adds the entries of another part. `granule_map` has, for each of its granules, the index here or kDroppedGranule.
-  // Unless the part has kPartFormatVersion, all must be dropped.
+  // If the part has format version 1, all must be dropped.
   void copy_segment(const PartInput& file, const IdSegment& segment, std::span<const uint32_t> granule_map);
   std::vector<IdSegment> finish();
 

@@ -70,7 +70,7 @@ uint64_t SectionWriter::finish() {
 }
 
 void SectionWriter::flush_buffer(size_t min_byte_count) {
-  if (output_ != nullptr && buffer_.size() >= min_byte_count) {
+  if (output_ != nullptr && !held_start_ && buffer_.size() >= min_byte_count) {
     checksum_->append(buffer_.get_view());
     output_->append_bytes(buffer_.get_view());
     flushed_byte_count_ += buffer_.size();

@@ -42,6 +42,9 @@ class SectionWriter {
   void copy_section(const PartInput& source, uint64_t offset, std::string_view section);
   // Appends bytes that need no further checksum. The current section must be empty.
   void append_verbatim(std::string_view bytes);
+  // Keeps the sections from here on in the buffer. release_sections returns them, valid until the next append.
+  void hold_sections() { held_start_ = section_start_; }
+  std::string_view release_sections() { return buffer_.get_view().substr(*std::exchange(held_start_, std::nullopt)); }
   // Returns the checksum of the whole file.
   uint64_t finish();
 
@@ -53,6 +56,7 @@ class SectionWriter {
   std::optional<StreamingChecksum> checksum_;
   ByteBuffer buffer_;
   size_t section_start_ = 0;
+  std::optional<size_t> held_start_;
   uint64_t flushed_byte_count_ = 0;
 };
 

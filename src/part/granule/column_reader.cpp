@@ -32,6 +32,7 @@ void ColumnReader::open_granule(GranuleDecoder& decoder) {
   state_count_ = 0;
   record_row_counts_.clear();
   template_row_counts_.clear();
+  record_traits_.clear();
   formats_.clear();
   has_parsed_templates_ = false;
 }
@@ -229,6 +230,50 @@ std::span<const uint32_t> ColumnReader::read_entry_row_counts(EntryKind kind) {
                                                                 : decoder_->read_templates().templates.size());
   }
   return counts;
+}
+
+std::span<const uint8_t> ColumnReader::read_record_traits() {
+  if (!record_traits_.empty()) return record_traits_;
+  FieldDecoder& fields = decoder_->get_fields();
+  const std::span<const FieldKey> keys = fields.read_keys();
+  const Buffer<uint8_t> key_traits(keys.size());
+  std::ranges::transform(keys, key_traits.begin(), [](const FieldKey& key) {
+    return kHasKey | (is_stream_label(key.path) ? kHasStreamLabel : 0) | (key.path == "level" ? kHasLevelField : 0);
+  });
+  const bool has_special_key = std::ranges::any_of(key_traits, [](uint8_t traits) { return traits != kHasKey; });
+  Buffer<uint8_t> traits(fields.read_record_count(), 0);
+  for (uint32_t record = 0; record < traits.size(); ++record) {
+    const std::span<const uint32_t> record_keys = fields.read_record_keys(record);
+    for (const uint32_t key : record_keys.first(has_special_key || record_keys.empty() ? record_keys.size() : 1))
+      traits[record] |= key_traits[key];
+  }
+  return record_traits_ = std::move(traits);
+}
+
+std::span<const ColumnKey> ColumnReader::list_message_keys() {
+  keys_.clear();
+  paths_.clear();
+  const auto add_message_key = [&](uint32_t index, std::string_view parent, std::string_view leaf, uint32_t kind) {
+    const bool is_logfmt = (kind & kLogfmtKindFlag) != 0;
+    add_key(is_logfmt ? ColumnSource::kLogfmtMessage : ColumnSource::kJsonMessage, index, parent, leaf, kind);
+  };
+  if (const ColumnTable* table = decoder_->open_message_table()) {
+    const KeyDirectory& keys = table->get_keys();
+    for (uint32_t key = 0; key < keys.size(); ++key)
+      add_message_key(key, keys.get_parent(key), keys.get_leaf(key), keys.get_kind(key));
+  } else {
+    StructureParser& parser = parse_templates().get_parser();
+    const KeyTable& keys = parser.get_key_table();
+    for (uint32_t key = 0; key < keys.size(); ++key)
+      add_message_key(key, keys.get_parent(key), keys.get_leaf(key), parser.get_key_kinds()[key]);
+  }
+  for (size_t index = 0; index < keys_.size(); ++index) keys_[index].path = paths_[index];
+  return keys_;
+}
+
+std::span<const uint32_t> ColumnReader::read_key_templates(uint32_t key_index) {
+  ColumnTable* const table = decoder_->open_message_table();
+  return table != nullptr ? table->read_entries(key_index) : parse_templates().read_column(key_index).entries;
 }
 
 std::span<const MessageFormat> ColumnReader::read_message_formats() {

@@ -11,20 +11,27 @@
 
 namespace wintrail::columnar {
 
-class ColumnReader {
+class ColumnReader final : public ColumnProvider {
  public:
   // `decoder` has just opened a granule, and must outlive the calls that follow.
   void open_granule(GranuleDecoder& decoder);
 
-  std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name);
-  std::optional<Column> read_column(const ColumnKey& key);
-  std::optional<MatchColumn> match_column(const ColumnKey& key, std::string_view value);
-  std::optional<NumberColumn> read_number_column(const ColumnKey& key);
-  std::optional<NumberRange> read_number_range(const ColumnKey& key);
-  std::span<const uint32_t> read_row_entries(EntryKind kind);
-  std::span<const uint32_t> read_entry_row_counts(EntryKind kind);
-  std::span<const MessageFormat> read_message_formats();
-  bool has_message_object(std::string_view path);
+  std::span<const uint8_t> read_level_indexes() override { return decoder_->read_level_indexes(); }
+  std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name) override;
+  std::optional<Column> read_column(const ColumnKey& key) override;
+  std::optional<MatchColumn> match_column(const ColumnKey& key, std::string_view value) override;
+  std::optional<NumberColumn> read_number_column(const ColumnKey& key) override;
+  std::optional<NumberRange> read_number_range(const ColumnKey& key) override;
+  std::span<const uint32_t> read_row_entries(EntryKind kind) override;
+  std::span<const uint32_t> read_entry_row_counts(EntryKind kind) override;
+  std::span<const uint8_t> read_record_traits() override;
+  std::span<const MessageFormat> read_message_formats() override;
+  bool has_message_object(std::string_view path) override;
+
+  // The keys of all structured messages, and the templates that have one of them. Each result is valid until the next
+  // call of find_columns, list_message_keys or read_key_templates.
+  std::span<const ColumnKey> list_message_keys();
+  std::span<const uint32_t> read_key_templates(uint32_t key_index);
 
  private:
   // What has been decoded of one key.
@@ -66,6 +73,7 @@ class ColumnReader {
   Buffer<double> value_numbers_;
   Buffer<uint32_t> record_row_counts_;
   Buffer<uint32_t> template_row_counts_;
+  Buffer<uint8_t> record_traits_;
   Buffer<MessageFormat> formats_;
   ParsedTemplates parsed_templates_;
   bool has_parsed_templates_ = false;

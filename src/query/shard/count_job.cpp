@@ -72,6 +72,7 @@ class CountJob : public ScanJob {
       table_->clear();
       idle_tables_.clear();
       pending_.clear();
+      pending_rollups_.clear();
       window_.reset();
       list_scopes();
       return std::nullopt;
@@ -89,19 +90,30 @@ class CountJob : public ScanJob {
  private:
   using IdleTable = std::pair<std::thread::id, std::unique_ptr<SeriesTable>>;
 
+  struct OpenPart {
+    ScannedPart part;
+    std::shared_ptr<const columnar::RollupDirectory> rollups;
+  };
+
   struct OpenScope {
     PartScope scope;
-    ScannedPart part;
+    std::shared_ptr<const OpenPart> source;
     std::vector<GranuleMatch> matches;
+    SearchHints hints;
   };
 
   // Granules that no slice has started.
   struct PendingGranules {
     std::shared_ptr<const OpenScope> open;
     std::span<const GranuleMatch> matches;
-    bool tries_groups = false;
     uint32_t first_row = 0;
-    SearchHints hints;
+  };
+
+  // It takes one step, which leaves some of its granules pending.
+  struct PendingRollup {
+    PartScope scope;
+    std::shared_ptr<const OpenPart> source;
+    RollupMatches candidates;
   };
 
   bool lists_label_names() const { return scan_.labels.mode == LabelSelection::Mode::kLabelNames; }
@@ -177,7 +189,7 @@ class CountJob : public ScanJob {
     std::unique_ptr<SeriesTable> table = take_table();
     const PlanPool::Lease plan = plans_.lease_plan();
     SeriesWriter writer(scan_, window_ ? std::span(window_->bounds) : std::span<int64_t>(), slice, *table);
-    GranuleCounter counter(scan_, *plan, slice, writer, fragment_filter_, query_hash_);
+    GranuleCounter counter(scan_, *plan, slice, writer, rollup_query_, query_hash_);
     PendingGranules claimed;  // The counter refers to its scope between steps.
     bool has_more = true;
     while (has_more && !slice.is_over()) has_more = run_step(counter, table->get_series_count(), claimed);
@@ -223,26 +235,26 @@ class CountJob : public ScanJob {
   bool run_step(GranuleCounter& counter, uint64_t slice_series_count, PendingGranules& claimed) {
     if (claimed.matches.empty()) return claim_granules(counter, slice_series_count, claimed);
     const OpenScope& open = *claimed.open;
-    const GranuleGroup group =
-        claimed.tries_groups ? counter.get_index_counter().find_first_group(claimed.matches) : claimed.matches.first(1);
-    claimed.matches = claimed.matches.subspan(group.size());
+    const std::span match = std::exchange(claimed.matches, claimed.matches.subspan(1)).first(1);
     counter.set_scope(open.scope);
-    SearchHints hints = claimed.hints;
-    if (claimed.tries_groups && counter.get_index_counter().count_from_templates(open.part, group, hints)) return true;
-    if (group.size() > 1) {
-      push_pending({claimed.open, group, /*tries_groups=*/false, 0, hints});
-    } else if (const auto next_row = counter.count_granule(open.part, group.front(), claimed.first_row, hints)) {
-      push_pending({claimed.open, group, /*tries_groups=*/false, *next_row, hints});
-    }
+    if (const auto next_row = counter.count_granule(open.source->part, match[0], claimed.first_row, open.hints))
+      push_pending({claimed.open, match, *next_row});
     return true;
   }
 
-  // Sets `claimed`, or opens the next scope. Returns false if the phase has no step left.
+  // Sets `claimed`, or counts the next rollup, or opens the next scope. Returns false if the phase has no step left.
   bool claim_granules(GranuleCounter& counter, uint64_t slice_series_count, PendingGranules& claimed) {
     std::unique_lock lock(queue_mutex_);
-    if (needs_restart_ || (pending_.empty() && scopes_.empty())) return false;
+    if (needs_restart_ || (pending_.empty() && pending_rollups_.empty() && scopes_.empty())) return false;
     is_truncated_ = is_truncated_ || has_enough(slice_series_count);
     if (is_truncated_) return false;
+    if (pending_.empty() && !pending_rollups_.empty()) {
+      PendingRollup rollup = std::move(pending_rollups_.back());
+      pending_rollups_.pop_back();
+      lock.unlock();
+      count_rollup(std::move(rollup), counter);
+      return true;
+    }
     if (pending_.empty()) {
       const PartScope scope = scopes_.back();
       if (needs_checkpoint(*scope.part)) return false;
@@ -253,15 +265,9 @@ class CountJob : public ScanJob {
       return true;
     }
     PendingGranules& pending = pending_.back();
-    const size_t min_count = may_stop_early(scan_) ? 1
-                                                   : std::clamp<size_t>(pending.matches.size() / kClaimsPerScope, 1,
-                                                                        kMaxClaimedGranuleCount);
-    size_t count = 0;
-    while (count < min_count) {
-      count += pending.tries_groups
-                   ? counter.get_index_counter().find_first_group(pending.matches.subspan(count)).size()
-                   : 1;
-    }
+    const size_t count = may_stop_early(scan_)
+                             ? 1
+                             : std::clamp<size_t>(pending.matches.size() / kClaimsPerScope, 1, kMaxClaimedGranuleCount);
     claimed = pending;
     claimed.matches = pending.matches.first(count);
     pending.matches = pending.matches.subspan(count);
@@ -271,18 +277,38 @@ class CountJob : public ScanJob {
   }
 
   void open_scope(const PartScope& scope, GranuleCounter& counter) {
-    const auto open = std::make_shared<OpenScope>(scope, ScannedPart(context_, *scope.part));
+    const auto source = std::make_shared<OpenPart>(ScannedPart(context_, *scope.part));
     counter.set_scope(scope);
-    if (counter.get_index_counter().count_from_histogram(open->part)) return;
-    open->matches = counter.get_scanner().find_candidate_granules(open->part, scope.time_range);
+    if (counter.get_index_counter().count_from_histogram(source->part)) return;
+    std::vector<GranuleMatch> matches = counter.get_scanner().find_candidate_granules(source->part, scope.time_range);
     if (const TimeRanges* times = scope.times.get()) {
       const auto overlaps = [&](const ServiceRun& run) {
         return overlaps_ranges(*times, run.min_timestamp_ns, run.max_timestamp_ns);
       };
-      std::erase_if(open->matches,
-                    [&](const GranuleMatch& match) { return std::ranges::none_of(match.runs, overlaps); });
+      std::erase_if(matches, [&](const GranuleMatch& match) { return std::ranges::none_of(match.runs, overlaps); });
     }
-    if (!open->matches.empty()) push_pending({open, open->matches, /*tries_groups=*/!scope.times});
+    if (!matches.empty() && counter.get_rollup_counter().is_useful(scope)) {
+      source->rollups = source->part.reader->load_rollup_directory();
+      std::vector<RollupMatches> groups = take_rollup_matches(*source->rollups, matches);
+      const std::scoped_lock lock(queue_mutex_);
+      for (RollupMatches& group : groups) pending_rollups_.push_back({scope, source, std::move(group)});
+    }
+    push_scope({scope, source, std::move(matches)});
+  }
+
+  void count_rollup(PendingRollup rollup, GranuleCounter& counter) {
+    counter.set_scope(rollup.scope);
+    for (RemainingScan& remaining :
+         counter.get_rollup_counter().count_rollup(rollup.source->part, rollup.scope, std::move(rollup.candidates))) {
+      rollup.scope.time_range = remaining.time_range;
+      push_scope({rollup.scope, rollup.source, std::move(remaining.matches), std::move(remaining.hints)});
+    }
+  }
+
+  void push_scope(OpenScope scope) {
+    if (scope.matches.empty()) return;
+    const auto open = std::make_shared<const OpenScope>(std::move(scope));
+    push_pending({open, open->matches});
   }
 
   void push_pending(PendingGranules pending) {
@@ -293,7 +319,7 @@ class CountJob : public ScanJob {
   ScanContext& context_;
   CountScan scan_;
   PlanPool plans_;
-  FragmentFilter fragment_filter_{plans_.lease_plan()->message_filters};
+  RollupQuery rollup_query_{plans_.lease_plan()->message_filters};
   std::optional<BatchKey> query_hash_;  // Set if the caches apply.
   BatchKey window_key_;
   std::shared_ptr<const CachedWindow> cached_;
@@ -308,6 +334,7 @@ class CountJob : public ScanJob {
   std::vector<PartScope> scopes_;  // Not opened yet. The next is last.
   const VisiblePart* last_opened_part_ = nullptr;
   std::vector<PendingGranules> pending_;
+  std::vector<PendingRollup> pending_rollups_;
   uint64_t granule_count_ = 0;
   bool is_truncated_ = false;
 

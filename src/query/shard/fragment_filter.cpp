@@ -1,26 +1,39 @@
 #include "query/shard/fragment_filter.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
+#include "part/codec/radix_sort.h"
+
 namespace wintrail {
+
+using namespace columnar;
+
 namespace {
 
-using Mask = FragmentFilter::Mask;
+// Bit i of a mask says that filter i's text is present, and bit i + kMaxFilterCount that it may be.
+constexpr unsigned kMaxFilterCount = 8;
+// For each stored byte.
+constexpr uint64_t kCellByteCostNs = 3;
+constexpr uint64_t kFragmentByteCostNs = 6;
 
-// Bit i says that filter i's text is present, and bit i + kMaxFilterCount that it may be.
-constexpr unsigned kMaxFilterCount = 7;
-constexpr Mask kKnownBit = 1 << 15;
-constexpr size_t kMinKnownMaskCount = 4096;
+uint32_t get_family(uint32_t tag) { return tag >> kOrdinalBits; }
+
+// Returns the leading elements of `items` that have the same get_key(tag), and removes them from it.
+template <class Item, class GetKey>
+std::span<Item> take_leading_items(std::span<Item>& items, GetKey get_key) {
+  size_t count = 1;
+  while (count < items.size() && get_key(items[count].tag) == get_key(items[0].tag)) ++count;
+  return std::exchange(items, items.subspan(count)).first(count);
+}
 
 }  // namespace
 
 FragmentFilter::FragmentFilter(std::span<const MessagePredicate> filters) {
-  const auto can_match = [](const RequiredLiteral& literal) {
-    return FragmentDictionary::can_match_substring(literal.text);
-  };
   for (const MessagePredicate& filter : filters) {
     if (filters_.size() == kMaxFilterCount || filter.searches_fields() || filter.get_substrings().empty() ||
-        !std::ranges::all_of(filter.get_substrings(), can_match)) {
+        !std::ranges::all_of(filter.get_substrings(), can_fragments_match, &RequiredLiteral::text)) {
       has_other_filters_ = true;
       continue;
     }
@@ -30,51 +43,45 @@ FragmentFilter::FragmentFilter(std::span<const MessagePredicate> filters) {
   }
 }
 
-FragmentFilter::KnownMasks& FragmentFilter::find_known_masks(
-    const std::shared_ptr<TemplateCache::SharedDictionary>& dictionary) {
-  const std::scoped_lock lock(mutex_);
-  KnownMasks& known = known_masks_[dictionary];
-  if (known.empty()) known = KnownMasks((dictionary->entries.get_entry_count() * 5 / 4) + kMinKnownMaskCount);
-  return known;
+uint64_t FragmentFilter::estimate_cost_ns(const RollupEntry& entry) {
+  return (kCellByteCostNs * entry.section_sizes[kCellSection]) +
+         (kFragmentByteCostNs * entry.section_sizes[kFragmentSection]) + (entry.section_sizes[kPostingSection] / 2);
 }
 
-std::vector<Mask> FragmentFilter::search_entries(const FragmentDictionary& dictionary,
-                                                 std::span<const uint32_t> entries) const {
-  std::vector<Mask> masks(entries.size(), kKnownBit);
+// Returns, by tag, the entries with a filter's bit. A family that has them at several ordinals also gets all its
+// entries of the ordinal 0, whose counts add up to its rows.
+std::vector<FragmentFilter::MatchedEntry> FragmentFilter::search_entries(const RollupFragments& fragments,
+                                                                         const CancellationFlag& is_cancelled) const {
+  const std::span<const uint32_t> tags = fragments.get_tags();
+  std::vector<Mask> masks(tags.size());
   for (size_t index = 0; index < filters_.size(); ++index) {
     const Mask possible_bit = 1 << (index + kMaxFilterCount);
     for (const RequiredLiteral& substring : filters_[index].substrings) {
-      const std::array<Mask, 3> bits = {0, possible_bit,
-                                        substring.is_sufficient ? static_cast<Mask>(1 << index) : possible_bit};
-      std::ranges::transform(
-          masks, dictionary.match_substring(entries, substring.text, substring.ignores_case), masks.begin(),
-          [&](Mask mask, TemplateMatch match) -> Mask { return mask | bits[static_cast<size_t>(match)]; });
+      check_cancellation(is_cancelled);
+      const Mask certain_bit = substring.is_sufficient ? static_cast<Mask>(1 << index) : possible_bit;
+      std::ranges::transform(masks, fragments.match_substring(substring.text, substring.ignores_case), masks.begin(),
+                             [=](Mask mask, TemplateMatch match) -> Mask {
+                               return mask | (match == TemplateMatch::kAlways ? certain_bit : 0) |
+                                      (match == TemplateMatch::kDependsOnVariables ? possible_bit : 0);
+                             });
     }
   }
-  return masks;
-}
-
-template <class GetEntry, class Visit>
-void FragmentFilter::visit_matches(const FragmentDictionary& dictionary, KnownMasks& known, size_t count,
-                                   GetEntry get_entry, Visit visit) const {
-  std::vector<uint32_t> new_indexes;
-  const std::span known_masks(known);
-  for (size_t index = 0; index < count; ++index) {
-    const uint32_t entry = get_entry(index);
-    const Mask mask = entry < known_masks.size() ? known_masks[entry].load(std::memory_order_relaxed) : 0;
-    if (mask == kKnownBit) [[likely]] {
-      continue;
-    }
-    mask == 0 ? new_indexes.push_back(index) : visit(index, mask);
+  std::vector<MatchedEntry> entries;
+  for (uint32_t entry = 0; entry < masks.size(); ++entry) {
+    if (masks[entry] != 0) entries.push_back({entry, tags[entry], masks[entry]});
   }
-  if (new_indexes.empty()) return;
-  std::vector<uint32_t> entries(new_indexes.size());
-  std::ranges::transform(new_indexes, entries.begin(), get_entry);
-  for (size_t index = 0; const Mask mask : search_entries(dictionary, entries)) {
-    if (entries[index] < known.size()) known[entries[index]].store(mask, std::memory_order_relaxed);
-    if (mask != kKnownBit) visit(new_indexes[index], mask);
-    ++index;
+  std::ranges::sort(entries, {}, &MatchedEntry::tag);
+  absl::flat_hash_set<uint32_t> first_tags;
+  for (std::span remaining(entries); !remaining.empty();) {
+    const std::span family = take_leading_items(remaining, get_family);
+    if (family.front().tag != family.back().tag) first_tags.insert(family.front().tag & ~kOrdinalMask);
   }
+  if (first_tags.empty()) return entries;
+  for (uint32_t entry = 0; entry < masks.size(); ++entry) {
+    if (masks[entry] == 0 && first_tags.contains(tags[entry])) entries.push_back({entry, tags[entry]});
+  }
+  std::ranges::sort(entries, {}, &MatchedEntry::tag);
+  return entries;
 }
 
 // Returns the hint bits of the filters that `mask` has no bit of.
@@ -94,39 +101,26 @@ TemplateMatch FragmentFilter::evaluate_mask(Mask mask) const {
   return undecided_bits != 0 || has_other_filters_ ? TemplateMatch::kDependsOnVariables : TemplateMatch::kAlways;
 }
 
-// The summary does not say which fragments of two ordinals share a row. So in each family, one ordinal divides the rows
-// and the others count as present on all, if they have one mask on all, or else as possible.
-std::optional<uint32_t> FragmentFilter::count_set_rows(const FragmentDictionary& dictionary,
-                                                       std::span<const FragmentCount> counts, uint32_t row_count,
-                                                       Mask line_mask, std::span<MatchedCount> matches) const {
+// For one cell, whose `matches` are sorted by tag. A rollup does not say which fragments of two ordinals share a row.
+// So in each family, one ordinal divides the rows and the others count as present on all, if they have one mask on all,
+// or else as possible.
+uint32_t FragmentFilter::count_rows(uint32_t row_count, Mask line_mask, std::span<const MatchedCount> matches) const {
   std::array<uint32_t, 3> totals{};  // By TemplateMatch.
   const auto add_rows = [&](Mask mask, uint32_t count) {
     totals[static_cast<size_t>(evaluate_mask(mask))] += count;
     row_count -= count;
   };
-  const auto get_family = [](const MatchedCount& match) { return match.position.family; };
-  const auto get_ordinal = [](const MatchedCount& match) { return match.position.ordinal; };
-  std::ranges::sort(matches, {},
-                    [](const MatchedCount& match) { return std::pair(match.position.family, match.position.ordinal); });
-  std::vector<FragmentPosition> positions;
   while (!matches.empty()) {
-    std::span family(matches.begin(), std::ranges::upper_bound(matches, get_family(matches[0]), {}, get_family));
-    matches = matches.subspan(family.size());
-    if (get_ordinal(family.front()) == get_ordinal(family.back())) {
+    std::span family = take_leading_items(matches, get_family);
+    if (family.front().tag == family.back().tag) {
       for (const MatchedCount& match : family) add_rows(match.mask | line_mask, match.row_count);
       continue;
     }
-    if (positions.empty()) positions = dictionary.get_positions(counts);
-    uint32_t family_row_count = 0;
-    for (size_t index = 0; index < counts.size(); ++index) {
-      const bool is_first = positions[index].family == get_family(family[0]) && positions[index].ordinal == 0;
-      family_row_count += is_first ? counts[index].row_count : 0;
-    }
+    std::optional<uint32_t> family_row_count;
     Mask shared_mask = line_mask;
-    std::span<MatchedCount> dividing;
+    std::span<const MatchedCount> dividing;
     while (!family.empty()) {
-      const std::span column(family.begin(), std::ranges::upper_bound(family, get_ordinal(family[0]), {}, get_ordinal));
-      family = family.subspan(column.size());
+      const std::span column = take_leading_items(family, std::identity());
       Mask any_mask = 0;
       Mask common_mask = UINT16_MAX;
       uint32_t column_row_count = 0;
@@ -135,7 +129,8 @@ std::optional<uint32_t> FragmentFilter::count_set_rows(const FragmentDictionary&
         common_mask &= match.mask;
         column_row_count += match.row_count;
       }
-      if (column_row_count < family_row_count) common_mask = kKnownBit;
+      if (!family_row_count) family_row_count = column_row_count;
+      if (column_row_count < *family_row_count) common_mask = 0;
       if (dividing.empty() && common_mask != any_mask) {
         dividing = column;
       } else {
@@ -144,52 +139,63 @@ std::optional<uint32_t> FragmentFilter::count_set_rows(const FragmentDictionary&
     }
     for (const MatchedCount& match : dividing) {
       add_rows(match.mask | shared_mask, match.row_count);
-      family_row_count -= match.row_count;
+      *family_row_count -= match.row_count;
     }
-    add_rows(shared_mask, family_row_count);
+    add_rows(shared_mask, *family_row_count);
   }
   add_rows(line_mask, row_count);
-  if (totals[static_cast<size_t>(TemplateMatch::kDependsOnVariables)] > 0) return std::nullopt;
-  return totals[static_cast<size_t>(TemplateMatch::kAlways)];
+  const bool is_undecided = totals[static_cast<size_t>(TemplateMatch::kDependsOnVariables)] > 0;
+  return is_undecided ? kUndecidedCount : totals[static_cast<size_t>(TemplateMatch::kAlways)];
 }
 
-std::optional<std::vector<uint32_t>> FragmentFilter::count_rows(const TemplateCache::Summary& summary,
-                                                                std::span<const uint32_t> row_sets,
-                                                                SearchHints& hints) {
-  const FragmentDictionary& dictionary = summary.dictionary->entries;
-  const FragmentSummary& fragments = summary.fragments;
-  KnownMasks& known = find_known_masks(summary.dictionary);
-  Mask line_mask = 0;
-  visit_matches(
-      dictionary, known, fragments.line_words.size(), [&](size_t index) { return fragments.line_words[index]; },
-      [&](size_t, Mask mask) { line_mask |= mask; });
-  Mask any_mask = line_mask;
-  std::optional<std::vector<uint32_t>> row_counts(std::in_place);
-  std::vector<FragmentCount> matched_counts;
-  std::vector<MatchedCount> matches;
-  for (const uint32_t set_index : row_sets) {
-    const FragmentSummary::RowSet& row_set = fragments.row_sets[set_index];
-    const uint32_t first = set_index == 0 ? 0 : fragments.row_sets[set_index - 1].count_end;
-    const auto counts = std::span(fragments.counts).subspan(first, row_set.count_end - first);
-    matched_counts.clear();
-    matches.clear();
-    visit_matches(
-        dictionary, known, counts.size(), [&](size_t index) -> uint32_t { return counts[index].entry; },
-        [&](size_t index, Mask mask) {
-          any_mask |= mask;
-          matched_counts.push_back(counts[index]);
-          matches.push_back({{}, mask, counts[index].row_count});
-        });
-    if (!row_counts) continue;
-    if (!matches.empty()) {
-      for (size_t index = 0; const FragmentPosition position : dictionary.get_positions(matched_counts))
-        matches[index++].position = position;
-    }
-    const std::optional<uint32_t> row_count = count_set_rows(dictionary, counts, row_set.row_count, line_mask, matches);
-    row_count ? row_counts->push_back(*row_count) : row_counts.reset();
+FragmentFilter::CellMatches FragmentFilter::count_cell_rows(const PartInput& file, const RollupEntry& entry,
+                                                            const RollupCells& cells,
+                                                            std::span<const uint32_t> services,
+                                                            const CancellationFlag& is_cancelled) const {
+  CellMatches result{Buffer<uint32_t>(cells.get_cell_count(), kUndecidedCount)};
+  if (services.empty()) return result;
+  RollupFragments fragments(file, entry, cells);
+  const uint32_t first_cell = cells.cell_offsets[services.front()];
+  const uint32_t cell_count = cells.cell_offsets[services.back() + 1] - first_cell;
+  Buffer<MatchedCount> matches;
+  const Buffer<Mask> line_masks(cell_count, 0);
+  for (const MatchedEntry& matched : search_entries(fragments, is_cancelled)) {
+    fragments.visit_postings(matched.entry, [&](uint32_t cell, uint32_t row_count) {
+      if (cell - first_cell >= cell_count) return;
+      if (matched.tag == kLineWordTag) {
+        line_masks[cell - first_cell] |= matched.mask;
+      } else {
+        matches.push_back({cell, matched.tag, row_count, matched.mask});
+      }
+    });
   }
-  hints = {find_absent_filters(any_mask), find_absent_filters(line_mask)};
-  return row_counts;
+  radix_sort(matches, std::bit_width(cell_count), [=](const MatchedCount& match) { return match.cell - first_cell; });
+  Mask any_mask = 0;
+  Mask any_line_mask = 0;
+  const MatchedCount* next = matches.begin();
+  for (const uint32_t service : services) {
+    if (!fragments.covers_service(service)) {
+      any_line_mask = UINT16_MAX;
+      continue;
+    }
+    const uint32_t first = cells.cell_offsets[service];
+    const uint32_t end = cells.cell_offsets[service + 1];
+    Mask line_mask = 0;
+    for (uint32_t cell = first; cell < end; ++cell) line_mask |= line_masks[cell - first_cell];
+    any_line_mask |= line_mask;
+    const TemplateMatch unmatched = evaluate_mask(line_mask);
+    while (next != matches.end() && next->cell < first) ++next;
+    for (uint32_t cell = first; cell < end; ++cell) {
+      const MatchedCount* const first_match = next;
+      for (; next != matches.end() && next->cell == cell; ++next) any_mask |= next->mask;
+      result.row_counts[cell] = next != first_match ? count_rows(cells.row_counts[cell], line_mask, {first_match, next})
+                                : unmatched == TemplateMatch::kAlways ? cells.row_counts[cell]
+                                : unmatched == TemplateMatch::kNever  ? 0
+                                                                      : kUndecidedCount;
+    }
+  }
+  result.hints = {find_absent_filters(any_mask | any_line_mask), find_absent_filters(any_line_mask)};
+  return result;
 }
 
 }  // namespace wintrail

@@ -17,13 +17,14 @@ constexpr size_t kMaxPendingKeyBytes = 64 << 10;
 }  // namespace
 
 GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesWriter& writer,
-                               FragmentFilter& fragment_filter, std::optional<BatchKey> query_hash)
+                               RollupQuery& rollup_query, std::optional<BatchKey> query_hash)
     : scan_(scan),
       plan_(plan),
       slice_(slice),
       query_hash_(query_hash),
       writer_(writer),
-      index_counter_(scan, scanner_, grouper_, writer, fragment_filter, query_hash),
+      index_counter_(scan, scanner_, grouper_, writer, query_hash),
+      rollup_counter_(scan, scanner_, grouper_, writer, rollup_query),
       label_lister_(scanner_, writer.get_table(), get_max_label_name_count(slice.context)) {}
 
 void GranuleCounter::set_scope(const PartScope& scope) {
@@ -33,7 +34,7 @@ void GranuleCounter::set_scope(const PartScope& scope) {
 }
 
 std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match,
-                                                      uint32_t first_row, SearchHints hints) {
+                                                      uint32_t first_row, const SearchHints& hints) {
   if (!scanner_.open_granule(part, match, writer_.get_time_range(), hints)) return std::nullopt;
   const Granule& index = *match.granule;
   // A selection of blocks rules out every shortcut, until the next set_scope.
@@ -46,7 +47,8 @@ std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, c
                                 scanner_.are_filters_in_index(part, &match);
   const bool is_one_run = match.runs.size() == 1;
   const bool uses_cache =
-      !blocks_ && query_hash_ && !needs_only_index && scan_.accumulation == Accumulation::kCount &&
+      !blocks_ && !hints.selected_runs && query_hash_ && !needs_only_index &&
+      scan_.accumulation == Accumulation::kCount &&
       writer_.enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : index.min_timestamp_ns,
                                 is_one_run ? match.runs[0].max_timestamp_ns : index.max_timestamp_ns);
   const std::optional<uint32_t> next_row = uses_cache ? count_through_cache(first_row) : count_decoded_rows(first_row);

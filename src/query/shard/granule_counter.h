@@ -7,6 +7,7 @@
 
 #include "query/shard/index_counter.h"
 #include "query/shard/label_lister.h"
+#include "query/shard/rollup_counter.h"
 #include "query/shard/window_plan.h"
 
 namespace wintrail {
@@ -15,15 +16,16 @@ class GranuleCounter {
  public:
   // With `query_hash`, which identifies the query and its labels, decoded granules go through the count cache.
   GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesWriter& writer,
-                 FragmentFilter& fragment_filter, std::optional<BatchKey> query_hash);
+                 RollupQuery& rollup_query, std::optional<BatchKey> query_hash);
 
   GranuleScanner& get_scanner() { return scanner_; }
   IndexCounter& get_index_counter() { return index_counter_; }
+  RollupCounter& get_rollup_counter() { return rollup_counter_; }
   // Applies to the calls that follow, also those of the index counter.
   void set_scope(const PartScope& scope);
   // Counts from `first_row` on. If that takes too long for one step, returns the row to continue at.
   std::optional<uint32_t> count_granule(const ScannedPart& part, const GranuleMatch& match, uint32_t first_row,
-                                        SearchHints hints);
+                                        const SearchHints& hints);
 
  private:
   struct PendingGroup {
@@ -71,6 +73,7 @@ class GranuleCounter {
   SeriesKeyBuilder key_builder_{scan_};
   SeriesWriter& writer_;
   IndexCounter index_counter_;
+  RollupCounter rollup_counter_;
   LabelLister label_lister_;
   std::optional<BlockRange> blocks_;  // Set if the scope has only some blocks of the part.
 

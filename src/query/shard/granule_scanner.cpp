@@ -204,7 +204,7 @@ bool GranuleScanner::are_filters_in_index(const ScannedPart& part, const Granule
 
 bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range,
                                   SearchHints hints) {
-  hints_ = hints;
+  hints_ = std::move(hints);
   time_range_ = time_range;
   verdicts_.reset();
   row_checks_.clear();
@@ -221,6 +221,7 @@ bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& m
   runs_.clear();
   for (const ServiceRun& run : match.runs) {
     if (time_range.overlaps(run.min_timestamp_ns, run.max_timestamp_ns) &&
+        (!hints_.selected_runs || std::ranges::binary_search(*hints_.selected_runs, &run)) &&
         (plan_.level_filters.empty() || std::ranges::any_of(run.level_counts, is_accepted)) &&
         (plan_.service_filters.empty() || !are_services_in_index_ || accepts_service(run.service))) {
       runs_.push_back(&run);
@@ -241,7 +242,7 @@ bool GranuleScanner::claim_statistics(const ScannedPart& part, const GranuleMatc
 }
 
 void GranuleScanner::record_statistics() {
-  if (!claim_statistics(granule_.get_part(), granule_.get_match())) return;
+  if (!hints_.selected_runs && !claim_statistics(granule_.get_part(), granule_.get_match())) return;
   // Another tenant's rows affect the size of a granule, whether it is read, and whether its index decides a filter.
   const Granule& index = granule_.get_index();
   const bool is_mixed = get_key_tenant(index.runs.front().service) != get_key_tenant(index.runs.back().service);
@@ -255,7 +256,7 @@ void GranuleScanner::record_statistics() {
   const bool needs_filters = !(are_services_in_index_ && are_levels_in_index_) && is_shared_granule(index);
   uint64_t row_count = 0;
   for (const ServiceRun* run : runs_) row_count += !needs_filters || is_accepted(*run) ? run->row_count : 0;
-  slice_.statistics.scanned_line_count += row_count;
+  if (!hints_.selected_runs) slice_.statistics.scanned_line_count += row_count;
   if (is_mixed) {
     slice_.statistics.scanned_byte_count += row_count * sizeof(int64_t);
   } else if (granule_.has_reader()) {
@@ -338,6 +339,13 @@ RowList& GranuleScanner::select_rows(RowRange range, BlockRange blocks) {
     });
   }
   for (const MessagePredicate& filter : plan_.message_filters) apply_message_filter(filter);
+  granule_.set_selected_rows(rows_);
+  if (plan_.has_late_filters()) apply_late_filters();
+  return rows_;
+}
+
+RowList& GranuleScanner::select_rows_by_labels() {
+  select_by_labels_and_time(kAllRows, evaluate_early_filters());
   granule_.set_selected_rows(rows_);
   if (plan_.has_late_filters()) apply_late_filters();
   return rows_;

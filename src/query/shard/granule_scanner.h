@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "query/shard/column_filter.h"
-#include "query/shard/fragment_filter.h"
+#include "query/shard/search_hints.h"
 
 namespace wintrail {
 
@@ -48,6 +48,8 @@ class GranuleScanner {
   RowRange find_rows_in_time_range(const ServiceRun& run);
   // Returns the rows of `range` and `blocks` that no filter rejects by the index or by columns.
   RowList& select_rows(RowRange range, BlockRange blocks);
+  // The same for all rows, without the line filters and the mask.
+  RowList& select_rows_by_labels();
 
   void require_check(std::span<const uint32_t> rows, RowCheck check);
   bool has_row_checks() const { return !row_checks_.empty(); }

@@ -40,15 +40,14 @@ TimeRange get_slot_range(int64_t time_slot, const PartSummary& part) {
 }  // namespace
 
 IndexCounter::IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
-                           FragmentFilter& fragment_filter, std::optional<BatchKey> query_hash)
+                           std::optional<BatchKey> query_hash)
     : scan_(scan),
       plan_(scanner.get_plan()),
       scanner_(scanner),
       granule_(scanner.get_granule()),
       slice_(granule_.get_slice()),
       grouper_(grouper),
-      writer_(writer),
-      templates_(scanner, fragment_filter, slice_) {
+      writer_(writer) {
   // The start of a window cuts a run of nearly every service, and cuts the same runs again as the window slides.
   if (!groups_by_level_ && !plan_.level_filters.empty() && !plan_.services &&
       WindowBuckets(scan).find_bucket(scan.time_range.min_ns).max_ns == scan.time_range.max_ns) {
@@ -100,34 +99,6 @@ bool IndexCounter::count_from_histogram(const ScannedPart& part) {
     writer_.add_count(
         0, [&]() -> auto& { return grouper_.make_index_key({}, get_key_service(*level_key)); }, cell.row_count);
     slice_.statistics += {.scanned_line_count = cell.row_count, .matched_line_count = cell.row_count};
-  }
-  return true;
-}
-
-bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup group, SearchHints& hints) {
-  if (selects_blocks_ || !templates_.accepts_group(part, group, writer_.get_time_range())) return false;
-  const auto counts = templates_.count_group_rows(part, group, writer_.get_time_range(), hints);
-  if (!counts) return false;
-  const auto is_in_index = [&](const GranuleMatch& match) { return is_count_in_index(part, &match); };
-  const auto enter_only_bucket = [&](const RunLevelCount& count) {
-    return writer_.enter_only_bucket(count.run->min_timestamp_ns, group.size() == 1
-                                                                      ? count.run->max_timestamp_ns
-                                                                      : group.back().granule->max_timestamp_ns);
-  };
-  if (!counts->empty() && (!plan_.column_filters.empty() || !std::ranges::all_of(group, is_in_index) ||
-                           !std::ranges::all_of(*counts, enter_only_bucket))) {
-    return false;
-  }
-  for (const RunLevelCount& count : *counts) {
-    enter_only_bucket(count);
-    writer_.reset_groups(1);
-    writer_.add_count(
-        0, [&]() -> auto& { return grouper_.make_index_key(count.run->service, count.level); }, count.row_count);
-    slice_.statistics.matched_line_count += count.row_count;
-  }
-  for (const GranuleMatch& match : group) {
-    if (!scanner_.claim_statistics(part, match)) continue;
-    for (const ServiceRun& run : match.runs) slice_.statistics.scanned_line_count += run.row_count;
   }
   return true;
 }

@@ -1,10 +1,9 @@
-// Counts rows by service and level from a part's time histogram, from template summaries, or from the index, which
+// Counts rows by service and level from a part's time histogram, or from the index, which
 // needs a granule's timestamps only where a bucket boundary cuts a run.
 #pragma once
 
 #include "query/shard/series_grouper.h"
 #include "query/shard/series_writer.h"
-#include "query/shard/template_scanner.h"
 
 namespace wintrail {
 
@@ -12,17 +11,13 @@ class IndexCounter {
  public:
   // The arguments must outlive the counter. `query_hash` is set if the count cache applies.
   IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
-               FragmentFilter& fragment_filter, std::optional<BatchKey> query_hash);
+               std::optional<BatchKey> query_hash);
 
   // Nothing here tells the blocks of a part apart.
   void set_block_selection(bool selects_blocks) { selects_blocks_ = selects_blocks; }
 
-  // Each of these two counts all of its rows and returns true, or counts nothing if it cannot decide the result.
+  // Counts all rows of `part` and returns true, or counts nothing if it cannot decide the result.
   bool count_from_histogram(const ScannedPart& part);
-  bool count_from_templates(const ScannedPart& part, GranuleGroup group, SearchHints& hints);
-  GranuleGroup find_first_group(std::span<const GranuleMatch> matches) const {
-    return templates_.find_first_group(matches);
-  }
 
   // True if a row of `match`, or if null of `part`, that passes the filters counts as 1 in the series of its service
   // and level.
@@ -49,7 +44,6 @@ class IndexCounter {
   Slice& slice_;
   SeriesGrouper& grouper_;
   SeriesWriter& writer_;
-  TemplateScanner templates_;
   const bool groups_by_service_ = grouper_.reads_source(LabelSource::kService);
   const bool groups_by_level_ = grouper_.reads_source(LabelSource::kLevel);
   bool selects_blocks_ = false;

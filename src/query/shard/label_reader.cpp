@@ -48,18 +48,6 @@ LabelColumn remove_displaced_fields(OpenGranule& granule, const LabelColumn& col
   return is_changed ? LabelColumn{{EntryKind::kRow, codes}, column.values} : column;
 }
 
-// True on the records with a key for whose path `is_selected` holds.
-std::span<bool> read_key_presence(OpenGranule& granule, auto is_selected) {
-  GranuleReader& reader = granule.get_reader();
-  const std::span<const FieldKey> keys = reader.read_field_keys();
-  const std::span presence = granule.allocate_array<bool>(reader.read_entry_row_counts(EntryKind::kRecord).size());
-  for (uint32_t record = 0; record < presence.size(); ++record) {
-    presence[record] =
-        std::ranges::any_of(reader.read_record_keys(record), [&](uint32_t key) { return is_selected(keys[key].path); });
-  }
-  return presence;
-}
-
 }  // namespace
 
 LabelColumn get_absent_column() { return kAbsentColumn; }
@@ -72,10 +60,15 @@ LabelColumn read_stored_column(OpenGranule& granule, const ColumnKey& key) {
   return {{stored->entry_kind, stored->codes}, stored->values};
 }
 
+EntryValues<bool> read_trait_presence(OpenGranule& granule, uint8_t traits) {
+  return granule.map_entries(EntryValues<uint8_t>{EntryKind::kRecord, granule.get_reader().read_record_traits()},
+                             [=](uint8_t record_traits) { return (record_traits & traits) != 0; });
+}
+
 EntryValues<bool> read_stream_presence(OpenGranule& granule) {
   static constexpr bool kFalse = false;
   if (!granule.get_index().traits.has_stream_label) return {{}, {&kFalse, 1}};
-  const std::span presence = read_key_presence(granule, [](std::string_view path) { return is_stream_label(path); });
+  const std::span presence = read_trait_presence(granule, kHasStreamLabel).values;
   if (std::ranges::find(presence, false) == presence.end()) return {{}, presence.first(1)};
   return {EntryKind::kRecord, presence};
 }
@@ -213,8 +206,7 @@ LabelColumn LabelReader::read_built_in_column(bool is_stream_role) {
   // A parsed level also keeps its name on an event, and beside a detected level.
   if (is_stream_role && label_.name == kLevelLabel && label_.has_events) return kAbsentColumn;
   if (is_stream_role && label_.name == kLevelLabel && index.traits.has_level_key) {
-    const auto hides_level = [](std::string_view path) { return is_stream_label(path) || path == kLevelLabel; };
-    is_hidden = {EntryKind::kRecord, read_key_presence(granule_, hides_level)};
+    is_hidden = read_trait_presence(granule_, kHasStreamLabel | kHasLevelField);
   }
   const bool is_service = label_.source == LabelSource::kService;
   const std::span<const ServiceRun> runs = granule_.get_runs();

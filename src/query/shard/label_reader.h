@@ -54,6 +54,8 @@ class LabelReader {
   absl::InlinedVector<Rank, 2> ranks_;  // From the highest precedence down.
 };
 
+// Returns whether each record has one of the RecordTrait bits in `traits`.
+EntryValues<bool> read_trait_presence(OpenGranule& granule, uint8_t traits);
 // Returns whether each row has a stream label.
 EntryValues<bool> read_stream_presence(OpenGranule& granule);
 

@@ -11,9 +11,22 @@
 namespace wintrail {
 namespace {
 
-// A search that has read this many granules without a match consults template summaries. Building one costs
-// more than most searches do.
-constexpr uint64_t kMinFailedGranuleCount = 32;
+// A search that has read this many granules without a match consults rollups. One costs more than most searches do.
+constexpr uint64_t kMinFailedGranuleCount = 8;
+constexpr size_t kMaxGroupGranuleCount = 32;
+
+// Returns how many of `matches`, from the first, are consecutive granules that hold only one service.
+size_t count_group_granules(std::span<const GranuleMatch> matches) {
+  const Granule& first = *matches.front().granule;
+  if (first.runs.size() > 1) return 1;
+  size_t count = 1;
+  for (; count < std::min(matches.size(), kMaxGroupGranuleCount); ++count) {
+    const Granule& next = *matches[count].granule;
+    if (next.index != first.index + count || next.runs.size() > 1 || next.runs[0].service != first.runs[0].service)
+      break;
+  }
+  return count;
+}
 
 // Returns how many of `matches`, from the first, have one run with the same service and the same single timestamp.
 size_t count_tied_granules(std::span<const GranuleMatch> matches) {
@@ -197,7 +210,7 @@ void LineSearch::push_granules(const std::shared_ptr<const ScannedPart>& part, s
   }
 }
 
-bool LineSearch::run_step(GranuleScanner& scanner, TemplateScanner& templates) {
+bool LineSearch::run_step(GranuleScanner& scanner, RollupPruner& pruner) {
   std::unique_lock lock(mutex_);
   const bool is_full = !hits_.empty() && hits_.size() == capacity_;
   const Rank worst = is_full ? hits_.front().rank : Rank{INT64_MAX, UINT64_MAX, UINT64_MAX};
@@ -212,24 +225,22 @@ bool LineSearch::run_step(GranuleScanner& scanner, TemplateScanner& templates) {
   last_ns = orient_value(std::min(orient_value(last_ns), worst.time));
   switch (candidate.kind) {
     case Candidate::Kind::kSegment:
-      expand_segment(candidate, time_range, scanner, templates);
+      expand_segment(candidate, time_range, scanner);
       break;
     case Candidate::Kind::kGroup:
-    case Candidate::Kind::kTemplateGroup:
-      expand_group(std::move(candidate), templates);
+      if (!is_ruled_out(candidate, candidate.group, scanner, pruner)) expand_group(std::move(candidate));
       break;
     case Candidate::Kind::kTiedGroup:
       expand_tied_group(std::move(candidate), scanner);
       break;
     case Candidate::Kind::kGranule:
-      if (is_ruled_out(candidate, {&candidate.granule.match, 1}, templates)) break;
+      if (is_ruled_out(candidate, {&candidate.granule.match, 1}, scanner, pruner)) break;
       search_granule(std::move(candidate), time_range, worst, scanner);
   }
   return true;
 }
 
-void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner,
-                                const TemplateScanner& templates) {
+void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner) {
   const VisiblePart& visible = *candidate.visible_part;
   const uint32_t segment_index = candidate.segment_index;
   const auto part = std::make_shared<ScannedPart>(context_, visible);
@@ -253,9 +264,7 @@ void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range
     const Rank rank =
         get_best_rank((scan_.is_forward ? group.front() : group.back()).runs[0], visible.part, time_range);
     if (is_tied && scan_.is_forward) std::ranges::reverse(group);
-    push_candidate({is_tied                                             ? Candidate::Kind::kTiedGroup
-                    : templates.accepts_group(*part, group, time_range) ? Candidate::Kind::kTemplateGroup
-                                                                        : Candidate::Kind::kGroup,
+    push_candidate({is_tied ? Candidate::Kind::kTiedGroup : Candidate::Kind::kGroup,
                     rank,
                     candidate.scope,
                     nullptr,
@@ -264,16 +273,13 @@ void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range
   }
 }
 
-bool LineSearch::is_ruled_out(Candidate& candidate, GranuleGroup group, TemplateScanner& templates) const {
-  const ScannedPart& part = *candidate.granule.part;
-  if (failed_granule_count_ < kMinFailedGranuleCount || !templates.accepts_group(part, group, scan_.time_range))
-    return false;
-  const auto counts = templates.count_group_rows(part, group, scan_.time_range, candidate.hints);
-  return counts && counts->empty();
+bool LineSearch::is_ruled_out(Candidate& candidate, std::span<const GranuleMatch> group, GranuleScanner& scanner,
+                              RollupPruner& pruner) const {
+  return failed_granule_count_ >= kMinFailedGranuleCount &&
+         pruner.is_ruled_out(scanner, *candidate.granule.part, group, candidate.hints);
 }
 
-void LineSearch::expand_group(Candidate candidate, TemplateScanner& templates) {
-  if (candidate.kind == Candidate::Kind::kTemplateGroup && is_ruled_out(candidate, candidate.group, templates)) return;
+void LineSearch::expand_group(Candidate candidate) {
   const std::scoped_lock lock(mutex_);
   push_granules(candidate.granule.part, candidate.group, candidate.scope);
 }

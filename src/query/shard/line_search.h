@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "query/shard/template_scanner.h"
+#include "query/shard/rollup_pruner.h"
 
 namespace wintrail {
 
@@ -41,7 +41,7 @@ class LineSearch {
   LineSearch(ScanContext& context, LogScan scan, const std::optional<KnownLines>& known);
 
   // Returns false if no step is left to start. Several threads may call this at a time.
-  bool run_step(GranuleScanner& scanner, TemplateScanner& templates);
+  bool run_step(GranuleScanner& scanner, RollupPruner& pruner);
   // Once every step has finished.
   FoundLines take_lines(GranuleScanner& scanner);
 
@@ -65,9 +65,8 @@ class LineSearch {
   struct Candidate {
     enum class Kind : uint8_t {
       kSegment,
-      kGroup,          // See count_group_granules. Most are never opened, so their granules stay out of the heap.
-      kTemplateGroup,  // A group that a summary may rule out.
-      kTiedGroup,      // Runs that all have one service and one timestamp. The first in the scan's direction is last.
+      kGroup,      // See count_group_granules. Most are never opened, so their granules stay out of the heap.
+      kTiedGroup,  // Runs that all have one service and one timestamp. The first in the scan's direction is last.
       kGranule,
     };
 
@@ -117,11 +116,11 @@ class LineSearch {
   void push_candidate(Candidate candidate);
   void push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches, Scope scope);
 
-  void expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner,
-                      const TemplateScanner& templates);
+  void expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner);
   // Otherwise it may set the candidate's hints.
-  bool is_ruled_out(Candidate& candidate, GranuleGroup group, TemplateScanner& templates) const;
-  void expand_group(Candidate candidate, TemplateScanner& templates);
+  bool is_ruled_out(Candidate& candidate, std::span<const GranuleMatch> group, GranuleScanner& scanner,
+                    RollupPruner& pruner) const;
+  void expand_group(Candidate candidate);
   void expand_tied_group(Candidate candidate, GranuleScanner& scanner);
   void search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner);
   void keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<const ScannedGranule>& granule);

@@ -54,10 +54,9 @@ class LogJob : public ScanJob {
   bool run_steps(Slice& slice) override {
     const PlanPool::Lease plan = plans_.lease_plan();
     GranuleScanner scanner(*plan, slice);
-    TemplateScanner templates(scanner, fragment_filter_, slice);
     bool has_more = true;
     while (has_more && !slice.is_over()) {
-      has_more = is_rendering_ ? run_render_step(scanner) : search_.run_step(scanner, templates);
+      has_more = is_rendering_ ? run_render_step(scanner) : search_.run_step(scanner, pruner_);
     }
     return has_more;
   }
@@ -287,7 +286,7 @@ class LogJob : public ScanJob {
   uint64_t max_bytes_;
   PlanPool plans_;
   std::optional<PlanPool> row_plans_;  // Of the whole query, if plans_ only select its services.
-  FragmentFilter fragment_filter_{plans_.lease_plan()->message_filters};
+  RollupPruner pruner_{plans_.lease_plan()->message_filters};
   std::optional<BatchKey> cache_key_ = make_cache_key();  // Set if the cache applies.
   std::optional<KnownLines> known_ = find_known_lines();
   LineSearch search_;

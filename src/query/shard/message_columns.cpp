@@ -55,11 +55,8 @@ EntryValues<bool> read_member_presence(OpenGranule& granule) {
   const auto& levels = granule.get_index().levels;
   if (std::ranges::count(levels, "") == 0) return {{}, {&kTrue, 1}};
   GranuleReader& reader = granule.get_reader();
-  const std::span presence = granule.allocate_array<bool>(reader.read_entry_row_counts(EntryKind::kRecord).size());
-  for (uint32_t record = 0; record < presence.size(); ++record)
-    presence[record] = !reader.read_record_keys(record).empty();
-  const EntryValues<bool> has_fields{EntryKind::kRecord, presence};
-  if (levels.size() == 1 || std::ranges::count(presence, false) == 0) return has_fields;
+  const EntryValues<bool> has_fields = read_trait_presence(granule, kHasKey);
+  if (levels.size() == 1 || std::ranges::count(has_fields.values, false) == 0) return has_fields;
   return granule.combine_entries(has_fields, EntryValues<uint8_t>{EntryKind::kRow, reader.read_level_indexes()},
                                  [&](bool has_field, uint8_t level) { return has_field || !levels[level].empty(); });
 }

@@ -106,6 +106,11 @@ void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRa
   slice_.current_part = part.logged.id;
 }
 
+void OpenGranule::attach_columns(ColumnProvider& columns) {
+  reader_ = get_thread_readers().current.get();
+  reader_->open_columns(columns, match_->granule);
+}
+
 void OpenGranule::keep_decoded_columns() {
   if (charge_ && charge_->is_large()) return;
   if (ThreadReaders& readers = get_thread_readers(); reader_ == readers.current.get()) {

@@ -91,6 +91,8 @@ class OpenGranule {
 
   // Reads nothing. The arguments must outlive the calls that follow. The scan needs no row outside `rows`.
   void open(const ScannedPart& part, const GranuleMatch& match, RowRange rows);
+  // For a granule that describes the rows of `columns`; see GranuleReader::open_columns.
+  void attach_columns(ColumnProvider& columns);
   // Closes the granule, and keeps its decoded columns until the slice ends or keeps another.
   void keep_decoded_columns();
 

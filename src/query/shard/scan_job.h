@@ -19,7 +19,6 @@
 #include "query/shard/granule_budget.h"
 #include "query/shard/open_parts.h"
 #include "query/shard/result_cache.h"
-#include "query/shard/template_cache.h"
 #include "runtime/runtime.h"
 #include "tier/remote_read_scope.h"
 
@@ -33,7 +32,6 @@ struct ScanCaches {
         lines(options.count_cache_bytes / 4),
         counts(options.count_cache_bytes / 4),
         windows(options.count_cache_bytes / 2),
-        templates(options.template_cache_bytes),
         large_granules(options.max_total_memory_bytes / 4) {}
 
   PartCache indexes;
@@ -41,7 +39,6 @@ struct ScanCaches {
   ResultCache<CachedLines> lines;
   CountCache counts;
   ResultCache<CachedWindow> windows;
-  TemplateCache templates;
   GranuleBudget large_granules;
   ResultCache<CachedAliases> aliases{CachedAliases::kCacheBytes};
 };

@@ -28,6 +28,16 @@ class SeriesWriter {
     check_bucket();
   }
 
+  bool may_count_times(int64_t min_timestamp_ns, int64_t max_timestamp_ns) const {
+    return time_range_.overlaps(min_timestamp_ns, max_timestamp_ns) &&
+           (times_ == nullptr || overlaps_ranges(*times_, min_timestamp_ns, max_timestamp_ns));
+  }
+
+  // `bucket` is a result of get_bucket.
+  void set_bucket(const WindowBuckets::Bucket& bucket) {
+    bucket_ = bucket;
+    check_bucket();
+  }
   const WindowBuckets::Bucket& get_bucket() const { return bucket_; }
   void enter_bucket(int64_t timestamp_ns) {
     if (timestamp_ns >= bucket_.min_ns && timestamp_ns <= bucket_.max_ns) return;
@@ -106,7 +116,7 @@ class SeriesWriter {
     add_count(group, count);
   }
 
-  // These two are for a group whose series has been found.
+  // These three are for a group whose series has been found.
   void add_count(uint32_t group, uint64_t count) {
     slice_.add_cost(kCellCostNs);
     if (is_bucket_counted_) table_.add_count(groups_[group].series, {bucket_.index, count});
@@ -115,6 +125,10 @@ class SeriesWriter {
   void add_values(uint32_t group, std::span<const double> values, std::span<const SampleKey> keys) {
     slice_.add_cost(kCellCostNs);
     if (is_bucket_counted_) table_.add_values(groups_[group].series, bucket_.index, values, keys);
+  }
+  void add_distribution(uint32_t group, const Distribution& distribution) {
+    slice_.add_cost(kCellCostNs);
+    if (is_bucket_counted_) table_.add_distribution(groups_[group].series, bucket_.index, distribution);
   }
 
   void start_recording() { recording_.emplace(slice_.context.memory, slice_.context.is_cancelled); }

@@ -284,9 +284,7 @@ Task<> ShardServer::close_idle_parts() {
     co_await sleep_for(context_.runtime, kIdlePartTimeout);
     const uint64_t query_count = context_.statistics.shard_query_count;
     has_open_parts = *co_await run_work(context_.runtime, WorkClass::kTransfer, [caches = caches_] {
-      const bool has_remaining = caches->open_parts.close_idle_parts();
-      caches->templates.advance_epoch();
-      return has_remaining;
+      return caches->open_parts.close_idle_parts();
     }) || query_count != context_.statistics.shard_query_count;
   }
 }

@@ -228,7 +228,7 @@ Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> 
 }
 
 Task<bool> PartFetcher::reproduce_merge(LoggedPart part) {
-  if (part.summary.format_version != kPartFormatVersion || part.is_remote()) co_return false;
+  if (part.summary.format_version < kPartFormatVersion || part.is_remote()) co_return false;
   auto sources = core_.parts.find_cover(part.blocks);
   // Catching up never waits for object storage.
   if (std::ranges::any_of(sources, &LoggedPart::is_remote, &VisiblePart::part)) co_return false;

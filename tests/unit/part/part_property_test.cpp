@@ -7,6 +7,7 @@
 
 #include "common/checksum.h"
 #include "part/codec/simd.h"
+#include "part/file/footer.h"
 #include "part/file/index_page.h"
 #include "part/service_key.h"
 #include "support/string_file.h"
@@ -95,7 +96,7 @@ void check_part(const BuiltPart& part, const Rows& expected, SeededRandom& rando
     summary.max_timestamp_ns = std::ranges::max_element(expected, {}, &OwnedRow::timestamp_ns)->timestamp_ns;
   }
   summary.salt = make_part_input(part.bytes)->get_salt();
-  summary.format_version = kPartFormatVersion;
+  summary.format_version = columnar::read_footer(*make_part_input(part.bytes)).format_version;
   std::tuple<uint32_t, std::string, int64_t, uint32_t> previous_key{0, "", INT64_MIN, 0};
   std::map<std::pair<int64_t, uint32_t>, uint32_t> segments_by_time_and_block;
   open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch& match) {

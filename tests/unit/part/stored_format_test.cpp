@@ -208,7 +208,7 @@ TEST(StoredFormat, VersionOneIsReadable) {
 TEST(StoredFormat, VersionOneIsRewrittenByAMerge) {
   const SharedBytes bytes = decode_base64(kVersionOnePart);
   const BuiltPart merged = merge_in_memory(std::vector{BuiltPart{{}, bytes}});
-  EXPECT_EQ(merged.summary.format_version, 2);
+  EXPECT_EQ(merged.summary.format_version, kMaxPartFormatVersion);
   OpenPart part(merged.bytes);
   EXPECT_TRUE(part.read_all_rows() == compute_expected_rows(make_stored_blocks()));
   EXPECT_EQ(part.reader.find_granules({.id_tokens = find_id_tokens("9e3779b97f4a7c15 worker_0032")}).size(), 1);

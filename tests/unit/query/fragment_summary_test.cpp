@@ -1,4 +1,4 @@
-// Counts that come from summaries of template fragments must equal those of the lines.
+// Counts that come from the fragments of rollups must equal those of the lines.
 
 #include <gtest/gtest.h>
 
@@ -38,7 +38,9 @@ class FragmentSummaryTest : public testing::Test {
                render_statement(random.draw_element(statements))};
       }
       shard.insert_rows(std::move(rows));
+      shard.merge_parts(block, block + 1);
     }
+    shard.merge_options.min_rollup_source_row_count = random.draw_element<uint64_t>({0, UINT64_MAX});
     shard.merge_all_parts();
   }
 
@@ -61,7 +63,6 @@ TEST_F(FragmentSummaryTest, NewWordsAndPhrasesDecodeNothing) {
   insert_statements(
       shard, std::vector<std::string>{"GET /?/# took #.# ms", "task % ? on try #", R"({"status":#,"msg":"?"})", trace},
       60'000);
-  for (int use = 0; use < 2; ++use) EXPECT_GT(check_count(shard, "{} |= `absent`"), 0);
   for (const std::string filters : {"|= `timeout`", "|= `failed`", "!= `GET /cart`", "|~ `(?i)timeout`",
                                     "|= `状態` != `healthz`", "|= `took` != `cart`", "|= `absent` |~ `\\d+`"}) {
     EXPECT_EQ(check_count(shard, "{} " + filters), 0) << filters;

@@ -158,7 +158,7 @@ std::optional<Points> evaluate_model(const MetricQuery& query, const std::vector
 
 QueryOptions make_options(uint64_t seed) {
   QueryOptions options;
-  if (seed % 2 == 0) options.count_cache_bytes = options.template_cache_bytes = 0;
+  if (seed % 2 == 0) options.count_cache_bytes = 0;
   if (seed % 5 == 0) options.page_bytes = 4096;
   return options;
 }

@@ -421,12 +421,10 @@ Filter draw_search(SeededRandom& random, const Filter& selector) {
 
 const Filter kBusySelector{"{service=`api`}", [](const TestRow& row) { return row.service == "api"; }};
 
-class TemplateCacheTest : public testing::TestWithParam<uint64_t> {};
+class FragmentCountTest : public testing::TestWithParam<uint64_t> {};
 
-TEST_P(TemplateCacheTest, SummariesCountTheSameRowsAsGranules) {
-  // The small capacity fills, and refuses or evicts summaries.
-  TestCluster cluster(GetParam(), {.count_cache_bytes = GetParam() % 2 == 0 ? 0 : QueryOptions().count_cache_bytes,
-                                   .template_cache_bytes = GetParam() % 3 == 0 ? 4096U : 1U << 20});
+TEST_P(FragmentCountTest, RollupsCountTheSameRowsAsGranules) {
+  TestCluster cluster(GetParam(), {.count_cache_bytes = GetParam() % 2 == 0 ? 0 : QueryOptions().count_cache_bytes});
   SeededRandom& random = cluster.random;
   insert_busy_service(cluster, 4, 30'000);
   for (int index = 0; index < 20; ++index) {
@@ -440,18 +438,13 @@ TEST_P(TemplateCacheTest, SummariesCountTheSameRowsAsGranules) {
   }
 }
 
-TEST(TemplateCacheSearchTest, NewSubstringsReadFewGranules) {
+TEST(FragmentSearchTest, NewSubstringsReadFewGranules) {
   TestCluster cluster;
   insert_busy_service(cluster, 2, 320'000);
+  cluster.merge_all_parts();
   const std::vector<Filter> selectors = {kBusySelector,
                                          {"{service!=`db`}", [](const TestRow& row) { return row.service != "db"; }},
                                          {"{service!=`api`}", [](const TestRow& row) { return row.service != "api"; }}};
-  check_counts(cluster, {{kBusySelector.text + " |= `absent`", [](const TestRow&) { return false; }},
-                         {},
-                         kTimeSpanNs,
-                         kTimeSpanNs,
-                         1,
-                         5000});
   const uint64_t& scanned_row_count = cluster.get_node(0).context.statistics.scanned_row_count;
   for (const Filter& selector : selectors) {
     for (const std::string word : {"timeout", "retry", "xx\n\tat"}) {
@@ -465,13 +458,14 @@ TEST(TemplateCacheSearchTest, NewSubstringsReadFewGranules) {
   }
 }
 
-TEST(TemplateCacheSearchTest, LogQuerySkipsGroupsWithoutTheSubstring) {
+TEST(FragmentSearchTest, LogQuerySkipsGroupsWithoutTheSubstring) {
   TestCluster cluster;
   std::vector<TestRow> rows(1'000'000);
   for (size_t index = 0; index < rows.size(); ++index) {
     rows[index] = {static_cast<int64_t>(index), "api", "info", index == 70'000 ? "panic" : "ok"};
   }
   cluster.insert_rows(std::move(rows));
+  cluster.merge_all_parts();
   const uint64_t& scanned_row_count = cluster.get_node(0).context.statistics.scanned_row_count;
   for (const bool is_forward : {false, true}) {
     for (const auto& [word, line_count] : {std::pair("panic", 1), std::pair("absent", 0)}) {
@@ -484,7 +478,7 @@ TEST(TemplateCacheSearchTest, LogQuerySkipsGroupsWithoutTheSubstring) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TemplateCacheTest, testing::Range<uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, FragmentCountTest, testing::Range<uint64_t>(1, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, HistogramTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceTest, testing::Range<uint64_t>(1, 13));
 

@@ -16,6 +16,7 @@ using Mode = LabelSelection::Mode;
 using Texts = std::initializer_list<std::string_view>;
 
 constexpr int64_t kSecondNs = 1'000'000'000;
+constexpr int64_t kMinuteNs = 60 * kSecondNs;
 constexpr int64_t kStartNs = 1'800'000'000 * kSecondNs;
 constexpr int64_t kBlockNs = 20 * kSecondNs;
 
@@ -90,6 +91,30 @@ class ScanGenerator {
     return scan;
   }
 
+  // A scan of a kind that rollups often answer, over windows of minutes.
+  CountScan draw_minute_scan() {
+    CountScan scan = draw_count_scan();
+    if (random.draw_bool(0.7)) {
+      scan.query = "{" + (random.draw_bool(0.5) ? draw_matcher() : "") + "}";
+      if (random.draw_bool(0.3))
+        scan.query += draw_text({" |= `timeout`", " != `Timeout`", " |~ `(?i)timeout k`", " |= `route` != `done`"});
+      scan.query += draw_text({"", " | json", R"( | json | __error__="")", " | logfmt"});
+      if (random.draw_bool(0.5)) scan.query += " | " + draw_label_filter();
+      if (scan.accumulation != Accumulation::kCount) {
+        scan.query += " | unwrap " + draw_text({"status", "took", "duration(took)"});
+        scan.accumulation = Accumulation::kDistribution;
+      }
+      scan.labels.mode = Mode::kNamed;
+    }
+    scan.step = random.draw_element<int64_t>({1, 1, 2, 5}) * Duration(kMinuteNs);
+    scan.range = random.draw_element<int64_t>({1, 1, 3, 60}) * Duration(kMinuteNs);
+    const int64_t offset_ns = random.draw_element<int64_t>({0, 0, 0, -1, draw_time(kMinuteNs)});
+    const int64_t end_ns = kStartNs + (random.draw_element<int64_t>({2, 5, 7, 30}) * kMinuteNs) + offset_ns;
+    scan.time_range = {
+        end_ns - (random.draw_element<int64_t>({0, 0, 3, 40}) * scan.step.count()) - scan.range.count() + 1, end_ns};
+    return scan;
+  }
+
   logql::Dialect draw_dialect() { return random.draw_element({logql::Dialect::kNative, logql::Dialect::kLoki}); }
 
   int64_t draw_time(int64_t end_ns) {
@@ -100,6 +125,8 @@ class ScanGenerator {
   SeededRandom random;
   // Adds fields that a line shows under another name, and queries for those names.
   bool has_name_conflicts = false;
+  // Gives `took` few enough values for a rollup.
+  bool has_few_durations = false;
 
  private:
   void add_name_conflicts(TestRow& row) {
@@ -212,8 +239,9 @@ class ScanGenerator {
                             : draw_text({"200", "200", "404", "500"});
   }
   std::string draw_duration() {
-    return draw_irregular() ? draw_text({"15ms", "1.5s", "123456789.5"})
-                            : fmt::format("{}.{:02}", random.draw_index(9), random.draw_index(100));
+    return draw_irregular()
+               ? draw_text({"15ms", "1.5s", "123456789.5"})
+               : fmt::format("{}.{:02}", random.draw_index(9), random.draw_index(has_few_durations ? 1 : 100));
   }
 
   std::string draw_json() {
@@ -405,7 +433,7 @@ void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions =
   generator.has_name_conflicts = has_name_conflicts;
   SeededRandom& random = generator.random;
   TestShard shard(random.draw_bool(0.2)
-                      ? QueryOptions{.count_cache_bytes = 0, .template_cache_bytes = 0}
+                      ? QueryOptions{.count_cache_bytes = 0}
                       // A small cache holds the timestamps of only the rows at a window's ends.
                       : QueryOptions{.count_cache_bytes = random.draw_element<uint64_t>({200'000, 48 << 20})});
   const auto draw_tenant = [&] { return random.draw_bool(0.15) ? "other" : ""; };
@@ -445,6 +473,52 @@ void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions =
   }
 }
 
+// Nearly all rows are in merged parts, whose rollups come from rows or from other rollups. Returns the number of scans
+// that found lines without decoding a granule.
+size_t check_rollup_seed(uint64_t seed) {
+  SCOPED_TRACE(fmt::format("rollup seed {}", seed));
+  ScanGenerator generator(seed, /*has_edge_cases=*/seed % 3 == 0);
+  generator.has_name_conflicts = seed % 4 == 0;
+  generator.has_few_durations = true;
+  SeededRandom& random = generator.random;
+  TestShard shard({.count_cache_bytes = random.draw_element<uint64_t>({0, 48 << 20})});
+  size_t undecoded_count = 0;
+  for (int64_t block = 0; block < 8 && !testing::Test::HasFailure(); ++block) {
+    shard.merge_options = {.format_version = random.draw_bool(0.1) ? kPartFormatVersion : kMaxPartFormatVersion,
+                           .min_rollup_source_row_count = random.draw_element<uint64_t>({0, 0, UINT64_MAX})};
+    shard.insert_rows(generator.draw_block(kStartNs + (block * 50 * kSecondNs)));
+    const size_t count = shard.get_part_count();
+    shard.merge_parts(count - 1, count);
+    if (random.draw_bool(0.6)) shard.merge_parts(random.draw_index(count), count);
+    if (seed % 5 == 0 && random.draw_bool(0.4)) {
+      const uint64_t salt = random.draw_bits();
+      shard.delete_rows([=](std::string_view message) { return (compute_checksum(message) ^ salt) % 100 < 3; });
+    }
+    for (int index = 0; index < 12; ++index) {
+      const uint64_t old_row_count = shard.decoded_row_count;
+      check_count_scan(shard, generator.draw_minute_scan(), random.draw_bool(0.15) ? "other" : "");
+      undecoded_count += shard.decoded_row_count == old_row_count && shard.statistics.matched_line_count > 0 ? 1 : 0;
+    }
+    LogScan scan = draw_log_scan(generator);
+    scan.time_range = {};
+    scan.query = fmt::format("{{{}}} |= `{}`", random.draw_element({"", "level=`error`", "service=`db`"}),
+                             random.draw_element({"INFO done", "タイム", "host=", "absent"}));
+    check_log_scan(shard, scan, "");
+  }
+  return undecoded_count;
+}
+
+TEST(ScanPropertyTest, CountsFromRollupsAgreeWithTheStages) {
+  size_t undecoded_count = 0;
+  for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) undecoded_count += check_rollup_seed(seed);
+  EXPECT_GT(undecoded_count, 100);
+}
+
+TEST(ScanPropertyTest, DISABLED_RollupSoak) {
+  const uint64_t first_seed = uint64_t{1000} * testing::UnitTest::GetInstance()->random_seed();
+  for (uint64_t seed = first_seed; seed < first_seed + 200 && !HasFailure(); ++seed) check_rollup_seed(seed);
+}
+
 TEST(ScanPropertyTest, ScansAgreeWithTheStages) {
   for (uint64_t seed = 1; seed <= 25 && !HasFailure(); ++seed) check_seed(seed);
 }
@@ -479,6 +553,15 @@ TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
                        .labels = {.names = {"service_name"}},
                        .dialect = logql::Dialect::kLoki};
   EXPECT_EQ(shard.run_scan(scan), (TestShard::Cells{{{"service_name=web\xff", 0}, {1}}}));
+}
+
+TEST(ScanPropertyTest, AParsedLabelReplacesAFieldWhoseNameFoldsToTheSame) {
+  for (const std::string field_name : {"地域", "__"}) {
+    TestShard shard;
+    shard.insert_rows({{kStartNs, "api", "", R"({"状態":"parsed"})", {{field_name, "stored"}}}});
+    const CountScan scan{.query = "{} | json", .time_range = {kStartNs, kStartNs}, .labels = {.names = {"__"}}};
+    EXPECT_EQ(shard.run_scan(scan), shard.compute_expected(scan)) << field_name;
+  }
 }
 
 // Each value of --gtest_random_seed checks other seeds.

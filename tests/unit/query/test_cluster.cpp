@@ -151,15 +151,25 @@ void TestCluster::add_block(ShardId shard, std::vector<TestRow> rows, int64_t ma
 void TestCluster::merge_random_parts() {
   for (const auto& node : nodes_) {
     for (Snapshot& snapshot : node->snapshots) {
-      if (snapshot.parts.size() >= 2) merge_on_node(*node, snapshot);
+      if (snapshot.parts.size() < 2) continue;
+      const size_t first_index = random.draw_index(snapshot.parts.size() - 1);
+      merge_on_node(*node, snapshot, first_index, random.draw_integer(2, snapshot.parts.size() - first_index));
     }
   }
 }
 
-void TestCluster::merge_on_node(TestNode& node, Snapshot& snapshot) {
+void TestCluster::merge_all_parts() {
+  for (const auto& node : nodes_) {
+    for (Snapshot& snapshot : node->snapshots) {
+      if (!snapshot.parts.empty()) merge_on_node(*node, snapshot, 0, snapshot.parts.size());
+    }
+  }
+}
+
+void TestCluster::merge_on_node(TestNode& node, Snapshot& snapshot, size_t first_index, size_t part_count) {
   std::vector<VisiblePart>& parts = snapshot.parts;
-  const auto first = parts.begin() + static_cast<ptrdiff_t>(random.draw_index(parts.size() - 1));
-  const auto end = first + static_cast<ptrdiff_t>(random.draw_integer(2, parts.end() - first));
+  const auto first = parts.begin() + static_cast<ptrdiff_t>(first_index);
+  const auto end = first + static_cast<ptrdiff_t>(part_count);
   std::vector<std::unique_ptr<PartInput>> sources;
   for (const VisiblePart& source : std::span(first, end)) sources.push_back(source.make_input(node.file_system));
   const PartId id(++last_part_id_);

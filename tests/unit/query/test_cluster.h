@@ -78,6 +78,7 @@ class TestCluster {
   void change_routing(const RoutingChange& change);
   // Merges a random range of parts on each replica.
   void merge_random_parts();
+  void merge_all_parts();
   void freeze_node(uint32_t index);
 
   const std::vector<TestRow>& get_rows() const { return rows_; }
@@ -97,7 +98,7 @@ class TestCluster {
 
  private:
   void add_block(ShardId shard, std::vector<TestRow> rows, int64_t max_batch_timestamp_ns);
-  void merge_on_node(TestNode& node, Snapshot& snapshot);
+  void merge_on_node(TestNode& node, Snapshot& snapshot, size_t first_index, size_t part_count);
 
   SimulatedNetwork network_{clock};
   std::shared_ptr<const ClusterMap> map_;

@@ -110,7 +110,7 @@ void TestShard::merge_parts(size_t first_index, size_t end_index) {
   const auto first = snapshot_.parts.begin() + static_cast<ptrdiff_t>(first_index);
   const auto end = snapshot_.parts.begin() + static_cast<ptrdiff_t>(end_index);
   std::vector<std::unique_ptr<PartInput>> sources;
-  MergeOptions options;
+  MergeOptions options = merge_options;
   uint64_t omitted_row_count = 0;
   for (const VisiblePart& source : std::span(first, end)) {
     sources.push_back(source.make_input(file_system_));

@@ -39,6 +39,8 @@ class TestShard {
   std::vector<std::string> compute_expected(const LogScan& scan, const std::string& tenant = {}) const;
   Cells compute_expected(const CountScan& scan, const std::string& tenant = {}) const;
 
+  // For merge_parts, which sets their omitted rows.
+  MergeOptions merge_options;
   // A scan that has cost this much throws Failure(kCancelled).
   Duration cost_limit = Duration::max();
   // What all queries of the node hold.

@@ -1,0 +1,200 @@
+#include "part/rollup/aggregate_collector.h"
+
+#include "part/codec/integer_codec.h"
+#include "part/table/name_code.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// Reading a column costs as much as a pass over the granule, so a key must be frequent in the granule and in its run.
+constexpr uint32_t kFrequentRowCount = 16;
+constexpr uint32_t kMaxRowsPerKeyRow = 8;
+// With more values than this in a granule, a key must have two rows for each.
+constexpr size_t kFreeValueCount = 16;
+constexpr size_t kMaxValueBytes = 256;
+constexpr size_t kMaxKeysPerName = 4;
+// With more keys than these, they are data.
+constexpr size_t kMaxMessageKeyCount = 1024;
+constexpr size_t kMaxServiceNameCount = 1 << 14;
+
+}  // namespace
+
+void AggregateCollector::open_granule(GranuleDecoder& decoder, ColumnReader& columns) {
+  decoder_ = &decoder;
+  columns_ = &columns;
+  keys_.clear();
+  named_columns_.clear();
+  list_field_keys();
+  list_message_keys();
+  size_t max_entry_count = 0;
+  for (const EntryKind kind : {EntryKind::kRecord, EntryKind::kTemplate}) {
+    const std::span<const uint32_t> row_counts = columns.read_entry_row_counts(kind);
+    max_entry_count = std::max(max_entry_count, row_counts.size());
+    for (uint32_t entry = 0; entry < row_counts.size(); ++entry) {
+      for (const uint32_t key : get_entry_keys(kind, entry))
+        keys_[get_first_key(kind) + key].row_count += row_counts[entry];
+    }
+  }
+  entry_row_counts_.assign(max_entry_count, 0);
+}
+
+void AggregateCollector::list_field_keys() {
+  const KeyList& list = decoder_->get_fields().read_key_list();
+  const Buffer<NameCoder> parents(list.parents.size());
+  for (size_t index = 0; index < parents.size(); ++index) parents[index] = NameCoder().append(list.parents[index]);
+  for (size_t key = 0; key < list.size(); ++key) {
+    NameCoder coder = parents[list.parent_indexes[key]];
+    keys_.push_back({ColumnSource::kFields, coder.append(list.leaves[list.leaf_indexes[key]]).get_code(),
+                     is_hex_kind(list.kinds[key])});
+  }
+  field_key_count_ = keys_.size();
+}
+
+void AggregateCollector::list_message_keys() {
+  const std::span<const ColumnKey> keys = columns_->list_message_keys();
+  are_message_keys_listed_ = keys.size() <= kMaxMessageKeyCount;
+  Buffer<PairCount> pairs;
+  for (uint32_t key = 0; are_message_keys_listed_ && key < keys.size(); ++key) {
+    keys_.push_back({keys[key].source, compute_name_code(keys[key].path)});
+    for (const uint32_t entry : columns_->read_key_templates(keys[key].index)) pairs.push_back({entry, key, 1});
+  }
+  combine_pair_counts(pairs);
+  template_keys_.clear();
+  const PairCount* pair = pairs.begin();
+  for (size_t entry = 0, count = columns_->read_message_formats().size(); entry < count; ++entry) {
+    for (; pair != pairs.end() && pair->major == entry; ++pair) template_keys_.keys.push_back(pair->minor);
+    template_keys_.offsets.push_back(template_keys_.keys.size());
+  }
+}
+
+std::span<const uint32_t> AggregateCollector::get_entry_keys(EntryKind kind, uint32_t entry) {
+  return kind == EntryKind::kRecord ? decoder_->get_fields().read_record_keys(entry) : template_keys_[entry];
+}
+
+void AggregateCollector::begin_service() {
+  tables_.begin_service(writer_.get_aggregates());
+  name_states_.clear();
+  is_service_dropped_ = false;
+}
+
+// Adds to run_keys_, and sets their run_row_count.
+void AggregateCollector::count_run_keys(const ServiceRun& run, EntryKind kind) {
+  run_entries_.resize(run.row_count);
+  uint32_t* next_entry = run_entries_.data();
+  for (const uint32_t entry : columns_->read_row_entries(kind).subspan(run.first_row, run.row_count)) {
+    *next_entry = entry;
+    next_entry += entry_row_counts_[entry]++ == 0 ? 1 : 0;
+  }
+  run_entries_.set_end(next_entry);
+  for (const uint32_t entry : run_entries_) {
+    const uint32_t row_count = std::exchange(entry_row_counts_[entry], 0);
+    for (const uint32_t key : get_entry_keys(kind, entry)) {
+      uint32_t& count = keys_[get_first_key(kind) + key].run_row_count;
+      if (std::exchange(count, count + row_count) == 0) run_keys_.push_back(get_first_key(kind) + key);
+    }
+    if (kind == EntryKind::kTemplate && !are_message_keys_listed_) {
+      const MessageFormat format = columns_->read_message_formats()[entry];
+      is_service_dropped_ |= format == MessageFormat::kJson || format == MessageFormat::kLogfmt;
+    }
+  }
+}
+
+AggregateCollector::NamedColumns& AggregateCollector::read_columns(const GranuleKey& key) {
+  const auto [entry, is_new] = named_columns_.try_emplace({key.source, key.name});
+  NamedColumns& named = entry->second;
+  if (!is_new) return named;
+  const std::span<const ColumnKey> keys = columns_->find_columns(key.source, key.name);
+  named.is_readable = keys.size() <= kMaxKeysPerName;
+  for (size_t index = 0; named.is_readable && index < keys.size(); ++index) {
+    const ColumnKey& column_key = keys[index];
+    // A key whose values look like trace ids only in part is listed twice.
+    const auto is_same = [&](const ColumnKey& other) {
+      return other.path == column_key.path && other.type == column_key.type;
+    };
+    const std::optional<Column> column = columns_->read_column(column_key);
+    named.is_readable = column && std::ranges::count_if(keys, is_same) == 1;
+    if (!named.is_readable) break;
+    named.value_count += column->values.size() - 1;
+    const bool is_by_row = column->entry_kind == EntryKind::kRow;
+    named.columns.push_back({column_key, std::string(column_key.path), *column,
+                             is_by_row ? std::span<const uint32_t>() : columns_->read_row_entries(column->entry_kind)});
+  }
+  return named;
+}
+
+bool AggregateCollector::is_worth_adding(const GranuleKey& key, const ServiceRun& run) {
+  const uint32_t granule_row_count = decoder_->get_granule().row_count;
+  return tables_.accepts_new_keys() && !key.is_hex && key.run_row_count * kMaxRowsPerKeyRow >= run.row_count &&
+         key.row_count >= std::min(kFrequentRowCount, granule_row_count / kMaxRowsPerKeyRow) &&
+         read_columns(key).value_count <= std::max<size_t>(kFreeValueCount, key.row_count / 2);
+}
+
+// Returns false if the name of `key` cannot be covered.
+bool AggregateCollector::add_values(const GranuleKey& key, const ServiceRun& run) {
+  NamedColumns& named = read_columns(key);
+  if (!named.is_readable) return false;
+  AggregateWriter& aggregates = writer_.get_aggregates();
+  for (StoredColumn& stored : named.columns) {
+    const auto get_code = [codes = stored.column.codes, entries = stored.row_entries](uint32_t row) {
+      return codes[entries.empty() ? row : entries[row]];
+    };
+    const auto rows = std::views::iota(run.first_row, run.first_row + run.row_count);
+    if (std::ranges::all_of(rows, [&](uint32_t row) { return get_code(row) == kAbsentCode; })) continue;
+    if (std::exchange(stored.generation, writer_.get_generation()) != writer_.get_generation()) {
+      padded_path_.clear();
+      padded_path_.append(stored.path);
+      stored.key.path = padded_path_.get_view();
+      stored.key_id = aggregates.intern_key(stored.key);
+      stored.value_ids.assign(stored.column.values.size(), UINT32_MAX);
+      stored.value_ids[kAbsentCode] = 0;
+    }
+    const std::span<uint32_t> values = tables_.find_new_values(stored.key_id);
+    if (values.empty()) return false;
+    for (uint32_t* value = values.data(); const uint32_t row : rows) {
+      uint32_t& id = stored.value_ids[get_code(row)];
+      if (id == UINT32_MAX) [[unlikely]] {
+        const std::string_view text = stored.column.values[get_code(row)];
+        if (text.size() > kMaxValueBytes) return false;
+        id = aggregates.intern_value(stored.key_id, text);
+      }
+      *value++ = id;
+    }
+  }
+  return true;
+}
+
+void AggregateCollector::add_run(const ServiceRun& run, std::span<const MinuteSlot> slots,
+                                 std::span<const uint32_t> classes) {
+  if (is_service_dropped_) return;
+  run_keys_.clear();
+  count_run_keys(run, EntryKind::kRecord);
+  count_run_keys(run, EntryKind::kTemplate);
+  tables_.add_rows(slots, classes);
+  for (const uint32_t index : run_keys_) {
+    GranuleKey& key = keys_[index];
+    const uint32_t hash = hash_key_name(key.source, key.name);
+    const auto [state, is_new] = name_states_.try_emplace(hash, true);
+    if (state->second && ((is_new && !is_worth_adding(key, run)) || !add_values(key, run))) {
+      state->second = false;
+      writer_.get_aggregates().add_uncovered_name(hash);
+    }
+    key.run_row_count = 0;
+  }
+  is_service_dropped_ |= name_states_.size() > kMaxServiceNameCount;
+  count_rows(/*is_last=*/false);
+}
+
+void AggregateCollector::count_rows(bool is_last) {
+  AggregateWriter& aggregates = writer_.get_aggregates();
+  for (const uint32_t key : tables_.count_rows(is_last)) {
+    const uint32_t hash = aggregates.get_key_name_hash(key);
+    if (std::exchange(name_states_[hash], false)) aggregates.add_uncovered_name(hash);
+  }
+}
+
+void AggregateCollector::finish_service() {
+  if (is_service_dropped_) return writer_.get_aggregates().drop_service();
+  count_rows(/*is_last=*/true);
+}
+
+}  // namespace wintrail::columnar

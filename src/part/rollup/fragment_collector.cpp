@@ -1,0 +1,131 @@
+#include "part/rollup/fragment_collector.h"
+
+namespace wintrail::columnar {
+namespace {
+
+constexpr uint32_t kMaxFragmentCount = kOrdinalMask;
+
+[[gnu::always_inline]] inline uint64_t match_letters(const TextWindow& window) {
+  return window.match_range('a', 'z') | window.match_range('A', 'Z') | window.match_range(0x80, kHexPlaceholder - 1) |
+         window.match_byte(0xff);
+}
+
+// Returns false if padded `text` has too many fragments.
+WINTRAIL_KERNEL bool add_fragments(std::string_view text, StringDictionary& dictionary, Buffer<uint32_t>& entries) {
+  // The end of each fragment, after which a placeholder follows, and whether it has a letter.
+  std::array<uint32_t, kMaxFragmentCount> ends;
+  std::array<bool, kMaxFragmentCount> has_letter;
+  uint32_t count = 0;
+  uint32_t family = 0;
+  has_letter[0] = true;
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    const TextWindow window(&text[offset]);
+    const uint64_t valid = make_low_mask(text.size() - offset);
+    uint64_t letters = match_letters(window) & valid;
+    for (uint64_t bits = window.match_range(kHexPlaceholder, kNumberPlaceholder) & valid; bits != 0; bits &= bits - 1) {
+      if (count + 1 == kMaxFragmentCount) return false;
+      const uint64_t before = bits ^ (bits - 1);
+      has_letter[count] |= (letters & before) != 0;
+      letters &= ~before;
+      const uint32_t end = ends[count] = offset + std::countr_zero(bits);
+      has_letter[++count] = false;
+      // The byte after a variable tells statements apart, and is rarely part of a varying word.
+      family = (family + static_cast<uint8_t>(text[std::min<size_t>(end + 1, text.size() - 1)])) * 0x9e3779b1;
+    }
+    has_letter[count] |= letters != 0;
+  }
+  ends[count] = text.size();
+  for (uint32_t ordinal = 0; ordinal <= count; ++ordinal) {
+    if (!has_letter[ordinal]) continue;
+    const uint32_t start = ordinal == 0 ? 0 : ends[ordinal - 1];
+    entries.push_back(
+        dictionary.intern(text.substr(start, ends[ordinal] + 1 - start), (family & ~kOrdinalMask) | ordinal));
+  }
+  return true;
+}
+
+// `text` must be padded.
+WINTRAIL_KERNEL void add_line_words(std::string_view text, StringDictionary& dictionary, Buffer<uint32_t>& entries) {
+  size_t start = 0;
+  uint64_t is_in_word = 0;
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    const uint64_t letters = match_letters(TextWindow(&text[offset])) & make_low_mask(text.size() - offset);
+    for (uint64_t edges = letters ^ ((letters << 1) | is_in_word); edges != 0; edges &= edges - 1) {
+      const size_t edge = offset + std::countr_zero(edges);
+      if (is_in_word != 0) entries.push_back(dictionary.intern(text.substr(start, edge - start), kLineWordTag));
+      start = edge;
+      is_in_word ^= 1;
+    }
+  }
+  if (is_in_word != 0) entries.push_back(dictionary.intern(text.substr(start), kLineWordTag));
+}
+
+}  // namespace
+
+void FragmentCollector::add_run(const ServiceRun& run, std::span<const uint32_t> row_cells) {
+  if (!writer_.get_fragments().is_service_covered()) return;
+  if (std::exchange(generation_, writer_.get_generation()) != writer_.get_generation()) {
+    template_entries_.assign(messages_->templates.size(), {});
+    last_uses_.assign(messages_->templates.size(), 0);
+    line_entries_.assign(messages_->lines.get_dictionary().size(), {});
+    line_runs_.assign(line_entries_.size(), UINT32_MAX);
+    entries_.clear();
+  }
+  if (add_templates(run, row_cells) && !messages_->lines.empty()) add_lines(run);
+}
+
+// Returns whether the service is still covered.
+bool FragmentCollector::add_templates(const ServiceRun& run, std::span<const uint32_t> row_cells) {
+  uses_.clear();
+  // Nearly every template has one row class, so its last use is nearly always the right one.
+  for (uint32_t row = run.first_row; row < run.first_row + run.row_count; ++row) {
+    const uint32_t template_index = messages_->template_indexes[row];
+    uint32_t& use = last_uses_[template_index];
+    if (use >= uses_.size() || uses_[use].template_index != template_index || uses_[use].cell != row_cells[row]) {
+      use = uses_.size();
+      uses_.push_back({template_index, row_cells[row]});
+    }
+    ++uses_[use].row_count;
+  }
+  FragmentWriter& fragments = writer_.get_fragments();
+  for (const auto [template_index, cell, row_count] : uses_) {
+    EntryRange& range = template_entries_[template_index];
+    if (range.first == UINT32_MAX) {
+      const uint32_t first = entries_.size();
+      if (!run_kernel<add_fragments>(MessageTemplate(messages_->templates[template_index]).get_text(),
+                                     fragments.get_dictionary(), entries_)) {
+        fragments.drop_service();
+      }
+      if (!fragments.check_service_size(writer_.get_service_row_count())) return false;
+      range = {first, static_cast<uint32_t>(entries_.size())};
+    }
+    for (uint32_t index = range.first; index < range.end; ++index)
+      fragments.add_count(entries_[index], cell, row_count);
+  }
+  return fragments.check_service_size(writer_.get_service_row_count());
+}
+
+void FragmentCollector::add_lines(const ServiceRun& run) {
+  FragmentWriter& fragments = writer_.get_fragments();
+  const LineDecoder& lines = messages_->lines;
+  bool has_lines = false;
+  for (uint32_t row = run.first_row; row < run.first_row + run.row_count; ++row) {
+    for (const uint32_t line : lines.get_row_lines(row)) {
+      if (std::exchange(line_runs_[line], run.first_row) == run.first_row) continue;
+      const std::string_view text = lines.get_dictionary()[line];
+      // A substring with a line feed must find a word even if the lines have none.
+      if (!std::exchange(has_lines, true))
+        fragments.add_line_word(fragments.get_dictionary().intern(text.substr(0, 0), kLineWordTag));
+      EntryRange& range = line_entries_[line];
+      if (range.first == UINT32_MAX) {
+        range.first = entries_.size();
+        run_kernel<add_line_words>(text, fragments.get_dictionary(), entries_);
+        range.end = entries_.size();
+        if (!fragments.check_service_size(writer_.get_service_row_count())) return;
+      }
+      for (uint32_t index = range.first; index < range.end; ++index) fragments.add_line_word(entries_[index]);
+    }
+  }
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,409 @@
+#include "query/shard/rollup_counter.h"
+
+#include <map>
+
+#include "part/codec/radix_sort.h"
+#include "query/distribution.h"
+#include "query/sort_key.h"
+
+namespace wintrail {
+
+using namespace columnar;
+
+namespace {
+
+constexpr uint32_t kUndecidedCount = FragmentFilter::kUndecidedCount;
+constexpr uint32_t kNoTuple = UINT32_MAX;
+
+// These decide whether to read a rollup or its granules. A rollup below the first cost is always read.
+constexpr uint64_t kNegligibleCostNs = 50'000;
+constexpr uint64_t kTimestampRowCostNs = 3;
+constexpr uint64_t kColumnRowCostNs = 8;
+constexpr uint64_t kSearchRowCostNs = 20;
+constexpr uint64_t kCellByteCostNs = 3;
+constexpr uint64_t kCountCostNs = 5;
+
+// Each cut minute is scanned by itself. With more of them, that would decode a long run many times.
+constexpr size_t kMaxCutSlotCount = 2;
+constexpr size_t kMinRunsPerCutSlot = 2;
+constexpr int64_t kSampledMinuteCount = 4;
+constexpr size_t kMaxNameCount = 64;
+
+}  // namespace
+
+std::vector<KeyName> RollupQuery::get_names() const {
+  const std::scoped_lock lock(mutex_);
+  return names_;
+}
+
+void RollupQuery::add_names(std::span<const KeyName> names) {
+  const std::scoped_lock lock(mutex_);
+  for (const KeyName& name : names) {
+    if (std::ranges::count(names_, name) == 0) names_.push_back(name);
+  }
+}
+
+RollupCounter::RollupCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper,
+                             SeriesWriter& writer, RollupQuery& query)
+    : scan_(scan),
+      plan_(scanner.get_plan()),
+      scanner_(scanner),
+      granule_(scanner.get_granule()),
+      slice_(granule_.get_slice()),
+      grouper_(grouper),
+      writer_(writer),
+      query_(query) {}
+
+bool RollupCounter::can_count(const PartScope& scope) const {
+  return !grouper_.needs_lines() && scan_.labels.mode != LabelSelection::Mode::kLabelNames &&
+         !needs_timestamps(scan_.accumulation) && scope.blocks.contains(scope.part->part.blocks) &&
+         (plan_.message_filters.empty() || query_.get_filter().is_useful());
+}
+
+bool RollupCounter::is_useful(const PartScope& scope) const {
+  return scope.part->part.summary.format_version > kPartFormatVersion &&
+         (query_.get_filter().requires_substring() || can_count(scope));
+}
+
+const RollupCounter::KnownSlot& RollupCounter::classify_slot(MinuteSlot slot) {
+  KnownSlot& known = known_slots_[static_cast<uint32_t>(slot) % known_slots_.size()];
+  if (known.slot == slot) [[likely]] {
+    return known;
+  }
+  const SlotTimes times = get_slot_times(slot);
+  const int64_t min_ns = std::max(times.min_ns, row_times_.min_ns);
+  const int64_t max_ns = std::min(times.max_ns, row_times_.max_ns);
+  const SlotState state = min_ns > max_ns || !writer_.may_count_times(min_ns, max_ns) ? SlotState::kOutside
+                          : writer_.enter_only_bucket(min_ns, max_ns)                 ? SlotState::kWhole
+                                                                                      : SlotState::kCut;
+  return known = {slot, state, writer_.get_bucket()};
+}
+
+// Buckets are regular, so a few minutes stand for all.
+bool RollupCounter::has_whole_minute() {
+  const MinuteSlot first = find_minute_slot(std::max(writer_.get_time_range().min_ns, row_times_.min_ns));
+  const MinuteSlot last = find_minute_slot(std::min(writer_.get_time_range().max_ns, row_times_.max_ns));
+  if (first == last) return classify_slot(first).state == SlotState::kWhole;
+  const MinuteSlot start = std::max<int64_t>(first, ((int64_t{first} + last) / 2) - kSampledMinuteCount) | 1;
+  for (MinuteSlot slot = start; slot <= last && slot < start + (2 * kSampledMinuteCount); slot += 2) {
+    if (classify_slot(slot).state == SlotState::kWhole) return true;
+  }
+  return false;
+}
+
+// Sets runs_ to those that the index does not reject. Returns false if scanning them is cheaper than the rollup.
+bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& candidates) {
+  const RollupEntry& entry = *candidates.rollup;
+  const bool searches = !plan_.message_filters.empty();
+  runs_.clear();
+  uint64_t scan_cost_ns = 0;
+  bool needs_columns = false;
+  for (uint32_t index = 0; index < candidates.matches.size(); ++index) {
+    const GranuleMatch& match = candidates.matches[index];
+    if (!scanner_.open_granule(part, match, writer_.get_time_range())) continue;
+    bool is_cut = scan_.counts_bytes;
+    for (const ServiceRun* run : scanner_.get_runs()) {
+      runs_.push_back({run, index});
+      is_cut = is_cut || !writer_.enter_only_bucket(run->min_timestamp_ns, run->max_timestamp_ns);
+    }
+    needs_columns = needs_columns || !plan_.column_filters.empty() || !grouper_.is_in_index(part, &match) ||
+                    !scanner_.are_filters_in_index(part, &match);
+    scan_cost_ns += match.granule->row_count * (searches || scan_.counts_bytes ? kSearchRowCostNs
+                                                : needs_columns                ? kColumnRowCostNs
+                                                : is_cut                       ? kTimestampRowCostNs
+                                                                               : 0);
+  }
+  uint64_t cost_ns =
+      searches ? FragmentFilter::estimate_cost_ns(entry) : kCellByteCostNs * entry.section_sizes[kCellSection];
+  if (needs_columns) {
+    cost_ns += entry.section_sizes[kAggregateKeySection] +
+               ((entry.section_sizes[kAggregateValueSection] + entry.section_sizes[kAggregateTableSection]) / 2);
+  }
+  if (scan_cost_ns == 0 || cost_ns > std::max(scan_cost_ns, kNegligibleCostNs)) return false;
+  slice_.add_cost(cost_ns);
+  return true;
+}
+
+void RollupCounter::list_services(const ScannedPart& part, std::span<const GranuleMatch> matches) {
+  uint32_t hint = 0;
+  uint32_t last_match = UINT32_MAX;
+  bool adds_statistics = false;
+  for (SelectedRun& selected : runs_) {
+    hint = selected.service = find_rollup_service(*cells_, selected.run->service, hint);
+    if (std::exchange(last_match, selected.match) != selected.match)
+      adds_statistics = scanner_.claim_statistics(part, matches[selected.match]);
+    if (adds_statistics) slice_.statistics.scanned_line_count += selected.run->row_count;
+  }
+  if (!std::ranges::is_sorted(runs_, {}, &SelectedRun::service))
+    std::ranges::sort(runs_, {}, [](const SelectedRun& run) { return std::pair(run.service, run.match); });
+  services_.clear();
+  for (const SelectedRun& selected : runs_) {
+    if (services_.empty() || services_.back().index != selected.service)
+      services_.push_back({selected.service, {&selected, 0}});
+    Service& service = services_.back();
+    service.runs = {service.runs.data(), &selected + 1};
+    // The counts include deleted rows.
+    service.is_undecided |= part.has_masked_rows(*matches[selected.match].granule);
+  }
+}
+
+// Sets counts_, and adds to tuples_ the services whose labels it may decide.
+void RollupCounter::list_tuples(bool reads_labels) {
+  const bool needs_cells = scan_.counts_bytes || !plan_.message_filters.empty();
+  counts_.clear();
+  byte_counts_.clear();
+  for (Service& service : services_) {
+    const uint32_t first_cell = cells_->cell_offsets[service.index];
+    const uint32_t cell_count = cells_->cell_offsets[service.index + 1] - first_cell;
+    const std::span<const uint32_t> row_counts =
+        (plan_.message_filters.empty() ? cells_->row_counts : cell_matches_.row_counts)
+            .get_span(first_cell, cell_count);
+    service.first_count = service.end_count = counts_.size();
+    if (std::ranges::count(row_counts, 0) == cell_count) continue;
+    const bool has_tuples = reads_labels && tuples_->add_service(service.index, needs_cells, counts_);
+    for (uint32_t cell = 0; cell < cell_count && (needs_cells || !has_tuples); ++cell) {
+      if (!has_tuples) counts_.push_back({cells_->slots[first_cell + cell], kNoTuple});
+      counts_[service.first_count + cell].row_count = row_counts[cell];
+    }
+    if (scan_.counts_bytes) byte_counts_.append(cells_->read_byte_counts().subspan(first_cell, cell_count));
+    service.end_count = counts_.size();
+  }
+  slice_.add_cost(kCountCostNs * counts_.size());
+}
+
+// Sets results_. Returns false if the query needs stored rows.
+bool RollupCounter::evaluate_tuples(const ScannedPart& part) try {
+  tuple_match_ = tuples_->make_match();
+  const bool has_runs = scanner_.open_granule(part, tuple_match_, {});
+  granule_.attach_columns(*tuples_);
+  const std::span verdicts = granule_.allocate_array<Verdict>(tuple_match_.granule->row_count);
+  std::ranges::fill(verdicts, Verdict::kRejected);
+  results_ = {verdicts};
+  if (!has_runs) return true;
+  const RowList& rows = scanner_.select_rows_by_labels();
+  if (rows.empty()) return true;
+  grouper_.read_columns();
+  if (grouper_.needs_representative_row()) return false;
+  grouper_.mark_undecided_rows(rows);
+  // The text of a row without a message may be derived from its fields.
+  const bool are_sizes_unknown = scan_.counts_bytes && tuple_match_.granule->traits.has_empty_message;
+  for (const uint32_t row : rows) {
+    const bool is_decided =
+        scanner_.get_row_check(row) == RowCheck::kNone && !(are_sizes_unknown && tuples_->has_empty_message(row));
+    verdicts[row] = is_decided ? Verdict::kAccepted : Verdict::kUndecided;
+  }
+  results_.groups = granule_.expand_to_rows(grouper_.assign_groups(rows), rows);
+  if (plan_.sample) results_.samples = granule_.expand_to_rows(read_samples(granule_, *plan_.sample), rows);
+  writer_.reset_groups(grouper_.get_group_count());
+  return true;
+} catch (const RowsUnavailable&) {
+  return false;
+}
+
+// Which keys a label depends on is only known once it has been resolved. So that is repeated until it asks for no new
+// one, which after a job's first rollup is the first time.
+void RollupCounter::evaluate_labels(const ScannedPart& part, const RollupEntry& entry) {
+  while (true) {
+    names_ = query_.get_names();
+    if (names_.size() > kMaxNameCount || (!names_.empty() && !entry.has_section(kAggregateKeySection))) break;
+    if (!names_.empty() && !aggregates_) aggregates_.emplace(part.reader->get_file(), entry, *cells_);
+    tuples_.emplace(*cells_, aggregates_ ? &*aggregates_ : nullptr, names_);
+    list_tuples(/*reads_labels=*/true);
+    if (tuples_->empty()) return;
+    const bool is_evaluated = evaluate_tuples(part);
+    if (!tuples_->get_missing_names().empty()) {
+      query_.add_names(tuples_->get_missing_names());
+    } else if (is_evaluated) {
+      return;
+    } else {
+      break;
+    }
+  }
+  list_tuples(/*reads_labels=*/false);
+}
+
+// Keeps the counts of `service` that have rows which may match, and notes their cut slots.
+void RollupCounter::select_counts(Service& service) {
+  const bool has_line_filters = !plan_.message_filters.empty();
+  uint32_t end = service.first_count;
+  MinuteSlot last_cut_slot = INT32_MIN;
+  for (uint32_t index = service.first_count; index < service.end_count; ++index) {
+    const TupleCount count = counts_[index];
+    const Verdict verdict = count.tuple == kNoTuple ? Verdict::kUndecided : results_.verdicts[count.tuple];
+    if (verdict == Verdict::kRejected || count.row_count == 0) continue;
+    const SlotState state = classify_slot(count.slot).state;
+    if (state == SlotState::kOutside) continue;
+    if (state == SlotState::kCut) {
+      if (std::exchange(last_cut_slot, count.slot) != count.slot) {
+        ++service.cut_slot_count;
+        cut_slots_.insert(count.slot);
+      }
+    } else if (verdict == Verdict::kUndecided ||
+               (has_line_filters && (count.row_count == kUndecidedCount || scan_.counts_bytes))) {
+      service.is_undecided = true;
+    }
+    if (scan_.counts_bytes) byte_counts_[end] = byte_counts_[index];
+    counts_[end++] = count;
+  }
+  service.end_count = end;
+}
+
+// Returns the group of `tuple`, whose series has then been found.
+uint32_t RollupCounter::find_group(uint32_t tuple) {
+  const uint32_t group = results_.groups[tuple];
+  writer_.find_series(group, [&] {
+    const std::span runs = tuple_match_.runs;
+    while (tuple >= runs[tuple_run_].first_row + runs[tuple_run_].row_count) ++tuple_run_;
+    key_.clear();
+    grouper_.append_group_key(key_, runs[tuple_run_], EntryKind::kRow, tuple);
+    return key_.get_view();
+  });
+  return group;
+}
+
+void RollupCounter::add_counts(const Service& service) {
+  for (uint32_t index = service.first_count; index < service.end_count; ++index) {
+    const TupleCount count = counts_[index];
+    const KnownSlot& slot = classify_slot(count.slot);
+    if (slot.state != SlotState::kWhole) continue;
+    writer_.set_bucket(slot.bucket);
+    writer_.add_count(find_group(count.tuple), scan_.counts_bytes ? byte_counts_[index] : count.row_count);
+    slice_.statistics.matched_line_count += count.row_count;
+  }
+}
+
+// The tuples are ranked by group and sample once, so that sorting the counts by rank gives each bucket's distributions.
+void RollupCounter::add_samples(const Service& service) {
+  struct RankedTuple {
+    uint64_t key;
+    uint32_t group;
+    uint32_t tuple;
+  };
+  const std::span counts = counts_.get_span(service.first_count, service.end_count - service.first_count);
+  const auto [first_tuple, last_tuple] = std::ranges::minmax(counts, {}, &TupleCount::tuple);
+  Buffer<RankedTuple> ranked;
+  for (uint32_t tuple = first_tuple.tuple; tuple <= last_tuple.tuple; ++tuple) {
+    if (results_.verdicts[tuple] != Verdict::kRejected)
+      ranked.push_back({make_sort_key(results_.samples[tuple]), results_.groups[tuple], tuple});
+  }
+  radix_sort(ranked, 64, [](const RankedTuple& tuple) { return tuple.key; });
+  radix_sort(ranked, std::bit_width(grouper_.get_group_count() - 1),
+             [](const RankedTuple& tuple) { return tuple.group; });
+  const Buffer<uint32_t> ranks(last_tuple.tuple - first_tuple.tuple + 1);
+  for (uint32_t rank = 0; rank < ranked.size(); ++rank) ranks[ranked[rank].tuple - first_tuple.tuple] = rank;
+
+  std::vector<WindowBuckets::Bucket> buckets;
+  Buffer<PairCount> rank_counts;
+  for (const TupleCount& count : counts) {
+    const KnownSlot& slot = classify_slot(count.slot);
+    if (slot.state != SlotState::kWhole) continue;
+    if (buckets.empty() || buckets.back().index != slot.bucket.index) buckets.push_back(slot.bucket);
+    rank_counts.push_back(
+        {static_cast<uint32_t>(buckets.size() - 1), ranks[count.tuple - first_tuple.tuple], count.row_count});
+    slice_.statistics.matched_line_count += count.row_count;
+  }
+  combine_pair_counts(rank_counts);
+  Distribution distribution;
+  for (const PairCount* count = rank_counts.begin(); count != rank_counts.end(); distribution.clear()) {
+    const PairCount first = *count;
+    for (; count != rank_counts.end() && count->major == first.major &&
+           ranked[count->minor].group == ranked[first.minor].group;
+         ++count) {
+      const uint64_t key = ranked[count->minor].key;
+      if (distribution.empty() || distribution.back().key != key) distribution.push_back({key, 0});
+      distribution.back().count += count->count;
+    }
+    writer_.set_bucket(buckets[first.major]);
+    writer_.add_distribution(find_group(ranked[first.minor].tuple), distribution);
+  }
+  slice_.add_cost(4 * kCountCostNs * counts.size());
+}
+
+std::vector<RemainingScan> RollupCounter::list_remaining_scans(std::span<const GranuleMatch> matches) {
+  // By cut slot. Undecided services have no slot.
+  std::map<std::optional<MinuteSlot>, std::vector<SelectedRun>> runs_by_slot;
+  for (const Service& service : services_) {
+    if (!service.is_undecided && service.cut_slot_count == 0) continue;
+    const bool is_unknown = cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1];
+    const std::span counts = counts_.get_span(service.first_count, service.end_count - service.first_count);
+    for (const SelectedRun& selected : service.runs) {
+      const MinuteSlot last_slot = find_minute_slot(selected.run->max_timestamp_ns);
+      auto count =
+          std::ranges::lower_bound(counts, find_minute_slot(selected.run->min_timestamp_ns), {}, &TupleCount::slot);
+      if (service.is_undecided) {
+        if (is_unknown || (count != counts.end() && count->slot <= last_slot)) runs_by_slot[{}].push_back(selected);
+        continue;
+      }
+      for (; count != counts.end() && count->slot <= last_slot;
+           count = std::ranges::upper_bound(count, counts.end(), count->slot, {}, &TupleCount::slot)) {
+        if (classify_slot(count->slot).state == SlotState::kCut) runs_by_slot[count->slot].push_back(selected);
+      }
+    }
+  }
+  std::vector<RemainingScan> scans;
+  for (auto& [slot, runs] : runs_by_slot) {
+    RemainingScan& scan =
+        scans.emplace_back(writer_.get_time_range(), std::vector<GranuleMatch>(), cell_matches_.hints);
+    if (slot) {
+      const SlotTimes times = get_slot_times(*slot);
+      scan.time_range = {std::max(scan.time_range.min_ns, times.min_ns),
+                         std::min(scan.time_range.max_ns, times.max_ns)};
+    }
+    std::ranges::sort(runs, {}, &SelectedRun::match);
+    std::vector<const ServiceRun*> selected_runs;
+    for (uint32_t last_match = UINT32_MAX; const SelectedRun& selected : runs) {
+      if (std::exchange(last_match, selected.match) != selected.match) scan.matches.push_back(matches[selected.match]);
+      selected_runs.push_back(selected.run);
+    }
+    std::ranges::sort(selected_runs);
+    scan.hints.selected_runs = std::make_shared<const std::vector<const ServiceRun*>>(std::move(selected_runs));
+  }
+  return scans;
+}
+
+std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, const PartScope& scope,
+                                                       RollupMatches candidates) {
+  const RollupEntry& entry = *candidates.rollup;
+  const PartSummary& summary = part.logged.summary;
+  row_times_ = {summary.min_timestamp_ns, summary.max_timestamp_ns};
+  if (entry.segment_index < summary.segments.size()) {
+    const TimeSegment& segment = summary.segments[entry.segment_index];
+    row_times_ = {segment.min_timestamp_ns, segment.max_timestamp_ns};
+  }
+  known_slots_.fill({});
+  const bool counts_rows = can_count(scope) && has_whole_minute();
+  const bool searches = !plan_.message_filters.empty();
+  if ((!counts_rows && !query_.get_filter().requires_substring()) ||
+      (searches && !entry.has_section(kFragmentSection)) || !select_runs(part, candidates)) {
+    return {{writer_.get_time_range(), std::move(candidates.matches)}};
+  }
+
+  slice_.current_part = part.logged.id;
+  tuples_.reset();
+  aggregates_.reset();
+  cells_.emplace(part.reader->get_file(), entry);
+  list_services(part, candidates.matches);
+  if (searches) {
+    std::vector<uint32_t> indexes(services_.size());
+    std::ranges::transform(services_, indexes.begin(), &Service::index);
+    cell_matches_ = query_.get_filter().count_cell_rows(part.reader->get_file(), entry, *cells_, indexes,
+                                                        slice_.context.is_cancelled);
+  }
+  counts_rows ? evaluate_labels(part, entry) : list_tuples(/*reads_labels=*/false);
+  cut_slots_.clear();
+  for (Service& service : services_) select_counts(service);
+  tuple_run_ = 0;
+  for (Service& service : services_) {
+    service.is_undecided |=
+        cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1] ||
+        (cut_slots_.size() > kMaxCutSlotCount && service.cut_slot_count * kMinRunsPerCutSlot > service.runs.size());
+    if (service.first_count == service.end_count) continue;
+    service.is_undecided |= counts_[service.first_count].tuple == kNoTuple;
+    if (service.is_undecided) continue;
+    if (grouper_.depends_on_run()) writer_.reset_groups(grouper_.get_group_count());
+    plan_.sample ? add_samples(service) : add_counts(service);
+  }
+  return list_remaining_scans(candidates.matches);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,118 @@
+// Counts rows, or accumulates their samples, from a rollup, and says which rows it leaves to a scan: those of services
+// that it does not decide, and those of minutes that a bucket boundary cuts. Lives for one slice, on one thread.
+#pragma once
+
+#include <mutex>
+
+#include "query/shard/fragment_filter.h"
+#include "query/shard/rollup_matches.h"
+#include "query/shard/series_grouper.h"
+#include "query/shard/series_writer.h"
+#include "query/shard/tuple_columns.h"
+
+namespace wintrail {
+
+// What the slices of a job share. Thread-safe.
+class RollupQuery {
+ public:
+  explicit RollupQuery(std::span<const MessagePredicate> filters) : filter_(filters) {}
+
+  const FragmentFilter& get_filter() const { return filter_; }
+  // The names of the keys that resolving the query's labels has asked for so far.
+  std::vector<KeyName> get_names() const;
+  void add_names(std::span<const KeyName> names);
+
+ private:
+  const FragmentFilter filter_;
+  mutable std::mutex mutex_;
+  std::vector<KeyName> names_;
+};
+
+struct RemainingScan {
+  TimeRange time_range;
+  std::vector<GranuleMatch> matches;
+  SearchHints hints;
+};
+
+class RollupCounter {
+ public:
+  // The arguments must outlive the counter.
+  RollupCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
+                RollupQuery& query);
+
+  // False if rollups can neither count the rows of `scope` nor rule any out.
+  bool is_useful(const PartScope& scope) const;
+  // For the writer's time range, which must be that of `scope`.
+  std::vector<RemainingScan> count_rollup(const ScannedPart& part, const PartScope& scope, RollupMatches candidates);
+
+ private:
+  enum class SlotState : uint8_t { kOutside, kWhole, kCut };
+  struct KnownSlot {
+    columnar::MinuteSlot slot = INT32_MIN;
+    SlotState state = SlotState::kOutside;
+    WindowBuckets::Bucket bucket;
+  };
+  struct SelectedRun {
+    const ServiceRun* run = nullptr;
+    uint32_t match = 0;
+    uint32_t service = 0;
+  };
+  struct Service {
+    uint32_t index = 0;  // In the rollup.
+    std::span<const SelectedRun> runs;
+    // Of counts_. If tuples_ lacks the service, they are its cells, without a tuple.
+    uint32_t first_count = 0;
+    uint32_t end_count = 0;
+    uint32_t cut_slot_count = 0;
+    bool is_undecided = false;
+  };
+  // Of the tuples' granule.
+  struct TupleResults {
+    std::span<const Verdict> verdicts;
+    std::span<const uint32_t> groups;
+    std::span<const double> samples;
+  };
+
+  bool can_count(const PartScope& scope) const;
+  bool has_whole_minute();
+  bool select_runs(const ScannedPart& part, const RollupMatches& candidates);
+  void list_services(const ScannedPart& part, std::span<const GranuleMatch> matches);
+  const KnownSlot& classify_slot(columnar::MinuteSlot slot);
+  void list_tuples(bool reads_labels);
+  void evaluate_labels(const ScannedPart& part, const columnar::RollupEntry& entry);
+  bool evaluate_tuples(const ScannedPart& part);
+  void select_counts(Service& service);
+  uint32_t find_group(uint32_t tuple);
+  void add_counts(const Service& service);
+  void add_samples(const Service& service);
+  std::vector<RemainingScan> list_remaining_scans(std::span<const GranuleMatch> matches);
+
+  const CountScan& scan_;
+  const ScanPlan& plan_;
+  GranuleScanner& scanner_;
+  OpenGranule& granule_;
+  Slice& slice_;
+  SeriesGrouper& grouper_;
+  SeriesWriter& writer_;
+  RollupQuery& query_;
+
+  // Of the current rollup.
+  TimeRange row_times_;  // Of its time segment.
+  std::array<KnownSlot, 256> known_slots_;
+  std::vector<SelectedRun> runs_;
+  std::vector<Service> services_;
+  std::optional<columnar::RollupCells> cells_;
+  std::optional<columnar::RollupAggregates> aggregates_;
+  FragmentFilter::CellMatches cell_matches_;  // Empty without line filters.
+  std::vector<KeyName> names_;
+  std::optional<TupleColumns> tuples_;
+  GranuleMatch tuple_match_;
+  size_t tuple_run_ = 0;  // Of tuple_match_. It only advances.
+  TupleResults results_;
+  columnar::Buffer<columnar::TupleCount> counts_;
+  columnar::Buffer<uint64_t> byte_counts_;  // Parallel to counts_, if the scan counts bytes.
+  absl::flat_hash_set<columnar::MinuteSlot> cut_slots_;
+  columnar::ByteBuffer key_;
+};
+
+}  // namespace wintrail

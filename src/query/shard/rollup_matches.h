@@ -1,0 +1,25 @@
+// Relates the runs of candidate granules to the rollups of their part.
+#pragma once
+
+#include "part/reader.h"
+#include "part/rollup/cell_section.h"
+
+namespace wintrail {
+
+// Returns the rollup that lists `service_key` in the time segment, or null.
+const columnar::RollupEntry* find_rollup(const columnar::RollupDirectory& directory, uint32_t segment_index,
+                                         std::string_view service_key);
+
+// Returns the index of `service_key`, which the rollup must list. It is found fastest at or just after `hint`.
+uint32_t find_rollup_service(const columnar::RollupCells& cells, std::string_view service_key, uint32_t hint);
+
+struct RollupMatches {
+  const columnar::RollupEntry* rollup = nullptr;
+  std::vector<GranuleMatch> matches;
+};
+
+// Takes the runs that a rollup lists out of `matches`. A match is split if its runs belong to several.
+std::vector<RollupMatches> take_rollup_matches(const columnar::RollupDirectory& directory,
+                                               std::vector<GranuleMatch>& matches);
+
+}  // namespace wintrail

@@ -1,0 +1,102 @@
+#include "query/shard/rollup_pruner.h"
+
+#include "part/codec/integer_codec.h"
+#include "query/shard/rollup_matches.h"
+
+namespace wintrail {
+
+using namespace columnar;
+
+namespace {
+
+constexpr uint64_t kSearchRowCostNs = 20;
+constexpr uint64_t kRunCostNs = 30;
+// A search moves on in time, so it seldom needs again what it forgets at this size.
+constexpr uint64_t kMaxKnownBytes = uint64_t{8} << 20;
+constexpr uint64_t kEntryOverheadBytes = 96;
+
+}  // namespace
+
+RollupPruner::PossibleCells RollupPruner::search_rollup(Slice& slice, const PartInput& file,
+                                                        const RollupEntry& entry) const {
+  slice.add_cost(FragmentFilter::estimate_cost_ns(entry));
+  const RollupCells cells(file, entry);
+  const FragmentFilter::CellMatches matches =
+      filter_.count_cell_rows(file, entry, cells, list_indexes(cells.services.size()), slice.context.is_cancelled);
+  PossibleCells possible{.hints = matches.hints, .byte_count = kEntryOverheadBytes + cells.levels.bytes.size()};
+  for (size_t row_class = 0; row_class < cells.levels.size(); ++row_class)
+    possible.levels.emplace_back(cells.levels[row_class]);
+  for (size_t service = 0; service < cells.services.size(); ++service) {
+    std::vector<PossibleCell> service_cells;
+    for (uint32_t cell = cells.cell_offsets[service]; cell < cells.cell_offsets[service + 1]; ++cell) {
+      if (matches.row_counts[cell] > 0) service_cells.push_back({cells.slots[cell], cells.classes[cell]});
+    }
+    if (service_cells.empty() && cells.cell_offsets[service] < cells.cell_offsets[service + 1]) continue;
+    possible.byte_count += kEntryOverheadBytes + cells.services[service].size() + std::span(service_cells).size_bytes();
+    possible.cells.emplace(cells.services[service], std::move(service_cells));
+  }
+  return possible;
+}
+
+// Returns null if `row_count` more rows should be scanned instead.
+std::shared_ptr<const RollupPruner::PossibleCells> RollupPruner::load_cells(GranuleScanner& scanner,
+                                                                            const ScannedPart& part,
+                                                                            const RollupEntry& entry,
+                                                                            uint64_t row_count) {
+  std::unique_lock lock(mutex_);
+  if (byte_count_ > kMaxKnownBytes) {
+    rollups_.clear();
+    byte_count_ = 0;
+  }
+  std::shared_ptr<KnownRollup>& slot = rollups_[{part.logged.id, entry.offset}];
+  const std::shared_ptr<KnownRollup> known = slot ? slot : slot = std::make_shared<KnownRollup>();
+  lock.unlock();
+  const std::scoped_lock rollup_lock(known->mutex);
+  if (known->possible) return known->possible;
+  known->scan_cost_ns += kSearchRowCostNs * row_count;
+  if (scanner.get_plan().services && known->scan_cost_ns < FragmentFilter::estimate_cost_ns(entry)) return nullptr;
+  known->possible = std::make_shared<const PossibleCells>(
+      search_rollup(scanner.get_granule().get_slice(), part.reader->get_file(), entry));
+  lock.lock();
+  byte_count_ += known->possible->byte_count;
+  return known->possible;
+}
+
+bool RollupPruner::is_ruled_out(GranuleScanner& scanner, const ScannedPart& part, std::span<const GranuleMatch> group,
+                                SearchHints& hints) {
+  if (!filter_.requires_substring()) return false;
+  Slice& slice = scanner.get_granule().get_slice();
+  slice.current_part = part.logged.id;
+  const std::shared_ptr<const RollupDirectory> directory = part.reader->load_rollup_directory();
+  const RollupEntry* entry = nullptr;
+  std::shared_ptr<const PossibleCells> possible;
+  SearchHints shared_hints{UINT32_MAX, UINT32_MAX};
+  bool may_match = false;
+  for (const GranuleMatch& match : group) {
+    slice.add_cost(kRunCostNs * match.runs.size());
+    const bool uses_levels = !scanner.get_plan().level_filters.empty() && scanner.are_filters_in_index(part, &match);
+    for (const ServiceRun& run : match.runs) {
+      if (entry == nullptr || run.service > entry->last_service) {
+        entry = find_rollup(*directory, match.granule->segment_index, run.service);
+        if (entry == nullptr || !entry->has_section(kFragmentSection)) return false;
+        possible = load_cells(scanner, part, *entry, group.size() * match.granule->row_count);
+        if (!possible) return false;
+        shared_hints.absent_filters &= possible->hints.absent_filters;
+        shared_hints.filters_absent_from_lines &= possible->hints.filters_absent_from_lines;
+      }
+      if (may_match) continue;
+      const auto found = possible->cells.find(absl::string_view(run.service.data(), run.service.size()));
+      if (found == possible->cells.end()) continue;
+      const std::span cells = std::span(
+          std::ranges::lower_bound(found->second, find_minute_slot(run.min_timestamp_ns), {}, &PossibleCell::slot),
+          std::ranges::upper_bound(found->second, find_minute_slot(run.max_timestamp_ns), {}, &PossibleCell::slot));
+      may_match = found->second.empty() || std::ranges::any_of(cells, [&](PossibleCell cell) {
+                    return !uses_levels || scanner.accepts_level_name(possible->levels[cell.row_class]);
+                  });
+    }
+  }
+  hints = shared_hints;
+  return !may_match;
+}
+
+}  // namespace wintrail
