@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster
@@ -34,6 +35,18 @@ def test_reports_of_two_generators_merge(cluster, tmp_path):
     assert counters["checked_answers"] > 100
     assert {"status_by_route", "full_scan"} <= json.loads((tmp_path / "merged.json").read_text())["latencies"].keys()
     assert counters["wrong_answers"] == counters["failed_queries"] == 0
+
+
+def test_new_queries_with_unaligned_windows_are_checked(cluster, tmp_path):
+    # The bound of a window falls inside the run.
+    offset_ms = round((time.time() + 2) * 1000) % 60_000
+    run_bench("run", "--cluster-dir", cluster.directory, *SMALL_LOAD, "--scan-interval", "500ms", "--duration", "4s",
+              "--query-rate", 200, "--new-queries", "--window-offset", f"{offset_ms}ms", "--json", tmp_path / "r.json")
+    report = json.loads((tmp_path / "r.json").read_text())
+    assert report["counters"]["audited_lines"] == report["counters"]["acknowledged_lines"]
+    assert report["counters"]["checked_answers"] > 100
+    assert {"newest_errors", "customer_lines", "id_lookup", "percentile"} <= report["latencies"].keys()
+    assert report["counters"]["wrong_answers"] == report["counters"]["failed_queries"] == 0
 
 
 def test_replay_detects_lines_that_are_stored_twice(cluster, tmp_path):

@@ -14,7 +14,9 @@ constexpr size_t kSampleConcurrency = 8;
 
 Task<> Auditor::audit_continuously() {
   for (Bucket bucket = get_bucket(context_.schedule.start_ns) - 1;; ++bucket) {
-    co_await sleep_until(context_.runtime, convert_to_time_point((bucket * kBucketNs) + kAuditDelayNs));
+    co_await sleep_until(
+        context_.runtime,
+        convert_to_time_point(context_.ledger.make_range(bucket, bucket).get_end_ns() + kAuditDelayNs));
     co_await audit_counts(bucket);
   }
 }

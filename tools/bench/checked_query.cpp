@@ -23,6 +23,18 @@ CheckResult CheckedQuery::check_response(std::string_view body) const {
   return result;
 }
 
+void CheckedQuery::add_unique_matcher(Random& random) {
+  std::string& query = parameters_.front().second;
+  const size_t start = query.find('{') + 1;
+  query.insert(start, fmt::format(R"(level!="{}"{})", draw_absent_word(random), query[start] == '}' ? "" : ", "));
+}
+
+std::string draw_absent_word(Random& random) {
+  std::string word = "q";
+  while (word.size() < 10) word += static_cast<char>('g' + random.draw_below(20));
+  return word;
+}
+
 std::string quote_string(std::string_view text) {
   std::string literal;
   append_json_string(literal, text);

@@ -35,6 +35,8 @@ class CheckedQuery {
 
   // The parameters of GET /api/v1/query.
   const NameValuePairs& get_parameters() const { return parameters_; }
+  // Adds a matcher that every line passes, so that no cached result applies to the query.
+  void add_unique_matcher(Random& random);
   // `body` is that of a response with status 200. A malformed one is a wrong answer.
   CheckResult check_response(std::string_view body) const;
 
@@ -46,6 +48,8 @@ class CheckedQuery {
 
 // Returns `text` as a LogQL string literal.
 std::string quote_string(std::string_view text);
+// Returns a word that no line has.
+std::string draw_absent_word(Random& random);
 std::string make_service_selector(std::string_view service);
 // Selects the lines of `service`, and makes labels of the values of their requests.
 std::string make_request_pipeline(const Ledger& ledger, ServiceIndex service);
@@ -54,8 +58,14 @@ std::string make_request_pipeline(const Ledger& ledger, ServiceIndex service);
 std::unique_ptr<CheckedQuery> make_newest_lines_query(const Ledger& ledger, ServiceIndex service, LineFilter filter,
                                                       int64_t now_ns);
 // Searches all services' last hour for the trace_id of the acknowledged `line`, or else for a hexadecimal id in its
-// message. Returns null if it has neither.
-std::unique_ptr<CheckedQuery> make_id_lookup_query(const Ledger& ledger, std::string_view line);
+// message. Returns null if it has neither. With `is_substring`, only the second applies, and it is typed as a
+// substring.
+std::unique_ptr<CheckedQuery> make_id_lookup_query(const Ledger& ledger, std::string_view line,
+                                                   bool is_substring = false);
+// These two fetch the newest lines of its service up to the acknowledged `line`: those with a random phrase of its
+// message, or those of its customer. They return null if it has none.
+std::unique_ptr<CheckedQuery> make_phrase_lines_query(const Ledger& ledger, std::string_view line, Random& random);
+std::unique_ptr<CheckedQuery> make_customer_lines_query(const Ledger& ledger, std::string_view line);
 // Fetches the acknowledged `line` by service and timestamp, and compares every field.
 std::unique_ptr<CheckedQuery> make_content_query(const Ledger& ledger, std::string_view line);
 

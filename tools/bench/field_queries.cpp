@@ -101,7 +101,7 @@ class PercentileQuery final : public MetricQuery {
         const auto percentile = point.at(1).to_number<double>();
         if (ledger_.knows_all_lines() && !is_possible(percentile, unanswered[bucket], sent[bucket])) {
           result.add_problem(fmt::format("the sent lines cannot have the percentile {} at {}", percentile,
-                                         format_rfc3339(bucket * kBucketNs)));
+                                         format_rfc3339(range_.get_bucket_end_ns(bucket))));
         }
         unanswered.erase(bucket);
         sent.erase(bucket);

@@ -35,8 +35,7 @@ void count_line(LineCounts& counts, const LineRecord& record, int increment) {
 }  // namespace
 
 struct alignas(64) Ledger::ServiceState {
-  BucketState& get_bucket_state(int64_t timestamp_ns, int64_t now_ns) {
-    const Bucket bucket = get_bucket(timestamp_ns);
+  BucketState& get_bucket_state(Bucket bucket, int64_t now_ns) {
     const BucketState* hint = last_bucket.load(std::memory_order_relaxed);
     if (hint != nullptr && hint->bucket == bucket) return buckets[hint - buckets.data()];
     auto found = std::ranges::lower_bound(buckets, bucket, {}, &BucketState::bucket);
@@ -134,7 +133,7 @@ BatchId Ledger::record_sent(const Batch& batch, int64_t now_ns) {
   const BatchId id = history_.add_batch(now_ns);
   int64_t newest_ns = 0;
   visit_records(batch, [&](ServiceState& state, const LineRecord& record) {
-    count_line(state.get_bucket_state(record.timestamp_ns, now_ns).sent, record, 1);
+    count_line(state.get_bucket_state(find_bucket(record.timestamp_ns), now_ns).sent, record, 1);
     const RecentLines::Entry entry{record.timestamp_ns, record.message_hash, id};
     state.recent_lines.add_line(entry, history_, now_ns);
     state.next_entry.store(std::to_address(state.recent_lines.get_entries().end()), std::memory_order_relaxed);
@@ -162,7 +161,7 @@ void Ledger::sample_services(const Batch& batch) {
 void Ledger::record_acknowledged(BatchId id, const Batch& batch, int64_t now_ns) {
   history_.acknowledge_batch(id, now_ns);
   visit_records(batch, [&](ServiceState& state, const LineRecord& record) {
-    count_line(state.get_bucket_state(record.timestamp_ns, now_ns).acknowledged, record, 1);
+    count_line(state.get_bucket_state(find_bucket(record.timestamp_ns), now_ns).acknowledged, record, 1);
   });
   if (batch.unchecked_line_count > 0 || batch.records.empty()) return;
   sample_line(batch, history_.get_sent_ns(id));
@@ -186,8 +185,8 @@ void Ledger::sample_line(const Batch& batch, int64_t sent_ns) {
 }
 
 void Ledger::record_refused(const Batch& batch) {
-  visit_records(batch, [](ServiceState& state, const LineRecord& record) {
-    count_line(state.get_bucket_state(record.timestamp_ns, 0).sent, record, -1);
+  visit_records(batch, [this](ServiceState& state, const LineRecord& record) {
+    count_line(state.get_bucket_state(find_bucket(record.timestamp_ns), 0).sent, record, -1);
   });
 }
 
@@ -231,8 +230,8 @@ std::set<Bucket> Ledger::get_buckets() const {
 }
 
 BucketRange Ledger::get_last_hour() const {
-  const Bucket last = get_bucket(newest_timestamp_ns_);
-  return {last - 59, last};
+  const Bucket last = find_bucket(newest_timestamp_ns_);
+  return make_range(last - 59, last);
 }
 
 std::vector<std::string> Ledger::get_sampled_lines(int64_t now_ns) const {

@@ -18,6 +18,7 @@
 namespace wintrail::bench {
 
 // Bucket n holds the timestamps in ((n - 1) * kBucketNs, n * kBucketNs], as a LogQL range of one minute does.
+// All bounds are later by LedgerOptions::window_offset.
 using Bucket = int64_t;
 inline constexpr int64_t kBucketNs = 60 * kSecondNs;
 inline Bucket get_bucket(int64_t time_ns) { return (time_ns / kBucketNs) + (time_ns % kBucketNs > 0 ? 1 : 0); }
@@ -26,9 +27,11 @@ inline Bucket get_bucket(int64_t time_ns) { return (time_ns / kBucketNs) + (time
 struct BucketRange {
   Bucket first = 0;
   Bucket last = 0;
+  int64_t offset_ns = 0;
 
-  int64_t get_start_ns() const { return ((first - 1) * kBucketNs) + 1; }
-  int64_t get_end_ns() const { return (last * kBucketNs) + 1; }
+  int64_t get_bucket_end_ns(Bucket bucket) const { return (bucket * kBucketNs) + offset_ns; }
+  int64_t get_start_ns() const { return get_bucket_end_ns(first - 1) + 1; }
+  int64_t get_end_ns() const { return get_bucket_end_ns(last) + 1; }
 };
 
 struct LineCounts {
@@ -65,6 +68,8 @@ struct LedgerOptions {
   bool knows_all_lines = true;
   // True if no two lines are identical.
   bool has_distinct_lines = true;
+  // From each whole minute to the bound of a bucket, and so of a window. Whole milliseconds.
+  Duration window_offset{};
 };
 
 class Ledger {
@@ -97,6 +102,7 @@ class Ledger {
   SentLines get_sent_lines(ServiceIndex service, LineFilter filter, int64_t start_ns, int64_t end_ns,
                            int64_t query_start_ns) const;
   std::set<Bucket> get_buckets() const;
+  BucketRange make_range(Bucket first, Bucket last) const { return {first, last, options_.window_offset.count()}; }
   // The hour up to the newest timestamp that was not in the future when it was sent.
   BucketRange get_last_hour() const;
 
@@ -114,6 +120,7 @@ class Ledger {
     int64_t sent_ns;
   };
 
+  Bucket find_bucket(int64_t timestamp_ns) const { return get_bucket(timestamp_ns - options_.window_offset.count()); }
   template <class Function>
   void visit_records(const Batch& batch, Function update_service);
   void sample_services(const Batch& batch);

@@ -130,6 +130,8 @@ class SingleLineQuery final : public CheckedQuery {
   SingleLineQuery(const Ledger& ledger, json::object expected, NameValuePairs parameters, std::string id)
       : is_unique_(ledger.has_distinct_lines()), expected_(std::move(expected)), id_(std::move(id)) {
     parameters_ = std::move(parameters);
+    const std::string& query = parameters_.front().second;
+    has_parser_ = query.find("} | json") != std::string::npos || query.find("} | logfmt") != std::string::npos;
     expected_["timestamp"] = format_rfc3339(get_timestamp_ns(expected_));
   }
 
@@ -154,8 +156,9 @@ class SingleLineQuery final : public CheckedQuery {
   }
 
   bool is_expected(const json::value& line) const {
-    if (parse_level(get_text_field(expected_, "level")) != Level::kOther) return line.as_object() == expected_;
-    // The server derives the level and may move other fields into it.
+    if (!has_parser_ && parse_level(get_text_field(expected_, "level")) != Level::kOther)
+      return line.as_object() == expected_;
+    // A parser adds fields. The server derives the level and may move other fields into it.
     return std::ranges::all_of(expected_, [&](const json::key_value_pair& field) {
       const json::value* value = line.as_object().if_contains(field.key());
       return field.key() == "level" || (value != nullptr && *value == field.value());
@@ -163,6 +166,7 @@ class SingleLineQuery final : public CheckedQuery {
   }
 
   bool is_unique_;
+  bool has_parser_ = false;
   json::object expected_;
   std::string id_;
 };
@@ -185,22 +189,61 @@ std::string_view find_hex_id(std::string_view text) {
   return {};
 }
 
+// `expected` is the newest line that `query` can return, so it is on the first page.
+std::unique_ptr<CheckedQuery> make_preceding_lines_query(const Ledger& ledger, json::object expected, std::string query,
+                                                         std::string_view required_text) {
+  const int64_t end_ns = get_timestamp_ns(expected) + 1;
+  std::string text(required_text);
+  NameValuePairs parameters =
+      make_log_parameters(std::move(query), end_ns - (60 * kBucketNs), end_ns, kNewestLineCount);
+  return std::make_unique<SingleLineQuery>(ledger, std::move(expected), std::move(parameters), std::move(text));
+}
+
 }  // namespace
+
+std::unique_ptr<CheckedQuery> make_phrase_lines_query(const Ledger& ledger, std::string_view line, Random& random) {
+  constexpr size_t kMinPhraseBytes = 6;
+  const std::optional<json::object> expected = parse_sent_line(line);
+  if (!expected) return nullptr;
+  std::vector<std::string_view> phrases;
+  for (std::string_view text = get_text_field(*expected, "message"); !text.empty();) {
+    const auto* end = std::ranges::find_if(text, [](char byte) { return !absl::ascii_isalpha(byte) && byte != ' '; });
+    if (std::cmp_greater_equal(end - text.begin(), kMinPhraseBytes)) phrases.emplace_back(text.begin(), end);
+    text.remove_prefix(std::min<size_t>(end - text.begin() + 1, text.size()));
+  }
+  if (phrases.empty()) return nullptr;
+  const std::string_view phrase = random.draw_item(phrases);
+  const std::string selector = make_service_selector(get_text_field(*expected, "service"));
+  return make_preceding_lines_query(ledger, *expected, fmt::format(R"({} |= "{}")", selector, phrase), phrase);
+}
+
+std::unique_ptr<CheckedQuery> make_customer_lines_query(const Ledger& ledger, std::string_view line) {
+  const std::optional<json::object> expected = parse_sent_line(line);
+  const std::optional<ServiceIndex> service =
+      expected ? ledger.find_service(get_text_field(*expected, "service")) : std::nullopt;
+  const size_t start = line.find("cus_");
+  if (!service || start == std::string_view::npos || ledger.get_request_format(*service) == RequestFormat::kNone)
+    return nullptr;
+  const std::string_view customer = line.substr(start, kTrackedCustomer.size());
+  return make_preceding_lines_query(
+      ledger, *expected, fmt::format(R"({} | customer_id="{}")", make_request_pipeline(ledger, *service), customer),
+      customer);
+}
 
 std::unique_ptr<CheckedQuery> make_newest_lines_query(const Ledger& ledger, ServiceIndex service, LineFilter filter,
                                                       int64_t now_ns) {
   return std::make_unique<NewestLinesQuery>(ledger, service, filter, now_ns);
 }
 
-std::unique_ptr<CheckedQuery> make_id_lookup_query(const Ledger& ledger, std::string_view line) {
+std::unique_ptr<CheckedQuery> make_id_lookup_query(const Ledger& ledger, std::string_view line, bool is_substring) {
   std::optional<json::object> expected = parse_sent_line(line);
   if (!expected) return nullptr;
   std::string id(get_text_field(*expected, "trace_id"));
   std::string query = fmt::format(R"({{trace_id="{}"}})", id);
-  if (!is_hex_id(id)) {
+  if (is_substring || !is_hex_id(id)) {
     id = find_hex_id(get_text_field(*expected, "message"));
     if (id.empty()) return nullptr;
-    query = fmt::format(R"({{}} |~ "\\b{}\\b")", id);
+    query = is_substring ? fmt::format(R"({{}} |= "{}")", id) : fmt::format(R"({{}} |~ "\\b{}\\b")", id);
   }
   const BucketRange hour = ledger.get_last_hour();
   const int64_t timestamp_ns = get_timestamp_ns(*expected);

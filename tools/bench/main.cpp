@@ -57,7 +57,11 @@ void apply_incident_defaults(const CLI::App& command, WorkloadOptions& options) 
   if (command.count("--late-fraction") == 0) options.late_fraction = 0.02;
 }
 
-void apply_incident_defaults(const CLI::App& command, BenchmarkOptions& options) {
+void apply_query_defaults(const CLI::App& command, BenchmarkOptions& options) {
+  Duration& offset = options.ledger.window_offset;
+  if (options.queries.are_queries_new && command.count("--window-offset") == 0) offset = 17'321ms;
+  if (offset < 0s || offset >= 1min || offset % 1ms != 0s)
+    throw_failure(ErrorCode::kBadRequest, "--window-offset must be whole milliseconds, from 0 to under a minute");
   if (!options.input_paths.empty()) options.workload.shape = LineShape::kStandard;
   if (options.workload.shape != LineShape::kIncident) return;
   apply_incident_defaults(command, options.workload);
@@ -138,6 +142,10 @@ void add_schedule_options(CLI::App& command, BenchmarkOptions& options) {
       ->expected(1, kQuerySeries.size());
   add_duration_option(command, "--scan-interval", options.queries.full_scan_interval,
                       "Time between scans of all services; 0 for none");
+  command.add_flag("--new-queries", options.queries.are_queries_new,
+                   "Repeat no query, take terms and ids from the lines, and cut minutes with each window");
+  add_duration_option(command, "--window-offset", options.ledger.window_offset,
+                      "From a whole minute to the bounds of windows; default: 17321ms with --new-queries, else 0");
   command.add_flag("--faults", options.has_faults, "Machines will fail: judge requests to failed gateways separately");
 
   add_start_time_option(command, options.start_ns, "When all generators start; default: now");
@@ -161,7 +169,7 @@ void register_run_command(CLI::App& parent) {
   add_schedule_options(command, *options);
   add_report_options(command, *report);
   set_command_action(command, [&command, options, report] {
-    apply_incident_defaults(command, *options);
+    apply_query_defaults(command, *options);
     const char* token = std::getenv("WINTRAIL_TOKEN");
     if (options->gateways.token.empty() && token != nullptr) options->gateways.token = token;
     return publish_report(run_benchmark(*options), *report);

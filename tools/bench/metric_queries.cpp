@@ -15,7 +15,7 @@ constexpr size_t kTopServiceCount = 10;
 constexpr ServiceIndex kTopCandidateCount = 256;
 
 NameValuePairs make_instant_parameters(std::string query, BucketRange range) {
-  return {{"query", std::move(query)}, {"time", format_rfc3339(range.last * kBucketNs)}};
+  return {{"query", std::move(query)}, {"time", format_rfc3339(range.get_bucket_end_ns(range.last))}};
 }
 
 uint64_t get_instant_value(const json::value& series) { return series.at("values").at(0).at(1).to_number<uint64_t>(); }
@@ -38,9 +38,8 @@ CountSelector select_possible_level(Level level) {
 
 // The excluded word is in no line, and differs for each `now_ns`.
 std::string make_unseen_filters(size_t term_index, int64_t now_ns) {
-  std::string word = "q";
-  for (Random random(now_ns); word.size() < 10;) word += static_cast<char>('g' + random.draw_below(20));
-  return fmt::format(R"(|= {} != "{}")", quote_string(kSearchTerms[term_index]), word);
+  Random random(now_ns);
+  return fmt::format(R"(|= {} != "{}")", quote_string(kSearchTerms[term_index]), draw_absent_word(random));
 }
 
 CountSelector select_search_term(size_t term_index) {
@@ -211,7 +210,7 @@ std::unique_ptr<CheckedQuery> make_top_statuses_query(const Ledger& ledger, int6
   };
   TopServicesQuery::Subject subject{"{} | status >= 500 ", select_count, select_count, RequestFormat::kFields};
   const Bucket last = ledger.get_last_hour().last;
-  return std::make_unique<TopServicesQuery>(ledger, BucketRange{last - 4, last}, std::move(subject), now_ns);
+  return std::make_unique<TopServicesQuery>(ledger, ledger.make_range(last - 4, last), std::move(subject), now_ns);
 }
 
 std::unique_ptr<CheckedQuery> make_full_scan_query(const Ledger& ledger, size_t term_index, int64_t now_ns) {
@@ -222,7 +221,7 @@ std::unique_ptr<CheckedQuery> make_full_scan_query(const Ledger& ledger, size_t 
 
 std::unique_ptr<CheckedQuery> make_audit_query(const Ledger& ledger, std::string_view selector, Bucket bucket,
                                                int64_t now_ns) {
-  return std::make_unique<AuditQuery>(ledger, selector, BucketRange{bucket, bucket}, now_ns);
+  return std::make_unique<AuditQuery>(ledger, selector, ledger.make_range(bucket, bucket), now_ns);
 }
 
 }  // namespace wintrail::bench

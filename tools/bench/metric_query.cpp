@@ -10,8 +10,8 @@ namespace json = boost::json;
 
 NameValuePairs make_range_parameters(std::string query, BucketRange range) {
   return {{"query", std::move(query)},
-          {"start", format_rfc3339(range.first * kBucketNs)},
-          {"end", format_rfc3339((range.last * kBucketNs) + kSecondNs)},
+          {"start", format_rfc3339(range.get_bucket_end_ns(range.first))},
+          {"end", format_rfc3339(range.get_bucket_end_ns(range.last) + kSecondNs)},
           {"step", "60s"}};
 }
 
@@ -20,13 +20,14 @@ std::string_view get_label(const json::value& series, std::string_view name) {
   return value != nullptr ? std::string_view(value->as_string()) : std::string_view();
 }
 
-Bucket get_point_bucket(const json::value& point) {
-  const int64_t time_ns = std::llround(point.at(0).to_number<double>()) * kSecondNs;
+Bucket MetricQuery::get_point_bucket(const json::value& point) const {
+  const int64_t time_ns =
+      (std::llround(point.at(0).to_number<double>() * 1000) * (kSecondNs / 1000)) - range_.offset_ns;
   if (time_ns % kBucketNs != 0) throw std::runtime_error("a point is not on a step");
   return get_bucket(time_ns);
 }
 
-void add_series_values(const json::value& series, CountsByBucket& counts) {
+void MetricQuery::add_series_values(const json::value& series, CountsByBucket& counts) const {
   for (const json::value& point : series.at("values").as_array()) {
     counts[get_point_bucket(point)] += point.at(1).to_number<uint64_t>();
   }
@@ -44,7 +45,8 @@ void MetricQuery::check_count(const Comparison& count, std::string_view subject,
   }
   if (!result.is_correct()) return;
   result.add_problem(fmt::format("the count of {} at {} is {}, with {} acknowledged and {} sent", subject,
-                                 format_rfc3339(bucket * kBucketNs), count.returned, count.acknowledged, count.sent));
+                                 format_rfc3339(range_.get_bucket_end_ns(bucket)), count.returned, count.acknowledged,
+                                 count.sent));
 }
 
 void MetricQuery::check_series(const CountsByBucket& returned, const BucketCounts& acknowledged,

@@ -13,8 +13,6 @@ using CountsByBucket = std::map<Bucket, uint64_t>;
 // Evaluates `query` at the end of each bucket.
 NameValuePairs make_range_parameters(std::string query, BucketRange range);
 std::string_view get_label(const boost::json::value& series, std::string_view name);
-Bucket get_point_bucket(const boost::json::value& point);
-void add_series_values(const boost::json::value& series, CountsByBucket& counts);
 
 class MetricQuery : public CheckedQuery {
  protected:
@@ -26,6 +24,8 @@ class MetricQuery : public CheckedQuery {
     uint64_t returned = 0;
   };
 
+  Bucket get_point_bucket(const boost::json::value& point) const;
+  void add_series_values(const boost::json::value& series, CountsByBucket& counts) const;
   void check_count(const Comparison& count, std::string_view subject, Bucket bucket, CheckResult& result) const;
   void check_series(const CountsByBucket& returned, const BucketCounts& acknowledged, const CountSelector& select_lower,
                     const BucketCounts& sent, const CountSelector& select_upper, std::string_view subject,

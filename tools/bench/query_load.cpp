@@ -18,10 +18,11 @@ Series draw_series(const std::vector<double>& weights, Random& random) {
   return kQuerySeries[index];
 }
 
-std::unique_ptr<CheckedQuery> draw_id_lookup(const Ledger& ledger, Random& random, int64_t now_ns) {
+// make_query(line) returns null for a line that does not suit it.
+std::unique_ptr<CheckedQuery> draw_line_query(const Ledger& ledger, Random& random, auto make_query) {
   for (int draw = 0; draw < kMaxSampleDraws; ++draw) {
-    const std::optional<std::string> line = ledger.draw_sampled_line(random, now_ns);
-    if (auto query = line ? make_id_lookup_query(ledger, *line) : nullptr) return query;
+    const std::optional<std::string> line = ledger.draw_sampled_line(random, get_now_ns());
+    if (auto query = line ? make_query(*line) : nullptr) return query;
   }
   return nullptr;
 }
@@ -66,8 +67,22 @@ std::unique_ptr<CheckedQuery> draw_query(Series series, const Ledger& ledger, Ra
     case Series::kFullScan:
       return make_full_scan_query(ledger, random.draw_below(kSearchTerms.size()), now_ns);
     default:
-      return draw_id_lookup(ledger, random, now_ns);
+      return draw_line_query(ledger, random, [&](std::string_view line) { return make_id_lookup_query(ledger, line); });
   }
+}
+
+std::unique_ptr<CheckedQuery> draw_new_query(Series series, const Ledger& ledger, Random& random) {
+  const bool uses_line = series == Series::kNewestErrors || series == Series::kCustomerLines ||
+                         (series == Series::kIdLookup && random.draw_below(2) == 0);
+  const auto make_query = [&](std::string_view line) {
+    if (series == Series::kIdLookup) return make_id_lookup_query(ledger, line, /*is_substring=*/true);
+    return series == Series::kCustomerLines ? make_customer_lines_query(ledger, line)
+                                            : make_phrase_lines_query(ledger, line, random);
+  };
+  std::unique_ptr<CheckedQuery> query =
+      uses_line ? draw_line_query(ledger, random, make_query) : draw_query(series, ledger, random);
+  if (query) query->add_unique_matcher(random);
+  return query;
 }
 
 Task<Ok> run_query(LoadContext context, std::unique_ptr<CheckedQuery> query, Series series, size_t gateway,
@@ -98,7 +113,8 @@ Task<> run_query_load(LoadContext context, QueryLoadOptions options) {
   int64_t scan_due_ns = options.full_scan_interval > 0s ? due_ns + options.full_scan_interval.count() : INT64_MAX;
   while (co_await wait_until_due(context, std::min(due_ns, scan_due_ns))) {
     const Series series = scan_due_ns < due_ns ? Series::kFullScan : draw_series(options.weights, random);
-    if (std::unique_ptr<CheckedQuery> query = draw_query(series, context.ledger, random)) {
+    if (std::unique_ptr<CheckedQuery> query =
+            (options.are_queries_new ? draw_new_query : draw_query)(series, context.ledger, random)) {
       queries.spawn_task(run_query(context, std::move(query), series, random.draw_bits(), std::min(due_ns, scan_due_ns),
                                    options.timeout));
     }

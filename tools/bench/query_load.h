@@ -23,6 +23,8 @@ struct QueryLoadOptions {
   std::vector<double> weights{kBasicWeights.begin(), kBasicWeights.end()};
   // Between scans of all services, which are sent beside the others; 0 for none.
   Duration full_scan_interval{};
+  // No query repeats, and log queries take their terms and ids from sampled lines.
+  bool are_queries_new = false;
 };
 
 // Sends queries at Poisson-distributed times until the schedule ends, and checks each answer.
