@@ -97,6 +97,7 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
   }
   // A stream label hides only the fields with exactly its name.
   if (has_folded_name) std::ranges::move(std::exchange(fields.keys, {}), std::back_inserter(stream_labels.keys));
+  const bool has_stored_key = !stream_labels.keys.empty() || !fields.keys.empty();
   add_rank(std::move(stream_labels));
   add_rank(std::move(fields));
   for (const auto& parser : label.parsers) {
@@ -108,6 +109,12 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
     add_rank({find_parsed_keys(granule, *parser, label.name), parser.get(),
               find_unparsed_rows(granule, *parser, label.name)});
   }
+  // Labels whose names only fold to one name do not conflict, so the parsed one is the last and takes precedence.
+  const auto may_replace_stored_label = [&](const Rank& rank) {
+    return rank.parser != nullptr && (has_folded_name || !std::ranges::all_of(rank.keys, has_plain_path));
+  };
+  if (has_stored_key && std::ranges::any_of(ranks_, may_replace_stored_label))
+    ranks_ = {Rank{.unparsed_rows = kUndecidedColumn}};
 }
 
 void LabelReader::add_rank(Rank rank) {
