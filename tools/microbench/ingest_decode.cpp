@@ -120,7 +120,8 @@ void append_stream(std::string& body, const std::string& service, const std::str
 
 void visit_rows(const std::string& ndjson, const std::function<void(const Row&)>& visit) {
   InsertRequest request{.body = ndjson};
-  visit_batch_rows(decode_batch(request, make_router(1), kArrivalTimeNs, kMaxBodyBytes).pieces.at(0).rows, visit);
+  visit_batch_rows(decode_batch(request, make_router(1), kArrivalTimeNs, kMaxBodyBytes).pieces.at(0).rows.encode_rows(),
+                   visit);
 }
 
 std::string encode_text(const std::string& ndjson) {
