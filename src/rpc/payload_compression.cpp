@@ -13,6 +13,10 @@ namespace {
 constexpr size_t kMinCompressibleBytes = 1024;
 // Less than this takes the event loop about as long as submitting it to a worker does.
 constexpr size_t kMinWorkerBytes = 8 << 10;
+// An event loop with spare time compresses up to this much itself, in about 1 ms.
+constexpr size_t kMaxInlineBytes = 512 << 10;
+// Decompression is this many times as fast as compression.
+constexpr size_t kDecompressionSpeedup = 4;
 
 struct [[gnu::packed]] PayloadHeader {
   PayloadCodec codec = PayloadCodec::kNone;
@@ -49,6 +53,10 @@ bool decompress_bytes(std::string_view input, PayloadCodec codec, std::span<char
   return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size()) == output.size();
 }
 
+bool should_compress_inline(Runtime& runtime, size_t byte_count) {
+  return byte_count < kMinWorkerBytes || (byte_count <= kMaxInlineBytes && runtime.has_spare_time());
+}
+
 }  // namespace
 
 bool is_worth_compressing(MessageType type, size_t byte_count) {
@@ -81,17 +89,17 @@ SharedBytes decompress_payload(const SharedBytes& payload, size_t max_bytes) {
 }
 
 Task<SharedBytes> run_compression(Runtime& runtime, ByteSegments payload, PayloadCodec codec) {
-  const bool is_small = count_bytes(payload) < kMinWorkerBytes;
+  const bool is_inline = should_compress_inline(runtime, count_bytes(payload));
   auto compress = [payload = std::move(payload), codec] { return compress_payload(payload, codec); };
-  if (is_small) co_return compress();
+  if (is_inline) co_return compress();
   Result<SharedBytes> compressed = co_await run_work(runtime, WorkClass::kSocket, std::move(compress));
   co_return compressed ? std::move(*compressed) : SharedBytes();
 }
 
 Task<Result<SharedBytes>> run_decompression(Runtime& runtime, SharedBytes payload, size_t max_bytes) {
-  const bool is_small = read_header(payload).byte_count < 8 * kMinWorkerBytes;
+  const bool is_inline = should_compress_inline(runtime, read_header(payload).byte_count / kDecompressionSpeedup);
   auto decompress = [payload = std::move(payload), max_bytes] { return decompress_payload(payload, max_bytes); };
-  if (is_small) co_return capture_failure(decompress);
+  if (is_inline) co_return capture_failure(decompress);
   co_return co_await run_work(runtime, WorkClass::kSocket, std::move(decompress));
 }
 

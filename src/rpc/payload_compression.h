@@ -18,7 +18,7 @@ SharedBytes compress_payload(const ByteSegments& payload, PayloadCodec codec);
 // Throws Failure with kCorrupt, or with kTooLarge if the result would exceed `max_bytes`.
 SharedBytes decompress_payload(const SharedBytes& payload, size_t max_bytes);
 
-// The same two, on a worker unless the payload is small.
+// The same two, on a worker if the payload is large or the event loop is busy.
 Task<SharedBytes> run_compression(Runtime& runtime, ByteSegments payload, PayloadCodec codec);
 Task<Result<SharedBytes>> run_decompression(Runtime& runtime, SharedBytes payload, size_t max_bytes);
 

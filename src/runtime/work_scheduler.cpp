@@ -40,7 +40,8 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kSeal:
       return {"seal", WorkPriority::kInsert, core_count};
     case WorkClass::kDisk:
-      return make_blocking_policy("disk", WorkPriority::kInsert, std::max<size_t>(32, 2 * core_count));
+      // Each replica has up to three fsyncs in progress, and on a slow disk they must not queue as well.
+      return make_blocking_policy("disk", WorkPriority::kInsert, std::max<size_t>(128, 2 * core_count));
     case WorkClass::kQuery:
       // A slice may wait for the disk or overrun its length, and a cheap query must not queue behind it.
       return {"query", WorkPriority::kQuery, std::max<size_t>(4, core_count), 4};

@@ -51,9 +51,9 @@ TEST(WorkSchedulerTest, ClassesOfAPriorityShareTheCoresAndNoLowerClassStarves) {
 
 TEST(WorkSchedulerTest, WorkThatWaitsForTheDiskOccupiesNoCore) {
   WorkScheduler scheduler(2);
-  add_items(scheduler, WorkClass::kDisk, 100);
+  add_items(scheduler, WorkClass::kDisk, 200);
   add_items(scheduler, WorkClass::kLongQuery, 100);
-  EXPECT_THAT(start_items(scheduler), ElementsAre(Pair(WorkClass::kDisk, 32), Pair(WorkClass::kLongQuery, 2)));
+  EXPECT_THAT(start_items(scheduler), ElementsAre(Pair(WorkClass::kDisk, 128), Pair(WorkClass::kLongQuery, 2)));
 }
 
 TEST(WorkSchedulerTest, FlowsShareCpuTimeWhateverTheSizeOfTheirItems) {
