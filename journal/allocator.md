@@ -117,3 +117,9 @@ one run then gave peaks of 94 and 50 MiB at 10x. With minimal caches its live me
 
 On separate machines, storage nodes used just about a tenth of a core, and faults of huge pages were 4.8% of the cluster's profile.
 A quiet node now keeps 64 MiB of free pages for each CPU-second of the last 30 s. The gain was not measured.
+
+## Trimming thread caches
+
+jemalloc trims a thread's cache after every 64 KiB that the thread allocates, so each large buffer evicted small objects. With
+`tcache_gc_incr_bytes` at 16 MiB, the allocator's time fell from 100 to 85 ns a line, in one run side by side. A larger `tcache_max` and more
+slots gained nothing further, and took more memory.

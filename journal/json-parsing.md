@@ -137,3 +137,22 @@ that equals the service as a mark would recover much of the first; it was not bu
 - Nested events still cost several times simdjson's own parser; see [field-encoding.md](field-encoding.md).
 - In three nodes with 60 shards at 1M lines/s, on the loaded machine, decoding was 11% of the nodes' CPU (about 310 ns per
   line) and sending pieces 7%, with ten pieces of 25 lines for each request.
+
+## Aliased names in one pass
+
+Only lines with our own names took the one-pass encoder. Real loggers write `ts`, `msg` or `@timestamp`, and `_bulk` always took the general
+path. `JsonLineEncoder` now assigns the roles of aliased names while it encodes. A test compares it with the general path on 60,000 random lines.
+
+Old and new ran at once on one processor, at a load average of about 100. Figures are the best ns a line of one run.
+
+| Input | Before | After |
+|---|--:|--:|
+| NDJSON from zap | 737 | 541 |
+| NDJSON in ECS | 776 | 662 |
+| `_bulk` from zap | 729 | 578 |
+| `_bulk` of `incident` lines | 380 | 320 |
+| OTLP protobuf, with short paths for one-byte tags and lengths | 651 | 496 |
+| Loki protobuf, of which snappy takes about 250 | 929 | 818 |
+
+NDJSON with our own names stayed at 280 ns, and OTLP JSON at about 800. gzip adds about 420 ns to any of them. In a cluster, a one-line
+request costs 66 to 72 µs, and a nested event of 2 KB or a stack trace of 3 KB about 16 µs. Their profiles are flat, and we changed nothing for them.

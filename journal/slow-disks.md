@@ -22,6 +22,12 @@ The longest acknowledgement in 30 s at each delay, with 60 shards and 100,000 li
 The second change was not measured alone. With two replicas every commit needs both, so neither a late call nor a long commit
 tells which is slow. A slow round trip still demotes a machine, because it does tell.
 
+The final build passed three runs in a row at load averages of 101 to 129. Its longest acknowledgements were 1.35, 1.13 and 1.15 s at 300 ms,
+and 1.98, 1.12 and 1.07 s at 500 ms.
+
+On three nodes with 16 replicas each, fsyncs also queued for the 32 disk threads. With 128 threads, the longest acknowledgement at 300 ms
+fell from 2.56 to 1.92 s, in one run side by side. At 500 ms it was 27 and 23 s; that cause was not traced.
+
 ## Ways to save an fsync
 
 | Option | Verdict |
