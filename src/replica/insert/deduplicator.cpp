@@ -278,7 +278,8 @@ Task<Result<HeldKeys>> Deduplicator::collect_keys(std::vector<BlockRange> ranges
   if (core_.context.directory.get_map()->version < core_.log.get_state().map_version) {
     error = make_error(ErrorCode::kReplicaBehind, "this node's cluster map may not list every node that holds them");
   }
-  ReplicaSet holders = core_.list_other_holders();
+  // Otherwise a broken link to a competing writer would cost a timeout for each of its blocks.
+  ReplicaSet holders = core_.order_by_responsiveness(core_.list_other_holders());
   holders.insert(holders.begin(), core_.context.node);
   // A part may move to a node that has answered, from one that loses it before it is asked. So each is asked twice.
   for (size_t index = 0; index < 2 * holders.size() && !ranges.empty(); ++index) {
