@@ -57,6 +57,7 @@ Task<> StartVerifier::run_verification() {
     if (!was_awaiting_checkpoint && log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) continue;
     if (log_.is_current()) {
       co_await context_.tick.wait_for_notification(kNoDeadline);
+      if (log_.get_state().replicas != recorded_replicas_) co_await record_new_replicas();
     } else {
       co_await sleep_for(context_.runtime, kRetryDelay);
     }
@@ -221,6 +222,16 @@ Task<> StartVerifier::maintain_store_evidence() {
       co_await sleep_for(context_.runtime, kRetryDelay);
     }
   }
+}
+
+// Evidence that lacks a replica's address would count for a process at any, so it must follow each replica change.
+Task<> StartVerifier::record_new_replicas() {
+  const ReplicaSet replicas = log_.get_state().replicas;
+  const StoreIncarnation incarnation =
+      context_.directory.get_store_lease().get_incarnation().value_or(StoreIncarnation(0));
+  // maintain_store_evidence covers this process's first replica set, and each later incarnation.
+  if (recorded_replicas_.empty() || incarnation == StoreIncarnation(0) || co_await record_store_evidence(incarnation))
+    recorded_replicas_ = replicas;
 }
 
 // Every acknowledgement needs one of any two current replicas. What they confirmed before they saw `incarnation` is in

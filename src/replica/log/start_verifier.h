@@ -55,6 +55,7 @@ class StartVerifier {
   Task<Ok> survey_peer(NodeId peer, bool has_held_shard, PeerSurvey& survey);
   Task<bool> find_store_evidence();
   Task<> maintain_store_evidence();
+  Task<> record_new_replicas();
   Task<bool> record_store_evidence(StoreIncarnation incarnation);
   Task<Status> rebuild_log();
   Task<Status> install_genesis();
@@ -67,6 +68,7 @@ class StartVerifier {
   LogStore store_;
   EpochPosition retirement_;
   uint64_t run_id_;
+  ReplicaSet recorded_replicas_;
   ReplicaSet awaited_nodes_;
   bool lacks_evidence_ = false;
   std::string problem_;
