@@ -157,6 +157,8 @@ void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId>
 void ForkedHistories::give_up_lost_parts(const std::set<ShardId>& shards_without_witness) {
   cluster_.run_for(10s);
   bool has_loss = absl::StrContains(describe_replicas(cluster_), "cannot obtain part");
+  // If only a temporary replica had the kept log, the lost parts have common pieces, which are appended or quarantined.
+  may_quarantine_logs_ |= has_loss && cluster_.get_options().repair;
   for (const ShardId shard : shards_without_witness) {
     for (const NodeId node : cluster_.get_nodes()) {
       const auto status = cluster_.get_replica_status(node, shard);

@@ -166,6 +166,23 @@ TEST_F(TemporaryReplica, ConfirmsARetryInsideALargePartBehindABrokenLink) {
   EXPECT_EQ(count_fetched_parts(kNodeD), 1U);
 }
 
+TEST_F(TemporaryReplica, StoreIsNoEvidenceForItsProcessAtAnotherAddress) {
+  start_with_history();
+  // The regular check of the evidence has become rare by then.
+  cluster->run_for(3min);
+  replace_node_temporarily();
+  cluster->run_for(2s);
+  cluster->kill_node(kNodeD);
+  isolate_node(kNodeB);
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { map.nodes[kNodeD.value].peer_address += "new"; })));
+  cluster->start_node(kNodeD);
+  cluster->run_for(8s);
+  EXPECT_EQ(get_status(kNodeD).awaited_nodes, ReplicaSet{kNodeB});
+  heal_faults();
+  expect_original_placement();
+}
+
 TEST_F(TemporaryReplica, IsReplacedWhenItFailsItself) {
   options.node_count = 5;
   start_with_history();
@@ -241,6 +258,40 @@ TEST_F(TemporaryReplica, LostStoreIsRestoredWithoutGivingUpTheAbsentNode) {
   EXPECT_EQ(count_fetched_parts(kNodeD), 0U);
   cluster->start_node(kNodeC);
   expect_original_placement();
+}
+
+// The chosen log is only on a temporary replica, and the others hold its older lines in a part that it does not name.
+TEST_F(TemporaryReplica, ChoiceOfItsLineageKeepsTheOtherReplicasCopiesOfTheHistory) {
+  start_with_history();
+  cluster->disable_checks();
+  std::map<NodeId, DiskImage> old_disks;
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC}) old_disks[node] = cluster->get_disk(node).take_image();
+  const auto give_up_node = [this](NodeId given_up_node, const ReplicaSet& running_nodes) {
+    for (const NodeId node : cluster->get_nodes()) cluster->cut_power(node);
+    cluster->roll_back_store({});
+    for (const NodeId node : running_nodes) cluster->start_node(node);
+    cluster->run_for(12s);
+    EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {{given_up_node, kNodeD}})));
+    cluster->run_for(3s);
+  };
+  give_up_node(kNodeC, {kNodeA, kNodeB, kNodeD});
+  wait_until([this] { return is_voter(kNodeD); });
+  const GiveUpId first_id = get_lineage(cluster->get_newest_map()).get_id();
+  for (const auto& [node, image] : old_disks) cluster->replace_disk(node, image);
+  give_up_node(kNodeB, {kNodeA, kNodeC});
+  cluster->start_node(kNodeB);
+  set_merges_paused(false);
+  wait_until([this] { return get_status(kNodeB).target_part_count == 1; });
+  cluster->run_for(5s);
+
+  cluster->start_node(kNodeD);
+  cluster->run_for(5s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.kept_lineages = {first_id}})));
+  cluster->run_for(20s);
+  ASSERT_FALSE(read_pieces(kNodeA));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true})));
+  cluster->run_for(20s);
+  EXPECT_THAT(*read_pieces(kNodeA), testing::ElementsAreArray(acknowledged_pieces[{}]));
 }
 
 enum class ReturningDisk : uint8_t { kIntact, kEmpty, kOld, kTrimmed };

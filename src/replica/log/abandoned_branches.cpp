@@ -22,11 +22,13 @@ BranchPoint make_loss_point(const ShardState& state, BlockRange blocks) {
 void AbandonedBranches::load_header(LogFileHeader& header) {
   abandoned_parts_ = std::move(header.abandoned_parts);
   std::ranges::move(header.unproven_parts, std::back_inserter(abandoned_parts_));
+  spare_copies_ = std::move(header.spare_copies);
   abandoned_deletions_ = std::move(header.abandoned_deletions);
 }
 
 void AbandonedBranches::fill_header(LogFileHeader& header) const {
   header.abandoned_parts = abandoned_parts_;
+  header.spare_copies = spare_copies_;
   header.abandoned_deletions = abandoned_deletions_;
 }
 
@@ -48,15 +50,14 @@ void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardStat
                    std::max(lost.get_deleted_row_count(), count_deleted_rows(log_.get_state(), copy.blocks)));
     }
   }
-  // These parts are about to be replaced. By then, no log will name a copy that only this branch has merged.
-  for (const LoggedPart& target : kept.parts) {
-    const BlockRange blocks{target.blocks.first, std::min(target.blocks.last, last_common_block)};
-    if (!point || !is_loss_accepted(kept, target.blocks) || is_inside_lost_part(kept, target.blocks)) continue;
-    for (const LoggedPart& copy : parts.list_copies(blocks)) {
-      if (copy.id == target.id) continue;
-      abandon_part(copy, make_loss_point(log_.get_state(), blocks),
-                   std::max(target.get_deleted_row_count(), count_deleted_rows(log_.get_state(), copy.blocks)));
-    }
+  for (const LoggedPart& copy : parts.list_copies({log_.get_state().blocks.first, last_common_block})) {
+    const BlockRange blocks{copy.blocks.first, std::min(copy.blocks.last, last_common_block)};
+    const auto targets = find_target_parts(kept, blocks);
+    const auto is_lost = [&](const LoggedPart& lost) { return lost.blocks.overlaps(copy.blocks); };
+    if (targets.empty() || targets.front().id == copy.id || std::ranges::any_of(kept.lost_parts, is_lost)) continue;
+    const uint64_t deleted_row_count =
+        std::max(count_deleted_rows(kept, blocks), count_deleted_rows(log_.get_state(), copy.blocks));
+    spare_copies_.push_back(describe_part(copy, make_loss_point(log_.get_state(), blocks), deleted_row_count));
   }
   abandon_deletions(parts, kept, last_common_block);
 }
@@ -110,11 +111,29 @@ void AbandonedBranches::advance_branch_point(BlockNumber last_block) {
   }
 }
 
+AbandonedPart AbandonedBranches::describe_part(const LoggedPart& part, const BranchPoint& point,
+                                               uint64_t deleted_row_count) const {
+  return {part, point, std::max(part.blocks.first, point.last_block + 1),
+          deleted_row_count > part.get_deleted_row_count(), EpochPosition(log_.get_epoch(), log_.get_position())};
+}
+
 void AbandonedBranches::abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count) {
-  abandoned_parts_.push_back({part, point, std::max(part.blocks.first, point.last_block + 1),
-                              deleted_row_count > part.get_deleted_row_count(),
-                              EpochPosition(log_.get_epoch(), log_.get_position())});
+  abandoned_parts_.push_back(describe_part(part, point, deleted_row_count));
   request_save_();
+}
+
+void AbandonedBranches::abandon_spare_copies() {
+  const std::vector<LoggedPart>& lost_parts = log_.get_state().lost_parts;
+  std::erase_if(spare_copies_, [&](AbandonedPart copy) {
+    const auto lost = std::ranges::find_if(
+        lost_parts, [&](const LoggedPart& part) { return part.blocks.overlaps(copy.part.blocks); });
+    if (lost == lost_parts.end()) return false;
+    // The kept history may have deleted rows of those blocks since.
+    copy.lacks_deletions |= lost->get_deleted_row_count() > copy.part.get_deleted_row_count();
+    abandoned_parts_.push_back(std::move(copy));
+    request_save_();
+    return true;
+  });
 }
 
 void AbandonedBranches::abandon_held_parts(const LogObserver& parts) {

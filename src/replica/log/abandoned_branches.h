@@ -28,6 +28,12 @@ class AbandonedBranches {
   // Makes `copy`, whose file has rows of the part `lost`, an abandoned part.
   void abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost);
 
+  // A spare copy has blocks that the kept history shares, in a part that it does not name. Nothing shows that a holder
+  // of that history has those blocks: it may be a temporary replica. So each copy with blocks of a part that the log
+  // has given up becomes an abandoned part, until the rebuild has made them redundant.
+  void abandon_spare_copies();
+  void forget_spare_copies() { spare_copies_.clear(); }
+
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
   // True if the part only awaits a comparison, in a log that can have no acknowledged fork.
   bool is_probable_prefix(const AbandonedPart& abandoned) const;
@@ -57,6 +63,7 @@ class AbandonedBranches {
 
  private:
   // `deleted_row_count` is the most that the part's blocks may have lost to deletions.
+  AbandonedPart describe_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count) const;
   void abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count);
   void abandon_deletions(const LogObserver& parts, const ShardState& kept, BlockNumber last_common_block);
   void record_unreadable_part(const LoggedPart& part, const Error& error);
@@ -65,6 +72,7 @@ class AbandonedBranches {
   const ShardLog& log_;
   std::function<void()> request_save_;
   std::deque<AbandonedPart> abandoned_parts_;
+  std::vector<AbandonedPart> spare_copies_;
   std::deque<AbandonedDeletions> abandoned_deletions_;
   std::map<PartId, std::string> unreadable_part_problems_;
   // Of the last abandoned part that was first deferred, or of the last deferred deletion.

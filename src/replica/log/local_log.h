@@ -66,6 +66,8 @@ struct LogFileHeader {
   RetentionSetting abandoned_retention;
   // See ShardLog::list_predecessors.
   std::optional<FormerPlacement> former_placement;
+  // See AbandonedBranches::abandon_spare_copies.
+  std::vector<AbandonedPart> spare_copies;
 };
 
 struct LogFileContents {

@@ -146,6 +146,7 @@ void ShardLog::mark_current() {
 }
 
 void ShardLog::finish_rebuild() {
+  branches_.forget_spare_copies();
   phase_ = ReplicaPhase::kActive;
   request_rewrite();
 }
@@ -182,6 +183,7 @@ void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& p
   provenance_.last_current_position = Position(0);
   quorum_durable_position_ = Position(0);
   enter_epoch(chain_.get_epoch());
+  branches_.abandon_spare_copies();
   observer_->on_state_replaced({});
 }
 
@@ -211,6 +213,7 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
   for (const NodeId node : get_state().previous_replicas) {
     if (!contains_node(get_state().replicas, node)) peer_clocks_.forget_node(node);
   }
+  branches_.abandon_spare_copies();
   ++revision_;
   last_entry_time_ = context_.get_time();
   observer_->on_entry_applied(chain_.get_recent_entries().back().entry);

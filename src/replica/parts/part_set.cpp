@@ -23,7 +23,11 @@ void PartSet::on_entry_applied(const LogEntry& entry) {
   if (entry.type != EntryType::kCreatePart && log_.get_state().deletion_log.is_pending()) {
     mask_release_position_ = log_.get_position();
   }
-  if (entry.type == EntryType::kReplaceLostPart) demote_parts(entry.part.blocks);
+  if (entry.type == EntryType::kReplaceLostPart) {
+    demote_parts(entry.part.blocks);
+    // A copy that has just become an abandoned part may have a mask.
+    masks_changed_.notify_all();
+  }
   const bool has_part = entry.type == EntryType::kCreatePart || entry.type == EntryType::kMergeParts ||
                         entry.type == EntryType::kReplaceLostPart || entry.type == EntryType::kCommitUpload;
   if (has_part || entry.type == EntryType::kDropRange) erase_missing_parts(entry.part.blocks);
