@@ -29,6 +29,8 @@ that were repaired and never removed would add up until they turned repair off.
 
 ## Placement
 
+This is now the first step of [copysets](copysets.md). [Temporary replicas](temporary-replicas.md) have shortened the interval to 2 s.
+
 Replicas go greedily to the node with the fewest, and among equals to the one that shares the fewest shards with the
 peers already chosen. The greedy choice can end with only loaded nodes eligible, so the rebalancer runs over the result,
 and writers are evened out along augmenting paths. Property tests hold both counts within one of each other on equal

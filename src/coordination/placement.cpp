@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/result.h"
+#include "coordination/copysets.h"
 #include "coordination/placement_planner.h"
 
 namespace wintrail {
@@ -24,20 +25,59 @@ void check_machine_count(const PlacementPlanner& planner) {
   }
 }
 
+// Replaces the elements of `shards` from `first_shard` on by copysets, and returns true, unless that gains little.
+bool regroup_shards(const ClusterMap& map, std::vector<ShardPlacement>& shards, size_t first_shard) {
+  const auto layout = group_into_copysets(map, list_layout(std::span(shards).subspan(first_shard)), first_shard);
+  if (!layout) return false;
+  ClusterMap earlier_map = map;
+  earlier_map.shards.resize(first_shard);
+  shards = PlacementPlanner(std::move(earlier_map), {}).add_layout(*layout);
+  return true;
+}
+
+bool has_planned_replicas(const ClusterMap& map) {
+  return std::ranges::any_of(map.shards, [](const ShardPlacement& shard) { return !shard.planned_replicas.empty(); });
+}
+
+// The shards as every drain and a rebalance without copysets would leave them.
+std::vector<ShardPlacement> simulate_rebalance(ClusterMap map, const MovePolicy& policy) {
+  for (bool has_moved = true; has_moved;) {
+    for (ShardPlacement& shard : map.shards) shard = {shard.list_permanent_replicas()};
+    const std::vector<ReplicaMove> moves = plan_moves(map, policy);
+    for (const ReplicaMove& move : moves) start_move(map, move);
+    has_moved = !moves.empty();
+  }
+  return map.shards;
+}
+
+// Ends the plans that are complete, and those that cannot be completed.
+void end_plans(ClusterMap& map, const MovePolicy& policy) {
+  const PlacementPlanner planner(map, policy);
+  for (ShardPlacement& shard : map.shards) {
+    const bool is_complete = !shard.is_moving() && have_same_nodes(shard.replicas, shard.planned_replicas);
+    if (is_complete) shard.replicas = shard.planned_replicas;
+    if (is_complete || !planner.is_plan_valid(shard)) shard.planned_replicas.clear();
+  }
+}
+
 }  // namespace
 
 void place_shards(ClusterMap& map, uint32_t shard_count) {
   map.shards.clear();
   PlacementPlanner planner(map, make_unthrottled_policy());
   check_machine_count(planner);
-  map.shards = planner.place_shards(shard_count);
+  std::vector<ShardPlacement> shards = planner.place_shards(shard_count);
+  regroup_shards(map, shards, 0);
+  map.shards = std::move(shards);
 }
 
 void append_shards(ClusterMap& map, uint32_t shard_count, const std::set<NodeId>& unreachable_nodes) {
   PlacementPlanner planner(map, {.unreachable_nodes = unreachable_nodes});
   check_machine_count(planner);
   map.initial_shard_count = map.get_initial_shard_count();
-  map.shards = planner.append_shards(shard_count);
+  std::vector<ShardPlacement> shards = planner.append_shards(shard_count);
+  regroup_shards(map, shards, map.shards.size());
+  map.shards = std::move(shards);
 }
 
 std::vector<NodeId> list_storage_nodes(const ClusterMap& map) {
@@ -131,7 +171,18 @@ void remove_node(ClusterMap& map, NodeId node) {
   record.successor.reset();
 }
 
-void start_rebalance(ClusterMap& map) { map.is_rebalancing = true; }
+void start_rebalance(ClusterMap& map, const std::set<NodeId>& unreachable_nodes) {
+  map.is_rebalancing = true;
+  if (!map.has_newest_format() || has_planned_replicas(map)) return;
+  MovePolicy policy = make_unthrottled_policy();
+  policy.failed_nodes = unreachable_nodes;
+  for (const ShardPlacement& shard : map.shards) {
+    for (const NodeId node : shard.list_permanent_replicas()) policy.failed_nodes.erase(node);
+  }
+  std::vector<ShardPlacement> shards = simulate_rebalance(map, policy);
+  if (!regroup_shards(map, shards, 0)) return;
+  for (size_t index = 0; index < shards.size(); ++index) map.shards[index].planned_replicas = shards[index].replicas;
+}
 
 std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& policy) {
   PlacementPlanner planner(map, policy);
@@ -142,7 +193,7 @@ std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& pol
     if (map.nodes[node.value].state == NodeState::kDraining) planner.plan_evacuation(node);
   }
   if (map.has_newest_format()) planner.plan_temporary_moves();
-  if (map.is_rebalancing) planner.plan_rebalance();
+  if (map.is_rebalancing) has_planned_replicas(map) ? planner.plan_regrouping() : planner.plan_rebalance();
   return planner.get_moves();
 }
 
@@ -171,6 +222,7 @@ void start_move(ClusterMap& map, const ReplicaMove& move) {
 
 void advance_moves(ClusterMap& map, const MovePolicy& policy) {
   for (const ReplicaMove& move : plan_moves(map, policy)) start_move(map, move);
+  if (has_planned_replicas(map)) return end_plans(map, policy);
   if (!map.is_rebalancing || std::ranges::any_of(map.shards, &ShardPlacement::is_moving)) return;
   // A failed node without replicas is not waited for.
   MovePolicy healthy_policy{.failed_nodes = policy.failed_nodes, .unwritable_nodes = policy.abandoned_targets};

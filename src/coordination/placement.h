@@ -1,7 +1,7 @@
 // Where replicas live and how they move: pure, deterministic functions over ClusterMap.
 //
 // A shard's replicas are on three machines, and on as many sites as the cluster has, up to three. Within that rule,
-// replicas, first replicas (the writers) and each node's peers are spread evenly.
+// replicas and first replicas (the writers) are spread evenly, and the machines form copysets.
 //
 // The functions that edit a map are idempotent, so they suit ClusterDirectory::update_map, and throw Failure with a
 // message for the operator. Moves that cannot start yet are started later by SelfRepair, through plan_moves.
@@ -76,8 +76,9 @@ void resume_node(ClusterMap& map, NodeId node);
 void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node, MovePolicy policy = {});
 // Throws kConflict while the node holds a replica, a retiring one included.
 void remove_node(ClusterMap& map, NodeId node);
-// Sets map.is_rebalancing, which SelfRepair clears when the replicas are spread evenly.
-void start_rebalance(ClusterMap& map);
+// Sets map.is_rebalancing, which SelfRepair clears when the replicas are spread evenly. Plans new copysets if the
+// even layout would be far from having any. Of `unreachable_nodes`, those without replicas are in none.
+void start_rebalance(ClusterMap& map, const std::set<NodeId>& unreachable_nodes = {});
 
 struct ReplicaMove {
   ShardId shard;

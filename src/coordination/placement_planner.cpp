@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <span>
 #include <tuple>
 
 #include "common/result.h"
@@ -53,6 +54,7 @@ size_t PlacementPlanner::count_usable_machines() const {
 
 void PlacementPlanner::count_replicas(const ReplicaSet& replicas, int increment) {
   nodes_[replicas.front().value].writer_count += increment;
+  machines_[nodes_[replicas.front().value].machine].writer_count += increment;
   for (const NodeId node : replicas) {
     const size_t machine = nodes_[node.value].machine;
     nodes_[node.value].replica_count += increment;
@@ -105,14 +107,19 @@ bool PlacementPlanner::is_active(ShardId shard, NodeId node) const {
   return nodes_[node.value].is_reachable && !policy_.incomplete_replicas.contains({node, shard});
 }
 
+bool PlacementPlanner::is_complete(ShardId shard, NodeId node) const {
+  return is_active(shard, node) && !policy_.lagging_replicas.contains({node, shard});
+}
+
+bool PlacementPlanner::has_complete_replica(ShardId shard, const ReplicaSet& nodes) const {
+  return std::ranges::any_of(nodes, [&](NodeId node) { return is_complete(shard, node); });
+}
+
 bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
   const ShardPlacement& shard = map_.shards[id.value];
   if (!contains_node(shard.replicas, source) || shard.absent_replica) return false;
   if (shard.is_moving() && shard.incoming_replica != source) return false;
   const auto is_reachable = [&](NodeId node) { return nodes_[node.value].is_reachable; };
-  const auto is_complete = [&](NodeId node) {
-    return is_active(id, node) && !policy_.lagging_replicas.contains({node, id});
-  };
   // A change of replicas completes only once it is in the local logs of two of the old ones.
   const auto can_write_log = [&](NodeId node) { return !policy_.unwritable_logs.contains({node, id}); };
   const bool can_record_change = std::ranges::count_if(shard.replicas, can_write_log) >= 2;
@@ -128,10 +135,10 @@ bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
     // A node that only lags in other shards still finishes its rebuild of this one.
     const bool is_overdue =
         policy_.overdue_nodes.contains(node) && (is_active(id, node) || policy_.unwritable_nodes.contains(node));
-    return !is_complete(node) && !policy_.abandoned_targets.contains(node) && !is_overdue &&
+    return !is_complete(id, node) && !policy_.abandoned_targets.contains(node) && !is_overdue &&
            !(has_disk_problem(node) && has_disk_problem(source));
   };
-  const bool has_complete_peer = std::ranges::any_of(peers, is_complete);
+  const bool has_complete_peer = has_complete_replica(id, peers);
   if (is_active(id, source)) return has_complete_peer && std::ranges::none_of(peers, is_fetching);
   // The shard may take no insert until this move, so it waits only if the source may return as the last complete one.
   const bool may_return = policy_.interrupted_replicas.contains({source, id}) &&
@@ -178,19 +185,37 @@ std::vector<ShardPlacement> PlacementPlanner::append_shards(uint32_t shard_count
       if (!node) throw_failure(ErrorCode::kBadRequest, "the nodes of one machine must all name the same site");
       replicas.push_back(*node);
     }
-    // Shards with adjacent numbers form a group, so writers alternate between machines from the start.
-    const auto count_writers = [&](NodeId node) {
-      const NodeLoad& load = nodes_[node.value];
-      return std::pair(load.writer_count, std::ranges::count_if(map_.shards,
-                                                                [&](const ShardPlacement& shard) {
-                                                                  return nodes_[shard.replicas.front().value].machine ==
-                                                                         load.machine;
-                                                                }) *
-                                              1024 / machines_[load.machine].usable_node_count);
+    add_shard(std::move(replicas));
+  }
+  return map_.shards;
+}
+
+// Shards with adjacent numbers form a group, so writers alternate between machines from the start.
+void PlacementPlanner::add_shard(ReplicaSet replicas) {
+  const auto count_writers = [&](NodeId node) {
+    const MachineLoad& machine = machines_[nodes_[node.value].machine];
+    return std::pair(nodes_[node.value].writer_count,
+                     machine.writer_count * 1024 / std::max(machine.usable_node_count, 1));
+  };
+  std::ranges::rotate(replicas, std::ranges::min_element(replicas, {}, count_writers));
+  count_replicas(replicas, 1);
+  map_.shards.push_back({std::move(replicas)});
+}
+
+std::vector<ShardPlacement> PlacementPlanner::add_layout(const std::vector<ReplicaSet>& layout) {
+  const size_t first_shard = map_.shards.size();
+  for (const ReplicaSet& replicas : layout) add_shard(replicas);
+  if (first_shard == 0) spread_writers();
+  // The standbys take a failed machine's inserts and queries, and a copyset offers only two.
+  absl::flat_hash_map<std::pair<size_t, size_t>, int> standby_counts;
+  for (ShardPlacement& shard : std::span(map_.shards).subspan(first_shard)) {
+    ReplicaSet& replicas = shard.replicas;
+    const auto get_pair = [&](size_t index) {
+      return std::pair(nodes_[replicas[0].value].machine, nodes_[replicas[index].value].machine);
     };
-    std::ranges::rotate(replicas, std::ranges::min_element(replicas, {}, count_writers));
-    count_replicas(replicas, 1);
-    map_.shards.push_back({std::move(replicas)});
+    if (get_count(standby_counts, get_pair(2)) < get_count(standby_counts, get_pair(1)))
+      std::swap(replicas[1], replicas[2]);
+    ++standby_counts[get_pair(1)];
   }
   return map_.shards;
 }
@@ -204,11 +229,15 @@ std::vector<ShardPlacement> PlacementPlanner::place_shards(uint32_t shard_count)
     for (ShardPlacement& shard : map_.shards) shard = {shard.replicas};
     for (MachineLoad& machine : machines_) machine.incoming_count = 0;
   } while (!moves_.empty());
+  spread_writers();
+  return map_.shards;
+}
+
+void PlacementPlanner::spread_writers() {
   for (bool is_improved = true; is_improved;) {
     is_improved = false;
     for (NodeId node; node.value < nodes_.size(); node = node + 1) is_improved |= shift_writer(node);
   }
-  return map_.shards;
 }
 
 // Searches breadth-first for a chain of shards along which one writer can pass to a node that has two fewer.
@@ -293,6 +322,11 @@ void PlacementPlanner::replace_absent_replica(ShardId id) {
   const ShardPlacement& shard = map_.shards[id.value];
   const NodeId absent_node = shard.absent_replica->node;
   const NodeId temporary_node = shard.incoming_replica;
+  // It may yet return as the last complete replica.
+  if (!has_complete_replica(id, shard.replicas) && !policy_.failed_nodes.contains(absent_node) &&
+      !policy_.abandoned_targets.contains(absent_node)) {
+    return;
+  }
   const NodeLoad& load = nodes_[temporary_node.value];
   const ReplicaSet peers = list_peers(shard, temporary_node);
   const bool can_redirect = std::ranges::all_of(peers, [&](NodeId node) { return nodes_[node.value].is_reachable; });
@@ -353,8 +387,10 @@ void PlacementPlanner::plan_returns() {
     const NodeId absent_node = shard.absent_replica->node;
     const NodeId temporary_node = shard.incoming_replica;
     const ReplicaSet peers = list_peers(shard, temporary_node);
+    // A retiring replica serves no queries, so one that has fetched the history stays until the other has it too.
+    if (is_complete(id, temporary_node) && !is_active(id, absent_node)) continue;
     const bool gains_voter = !is_current(id, temporary_node);
-    const bool gains_queries = std::ranges::none_of(shard.replicas, [&](NodeId node) { return is_active(id, node); });
+    const bool gains_queries = !has_complete_replica(id, shard.replicas);
     const bool gains_site = count_sites(peers, absent_node) > count_sites(peers, temporary_node) &&
                             std::ranges::all_of(peers, [&](NodeId node) { return is_current(id, node); });
     if (policy_.returned_nodes.contains(absent_node) || gains_voter || gains_queries || gains_site)
@@ -401,6 +437,49 @@ void PlacementPlanner::plan_rebalance() {
         std::ranges::max_element(sources, {}, [&](NodeId node) { return nodes_[node.value].replica_count; });
     if (!plan_rebalancing_move(*source)) sources.erase(source);
   }
+}
+
+bool PlacementPlanner::is_plan_valid(const ShardPlacement& shard) const {
+  return std::ranges::all_of(shard.planned_replicas, [&](NodeId node) {
+    ReplicaSet peers = shard.planned_replicas;
+    std::erase(peers, node);
+    return can_join(peers, node) && !policy_.abandoned_targets.contains(node);
+  });
+}
+
+void PlacementPlanner::plan_regrouping() {
+  std::vector<int> planned_counts(nodes_.size());
+  for (const ShardPlacement& shard : map_.shards) {
+    for (const NodeId node : shard.planned_replicas.empty() ? shard.list_permanent_replicas() : shard.planned_replicas)
+      ++planned_counts[node.value];
+  }
+  // A node gives replicas away as it receives others, so that its disk needs no room for both.
+  const auto plan_next_move = [&](ShardId id, bool may_overfill) {
+    const ShardPlacement& shard = map_.shards[id.value];
+    if (shard.is_moving()) return;
+    for (const NodeId target : shard.planned_replicas) {
+      const NodeLoad& load = nodes_[target.value];
+      if (!load.is_reachable || !load.is_writable || is_throttled(target) ||
+          (load.replica_count > planned_counts[target.value] && !may_overfill)) {
+        continue;
+      }
+      for (const NodeId source : shard.replicas) {
+        const ReplicaSet peers = list_peers(shard, source);
+        if (!contains_node(shard.planned_replicas, source) && can_take(shard, peers, target) &&
+            count_sites(peers, target) >= count_sites(peers, source) && can_start_move(id, source)) {
+          return plan_move({id, source, target});
+        }
+      }
+    }
+  };
+  for (ShardId id; id.value < map_.shards.size(); id = id + 1) plan_next_move(id, /*may_overfill=*/false);
+  // One move breaks a cycle of full nodes. An outage must not pass for one.
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (planned_counts[index] > 0 && (!nodes_[index].is_reachable || !nodes_[index].is_writable)) return;
+  }
+  if (std::ranges::any_of(map_.shards, &ShardPlacement::is_moving)) return;
+  for (ShardId id; id.value < map_.shards.size() && moves_.empty(); id = id + 1)
+    plan_next_move(id, /*may_overfill=*/true);
 }
 
 void PlacementPlanner::plan_move(const ReplicaMove& move) {

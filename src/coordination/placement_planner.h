@@ -21,6 +21,8 @@ class PlacementPlanner {
   // Both return all shards. place_shards then evens out the load, without regard for the replicas that exist.
   std::vector<ShardPlacement> append_shards(uint32_t shard_count);
   std::vector<ShardPlacement> place_shards(uint32_t shard_count);
+  // Appends a shard for each set, and orders its replicas so that the writers and their standbys are spread evenly.
+  std::vector<ShardPlacement> add_layout(const std::vector<ReplicaSet>& layout);
   // Plans the moves off `source` that may start now.
   void plan_evacuation(NodeId source);
   // See MovePolicy::abandoned_targets.
@@ -30,6 +32,10 @@ class PlacementPlanner {
   // Ends the temporary moves whose absent replica is back.
   void plan_returns();
   void plan_rebalance();
+  // Plans the next move of each shard towards its planned_replicas.
+  void plan_regrouping();
+  // False if the shard can no longer reach its planned_replicas.
+  bool is_plan_valid(const ShardPlacement& shard) const;
   const std::vector<ReplicaMove>& get_moves() const { return moves_; }
   // Whether any node could take the replica, now or after other moves.
   bool has_possible_target(ShardId shard, NodeId source) const;
@@ -49,6 +55,7 @@ class PlacementPlanner {
   struct MachineLoad {
     int usable_node_count = 0;
     int replica_count = 0;
+    int writer_count = 0;
     uint32_t incoming_count = 0;
   };
 
@@ -65,11 +72,15 @@ class PlacementPlanner {
   void evacuate_replica(ShardId shard, NodeId source);
   bool is_current(ShardId shard, NodeId node) const;
   bool is_active(ShardId shard, NodeId node) const;
+  bool is_complete(ShardId shard, NodeId node) const;
+  bool has_complete_replica(ShardId shard, const ReplicaSet& nodes) const;
   bool is_returning(ShardId id) const;
   void replace_absent_replica(ShardId id);
   std::optional<NodeId> select_temporary_target(const ShardPlacement& shard, NodeId source) const;
   bool plan_rebalancing_move(NodeId source);
   void plan_move(const ReplicaMove& move);
+  void add_shard(ReplicaSet replicas);
+  void spread_writers();
   bool shift_writer(NodeId source);
 
   ClusterMap map_;

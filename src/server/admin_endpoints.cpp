@@ -135,6 +135,12 @@ Task<HttpResponse> start_replacement(NodeEnvironment environment, SelfRepair& re
   co_return response;
 }
 
+Task<HttpResponse> rebalance_cluster(NodeEnvironment environment, SelfRepair& repair, HttpRequest request) {
+  const MovePolicy policy = co_await repair.survey_nodes();
+  const auto edit = [&policy](ClusterMap& map, const HttpRequest&) { start_rebalance(map, policy.unreachable_nodes); };
+  co_return co_await edit_map(environment, edit, request);
+}
+
 std::optional<uint32_t> find_count_parameter(const HttpRequest& request, std::string_view name) {
   const std::optional<std::string_view> text = request.find_parameter(name);
   return text ? std::optional(static_cast<uint32_t>(parse_unsigned(name, *text, kMaxShardCount))) : std::nullopt;
@@ -236,7 +242,7 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, SelfRepair& r
   add_route("add-shards", std::bind_front(grow_cluster, environment, std::ref(repair)));
   add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });
   add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; });
-  add_edit("rebalance", [](ClusterMap& map, const HttpRequest&) { start_rebalance(map); });
+  add_route("rebalance", std::bind_front(rebalance_cluster, environment, std::ref(repair)));
   add_edit("drain", make_node_edit(drain_node));
   add_edit("undrain", make_node_edit(resume_node));
   add_edit("remove-node", [](ClusterMap& map, const HttpRequest& request) {

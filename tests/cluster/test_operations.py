@@ -10,6 +10,7 @@ import subprocess
 import threading
 from collections import Counter
 from contextlib import ExitStack, suppress
+from itertools import combinations
 
 import pytest
 
@@ -85,6 +86,20 @@ def test_added_nodes_take_their_share_and_replace_a_dead_node(tmp_path):
             cluster.wait_until_settled()
             assert count_replicas(cluster.get_status()) == {f"node-{index}": 3 for index in range(1, 6)}
         check_no_request_failed(tmp_path / "report.json")
+        cluster.check_lines()
+
+
+def test_rebalance_gathers_the_shards_of_a_grown_cluster_in_copysets(tmp_path):
+    with make_cluster(tmp_path, "--nodes", 4, "--shards", 16) as cluster:
+        cluster.insert_lines()
+        with cluster.run_load(tmp_path / "report.json"):
+            cluster.run_cluster_command("up", "--detach", "--nodes", 12)
+            cluster.run_text_command("admin", "rebalance")
+            cluster.wait_until_settled()
+        check_no_request_failed(tmp_path / "report.json")
+        status = cluster.get_status()
+        assert list(count_replicas(status).values()) == [4] * 12
+        assert len({pair for shard in status["shards"] for pair in combinations(sorted(shard["placement"]), 2)}) <= 24
         cluster.check_lines()
 
 

@@ -105,6 +105,7 @@ std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optiona
       return fmt::format("node {} and the store do not both have the newest cluster map", node);
     }
   }
+  if (map.is_rebalancing) return "a rebalance has not ended";
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
     const ShardPlacement& placement = map.shards[shard.value];
     if (!placement.retiring_replicas.empty()) return fmt::format("shard {} has an unfinished move", shard);

@@ -55,6 +55,7 @@ FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
            {"move replica", &FaultInjector::move_replica},
            {"move replica temporarily", &FaultInjector::move_replica_temporarily},
            {"stop node for long", &FaultInjector::stop_node_for_long},
+           {"regroup shards", &FaultInjector::regroup_shards},
            {"join node", &FaultInjector::join_node},
            {"remove node", &FaultInjector::remove_node},
            {"run restore-log", &FaultInjector::run_restore_log}}) {
@@ -350,6 +351,23 @@ void FaultInjector::stop_node_for_long() {
   }));
 }
 
+// The cluster is too small for copysets, so the rebalance gets a random plan instead.
+void FaultInjector::regroup_shards() {
+  if (!cluster_.get_options().repair || is_replacing_replicas_) return;
+  const ClusterMap map = cluster_.get_newest_map();
+  const ShardId shard(random_.draw_index(map.shards.size()));
+  ReplicaSet planned_replicas;
+  for (ReplicaSet nodes = list_present_nodes(map); planned_replicas.size() < 3;) {
+    planned_replicas.push_back(random_.draw_element(nodes));
+    std::erase(nodes, planned_replicas.back());
+  }
+  round_tasks_.spawn_task(update_map([=](ClusterMap& stored_map) {
+    if (shard.value >= stored_map.shards.size() || stored_map.nodes.size() < map.nodes.size()) return;
+    stored_map.is_rebalancing = true;
+    stored_map.shards[shard.value].planned_replicas = planned_replicas;
+  }));
+}
+
 void FaultInjector::join_node() {
   if (const NodeId node = cluster_.get_nodes().back(); node != absent_node_) cluster_.start_node(node);
 }
@@ -463,6 +481,9 @@ Task<> FaultInjector::repair_as_operator() {
     }
     if (absent_node_) {
       co_await update_map([source = *absent_node_](ClusterMap& map) {
+        // Self-repair does this only after SelfRepairOptions::repair_after.
+        map.is_rebalancing = false;
+        for (ShardPlacement& shard : map.shards) shard.planned_replicas.clear();
         for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
           for (NodeId target; target.value < map.nodes.size(); target = target + 1) {
             move_if_allowed(map, {shard, source, target});

@@ -67,6 +67,7 @@ class FaultInjector {
   void move_replica() { move_any_replica(/*is_temporary=*/false); }
   void move_replica_temporarily();
   void stop_node_for_long();
+  void regroup_shards();
   void join_node();
   void remove_node();
   void run_restore_log();

@@ -58,9 +58,19 @@ Task<Status> create_shards(NodeEnvironment environment, uint32_t shard_count, St
   for (const NodeId node : list_present_nodes(*environment.directory.get_map())) {
     if (!environment.network.is_responsive(node)) avoided_nodes.insert(node);
   }
+  // The shards are planned together, because one transaction's are too few to form copysets.
+  ClusterMap planned_map;
+  size_t first_planned_shard = SIZE_MAX;
   const auto add_some_shards = [&](ClusterMap& map) {
     const size_t count = std::min<size_t>(shard_count, map.shards.size() + ClusterDirectory::kMaxAddedShardCount);
-    if (count > map.shards.size()) append_shards(map, static_cast<uint32_t>(count), avoided_nodes);
+    if (count <= map.shards.size()) return;
+    if (planned_map.nodes != map.nodes || map.shards.size() < first_planned_shard) {
+      planned_map = map;
+      first_planned_shard = map.shards.size();
+      append_shards(planned_map, shard_count, avoided_nodes);
+    }
+    map.initial_shard_count = map.get_initial_shard_count();
+    while (map.shards.size() < count) map.shards.push_back(planned_map.shards[map.shards.size()]);
   };
   Status status = Ok{};
   while (status && environment.directory.get_map()->shards.size() < shard_count) {

@@ -77,7 +77,7 @@ TEST(Placement, SpreadsPeersAndWritersOfALargeCluster) {
       continue;
     for (const NodeId node : shard.replicas) peer_machines.insert(map.nodes[node.value].machine);
   }
-  EXPECT_EQ(peer_machines.size(), 21U) << "machine-0 must rebuild from every machine of the other two sites";
+  EXPECT_EQ(peer_machines.size(), 5U) << "machine-0 must be in two copysets";
 }
 
 TEST(Placement, RefusesFewerThanThreeMachines) {
@@ -295,6 +295,36 @@ TEST(Placement, OnlyTheIncomingReplicaOfAMovingShardMovesAgain) {
   EXPECT_THAT(map.shards[0].retiring_replicas, testing::ElementsAre(original_replicas[0], incoming_node));
   EXPECT_THAT(map.shards[0].replicas,
               testing::ElementsAre(map.shards[0].incoming_replica, original_replicas[1], original_replicas[2]));
+}
+
+TEST(Placement, CompleteTemporaryReplicaStaysUntilTheReturningOneHasRebuilt) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ShardId shard(0);
+  const NodeId absent_node = map.shards[0].replicas[0];
+  start_move(map, {shard, absent_node, NodeId(3), /*is_temporary=*/true});
+  MovePolicy policy{.incomplete_replicas = {{absent_node, shard}},
+                    .current_replicas = {{absent_node, shard}, {NodeId(3), shard}},
+                    .returned_nodes = {absent_node}};
+  EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+  policy.incomplete_replicas.emplace(NodeId(3), shard);
+  EXPECT_THAT(plan_moves(map, policy), testing::ElementsAre(ReplicaMove{shard, NodeId(3), absent_node}));
+}
+
+TEST(Placement, AbsentReplicaThatMayBeTheLastCompleteOneIsNotDrainedAndReturnsAtOnce) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ShardId shard(0);
+  const ReplicaSet replicas = map.shards[0].replicas;
+  start_move(map, {shard, replicas[0], NodeId(3), /*is_temporary=*/true});
+  drain_node(map, replicas[0]);
+  MovePolicy policy{.unreachable_nodes = {replicas[0]},
+                    .incomplete_replicas = {{NodeId(3), shard}},
+                    .lagging_replicas = {{replicas[1], shard}, {replicas[2], shard}},
+                    .current_replicas = {{replicas[0], shard}, {NodeId(3), shard}}};
+  EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+  policy.failed_nodes = {replicas[0]};
+  EXPECT_THAT(plan_moves(map, policy), testing::ElementsAre(ReplicaMove{shard, NodeId(3), NodeId(3)}));
+  policy.failed_nodes = policy.unreachable_nodes = {};
+  EXPECT_THAT(plan_moves(map, policy), testing::ElementsAre(ReplicaMove{shard, NodeId(3), replicas[0]}));
 }
 
 TEST(Placement, KeepsAShardWhoseOtherReplicaIsUnreachable) {
