@@ -1,11 +1,17 @@
 #include "support/node_runtime.h"
 
+#include <map>
+
 namespace wintrail {
 
 NodeRuntime::~NodeRuntime() {
   *self_ = nullptr;
   // The destructor of a callback may schedule another one.
-  while (!callbacks_.empty()) std::exchange(callbacks_, {}).clear();
+  while (!callbacks_.empty()) {
+    // Destructors delete files, so their order must not depend on the hash table's address.
+    std::map<TimerId, Callback> ordered_callbacks;
+    for (auto& [timer, callback] : std::exchange(callbacks_, {})) ordered_callbacks.emplace(timer, std::move(callback));
+  }
 }
 
 TimerId NodeRuntime::schedule_timer(TimePoint deadline, Callback callback) {
