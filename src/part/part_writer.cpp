@@ -42,7 +42,9 @@ void PartWriter::end_granule() {
   const bool holds_bytes = rollups_ && rollups_->needs_bytes(encoder_.get_weight());
   if (holds_bytes) output_.hold_sections();
   const Granule& granule = encoder_.write_granule(output_, is_copyable ? Effort::kHigh : options_.effort);
-  if (rollups_) rollups_->add_granule(granule, output_.get_salt(), holds_bytes ? output_.release_sections() : "");
+  if (rollups_)
+    rollups_->add_granule(granule, output_.get_salt(), holds_bytes ? output_.release_sections() : "",
+                          &encoder_.get_messages());
   GranuleLocation location = *granule.location;
   location.is_copyable = is_copyable;
   id_hashes_.clear();
@@ -65,7 +67,7 @@ uint32_t PartWriter::copy_granule(const PartInput& source, const Granule& granul
     output_.copy_section(source, granule.location->offset + offset, bytes.substr(offset, size));
     offset += size;
   }
-  if (rollups_) rollups_->add_granule(granule, source.get_salt(), bytes);
+  if (rollups_) rollups_->add_granule(granule, source.get_salt(), bytes, nullptr);
   return record_granule(granule, location);
 }
 

@@ -55,7 +55,12 @@ void query_rollup(const PartInput& file, const RollupEntry& entry) {
                                         KeyName(ColumnSource::kFields, compute_name_code("zone"))};
   TupleColumns tuples(cells, &aggregates, names);
   Buffer<TupleCount> counts;
-  for (uint32_t service = 0; service < cells.services.size(); ++service) tuples.add_service(service, false, counts);
+  for (uint32_t service = 0; service < cells.services.size(); ++service) {
+    Buffer<TupleCount> service_cells;
+    for (uint32_t cell = cells.cell_offsets[service]; cell < cells.cell_offsets[service + 1]; ++cell)
+      service_cells.push_back({cells.slots[cell], cells.classes[cell], cells.row_counts[cell], cell});
+    if (!service_cells.empty()) tuples.add_service(service, service_cells, /*accepts_table=*/true, counts);
+  }
   if (tuples.empty()) return;
   const GranuleMatch match = tuples.make_match();
   for (const TupleCount& count : counts)

@@ -34,9 +34,9 @@ QUERIES: dict[str, Json] = {
         "query": 'topk(10, sum by (service) (count_over_time({} |= "timeout" != "zzyzx" [59m])))', "time": END_SECONDS}}
 
 
-def load_lines(cluster: Cluster, bin_directory: Path, line_count: int) -> None:
+def load_lines(cluster: Cluster, bin_directory: Path, line_count: int, start_seconds: int = START_SECONDS) -> None:
     command = [DEFAULT_BIN_DIRECTORY / "wintrail-bench", "generate", "--shape", "incident", "--lines", line_count,
-               "--services", 3000, "--zipf", 1.2, "--rate", line_count / 3600, "--start-time", START_SECONDS]
+               "--services", 3000, "--zipf", 1.2, "--rate", line_count / 3600, "--start-time", start_seconds]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, pipesize=1 << 20) as generator:
         subprocess.run([bin_directory / "wintrail", "insert", "--quiet", "--url", cluster.list_urls()[0]],
                        stdin=generator.stdout, check=True)

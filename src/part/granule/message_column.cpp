@@ -156,7 +156,7 @@ bool MessageEncoder::measure_messages(std::span<ServiceRun> runs) const {
 
 IdBounds MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
   const StringList& templates = templates_.get_dictionary().get_strings();
-  const SplitMessages messages{templates, templates_.get_indexes(), numbers_, hex_values_};
+  const SplitMessages messages = get_split_messages();
   collect_word_hashes(hex_values_, hashes);
   IdBounds bounds = collect_hex_runs(messages, lines_.get_dictionary(), hashes);
   const auto add_word_size = [&](uint32_t size) { bounds.max_word_size = std::max(bounds.max_word_size, size); };

@@ -12,6 +12,7 @@
 #include "part/codec/text_codec.h"
 #include "part/granule/id_hash.h"
 #include "part/granule/line_column.h"
+#include "part/granule/message_ids.h"
 #include "part/granule/message_splitter.h"
 #include "part/granule/message_template.h"
 #include "part/id_substring.h"
@@ -104,6 +105,12 @@ class MessageEncoder {
                             const std::function<void()>& end_section) {
     table_.write_sections(output, run_sizes, end_section);
   }
+  SplitMessages get_split_messages() const {
+    return {templates_.get_dictionary().get_strings(), templates_.get_indexes(), numbers_, hex_values_};
+  }
+  const LineEncoder& get_lines() const { return lines_; }
+  // By template. Follows prepare_table.
+  std::span<const MessageFormat> get_formats() const { return table_.get_formats(); }
   // Sets the message_byte_count of each run. Returns false if no message is empty.
   bool measure_messages(std::span<ServiceRun> runs) const;
   IdBounds collect_ids(Buffer<uint32_t>& hashes) const;

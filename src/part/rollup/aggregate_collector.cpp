@@ -9,25 +9,30 @@ namespace {
 // Reading a column costs as much as a pass over the granule, so a key must be frequent in the granule and in its run.
 constexpr uint32_t kFrequentRowCount = 16;
 constexpr uint32_t kMaxRowsPerKeyRow = 8;
-// With more values than this in a granule, a key must have two rows for each.
+// With more values than this in a granule, a key must have several rows for each.
 constexpr size_t kFreeValueCount = 16;
+constexpr size_t kMinRowsPerValue = 3;
 constexpr size_t kMaxValueBytes = 256;
 constexpr size_t kMaxKeysPerName = 4;
 // With more keys than these, they are data.
 constexpr size_t kMaxMessageKeyCount = 1024;
 constexpr size_t kMaxServiceNameCount = 1 << 14;
 
+bool is_structured(MessageFormat format) { return format == MessageFormat::kJson || format == MessageFormat::kLogfmt; }
+
 }  // namespace
 
-void AggregateCollector::open_granule(GranuleDecoder& decoder, ColumnReader& columns) {
+void AggregateCollector::open_granule(GranuleDecoder& decoder, ColumnReader& columns, const MessageRows& messages) {
   decoder_ = &decoder;
   columns_ = &columns;
   keys_.clear();
   named_columns_.clear();
   list_field_keys();
-  list_message_keys();
+  has_structured_message_ = std::ranges::any_of(messages.formats, is_structured);
+  if (has_structured_message_) list_message_keys();
   size_t max_entry_count = 0;
   for (const EntryKind kind : {EntryKind::kRecord, EntryKind::kTemplate}) {
+    if (kind == EntryKind::kTemplate && !has_structured_message_) break;
     const std::span<const uint32_t> row_counts = columns.read_entry_row_counts(kind);
     max_entry_count = std::max(max_entry_count, row_counts.size());
     for (uint32_t entry = 0; entry < row_counts.size(); ++entry) {
@@ -92,10 +97,8 @@ void AggregateCollector::count_run_keys(const ServiceRun& run, EntryKind kind) {
       uint32_t& count = keys_[get_first_key(kind) + key].run_row_count;
       if (std::exchange(count, count + row_count) == 0) run_keys_.push_back(get_first_key(kind) + key);
     }
-    if (kind == EntryKind::kTemplate && !are_message_keys_listed_) {
-      const MessageFormat format = columns_->read_message_formats()[entry];
-      is_service_dropped_ |= format == MessageFormat::kJson || format == MessageFormat::kLogfmt;
-    }
+    if (kind == EntryKind::kTemplate && !are_message_keys_listed_)
+      is_service_dropped_ |= is_structured(columns_->read_message_formats()[entry]);
   }
 }
 
@@ -122,11 +125,27 @@ AggregateCollector::NamedColumns& AggregateCollector::read_columns(const Granule
   return named;
 }
 
+// For the last run of a service. It spares interning values that the TableBuilder would reject.
+bool AggregateCollector::has_few_values(const NamedColumns& named, const ServiceRun& run) {
+  const size_t max_count = TableBuilder::get_max_value_count(writer_.get_service_row_count());
+  if (std::min<size_t>(named.value_count, run.row_count) <= max_count) return true;
+  return std::ranges::all_of(named.columns, [&](const StoredColumn& stored) {
+    while (code_marks_.size() < stored.column.values.size()) code_marks_.push_back(0);
+    uint32_t end = run.first_row;
+    size_t count = 0;
+    for (; end < run.first_row + run.row_count && count <= max_count; ++end)
+      count += 1 - std::exchange(code_marks_[stored.get_code(end)], 1);
+    for (uint32_t row = run.first_row; row < end; ++row) code_marks_[stored.get_code(row)] = 0;
+    return count <= max_count;
+  });
+}
+
 bool AggregateCollector::is_worth_adding(const GranuleKey& key, const ServiceRun& run) {
   const uint32_t granule_row_count = decoder_->get_granule().row_count;
   return tables_.accepts_new_keys() && !key.is_hex && key.run_row_count * kMaxRowsPerKeyRow >= run.row_count &&
          key.row_count >= std::min(kFrequentRowCount, granule_row_count / kMaxRowsPerKeyRow) &&
-         read_columns(key).value_count <= std::max<size_t>(kFreeValueCount, key.row_count / 2);
+         read_columns(key).value_count <= std::max<size_t>(kFreeValueCount, key.row_count / kMinRowsPerValue) &&
+         (&run == &decoder_->get_granule().runs.back() || has_few_values(read_columns(key), run));
 }
 
 // Returns false if the name of `key` cannot be covered.
@@ -135,11 +154,8 @@ bool AggregateCollector::add_values(const GranuleKey& key, const ServiceRun& run
   if (!named.is_readable) return false;
   AggregateWriter& aggregates = writer_.get_aggregates();
   for (StoredColumn& stored : named.columns) {
-    const auto get_code = [codes = stored.column.codes, entries = stored.row_entries](uint32_t row) {
-      return codes[entries.empty() ? row : entries[row]];
-    };
     const auto rows = std::views::iota(run.first_row, run.first_row + run.row_count);
-    if (std::ranges::all_of(rows, [&](uint32_t row) { return get_code(row) == kAbsentCode; })) continue;
+    if (std::ranges::all_of(rows, [&](uint32_t row) { return stored.get_code(row) == kAbsentCode; })) continue;
     if (std::exchange(stored.generation, writer_.get_generation()) != writer_.get_generation()) {
       padded_path_.clear();
       padded_path_.append(stored.path);
@@ -150,14 +166,23 @@ bool AggregateCollector::add_values(const GranuleKey& key, const ServiceRun& run
     }
     const std::span<uint32_t> values = tables_.find_new_values(stored.key_id);
     if (values.empty()) return false;
-    for (uint32_t* value = values.data(); const uint32_t row : rows) {
-      uint32_t& id = stored.value_ids[get_code(row)];
-      if (id == UINT32_MAX) [[unlikely]] {
-        const std::string_view text = stored.column.values[get_code(row)];
-        if (text.size() > kMaxValueBytes) return false;
-        id = aggregates.intern_value(stored.key_id, text);
+    const uint32_t* const codes = stored.column.codes.data();
+    if (stored.row_entries.empty()) {
+      std::copy_n(codes + run.first_row, run.row_count, values.begin());
+    } else {
+      std::ranges::transform(stored.row_entries.subspan(run.first_row, run.row_count), values.begin(),
+                             [codes](uint32_t entry) { return codes[entry]; });
+    }
+    for (uint32_t* const ids = stored.value_ids.data(); uint32_t& value : values) {
+      if (ids[value] == UINT32_MAX) [[unlikely]] {
+        const std::string_view text = stored.column.values[value];
+        if (text.size() > kMaxValueBytes) {
+          std::ranges::fill(values, 0);
+          return false;
+        }
+        ids[value] = aggregates.intern_value(stored.key_id, text);
       }
-      *value++ = id;
+      value = ids[value];
     }
   }
   return true;
@@ -168,7 +193,7 @@ void AggregateCollector::add_run(const ServiceRun& run, std::span<const MinuteSl
   if (is_service_dropped_) return;
   run_keys_.clear();
   count_run_keys(run, EntryKind::kRecord);
-  count_run_keys(run, EntryKind::kTemplate);
+  if (has_structured_message_) count_run_keys(run, EntryKind::kTemplate);
   tables_.add_rows(slots, classes);
   for (const uint32_t index : run_keys_) {
     GranuleKey& key = keys_[index];

@@ -3,7 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "part/granule/column_reader.h"
+#include "part/rollup/message_rows.h"
 #include "part/rollup/rollup_writer.h"
 #include "part/rollup/table_builder.h"
 
@@ -14,7 +14,7 @@ class AggregateCollector {
   explicit AggregateCollector(RollupWriter& writer) : writer_(writer) {}
 
   // The arguments have the granule open, and must outlive the calls of add_run that follow.
-  void open_granule(GranuleDecoder& decoder, ColumnReader& columns);
+  void open_granule(GranuleDecoder& decoder, ColumnReader& columns, const MessageRows& messages);
   // These three are for the writer's current service. The spans have an element for each row of `run`.
   void begin_service();
   void add_run(const ServiceRun& run, std::span<const MinuteSlot> slots, std::span<const uint32_t> classes);
@@ -22,6 +22,8 @@ class AggregateCollector {
 
  private:
   struct StoredColumn {
+    uint32_t get_code(uint32_t row) const { return column.codes[row_entries.empty() ? row : row_entries[row]]; }
+
     ColumnKey key;
     std::string path;
     Column column;
@@ -52,6 +54,7 @@ class AggregateCollector {
   uint32_t get_first_key(EntryKind kind) const { return kind == EntryKind::kRecord ? 0 : field_key_count_; }
   void count_run_keys(const ServiceRun& run, EntryKind kind);
   NamedColumns& read_columns(const GranuleKey& key);
+  bool has_few_values(const NamedColumns& named, const ServiceRun& run);
   bool is_worth_adding(const GranuleKey& key, const ServiceRun& run);
   bool add_values(const GranuleKey& key, const ServiceRun& run);
   void count_rows(bool is_last);
@@ -63,11 +66,13 @@ class AggregateCollector {
   Buffer<GranuleKey> keys_;
   uint32_t field_key_count_ = 0;
   ShapeList template_keys_;
+  bool has_structured_message_ = false;
   bool are_message_keys_listed_ = true;
   absl::flat_hash_map<Name, NamedColumns> named_columns_;
   Buffer<uint32_t> entry_row_counts_;  // All are 0 between runs.
   Buffer<uint32_t> run_entries_;
   Buffer<uint32_t> run_keys_;
+  Buffer<uint8_t> code_marks_;  // All are 0 between runs.
   ByteBuffer padded_path_;
 
   TableBuilder tables_;

@@ -222,17 +222,6 @@ void AggregateWriter::write_sections(ByteBuffer& key_output, ByteBuffer& value_o
   table_output = std::move(table_bytes_);
 }
 
-uint32_t read_cell_tuples(const RollupCells& cells, size_t service, TupleCounts& output) {
-  const size_t first = output.tuples.size();
-  for (uint32_t cell = cells.cell_offsets[service]; cell < cells.cell_offsets[service + 1]; ++cell) {
-    const uint32_t tuple = std::find(output.tuples.begin() + first, output.tuples.end(), cells.classes[cell]) -
-                           (output.tuples.begin() + first);
-    if (first + tuple == output.tuples.size()) output.tuples.push_back(cells.classes[cell]);
-    output.counts.push_back({cells.slots[cell], tuple, cells.row_counts[cell]});
-  }
-  return output.tuples.size() - first;
-}
-
 RollupAggregates::RollupAggregates(const PartInput& file, const RollupEntry& entry, const RollupCells& cells)
     : file_(file), entry_(entry), cells_(cells) {
   ByteReader input = entry.read_section(file, kAggregateKeySection, key_bytes_);
@@ -310,26 +299,33 @@ std::span<const std::string_view> RollupAggregates::read_values(uint32_t key) {
   return (values_[key] = std::move(values))->views;
 }
 
-void RollupAggregates::read_table(size_t service, const AggregateTable& table, TupleCounts& output) {
+void RollupAggregates::read_table(size_t service, const AggregateTable& table, TupleCounts& output, SlotRange slots) {
   ByteReader section(load_section(kAggregateTableSection, table_bytes_));
   section.read_bytes(table.offset);
   ByteReader input(section.read_bytes(table.byte_count));
+  check_format(table.tuple_count * (1 + table.keys.size()) <= table.byte_count, "a table is too short for its tuples");
+  uint32_t* code = output.tuples.extend(table.tuple_count * (1 + table.keys.size()));
+  const uint32_t* const value_counts = value_counts_.data();
   for (uint32_t tuple = 0; tuple < table.tuple_count; ++tuple) {
     const uint64_t row_class = input.read_varint();
     check_format(row_class < cells_.levels.size(), "a tuple refers to no row class");
-    output.tuples.push_back(row_class);
-    for (const uint32_t key : table.keys) output.tuples.push_back(input.read_bounded_varint(value_counts_[key]));
+    *code++ = row_class;
+    for (const uint32_t key : table.keys) *code++ = input.read_bounded_varint(value_counts[key]);
   }
   const MinuteSlot* slot = cells_.slots.data() + cells_.cell_offsets[service];
   const MinuteSlot* const end = cells_.slots.data() + cells_.cell_offsets[service + 1];
   uint64_t slot_start = 0;
+  // Each count takes a byte.
+  TupleCount* count = output.counts.reserve_tail(table.byte_count);
   visit_count_list(input, uint64_t{table.tuple_count} * (end - slot), [&](uint64_t index, uint32_t row_count) {
     for (; index - slot_start >= table.tuple_count; slot_start += table.tuple_count) {
       slot = std::find_if(slot, end, [first = *slot](MinuteSlot other) { return other != first; });
       check_format(slot != end, "a table has more slots than its service");
     }
-    output.counts.push_back({*slot, static_cast<uint32_t>(index - slot_start), row_count});
+    *count = {*slot, static_cast<uint32_t>(index - slot_start), row_count};
+    count += *slot >= slots.first && *slot <= slots.last ? 1 : 0;
   });
+  output.counts.set_end(count);
 }
 
 }  // namespace wintrail::columnar

@@ -124,6 +124,13 @@ struct TupleCount {
   MinuteSlot slot = 0;
   uint32_t tuple = 0;
   uint32_t row_count = 0;
+  uint32_t cell = 0;  // Only if the count is that of a cell.
+};
+
+// Both ends are inclusive.
+struct SlotRange {
+  MinuteSlot first = INT32_MIN;
+  MinuteSlot last = INT32_MAX;
 };
 
 // The functions that fill it append, and number the tuples of each call from 0.
@@ -132,9 +139,6 @@ struct TupleCounts {
   Buffer<uint32_t> tuples;
   Buffer<TupleCount> counts;  // By slot.
 };
-
-// Reads the cells of `service` as a table without keys, with one count for each cell. Returns the number of tuples.
-uint32_t read_cell_tuples(const RollupCells& cells, size_t service, TupleCounts& output);
 
 class RollupAggregates {
  public:
@@ -150,7 +154,7 @@ class RollupAggregates {
   bool read_service(size_t service, ServiceAggregates& aggregates) const;
   // By code, and padded. They are valid as long as this object.
   std::span<const std::string_view> read_values(uint32_t key);
-  void read_table(size_t service, const AggregateTable& table, TupleCounts& output);
+  void read_table(size_t service, const AggregateTable& table, TupleCounts& output, SlotRange slots = {});
 
  private:
   struct Values {

@@ -1,5 +1,7 @@
 #include "part/rollup/fragment_collector.h"
 
+#include "part/codec/radix_sort.h"
+
 namespace wintrail::columnar {
 namespace {
 
@@ -44,34 +46,45 @@ WINTRAIL_KERNEL bool add_fragments(std::string_view text, StringDictionary& dict
   return true;
 }
 
+}  // namespace
+
+// `word` must be padded, and not empty.
+WINTRAIL_KERNEL uint32_t FragmentCollector::intern_word(std::string_view word) {
+  StringDictionary& dictionary = writer_.get_fragments().get_dictionary();
+  if (word.size() > sizeof(KnownWord::bytes)) return dictionary.intern(word, kLineWordTag);
+  const std::array bytes = {load_sort_key(word, 0), load_sort_key(word, sizeof(uint64_t))};
+  const uint64_t mixed = bytes[0] ^ std::rotr(bytes[1], 29);
+  KnownWord& known = known_words_[((mixed ^ (mixed >> 32)) * 0x9e3779b97f4a7c15) >> (64 - kWordSlotBits)];
+  if (known.bytes != bytes) known = {bytes, dictionary.intern(word, kLineWordTag)};
+  return known.entry;
+}
+
 // `text` must be padded.
-WINTRAIL_KERNEL void add_line_words(std::string_view text, StringDictionary& dictionary, Buffer<uint32_t>& entries) {
+WINTRAIL_KERNEL void FragmentCollector::add_line_words(std::string_view text) {
   size_t start = 0;
   uint64_t is_in_word = 0;
   for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
     const uint64_t letters = match_letters(TextWindow(&text[offset])) & make_low_mask(text.size() - offset);
     for (uint64_t edges = letters ^ ((letters << 1) | is_in_word); edges != 0; edges &= edges - 1) {
       const size_t edge = offset + std::countr_zero(edges);
-      if (is_in_word != 0) entries.push_back(dictionary.intern(text.substr(start, edge - start), kLineWordTag));
+      if (is_in_word != 0) entries_.push_back(intern_word(text.substr(start, edge - start)));
       start = edge;
       is_in_word ^= 1;
     }
   }
-  if (is_in_word != 0) entries.push_back(dictionary.intern(text.substr(start), kLineWordTag));
+  if (is_in_word != 0) entries_.push_back(intern_word(text.substr(start)));
 }
-
-}  // namespace
 
 void FragmentCollector::add_run(const ServiceRun& run, std::span<const uint32_t> row_cells) {
   if (!writer_.get_fragments().is_service_covered()) return;
   if (std::exchange(generation_, writer_.get_generation()) != writer_.get_generation()) {
-    template_entries_.assign(messages_->templates.size(), {});
-    last_uses_.assign(messages_->templates.size(), 0);
-    line_entries_.assign(messages_->lines.get_dictionary().size(), {});
+    template_entries_.assign(rows_->messages.templates.size(), {});
+    last_uses_.assign(rows_->messages.templates.size(), 0);
+    line_entries_.assign(rows_->lines.size(), {});
     line_runs_.assign(line_entries_.size(), UINT32_MAX);
     entries_.clear();
   }
-  if (add_templates(run, row_cells) && !messages_->lines.empty()) add_lines(run);
+  if (add_templates(run, row_cells)) add_lines(run);
 }
 
 // Returns whether the service is still covered.
@@ -79,7 +92,7 @@ bool FragmentCollector::add_templates(const ServiceRun& run, std::span<const uin
   uses_.clear();
   // Nearly every template has one row class, so its last use is nearly always the right one.
   for (uint32_t row = run.first_row; row < run.first_row + run.row_count; ++row) {
-    const uint32_t template_index = messages_->template_indexes[row];
+    const uint32_t template_index = rows_->messages.template_indexes[row];
     uint32_t& use = last_uses_[template_index];
     if (use >= uses_.size() || uses_[use].template_index != template_index || uses_[use].cell != row_cells[row]) {
       use = uses_.size();
@@ -92,7 +105,7 @@ bool FragmentCollector::add_templates(const ServiceRun& run, std::span<const uin
     EntryRange& range = template_entries_[template_index];
     if (range.first == UINT32_MAX) {
       const uint32_t first = entries_.size();
-      if (!run_kernel<add_fragments>(MessageTemplate(messages_->templates[template_index]).get_text(),
+      if (!run_kernel<add_fragments>(MessageTemplate(rows_->messages.templates[template_index]).get_text(),
                                      fragments.get_dictionary(), entries_)) {
         fragments.drop_service();
       }
@@ -107,19 +120,20 @@ bool FragmentCollector::add_templates(const ServiceRun& run, std::span<const uin
 
 void FragmentCollector::add_lines(const ServiceRun& run) {
   FragmentWriter& fragments = writer_.get_fragments();
-  const LineDecoder& lines = messages_->lines;
+  if (std::exchange(word_generation_, writer_.get_generation()) != writer_.get_generation()) known_words_.fill({});
   bool has_lines = false;
-  for (uint32_t row = run.first_row; row < run.first_row + run.row_count; ++row) {
-    for (const uint32_t line : lines.get_row_lines(row)) {
+  for (auto row = std::ranges::lower_bound(rows_->row_lines, run.first_row, {}, &MessageRows::RowLines::row);
+       row != rows_->row_lines.end() && row->row < run.first_row + run.row_count; ++row) {
+    for (const uint32_t line : row->lines) {
       if (std::exchange(line_runs_[line], run.first_row) == run.first_row) continue;
-      const std::string_view text = lines.get_dictionary()[line];
+      const std::string_view text = rows_->lines[line];
       // A substring with a line feed must find a word even if the lines have none.
       if (!std::exchange(has_lines, true))
         fragments.add_line_word(fragments.get_dictionary().intern(text.substr(0, 0), kLineWordTag));
       EntryRange& range = line_entries_[line];
       if (range.first == UINT32_MAX) {
         range.first = entries_.size();
-        run_kernel<add_line_words>(text, fragments.get_dictionary(), entries_);
+        run_kernel<&FragmentCollector::add_line_words>(this, text);
         range.end = entries_.size();
         if (!fragments.check_service_size(writer_.get_service_row_count())) return;
       }

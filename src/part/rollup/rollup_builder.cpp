@@ -69,8 +69,9 @@ bool RollupBuilder::needs_bytes(size_t granule_weight) const {
   return state_->summarizer && RowSummarizer::needs_bytes(granule_weight);
 }
 
-void RollupBuilder::add_granule(const Granule& granule, uint64_t salt, std::string_view bytes) {
-  if (state_->summarizer) state_->summarizer->add_granule(granule, salt, bytes);
+void RollupBuilder::add_granule(const Granule& granule, uint64_t salt, std::string_view bytes,
+                                const MessageEncoder* encoder) {
+  if (state_->summarizer) state_->summarizer->add_granule(granule, salt, bytes, encoder);
 }
 
 void RollupBuilder::end_segment(std::span<const SourceSegment> sources) {

@@ -9,6 +9,8 @@
 
 namespace wintrail::columnar {
 
+class MessageEncoder;
+
 class RollupBuilder {
  public:
   struct Source {
@@ -24,7 +26,7 @@ class RollupBuilder {
 
   bool needs_bytes(size_t granule_weight) const;
   // For each granule of the result, in order. See RowSummarizer.
-  void add_granule(const Granule& granule, uint64_t salt, std::string_view bytes);
+  void add_granule(const Granule& granule, uint64_t salt, std::string_view bytes, const MessageEncoder* encoder);
   void end_segment(std::span<const SourceSegment> sources);
   // Returns the range of the directory.
   FileRange finish();

@@ -277,7 +277,12 @@ class RollupMerger {
     if (source_table != nullptr) {
       rollup.aggregates.read_table(source.service, *source_table, counts_);
     } else {
-      read_cell_tuples(rollup.cells, source.service, counts_);
+      const RollupCells& cells = rollup.cells;
+      for (uint32_t cell = cells.cell_offsets[source.service]; cell < cells.cell_offsets[source.service + 1]; ++cell) {
+        counts_.counts.push_back(
+            {cells.slots[cell], static_cast<uint32_t>(counts_.tuples.size()), cells.row_counts[cell]});
+        counts_.tuples.push_back(cells.classes[cell]);
+      }
     }
     columns_.resize(source_keys.size());
     std::ranges::transform(source_keys, columns_.begin(), find_column);
@@ -289,7 +294,8 @@ class RollupMerger {
       }
       tuple_ids_.push_back(table.intern_tuple(tuple_.get_span(0, width)));
     }
-    for (const auto [slot, tuple, row_count] : counts_.counts) table.add_count(slot, tuple_ids_[tuple], row_count);
+    for (const TupleCount& count : counts_.counts)
+      table.add_count(count.slot, tuple_ids_[count.tuple], count.row_count);
   }
 
   RollupWriter& writer_;

@@ -1,7 +1,5 @@
 #include "part/rollup/row_summarizer.h"
 
-#include <numeric>
-
 #include "part/granule/limits.h"
 #include "part/service_alias.h"
 
@@ -25,36 +23,12 @@ class FileTail final : public ReadableFile {
   std::string_view bytes_;
 };
 
-WINTRAIL_KERNEL void measure_messages(const MessageDecoder& messages, uint32_t* sizes) {
-  const Buffer<uint32_t> extra_digit_totals(messages.numbers.size() + 1);
-  uint32_t* const totals = extra_digit_totals.data();
-  const uint32_t* const numbers = messages.numbers.data();
-  totals[0] = 0;
-  for (size_t index = 0; index < messages.numbers.size(); ++index) {
-    uint32_t count = 0;
-#pragma unroll
-    for (size_t digit = 1; digit < kMaxNumberDigits; ++digit) count += numbers[index] >= kMinNumbers[digit] ? 1 : 0;
-    totals[index + 1] = count;
-  }
-  std::partial_sum(totals, extra_digit_totals.end(), totals);
-  for (uint32_t row = 0; row < messages.template_indexes.size(); ++row) {
-    const uint32_t first_hex = messages.hex_offsets[row];
-    const uint32_t end_hex = messages.hex_offsets[row + 1];
-    sizes[row] = MessageTemplate(messages.templates[messages.template_indexes[row]]).get_text().size() +
-                 (totals[messages.number_offsets[row + 1]] - totals[messages.number_offsets[row]]) +
-                 (messages.hex_values.offsets[end_hex] - messages.hex_values.offsets[first_hex]) -
-                 (end_hex - first_hex);
-    if (!messages.lines.has_row_lines(row)) continue;
-    for (const uint32_t line : messages.lines.get_row_lines(row))
-      sizes[row] += messages.lines.get_dictionary()[line].size();
-  }
-}
-
 }  // namespace
 
 bool RowSummarizer::needs_bytes(size_t granule_weight) { return granule_weight <= kMaxDecodedWeight; }
 
-void RowSummarizer::add_granule(const Granule& granule, uint64_t salt, std::string_view bytes) {
+void RowSummarizer::add_granule(const Granule& granule, uint64_t salt, std::string_view bytes,
+                                const MessageEncoder* encoder) {
   // Alias rows come last, and no scan returns them.
   if (is_alias_key(granule.runs[0].service)) return;
   const bool is_decoded = !bytes.empty() && needs_bytes(granule.location->weight);
@@ -62,7 +36,7 @@ void RowSummarizer::add_granule(const Granule& granule, uint64_t salt, std::stri
   if (is_decoded) {
     decoder_.open_granule(file, granule);
     decoder_.read_all_sections();
-    open_granule();
+    open_granule(encoder);
   }
   for (const ServiceRun& run : granule.runs) {
     if (is_alias_key(run.service)) break;
@@ -72,24 +46,22 @@ void RowSummarizer::add_granule(const Granule& granule, uint64_t salt, std::stri
   }
 }
 
-void RowSummarizer::open_granule() {
+void RowSummarizer::open_granule(const MessageEncoder* encoder) {
   const Granule& granule = decoder_.get_granule();
   columns_.open_granule(decoder_);
-  const MessageDecoder& messages = decoder_.read_messages();
-  decoder_.read_lines();
-  fragments_.open_granule(messages);
-  aggregates_.open_granule(decoder_, columns_);
-  for (Buffer<uint32_t>* buffer : {&message_sizes_, &class_keys_, &classes_, &cells_})
-    buffer->resize(granule.row_count);
+  const MessageRows& rows = encoder != nullptr ? messages_.emplace(*encoder) : messages_.emplace(decoder_, columns_);
+  fragments_.open_granule(rows);
+  aggregates_.open_granule(decoder_, columns_, rows);
+  message_sizes_ = rows.measure_messages();
+  for (Buffer<uint32_t>* buffer : {&class_keys_, &classes_, &cells_}) buffer->resize(granule.row_count);
   slots_.resize(granule.row_count);
-  run_kernel<measure_messages>(messages, message_sizes_.data());
 
   const std::span<const uint8_t> levels = decoder_.read_level_indexes();
-  const std::span<const MessageFormat> formats = columns_.read_message_formats();
   const std::span<const uint8_t> record_traits = columns_.read_record_traits();
   const std::span<const uint32_t> records = columns_.read_row_entries(EntryKind::kRecord);
   for (uint32_t row = 0; row < granule.row_count; ++row) {
-    const ClassTag tag{formats[messages.template_indexes[row]], record_traits[records[row]], message_sizes_[row] == 0};
+    const ClassTag tag{rows.formats[rows.messages.template_indexes[row]], record_traits[records[row]],
+                       message_sizes_[row] == 0};
     class_keys_[row] = (levels[row] * ClassTag::kValueCount) + tag.encode();
   }
   known_classes_.assign(granule.levels.size() * ClassTag::kValueCount, {});

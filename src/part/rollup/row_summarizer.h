@@ -13,13 +13,13 @@ class RowSummarizer {
   // False for a granule whose decoding would double the memory that a very long row takes.
   static bool needs_bytes(size_t granule_weight);
   // `bytes` are the sections of `granule`, whose checksums have `salt`. They may be empty unless needs_bytes, and are
-  // copied before anything is written.
-  void add_granule(const Granule& granule, uint64_t salt, std::string_view bytes);
+  // copied before anything is written. `encoder` has written them with high effort, or is null.
+  void add_granule(const Granule& granule, uint64_t salt, std::string_view bytes, const MessageEncoder* encoder);
   // Must precede RollupWriter::end_segment.
   void finish_service();
 
  private:
-  void open_granule();
+  void open_granule(const MessageEncoder* encoder);
   void enter_service(std::string_view service);
   void add_run(const ServiceRun& run);
 
@@ -29,6 +29,7 @@ class RowSummarizer {
   bool has_service_ = false;
   GranuleDecoder decoder_;
   ColumnReader columns_;
+  std::optional<MessageRows> messages_;
   // By row.
   Buffer<uint32_t> message_sizes_;
   Buffer<uint32_t> class_keys_;  // Indexes into known_classes_.

@@ -17,6 +17,10 @@ constexpr size_t kMaxJointTupleCount = 1024;
 
 }  // namespace
 
+size_t TableBuilder::get_max_value_count(uint64_t row_count) {
+  return std::max(kFreeValueCount, row_count / kMinRowsPerValue);
+}
+
 void TableBuilder::begin_service(AggregateWriter& writer) {
   writer_ = &writer;
   for (KeyColumn& column : columns_) spare_buffers_.push_back(std::move(column.values));
@@ -49,10 +53,19 @@ std::span<uint32_t> TableBuilder::find_new_values(uint32_t key) {
 std::span<const uint32_t> TableBuilder::count_rows(bool is_last) {
   rejected_keys_.clear();
   if (slots_.size() < (is_last ? 1 : kPendingRowCount)) return {};
+  for (KeyColumn& column : columns_) {
+    const std::span values(column.values);
+    column.is_constant = std::ranges::equal(values.subspan(1), values.first(values.size() - 1));
+  }
+  class_groups_.row_groups.assign(classes_.size(), 0);
+  class_groups_.first_rows.assign(1, 0);
+  refine_groups(class_groups_, classes_, SIZE_MAX);
   if (std::exchange(are_tables_chosen_, true)) {
     for (const OpenTable& open : tables_) {
-      group_by_class(groups_);
-      for (const uint32_t column : open.columns) refine_groups(groups_, columns_[column].values, SIZE_MAX);
+      reset_groups();
+      for (const uint32_t column : open.columns) {
+        if (!columns_[column].is_constant) refine_groups(groups_, columns_[column].values, SIZE_MAX);
+      }
       count_groups(open, groups_);
     }
   } else {
@@ -66,10 +79,11 @@ std::span<const uint32_t> TableBuilder::count_rows(bool is_last) {
   return rejected_keys_;
 }
 
-void TableBuilder::group_by_class(Groups& groups) {
-  groups.row_groups.assign(classes_.size(), 0);
-  groups.first_rows.assign(1, 0);
-  refine_groups(groups, classes_, SIZE_MAX);
+void TableBuilder::reset_groups() {
+  groups_.row_groups.clear();
+  groups_.row_groups.append(class_groups_.row_groups);
+  groups_.first_rows.clear();
+  groups_.first_rows.append(class_groups_.first_rows);
 }
 
 // Splits each group by `values`. Returns false, having changed nothing, if that gives over `max_group_count` groups.
@@ -128,9 +142,9 @@ uint32_t TableBuilder::count_values(std::span<const uint32_t> values) {
 // Each table starts from the key with the fewest values that is in no table yet.
 void TableBuilder::choose_tables() {
   const size_t row_count = slots_.size();
-  const size_t max_value_count = std::max(kFreeValueCount, row_count / kMinRowsPerValue);
+  const size_t max_value_count = get_max_value_count(row_count);
   const size_t max_tuple_count = std::clamp(row_count / kMinRowsPerJointTuple, kFreeValueCount, kMaxJointTupleCount);
-  for (KeyColumn& column : columns_) column.value_count = count_values(column.values);
+  for (KeyColumn& column : columns_) column.value_count = column.is_constant ? 1 : count_values(column.values);
   std::ranges::sort(columns_, {}, [](const KeyColumn& column) { return std::pair(column.value_count, column.key); });
   const uint32_t column_count =
       std::ranges::upper_bound(columns_, max_value_count, {}, &KeyColumn::value_count) - columns_.begin();
@@ -138,7 +152,7 @@ void TableBuilder::choose_tables() {
   std::array<uint32_t, kMaxKeyCount> keys{};
   for (uint32_t first = 0; first < column_count && tables_.size() < kMaxTableCount; ++first) {
     if (is_used[first]) continue;
-    group_by_class(groups_);
+    reset_groups();
     OpenTable& open = tables_.emplace_back();
     const auto try_column = [&](uint32_t column, size_t max_group_count) {
       if (columns_[column].value_count > 1 && !refine_groups(groups_, columns_[column].values, max_group_count)) return;

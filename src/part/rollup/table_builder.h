@@ -11,6 +11,9 @@ class TableBuilder {
  public:
   static constexpr size_t kMaxKeyCount = 32;
 
+  // The most values with which a key of a service with `row_count` rows gets a table.
+  static size_t get_max_value_count(uint64_t row_count);
+
   // Must precede the first row of each service. `writer` must outlive the calls that follow.
   void begin_service(AggregateWriter& writer);
   // The rows' keys are absent until the caller sets them through find_new_values.
@@ -25,7 +28,8 @@ class TableBuilder {
  private:
   struct KeyColumn {
     uint32_t key = 0;
-    Buffer<uint32_t> values;  // By pending row.
+    Buffer<uint32_t> values;   // By pending row.
+    bool is_constant = false;  // In the pending rows.
     uint32_t value_count = 0;
   };
   // A partition of the pending rows.
@@ -38,7 +42,7 @@ class TableBuilder {
     std::vector<uint32_t> columns;
   };
 
-  void group_by_class(Groups& groups);
+  void reset_groups();
   bool refine_groups(Groups& groups, std::span<const uint32_t> values, size_t max_group_count);
   uint32_t count_values(std::span<const uint32_t> values);
   void choose_tables();
@@ -55,6 +59,7 @@ class TableBuilder {
   std::vector<OpenTable> tables_;
   Buffer<uint32_t> rejected_keys_;
 
+  Groups class_groups_;
   Groups groups_;
   Buffer<uint32_t> refined_groups_;
   Buffer<uint32_t> group_values_;

@@ -26,6 +26,7 @@ class MessageTableWriter {
   bool prepare_table(const StringList& templates, std::span<const uint32_t> template_indexes,
                      std::span<const FurtherLines> lines);
 
+  std::span<const MessageFormat> get_formats() const { return parser_.get_formats(); }
   StringList list_tails() const;
   // Writes the variable section, and keeps the other variables for write_sections. The arguments are in row order.
   void write_variables(ByteBuffer& output, std::span<const uint32_t> numbers, const StringList& hex_values);

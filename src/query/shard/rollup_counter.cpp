@@ -98,6 +98,7 @@ bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& ca
   runs_.clear();
   uint64_t scan_cost_ns = 0;
   bool needs_columns = false;
+  are_levels_in_index_ = true;
   for (uint32_t index = 0; index < candidates.matches.size(); ++index) {
     const GranuleMatch& match = candidates.matches[index];
     if (!scanner_.open_granule(part, match, writer_.get_time_range())) continue;
@@ -106,8 +107,9 @@ bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& ca
       runs_.push_back({run, index});
       is_cut = is_cut || !writer_.enter_only_bucket(run->min_timestamp_ns, run->max_timestamp_ns);
     }
-    needs_columns = needs_columns || !plan_.column_filters.empty() || !grouper_.is_in_index(part, &match) ||
-                    !scanner_.are_filters_in_index(part, &match);
+    are_levels_in_index_ = are_levels_in_index_ && scanner_.are_filters_in_index(part, &match);
+    needs_columns =
+        needs_columns || !are_levels_in_index_ || !plan_.column_filters.empty() || !grouper_.is_in_index(part, &match);
     scan_cost_ns += match.granule->row_count * (searches || scan_.counts_bytes ? kSearchRowCostNs
                                                 : needs_columns                ? kColumnRowCostNs
                                                 : is_cut                       ? kTimestampRowCostNs
@@ -147,25 +149,45 @@ void RollupCounter::list_services(const ScannedPart& part, std::span<const Granu
   }
 }
 
+void RollupCounter::select_cells() {
+  const Buffer<uint32_t> class_masks(cells_->levels.size());
+  for (size_t row_class = 0; row_class < class_masks.size(); ++row_class) {
+    const bool is_accepted = !are_levels_in_index_ || scanner_.accepts_level_name(cells_->levels[row_class]);
+    class_masks[row_class] = is_accepted ? UINT32_MAX : 0;
+  }
+  const MinuteSlot first_slot = find_minute_slot(writer_.get_time_range().min_ns);
+  const MinuteSlot last_slot = find_minute_slot(writer_.get_time_range().max_ns);
+  const MinuteSlot* const slots = cells_->slots.data();
+  const uint32_t* const classes = cells_->classes.data();
+  const uint32_t* const row_counts =
+      (plan_.message_filters.empty() ? cells_->row_counts : cell_matches_.row_counts).data();
+  selected_cells_.clear();
+  for (Service& service : services_) {
+    const MinuteSlot* const end = slots + cells_->cell_offsets[service.index + 1];
+    const MinuteSlot* slot = std::lower_bound(slots + cells_->cell_offsets[service.index], end, first_slot);
+    service.first_cell = selected_cells_.size();
+    TupleCount* output = selected_cells_.reserve_tail(end - slot);
+    // Whether a cell is selected is unpredictable, so this has no branch.
+    for (const uint32_t* const masks = class_masks.data(); slot != end && *slot <= last_slot; ++slot) {
+      const uint32_t cell = slot - slots;
+      *output = {*slot, classes[cell], row_counts[cell], cell};
+      output += (row_counts[cell] & masks[classes[cell]]) != 0 ? 1 : 0;
+    }
+    selected_cells_.set_end(output);
+    service.end_cell = selected_cells_.size();
+  }
+}
+
 // Sets counts_, and adds to tuples_ the services whose labels it may decide.
 void RollupCounter::list_tuples(bool reads_labels) {
-  const bool needs_cells = scan_.counts_bytes || !plan_.message_filters.empty();
+  const bool accepts_tables = !scan_.counts_bytes && plan_.message_filters.empty();
   counts_.clear();
-  byte_counts_.clear();
   for (Service& service : services_) {
-    const uint32_t first_cell = cells_->cell_offsets[service.index];
-    const uint32_t cell_count = cells_->cell_offsets[service.index + 1] - first_cell;
-    const std::span<const uint32_t> row_counts =
-        (plan_.message_filters.empty() ? cells_->row_counts : cell_matches_.row_counts)
-            .get_span(first_cell, cell_count);
-    service.first_count = service.end_count = counts_.size();
-    if (std::ranges::count(row_counts, 0) == cell_count) continue;
-    const bool has_tuples = reads_labels && tuples_->add_service(service.index, needs_cells, counts_);
-    for (uint32_t cell = 0; cell < cell_count && (needs_cells || !has_tuples); ++cell) {
-      if (!has_tuples) counts_.push_back({cells_->slots[first_cell + cell], kNoTuple});
-      counts_[service.first_count + cell].row_count = row_counts[cell];
+    const std::span cells = selected_cells_.get_span(service.first_cell, service.end_cell - service.first_cell);
+    service.first_count = counts_.size();
+    if (!cells.empty() && !(reads_labels && tuples_->add_service(service.index, cells, accepts_tables, counts_))) {
+      for (const TupleCount& cell : cells) counts_.push_back({cell.slot, kNoTuple, cell.row_count});
     }
-    if (scan_.counts_bytes) byte_counts_.append(cells_->read_byte_counts().subspan(first_cell, cell_count));
     service.end_count = counts_.size();
   }
   slice_.add_cost(kCountCostNs * counts_.size());
@@ -230,7 +252,7 @@ void RollupCounter::select_counts(Service& service) {
   for (uint32_t index = service.first_count; index < service.end_count; ++index) {
     const TupleCount count = counts_[index];
     const Verdict verdict = count.tuple == kNoTuple ? Verdict::kUndecided : results_.verdicts[count.tuple];
-    if (verdict == Verdict::kRejected || count.row_count == 0) continue;
+    if (verdict == Verdict::kRejected) continue;
     const SlotState state = classify_slot(count.slot).state;
     if (state == SlotState::kOutside) continue;
     if (state == SlotState::kCut) {
@@ -242,7 +264,6 @@ void RollupCounter::select_counts(Service& service) {
                (has_line_filters && (count.row_count == kUndecidedCount || scan_.counts_bytes))) {
       service.is_undecided = true;
     }
-    if (scan_.counts_bytes) byte_counts_[end] = byte_counts_[index];
     counts_[end++] = count;
   }
   service.end_count = end;
@@ -262,12 +283,13 @@ uint32_t RollupCounter::find_group(uint32_t tuple) {
 }
 
 void RollupCounter::add_counts(const Service& service) {
+  const auto byte_counts = scan_.counts_bytes ? cells_->read_byte_counts() : std::span<const uint64_t>();
   for (uint32_t index = service.first_count; index < service.end_count; ++index) {
     const TupleCount count = counts_[index];
     const KnownSlot& slot = classify_slot(count.slot);
     if (slot.state != SlotState::kWhole) continue;
     writer_.set_bucket(slot.bucket);
-    writer_.add_count(find_group(count.tuple), scan_.counts_bytes ? byte_counts_[index] : count.row_count);
+    writer_.add_count(find_group(count.tuple), scan_.counts_bytes ? byte_counts[count.cell] : count.row_count);
     slice_.statistics.matched_line_count += count.row_count;
   }
 }
@@ -389,6 +411,7 @@ std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, 
     cell_matches_ = query_.get_filter().count_cell_rows(part.reader->get_file(), entry, *cells_, indexes,
                                                         slice_.context.is_cancelled);
   }
+  select_cells();
   counts_rows ? evaluate_labels(part, entry) : list_tuples(/*reads_labels=*/false);
   cut_slots_.clear();
   for (Service& service : services_) select_counts(service);

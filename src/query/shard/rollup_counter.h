@@ -60,6 +60,8 @@ class RollupCounter {
   struct Service {
     uint32_t index = 0;  // In the rollup.
     std::span<const SelectedRun> runs;
+    uint32_t first_cell = 0;  // Of selected_cells_.
+    uint32_t end_cell = 0;
     // Of counts_. If tuples_ lacks the service, they are its cells, without a tuple.
     uint32_t first_count = 0;
     uint32_t end_count = 0;
@@ -78,6 +80,7 @@ class RollupCounter {
   bool select_runs(const ScannedPart& part, const RollupMatches& candidates);
   void list_services(const ScannedPart& part, std::span<const GranuleMatch> matches);
   const KnownSlot& classify_slot(columnar::MinuteSlot slot);
+  void select_cells();
   void list_tuples(bool reads_labels);
   void evaluate_labels(const ScannedPart& part, const columnar::RollupEntry& entry);
   bool evaluate_tuples(const ScannedPart& part);
@@ -104,13 +107,15 @@ class RollupCounter {
   std::optional<columnar::RollupCells> cells_;
   std::optional<columnar::RollupAggregates> aggregates_;
   FragmentFilter::CellMatches cell_matches_;  // Empty without line filters.
+  bool are_levels_in_index_ = false;
+  // Those in the time range that may have a match. The tuple of each is its row class.
+  columnar::Buffer<columnar::TupleCount> selected_cells_;
   std::vector<KeyName> names_;
   std::optional<TupleColumns> tuples_;
   GranuleMatch tuple_match_;
   size_t tuple_run_ = 0;  // Of tuple_match_. It only advances.
   TupleResults results_;
   columnar::Buffer<columnar::TupleCount> counts_;
-  columnar::Buffer<uint64_t> byte_counts_;  // Parallel to counts_, if the scan counts bytes.
   absl::flat_hash_set<columnar::MinuteSlot> cut_slots_;
   columnar::ByteBuffer key_;
 };

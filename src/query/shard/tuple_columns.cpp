@@ -17,7 +17,7 @@ constexpr std::array<uint32_t, kFieldKeySection + 1> kSectionSizes{};
 }  // namespace
 
 TupleColumns::TupleColumns(const RollupCells& cells, RollupAggregates* aggregates, std::span<const KeyName> names)
-    : cells_(cells), aggregates_(aggregates), names_(names) {
+    : cells_(cells), aggregates_(aggregates), names_(names), class_tuples_(cells.levels.size(), UINT32_MAX) {
   if (names.empty()) return;
   for (const auto& [source, name] : names) {
     name_hashes_.push_back(hash_key_name(source, name));
@@ -52,14 +52,28 @@ bool TupleColumns::find_table(uint32_t service, const AggregateTable*& table) {
   return table != nullptr;
 }
 
-bool TupleColumns::add_service(uint32_t service, bool needs_cells, Buffer<TupleCount>& counts) {
+void TupleColumns::read_cells(std::span<const TupleCount> cells) {
+  TupleCount* output = tuples_.counts.extend(cells.size());
+  for (uint32_t* const class_tuples = class_tuples_.data(); TupleCount count : cells) {
+    if (class_tuples[count.tuple] == UINT32_MAX) {
+      class_tuples[count.tuple] = tuples_.tuples.size();
+      tuples_.tuples.push_back(count.tuple);
+    }
+    count.tuple = class_tuples[count.tuple];
+    *output++ = count;
+  }
+  for (const uint32_t row_class : tuples_.tuples) class_tuples_[row_class] = UINT32_MAX;
+}
+
+bool TupleColumns::add_service(uint32_t service, std::span<const TupleCount> cells, bool accepts_table,
+                               Buffer<TupleCount>& counts) {
   const AggregateTable* table = nullptr;
-  if (!find_table(service, table) || (needs_cells && table != nullptr)) return false;
+  if (!find_table(service, table) || (!accepts_table && table != nullptr)) return false;
   const size_t first_count = counts.size();
   tuples_.tuples.clear();
   tuples_.counts.swap(counts);
-  table != nullptr ? aggregates_->read_table(service, *table, tuples_)
-                   : static_cast<void>(read_cell_tuples(cells_, service, tuples_));
+  table != nullptr ? aggregates_->read_table(service, *table, tuples_, {cells.front().slot, cells.back().slot})
+                   : read_cells(cells);
   tuples_.counts.swap(counts);
   const std::span<const uint32_t> keys = table != nullptr ? table->keys : std::span<uint32_t>();
   const size_t width = 1 + keys.size();

@@ -15,9 +15,11 @@ class TupleColumns final : public ColumnProvider {
   TupleColumns(const columnar::RollupCells& cells, columnar::RollupAggregates* aggregates,
                std::span<const KeyName> names);
 
-  // Adds a run with the tuples of `service`, and appends their counts, by row, to `counts`. Returns false, having added
-  // nothing, unless one table has all of its keys. With `needs_cells`, there must be a count for each cell.
-  bool add_service(uint32_t service, bool needs_cells, columnar::Buffer<columnar::TupleCount>& counts);
+  // Adds a run with the tuples of `service`, and appends their counts, by row, to `counts`. `cells` has the counts of
+  // its cells that are needed, by row class, and is not empty. Returns false, having added nothing, unless the cells
+  // or, if it `accepts_table`, one table has all of the keys.
+  bool add_service(uint32_t service, std::span<const columnar::TupleCount> cells, bool accepts_table,
+                   columnar::Buffer<columnar::TupleCount>& counts);
   bool empty() const { return runs_.empty(); }
   bool has_empty_message(uint32_t row) const {
     return columnar::ClassTag::decode(cells_.tags[classes_[row]]).has_empty_message;
@@ -46,6 +48,7 @@ class TupleColumns final : public ColumnProvider {
     columnar::Buffer<uint32_t> codes;
   };
 
+  void read_cells(std::span<const columnar::TupleCount> cells);
   bool find_table(uint32_t service, const columnar::AggregateTable*& table);
 
   const columnar::RollupCells& cells_;
@@ -58,6 +61,7 @@ class TupleColumns final : public ColumnProvider {
   std::vector<KeyColumn*> key_columns_;  // By key; null for other names.
   columnar::ServiceAggregates service_;
   columnar::TupleCounts tuples_;
+  columnar::Buffer<uint32_t> class_tuples_;  // All are UINT32_MAX between services.
 
   // By row.
   columnar::Buffer<uint32_t> classes_;
