@@ -7,6 +7,7 @@
 #include "part/reader.h"
 #include "part/row_batch.h"
 #include "part/service_key.h"
+#include "support/rollup_model.h"
 #include "support/string_file.h"
 
 namespace wintrail {
@@ -46,9 +47,25 @@ void visit_timestamps(std::unique_ptr<PartInput> input,
   }
 }
 
+void check_rollups(const SharedBytes& bytes) {
+  PartCache cache(1 << 20);
+  std::map<std::string, uint64_t> row_counts;
+  for (const GranuleMatch& match : PartReader(cache, PartId(1), make_part_input(bytes)).find_granules({})) {
+    for (const ServiceRun& run : match.runs) row_counts[std::string(run.service)] += run.row_count;
+  }
+  const part_model::RollupContent rollups = part_model::read_rollups(bytes);
+  for (const auto& [service, row_count] : rollups.row_counts) {
+    if (row_count == row_counts[service] || (row_count < row_counts[service] && !rollups.is_complete)) continue;
+    throw_failure(ErrorCode::kCorrupt, "the rollups count {} of the {} rows of a service", row_count,
+                  row_counts[service]);
+  }
+}
+
 std::vector<int64_t> read_timestamps(std::string_view file_contents, const RowMask* mask) {
   std::vector<int64_t> timestamps;
-  visit_timestamps(make_part_input(SharedBytes(std::string(file_contents))), [&](uint32_t granule, auto values) {
+  const SharedBytes bytes{std::string(file_contents)};
+  check_rollups(bytes);
+  visit_timestamps(make_part_input(bytes), [&](uint32_t granule, auto values) {
     const std::vector<uint32_t> masked_rows = mask != nullptr ? mask->list_rows(granule) : std::vector<uint32_t>();
     for (uint32_t row = 0; row < values.size(); ++row) {
       if (!std::ranges::binary_search(masked_rows, row)) timestamps.push_back(values[row]);

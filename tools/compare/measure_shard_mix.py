@@ -29,7 +29,7 @@ MODES: dict[str, tuple[str, list[str]]] = {
 def read_query_totals(cluster: Cluster) -> tuple[float, float]:
     """Return the CPU seconds of the query workers, and the number of shard requests."""
     samples = [sample for url in cluster.list_urls() for sample in HttpClient().get_metrics(url).items()]
-    return (sum(value for name, value in samples if re.match(r'wintrail_work_cpu.*"(long_)?query"', name)),
+    return (sum(value for name, value in samples if re.match(r'wintrail_work_cpu.*"(long-)?query"', name)),
             sum(value for name, value in samples if name.startswith("wintrail_shard_queries_total")))
 
 
@@ -53,7 +53,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--modes", nargs="*", choices=MODES, default=list(MODES))
     parser.add_argument("--lines", type=int, default=120_000_000)
-    parser.add_argument("--duration", type=int, default=120, help="of each mode, in seconds")
+    parser.add_argument("--duration", type=int, default=96, help="of each mode, in seconds")
     parser.add_argument("--query-rate", type=float, default=95)
     parser.add_argument("--keep-directory", type=Path, help="keeps the data here, and reuses it if it exists")
     add_cluster_arguments(parser)

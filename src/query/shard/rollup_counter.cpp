@@ -95,6 +95,10 @@ bool RollupCounter::has_whole_minute() {
 bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& candidates) {
   const RollupEntry& entry = *candidates.rollup;
   const bool searches = !plan_.message_filters.empty();
+  if (!searches && !scan_.counts_bytes && plan_.column_filters.empty() && grouper_.is_in_index(part, nullptr) &&
+      scanner_.are_filters_in_index(part, nullptr) && writer_.enter_only_bucket(row_times_.min_ns, row_times_.max_ns)) {
+    return false;
+  }
   runs_.clear();
   uint64_t scan_cost_ns = 0;
   bool needs_columns = false;

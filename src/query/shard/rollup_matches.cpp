@@ -57,9 +57,10 @@ std::vector<RollupMatches> take_rollup_matches(const RollupDirectory& directory,
       };
       const auto end = group != nullptr ? std::partition_point(runs.begin() + 1, runs.end(), is_in_group)
                                         : std::find_if_not(runs.begin() + 1, runs.end(), is_in_group);
-      GranuleMatch& piece =
-          (group != nullptr ? group->matches : matches).emplace_back(end == runs.end() ? std::move(match) : match);
-      piece.runs = {runs.begin(), end};
+      (group != nullptr ? group->matches : matches)
+          .push_back({end == runs.end() ? std::exchange(match.granule, nullptr) : match.granule,
+                      {runs.begin(), end},
+                      match.requires_id_after_escape});
       runs = {end, runs.end()};
     }
   }
