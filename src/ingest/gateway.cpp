@@ -57,7 +57,7 @@ class IngestGateway::Pipeline {
         admission_(environment, options, health),
         report_budget_(std::make_shared<FairBudget>(options.buffer_bytes / 4)),
         decoder_(runtime_, options.decode, options.max_request_bytes),
-        sender_(environment, options.part_interval, options.request_timeout),
+        sender_(environment, options.part_interval, options.deduplication_time, options.request_timeout),
         batch_router_(environment, sender_),
         traffic_(environment) {}
 

@@ -21,6 +21,8 @@ constexpr Duration kMaxBackoff = 200ms;
 constexpr Duration kNoQuorumGracePeriod = 500ms;
 // A silence or a demotion reaches new pieces within this long, which is about a flush period, and an error at once.
 constexpr Duration kRouteLifetime = 40ms;
+// A shard that works answers this long after the part interval.
+constexpr Duration kProbeAllowance = 600ms;
 // A piece is overdue for this long before its deadline.
 constexpr Duration kOverdueTime = 2s;
 // A batch that takes this much longer than the part interval is logged, at most once in kSlowReportInterval.
@@ -135,8 +137,13 @@ class PieceSender::Delivery final : public AttemptObserver {
   void record_failures() {
     for (size_t index = 0; index < states_.size(); ++index) {
       if (states_[index].is_answered) continue;
-      if (const Error error = make_piece_error(index); is_insert_outage(error))
-        sender_.outcomes_.record_failure(batch_.pieces[index].shard, error.code, runtime_.get_time());
+      const Error error = make_piece_error(index);
+      if (!is_insert_outage(error)) continue;
+      const ShardId shard = batch_.pieces[index].shard;
+      sender_.outcomes_.record_failure(shard, error.code, runtime_.get_time());
+      // A piece that still waits for credit, and has had no error, meets an overload.
+      if (!final_error_ && (states_[index].is_transferred || retries_.contains(index)))
+        sender_.outages_.record_timeout(shard, error, start_time_, runtime_.get_time());
     }
   }
 
@@ -309,10 +316,12 @@ class PieceSender::Delivery final : public AttemptObserver {
   Duration max_transit_time_{};
 };
 
-PieceSender::PieceSender(NodeEnvironment environment, Duration part_interval, Duration request_timeout)
+PieceSender::PieceSender(NodeEnvironment environment, Duration part_interval, Duration deduplication_time,
+                         Duration request_timeout)
     : environment_(environment),
       part_interval_(part_interval),
       request_timeout_(request_timeout + std::max<Duration>(part_interval - 1s, 0s)),
+      outages_(outcomes_, part_interval + kProbeAllowance, deduplication_time),
       outbox_(environment, part_interval, outcomes_) {}
 
 std::optional<NodeId> PieceSender::select_writer(ShardId shard, TimePoint now) {
@@ -332,6 +341,27 @@ Status PieceSender::check_quorum() const {
 }
 
 Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(OutgoingBatch batch, DeliveryOptions options) {
+  std::optional<Error> refusal;
+  BatchKey refused_key;
+  std::vector<ShardId> probed_shards;
+  const absl::Cleanup end_probes = [&] {
+    for (const ShardId shard : probed_shards) outages_.end_probe(shard);
+  };
+  if (const TimePoint now = environment_.runtime.get_time(); outages_.update_outages(now)) {
+    std::erase_if(batch.pieces, [&](const OutgoingPiece& piece) {
+      const Status status = outages_.check_shard(piece.shard, now, probed_shards);
+      if (status) return false;
+      refusal = status.get_error();
+      refused_key = piece.key;
+      outcomes_.record_failure(piece.shard, refusal->code, now);
+      return true;
+    });
+  }
+  if (refusal) {
+    refusal->is_outcome_unknown = !batch.pieces.empty();
+    if (batch.pieces.empty() || (probed_shards.empty() && outages_.is_partial_batch(refused_key))) co_return *refusal;
+  }
+
   const auto delivery = std::make_shared<Delivery>(*this, std::move(batch), std::move(options));
   const absl::Cleanup finish_delivery = [&delivery] { delivery->finish_delivery(); };
   while (const std::optional<TimePoint> wake_time = delivery->advance_attempts(delivery)) {
@@ -339,7 +369,9 @@ Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(OutgoingBat
   }
   Result<std::vector<InsertPieceReply>> result = delivery->make_result();
   if (!result) delivery->record_failures();
-  co_return result;
+  if (!result || !refusal) co_return result;
+  outages_.record_partial_batch(refused_key);
+  co_return *refusal;
 }
 
 }  // namespace wintrail

@@ -10,6 +10,7 @@
 #include "common/fair_budget.h"
 #include "flow_control/request_outcomes.h"
 #include "ingest/piece_outbox.h"
+#include "ingest/shard_outages.h"
 
 namespace wintrail {
 
@@ -30,10 +31,12 @@ bool is_insert_outage(const Error& error);
 class PieceSender {
  public:
   // `request_timeout` applies to a `part_interval` of up to a second; a longer interval extends it.
-  PieceSender(NodeEnvironment environment, Duration part_interval, Duration request_timeout = 5s);
+  PieceSender(NodeEnvironment environment, Duration part_interval, Duration deduplication_time,
+              Duration request_timeout = 5s);
 
   // Yields the replies in the order of the pieces. On an error, Error::is_outcome_unknown is false only if every
-  // attempt of every piece was refused. An error for which is_stale_routing holds ends the delivery at once.
+  // attempt of every piece was refused. An error for which is_stale_routing holds ends the delivery at once. A piece
+  // that ShardOutages refuses does not keep the others from being stored.
   Task<Result<std::vector<InsertPieceReply>>> send_pieces(OutgoingBatch batch, DeliveryOptions options = {});
 
   // Returns the error with which a new batch is refused at once, if there is one.
@@ -59,6 +62,7 @@ class PieceSender {
   Duration request_timeout_;
   uint64_t resent_piece_count_ = 0;
   RequestOutcomes outcomes_;
+  ShardOutages outages_;
   TimePoint next_slow_report_time_;
   std::vector<ShardRoute> routes_;  // Indexed by shard.
   PieceOutbox outbox_;

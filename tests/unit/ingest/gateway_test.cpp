@@ -194,6 +194,46 @@ TEST_F(Gateway, AvoidsAStartingReplicaForTwoSeconds) {
   EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(1, false), Pair(1, false), Pair(0, false)));
 }
 
+TEST_F(Gateway, RefusesBatchesForAShardInAnOutageWithoutWaitingForIt) {
+  failing_shard = ShardId(1);
+  ASSERT_FALSE(insert_body(make_mixed_body(), "first"));
+  EXPECT_GE(latency, 5s);
+  TaskScope prober;
+  const auto send_probes = [this]() -> Task<> {
+    while (!co_await gateway->insert_batch({.body = make_mixed_body(), .idempotency_key = "first"})) {
+    }
+  };
+  prober.spawn_task(send_probes());
+  runtime.run_for(100ms);
+  const Result<InsertResult> result = insert_body(make_mixed_body(), "second");
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kDiskFull);
+  EXPECT_TRUE(result.get_error().is_outcome_unknown);
+  EXPECT_LT(latency, 1s);
+  EXPECT_EQ(stored_keys.size(), 2U);
+
+  // Few retries reach the other shard, but enough to renew the key there.
+  const BatchKey key = decode_request({.body = make_mixed_body(), .idempotency_key = "second"}).content_hash;
+  attempts.clear();
+  for (int retry_count = 0; retry_count < 60; ++retry_count) {
+    runtime.run_for(1s);
+    ASSERT_FALSE(insert_body(make_mixed_body(), "second"));
+    ASSERT_LT(latency, 1s);
+  }
+  const auto has_key = [&](const Attempt& attempt) {
+    return std::ranges::any_of(attempt.request.batches, [&](const ShardBatch& batch) {
+      return batch.get_piece(0).key == key || batch.get_piece(batch.count_pieces() - 1).key == key;
+    });
+  };
+  EXPECT_THAT(std::ranges::count_if(attempts, has_key), testing::AllOf(testing::Ge(2), testing::Le(5)));
+
+  failing_shard.reset();
+  runtime.run_for(1500ms);
+  EXPECT_EQ(prober.get_task_count(), 0);
+  EXPECT_TRUE(insert_body(make_mixed_body(), "second"));
+  EXPECT_EQ(stored_keys.size(), 4U);
+}
+
 TEST_F(Gateway, StoresKeylessRetriesOnceWhileOneShardRefuses) {
   failing_shard = ShardId(1);
   for (int retry_count = 0; retry_count < 3; ++retry_count) EXPECT_FALSE(insert_body(make_mixed_body()));
