@@ -445,16 +445,21 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
   const TimePoint deadline = core_.context.get_time() + kAppendTimeout;
   std::optional<Proposal> proposal;
   std::vector<DeletionRequest> checked_deletions;
+  ArchivedKeys archived;
   while (core_.context.get_time() < deadline && core_.log.get_epoch() >= request.epoch) {
     Status status = core_.check_proposal();
     if (status) status = co_await deduplicator_.complete_index();
+    if (status && !deduplicator_.has_searched(archived)) {
+      status = co_await deduplicator_.search_archive(request.keys, archived);
+      if (status) continue;
+    }
     if (!status) co_return status.get_error();
     if (has_expired(request.insert_time_ns, request.retention)) co_return true;
     if (awaits_replacement(core_)) break;
 
     StoredKeys stored;
     for (const BatchKey& key : request.keys) {
-      if (const auto block = deduplicator_.find_block(key)) stored.add_key(key, *block);
+      if (const auto block = deduplicator_.find_block(key, archived)) stored.add_key(key, *block);
     }
     if (!stored.keys.empty()) {
       if (!stored.has_whole_batches(core_.log.get_state(), request)) co_return false;

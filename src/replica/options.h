@@ -26,6 +26,9 @@ struct ReplicaOptions {
   // Batch keys are remembered for this many blocks or this long, whichever is longer.
   uint64_t deduplication_blocks = 3600;
   Duration deduplication_time = 1h;
+  // The keys in memory move to a file once they cover this fraction of the window, and are at least this many.
+  uint32_t key_files_per_window = 24;
+  uint64_t min_keys_per_file = 1 << 18;
   // A service is widened only if it puts more than this on each of its shards. 0 widens none.
   uint64_t spread_bytes_per_second = 2'000'000;
   MergePolicy merge_policy;

@@ -63,8 +63,7 @@ void KeyIndex::prefetch_key(const BatchKey& key) const {
 }
 
 KeyFilter KeyIndex::build_filter(size_t max_key_count) const {
-  size_t key_count = 0;
-  for (const Table& table : tables_) key_count += table.entries.size();
+  const uint64_t key_count = count_keys();
   if (key_count > max_key_count) return {};
   KeyFilter filter = KeyFilter::make_empty_filter(key_count);
   for (const Table& table : tables_) {
@@ -73,14 +72,16 @@ KeyFilter KeyIndex::build_filter(size_t max_key_count) const {
   return filter;
 }
 
+uint64_t KeyIndex::count_keys() const {
+  uint64_t key_count = 0;
+  for (const Table& table : tables_) key_count += table.entries.size();
+  return key_count;
+}
+
 uint64_t KeyIndex::count_bytes() const {
   uint64_t byte_count = sizeof *this;
   for (const Table& table : tables_) byte_count += table.entries.capacity() * sizeof(Entry);
   return byte_count;
-}
-
-BlockNumber KeyIndex::get_block(const Entry& entry) const {
-  return highest_block_ - ((highest_block_.value - entry.block_bits) % (1U << kBlockBits));
 }
 
 }  // namespace wintrail

@@ -1,4 +1,4 @@
-// The batch keys of a shard's deduplication window, and the block that holds each. For one thread at a time.
+// The newest batch keys of a shard, and the block that holds each. For one thread at a time.
 //
 // Keys are uniform hashes, so a sorted array finds one in a few cache lines, and needs half the memory of a hash table.
 // See journal/standby-writer.md.
@@ -27,7 +27,20 @@ class KeyIndex {
   void prefetch_key(const BatchKey& key) const;
   // Returns a filter without bits if the index holds more than `max_key_count` keys.
   KeyFilter build_filter(size_t max_key_count) const;
+  // Includes the expired keys that compact_tables has not freed yet.
+  uint64_t count_keys() const;
   uint64_t count_bytes() const;
+  // Calls visit(key, block) for each key that has not expired.
+  template <class Visit>
+  void visit_keys(Visit visit) const {
+    for (uint32_t index = 0; index < kTableCount; ++index) {
+      for (const Entry& entry : tables_[index].entries) {
+        const auto low = static_cast<uint32_t>((entry.low_quotient * kTableCount) + index);
+        if (const BlockNumber block = get_block(entry); block >= first_kept_block_)
+          visit({entry.high, entry.middle, low}, block);
+      }
+    }
+  }
 
  private:
   // Millions of keys are split over many tables, so that no compaction stalls the event loop.
@@ -48,7 +61,9 @@ class KeyIndex {
   };
 
   static size_t get_max_unsorted_count(size_t sorted_count);
-  BlockNumber get_block(const Entry& entry) const;
+  BlockNumber get_block(const Entry& entry) const {
+    return highest_block_ - ((highest_block_.value - entry.block_bits) % (1U << kBlockBits));
+  }
   void compact_table(Table& table) const;
 
   std::array<Table, kTableCount> tables_;

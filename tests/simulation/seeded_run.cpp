@@ -52,6 +52,11 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
   if (random.draw_bool(0.3)) replica.deduplication_time = 8s;
   // A key is forgotten only once it has left both windows.
   if (replica.deduplication_time == 8s && options.seed % 2 == 0) replica.deduplication_blocks = 4;
+  // Every few blocks, the keys move to a file.
+  if (options.seed % 3 == 0) {
+    replica.key_files_per_window = 3600;
+    replica.min_keys_per_file = 1 + (options.seed % 7);
+  }
   replica.merge_policy = {.fan_in = random.draw_element({2U, 3U, 6U, 24U}),
                           .idle_time = random.draw_element<Duration>({1s, 10s}),
                           .max_part_bytes = random.draw_element<uint64_t>({6'000, 1 << 30})};

@@ -59,6 +59,7 @@ Task<Status> Deduplicator::complete_index() {
   while (!is_complete()) {
     if (const Status status = co_await read_peer_clock(); !status) co_return status;
     if (!index_ || index_->generation != core_.log.get_generation()) {
+      archive_.remove_all_keys();
       index_ = std::make_shared<Index>(core_.log.get_generation());
     }
     const auto index = index_;
@@ -82,9 +83,20 @@ Task<Status> Deduplicator::complete_index() {
   co_return Ok{};
 }
 
-std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
+Task<Status> Deduplicator::search_archive(std::vector<BatchKey> keys, ArchivedKeys& archived) {
+  const std::weak_ptr<Index> index = index_;
+  const Status status = co_await archive_.search_keys(std::move(keys), archived);
+  if (status) co_return status;
+  // The parts have every key too.
+  if (index.lock() == index_) reset_index();
+  co_return make_error(ErrorCode::kReplicaStarting, "node {} must load the batch keys of shard {} again: {}",
+                       core_.context.node, core_.shard, status.get_error().message);
+}
+
+std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key, const ArchivedKeys& archived) const {
   const ShardState& state = core_.log.get_state();
   std::optional<BlockNumber> block = index_->keys.find_block(key);
+  if (!block) block = archive_.find_block(key, archived);
   if (const auto renewed = state.renewed_keys.find(key); !block && renewed != state.renewed_keys.end())
     block = renewed->second.block;
   // The rows of a dropped or lost block are gone, so a retry must store them again, unless some had been deleted.
@@ -104,6 +116,7 @@ BlockNumber Deduplicator::get_first_known_block() const {
 }
 
 KeyFilter Deduplicator::build_filter(size_t max_key_count) const {
+  if (!archive_.empty()) return {};
   KeyFilter filter = index_->keys.build_filter(max_key_count);
   if (filter.bits.empty()) return filter;
   for (const auto& [key, expired] : core_.log.get_state().expired_keys) filter.add_key(key);
@@ -359,12 +372,32 @@ void Deduplicator::expire_keys() {
          times.front().second < window.min_insert_time_ns) {
     times.pop_front();
   }
-  if (!times.empty()) index_->keys.expire_keys(times.front().first);
-  report_index_bytes(index_->keys.count_bytes());
+  if (!times.empty()) {
+    index_->keys.expire_keys(times.front().first);
+    archive_.expire_keys(times.front().first);
+    archive_keys();
+  }
+  report_index_bytes(index_->keys.count_bytes() + archive_.count_bytes());
+}
+
+void Deduplicator::archive_keys() {
+  const ReplicaOptions& options = core_.context.options;
+  const auto& times = index_->insert_times;
+  const auto first = std::ranges::upper_bound(times, std::pair(index_->last_archived_block, INT64_MAX));
+  if (archive_.is_writing() || first == times.end() ||
+      std::cmp_less(times.end() - first, options.deduplication_blocks / options.key_files_per_window) ||
+      Duration(times.back().second - first->second) < options.deduplication_time / options.key_files_per_window ||
+      index_->keys.count_keys() < options.min_keys_per_file) {
+    return;
+  }
+  index_->last_archived_block = index_->last_block;
+  archive_.add_keys(std::make_shared<const KeyIndex>(std::exchange(index_->keys, {})),
+                    {first->first, index_->last_block});
 }
 
 void Deduplicator::reset_index() {
   index_.reset();
+  archive_.remove_all_keys();
   report_index_bytes(0);
 }
 

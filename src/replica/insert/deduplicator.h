@@ -6,15 +6,14 @@
 #include <memory>
 #include <optional>
 
+#include "replica/insert/key_archive.h"
 #include "replica/parts/part_messages.h"
-#include "replica/shard_core.h"
-#include "shard_state/key_index.h"
 
 namespace wintrail {
 
 class Deduplicator {
  public:
-  explicit Deduplicator(ShardCore& core) : core_(core), loading_lock_(core.context.runtime, 1) {}
+  explicit Deduplicator(ShardCore& core) : core_(core), archive_(core), loading_lock_(core.context.runtime, 1) {}
   Deduplicator(const Deduplicator&) = delete;
   Deduplicator& operator=(const Deduplicator&) = delete;
   ~Deduplicator() { reset_index(); }
@@ -24,8 +23,12 @@ class Deduplicator {
   bool is_complete() const;
   // Loads the keys in pages. After a failure, the next call continues with the page that failed.
   Task<Status> complete_index();
+  // Older keys are on the disk. So find_block needs a search for its key, after which has_searched must still hold.
+  bool has_searched(const ArchivedKeys& archived) const { return archive_.has_searched(archived); }
+  // Also searches the omission key without a source of each of `keys`. A failure resets the index.
+  Task<Status> search_archive(std::vector<BatchKey> keys, ArchivedKeys& archived);
   // For these, the index must be complete.
-  std::optional<BlockNumber> find_block(const BatchKey& key) const;
+  std::optional<BlockNumber> find_block(const BatchKey& key, const ArchivedKeys& archived) const;
   void prefetch_key(const BatchKey& key) const { index_->keys.prefetch_key(key); }
   BlockNumber get_first_indexed_block() const;
   // Returns 0 for a block that is not indexed.
@@ -53,7 +56,9 @@ class Deduplicator {
   struct Index {
     uint64_t generation = 0;
     BlockNumber last_block;
+    // Has the blocks after last_archived_block.
     KeyIndex keys;
+    BlockNumber last_archived_block;
     // The insert time of each indexed block, in block order.
     std::deque<std::pair<BlockNumber, int64_t>> insert_times;
   };
@@ -66,10 +71,12 @@ class Deduplicator {
   // For blocks of which no replica has an intact copy.
   Task<Result<std::vector<BlockKeys>>> salvage_keys(BlockRange range, KeyWindow window);
   void expire_keys();
+  void archive_keys();
   void report_index_bytes(uint64_t byte_count);
 
   ShardCore& core_;
   std::shared_ptr<Index> index_;
+  KeyArchive archive_;
   uint64_t reported_bytes_ = 0;
   Semaphore loading_lock_;
   bool is_loading_ = false;

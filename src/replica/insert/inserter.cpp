@@ -279,6 +279,7 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
   bool has_built = false;
   int lost_round_count = 0;
   has_lost_conflict_ = false;
+  archived_keys_ = {};
   StepTimes times(context.get_time(), context.statistics.commit_step_times);
   const absl::Cleanup report_slow_commit = [&times, shard = core_.shard] {
     if (times.get_total_time() >= kSlowCommitTime)
@@ -300,6 +301,13 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
       status = co_await routing_log_.append_fence(fence_version, deadline);
     } else if (const std::pair head(log.get_generation(), log.get_state().blocks.last);
                checked != head || has_renewed_key(pieces)) {
+      if (!deduplicator_.has_searched(archived_keys_)) {
+        std::vector<BatchKey> piece_keys(pieces.size());
+        std::ranges::transform(pieces, piece_keys.begin(), &Piece::key);
+        status = co_await deduplicator_.search_archive(std::move(piece_keys), archived_keys_);
+        times.record_step("searching keys", context.get_time());
+        continue;
+      }
       checked = head;
       lost_round_count += has_built ? 1 : 0;
       if (!remove_duplicates(pieces) || !proposal) continue;
@@ -336,7 +344,7 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
 bool Inserter::has_renewed_key(const Pieces& pieces) const {
   const RenewedKeys& keys = core_.log.get_state().renewed_keys;
   return !keys.empty() && deduplicator_.is_complete() && std::ranges::any_of(pieces, [&](const Piece& piece) {
-    return keys.contains(piece.key) && deduplicator_.find_block(piece.key);
+    return keys.contains(piece.key) && deduplicator_.find_block(piece.key, archived_keys_);
   });
 }
 
@@ -344,8 +352,9 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
   std::map<BlockNumber, Pieces> duplicates_by_block;
   for (size_t index = 0; index < pieces.size(); ++index) {
     if (index + kPrefetchDistance < pieces.size()) deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].key);
-    if (const auto block = deduplicator_.find_block(pieces[index].key)) {
-      pieces[index].has_omitted_rows = deduplicator_.find_block(make_omission_key(pieces[index].key)) == block;
+    if (const auto block = deduplicator_.find_block(pieces[index].key, archived_keys_)) {
+      pieces[index].has_omitted_rows =
+          deduplicator_.find_block(make_omission_key(pieces[index].key), archived_keys_) == block;
       duplicates_by_block[*block].push_back(std::exchange(pieces[index], {}));
     }
   }

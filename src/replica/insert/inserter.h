@@ -136,6 +136,8 @@ class Inserter {
   Duration append_delay_{};
   // An entry for the pieces that are being committed was sent, and another took its position.
   bool has_lost_conflict_ = false;
+  // For the pieces that are being committed.
+  ArchivedKeys archived_keys_;
   // The other replica that last staged an inserted part.
   std::optional<NodeId> competitor_;
   TaskScope tasks_;

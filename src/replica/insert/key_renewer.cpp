@@ -10,6 +10,8 @@ namespace {
 // The retries of this fraction of the renewal period share an entry: 3.5 s by default.
 constexpr int kEntriesPerPeriod = 256;
 constexpr Duration kMinEntryDelay = 100ms;
+// More than an entry takes, because most retried keys are too young for a renewal.
+constexpr size_t kMaxSearchedKeyCount = 4 * kMaxRenewalKeyCount;
 
 }  // namespace
 
@@ -38,7 +40,16 @@ Task<> KeyRenewer::renew_keys() {
 }
 
 Task<bool> KeyRenewer::propose_renewal() {
-  if (!core_.check_proposal() || !co_await deduplicator_.complete_index()) co_return false;
+  if (!core_.check_proposal()) co_return false;
+  // Keys that arrive during the search wait for the next entry.
+  std::set<BatchKey> keys;
+  while (!retried_keys_.empty() && keys.size() < kMaxSearchedKeyCount)
+    keys.insert(retried_keys_.extract(retried_keys_.begin()));
+  ArchivedKeys archived;
+  if (!co_await search_keys(keys, archived)) {
+    retried_keys_.merge(keys);
+    co_return false;
+  }
   const ShardState& state = core_.log.get_state();
   const TimeBounds time = core_.log.get_time_bounds();
   KeyRenewal renewal{deduplicator_.get_window(), time.max_time_ns};
@@ -46,9 +57,9 @@ Task<bool> KeyRenewer::propose_renewal() {
                                            [&](const auto& pair) { return pair.second.is_in_window(renewal.window); });
   const bool expires_keys = key_count < state.renewed_keys.size();
   size_t dropped_count = 0;
-  while (!retried_keys_.empty() && renewal.blocks.size() < kMaxRenewalKeyCount) {
-    const BatchKey key = retried_keys_.extract(retried_keys_.begin()).value();
-    const std::optional<BlockNumber> block = deduplicator_.find_block(key);
+  while (!keys.empty() && renewal.blocks.size() < kMaxRenewalKeyCount) {
+    const BatchKey key = keys.extract(keys.begin()).value();
+    const std::optional<BlockNumber> block = deduplicator_.find_block(key, archived);
     if (!block) continue;
     const auto renewed = state.renewed_keys.find(key);
     const bool is_renewed = renewed != state.renewed_keys.end() && renewed->second.block == *block;
@@ -56,11 +67,15 @@ Task<bool> KeyRenewer::propose_renewal() {
     if (time_ns > time.max_time_ns - get_renewal_period().count()) continue;
     if (is_renewed || ++key_count <= kMaxRenewedKeyCount) {
       renewal.blocks[key] = *block;
-      queue_omission_keys(key);
+      // A piece's key must not outlive them, or it would stand for the rows that the piece omits.
+      for (const BatchKey& omission_key : list_omission_keys(key, archived)) {
+        if (deduplicator_.find_block(omission_key, archived)) keys.insert(omission_key);
+      }
     } else {
       ++dropped_count;
     }
   }
+  retried_keys_.merge(keys);
   if (dropped_count > 0) {
     spdlog::warn("shard {}: {} retried batch keys are not renewed, because the limit of {} is reached", core_.shard,
                  dropped_count, kMaxRenewedKeyCount);
@@ -72,19 +87,33 @@ Task<bool> KeyRenewer::propose_renewal() {
   co_return false;
 }
 
-// A piece's key must not outlive them, or it would stand for the rows that the piece omits.
-void KeyRenewer::queue_omission_keys(const BatchKey& piece_key) {
-  const auto queue_key = [this](const BatchKey& key) {
-    const bool is_stored = deduplicator_.find_block(key).has_value();
-    if (is_stored) retried_keys_.insert(key);
-    return is_stored;
-  };
-  if (!queue_key(make_omission_key(piece_key))) return;
+Task<Status> KeyRenewer::search_keys(const std::set<BatchKey>& keys, ArchivedKeys& archived) {
+  std::set<BatchKey> searched_keys = keys;
+  while (true) {
+    Status status = co_await deduplicator_.complete_index();
+    if (status && deduplicator_.has_searched(archived)) {
+      const size_t searched_count = searched_keys.size();
+      for (const BatchKey& key : keys) {
+        for (const BatchKey& omission_key : list_omission_keys(key, archived)) searched_keys.insert(omission_key);
+      }
+      if (searched_keys.size() == searched_count) co_return Ok{};
+      archived = {};
+    } else if (status) {
+      status = co_await deduplicator_.search_archive({searched_keys.begin(), searched_keys.end()}, archived);
+    }
+    if (!status) co_return status;
+  }
+}
+
+std::vector<BatchKey> KeyRenewer::list_omission_keys(const BatchKey& piece_key, const ArchivedKeys& archived) {
+  std::vector<BatchKey> keys{make_omission_key(piece_key)};
+  if (!deduplicator_.find_block(keys.front(), archived)) return {};
   const ShardRouter& router = core_.context.get_router();
   for (uint32_t index = 0; index < router.get_group_count(); ++index) {
     for (const FormerGroup& source : router.get_former_groups(index))
-      queue_key(make_omission_key(piece_key, encode_value(source)));
+      keys.push_back(make_omission_key(piece_key, encode_value(source)));
   }
+  return keys;
 }
 
 }  // namespace wintrail

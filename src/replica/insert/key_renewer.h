@@ -26,7 +26,10 @@ class KeyRenewer {
   Task<> renew_keys();
   // Returns false if the entry must be proposed again.
   Task<bool> propose_renewal();
-  void queue_omission_keys(const BatchKey& piece_key);
+  // Completes the index, and searches `keys` and their omission keys.
+  Task<Status> search_keys(const std::set<BatchKey>& keys, ArchivedKeys& archived);
+  // Lists those that the piece may have, if it has any.
+  std::vector<BatchKey> list_omission_keys(const BatchKey& piece_key, const ArchivedKeys& archived);
 
   ShardCore& core_;
   Quorum& quorum_;

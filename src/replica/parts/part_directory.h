@@ -38,6 +38,8 @@ class PartDirectory {
   // Takes over the part files that no OwnedFile has named since the previous call, such as those of a directory that
   // has returned. Each gets a new name, because a deletion may still be queued for its old one.
   Task<Result<DirectoryChanges>> rescan_files();
+  // Returns an unused name. Its file is deleted unless it is marked as kept.
+  std::shared_ptr<OwnedFile> make_file(PartId id, bool is_temporary);
   // The writer continues `partial` if that has a file. Its files are deleted unless they are marked as kept.
   std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {});
   // Durably stores `bytes` as the file of `part`, in the time of one fsync. Fails with kDiskFull unless `needed_bytes`
@@ -54,7 +56,6 @@ class PartDirectory {
  private:
   std::shared_ptr<PartFileWriter> register_writer(PartId id, std::shared_ptr<OwnedFile> temporary_file,
                                                   const FoundFile& partial, WriteMode mode);
-  std::shared_ptr<OwnedFile> make_file(PartId id, bool is_temporary);
   std::shared_ptr<OwnedFile> register_file(const std::string& name, bool is_kept);
   std::set<std::string> list_owned_paths();
 

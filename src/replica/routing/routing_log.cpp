@@ -59,13 +59,18 @@ Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<Key
   const TimePoint start_time = core_.context.get_time();
   const TimePoint deadline = start_time + kLookupTimeout;
   const RoutingVersion version = std::ranges::max(lookups, {}, &KeyLookup::fence_version).fence_version;
-  while (!has_final_keys(version)) {
-    if (const Status status = co_await finalize_keys(version, deadline); !status) co_return status.get_error();
+  std::vector<BatchKey> keys(lookups.size());
+  std::ranges::transform(lookups, keys.begin(), &KeyLookup::key);
+  ArchivedKeys archived;
+  while (!has_final_keys(version) || !deduplicator_.has_searched(archived)) {
+    const Status status = co_await (has_final_keys(version) ? deduplicator_.search_archive(keys, archived)
+                                                            : finalize_keys(version, deadline));
+    if (!status) co_return status.get_error();
   }
   std::vector<KeyLookupResult> results(lookups.size(), {.expired_version = find_expired_version()});
   std::set<BlockNumber> found_blocks;
   for (size_t index = 0; index < lookups.size(); ++index) {
-    const auto block = deduplicator_.find_block(lookups[index].key);
+    const auto block = deduplicator_.find_block(lookups[index].key, archived);
     // A later piece with this key lacks the services that have left.
     if (!block || find_block_version(get_routing().fences, *block) >= lookups[index].end_version) {
       advance_retry_age(lookups[index].retry_age, core_.context.get_time() - start_time);
