@@ -125,7 +125,8 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   replica.objects.retry_delay = 0s;
   process.host =
       std::make_unique<ReplicaHost>(process.get_environment(), replica, kDataDirectory, create_node_recovery);
-  process.sender = std::make_unique<PieceSender>(process.get_environment(), options_.replica.part_interval, options_.replica.deduplication_time);
+  process.sender = std::make_unique<PieceSender>(process.get_environment(), options_.replica.part_interval,
+                                                 options_.replica.deduplication_time);
   process.batch_router = std::make_unique<BatchRouter>(process.get_environment(), *process.sender);
   if (options_.repair) {
     process.self_repair =

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-"""Measure what a line costs the nodes at several shard counts, with batches of uniformly drawn services.
+"""Measure what a further line costs the nodes at several shard counts, with batches of uniformly drawn services.
 
-One host cannot take the load of hundreds of shards. So time is slowed instead: every cluster gets the same rate, and its
-part interval grows with its shards, which keeps the lines of a part equal. The CPU time of the idle cluster is scaled
-back to real time. Merges are left out, because a slowed cluster starts none within a run.
+One host cannot take the full load of hundreds of shards, so their fixed cost would hide that of a line. Each cluster
+therefore gets a low rate and then a high one, and the difference counts. Merges are left out, since few start in a run.
 """
 
 import argparse
@@ -16,9 +15,9 @@ from collections import Counter
 from cluster import Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
 from measure_one_gateway import read_cpu_seconds
 
-REFERENCE_SHARD_COUNT = 60
 BATCH_LINE_COUNT = 500
-IDLE_SECONDS = 4
+SENDER_COUNT = 1000
+WARM_UP_SECONDS = 5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -26,8 +25,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("layouts", nargs="+", metavar="SHARDS[/SHARDS_PER_GROUP]")
     add_cluster_arguments(parser)
     parser.add_argument("--nodes", type=int, default=6)
-    parser.add_argument("--rate", type=int, default=1_000_000, help="lines per second")
-    parser.add_argument("--seconds", type=int, default=18, help="of the measurement; a multiple of each part interval")
+    parser.add_argument("--rates", type=int, nargs=2, default=[250_000, 1_250_000], help="lines per second")
+    parser.add_argument("--seconds", type=int, default=18, help="of the measurement at each rate")
     return parser.parse_args()
 
 
@@ -48,27 +47,31 @@ def measure_cores(cluster: Cluster, seconds: float) -> dict[str, float]:
 def measure_layout(arguments: argparse.Namespace, layout: str) -> bool:
     """Print the figures, and return whether every line was stored once."""
     shard_text, _, group_text = layout.partition("/")
-    slowdown = int(shard_text) / REFERENCE_SHARD_COUNT
     flags = ["--secure", "--nodes", arguments.nodes, "--shards", shard_text, "--shards-per-group", group_text or 2,
-             "--base-port", arguments.base_port, "--", "--part-interval", f"{round(900 * slowdown)}ms",
-             "--gateway-buffer", "16GiB", "--insert-buffer", "8GiB"]
-    warm_up_seconds = 3 + slowdown
+             "--base-port", arguments.base_port]
+    low_rate, high_rate = arguments.rates
+    phase_seconds = WARM_UP_SECONDS + arguments.seconds + 1
     with make_scratch_directory(arguments.scratch_directory) as directory:
         with start_cluster(directory / "cluster", arguments.bin_directory, flags) as cluster:
-            time.sleep(2)
-            idle_cores = measure_cores(cluster, IDLE_SECONDS)
+            start_time = int(time.time()) + 3
             command = cluster.make_bench_command(
-                "--shape=incident", "--zipf=0", f"--rate={arguments.rate}", f"--batch-lines={BATCH_LINE_COUNT}",
-                f"--senders={min(8000, round(arguments.rate * slowdown / BATCH_LINE_COUNT))}", "--timeout=60s",
-                f"--duration={round(warm_up_seconds + arguments.seconds + 1)}s", "--max-pending=32GiB",
-                "--progress=0", f"--json={directory / 'report.json'}")
+                "--shape=incident", "--zipf=0", f"--rate={low_rate}", f"--batch-lines={BATCH_LINE_COUNT}",
+                f"--senders={SENDER_COUNT}", f"--start-time={start_time}", f"--duration={2 * phase_seconds}s",
+                f"--burst-factor={high_rate / low_rate}", f"--burst-start={phase_seconds}s",
+                f"--burst-duration={phase_seconds}s", "--progress=0", f"--json={directory / 'report.json'}")
+            cores = []
             with subprocess.Popen(command, stdout=subprocess.DEVNULL):
-                time.sleep(warm_up_seconds)
-                cores = measure_cores(cluster, arguments.seconds)
+                for phase in range(2):
+                    time.sleep(max(0, start_time + phase * phase_seconds + WARM_UP_SECONDS - time.time()))
+                    cores.append(measure_cores(cluster, arguments.seconds))
         report: Json = json.loads((directory / "report.json").read_text())
-    costs = {name: 1e9 * (cores[name] - idle_cores[name] * (1 - 1 / slowdown)) / arguments.rate for name in cores}
-    shares = ", ".join(f"{name} {cost:.0f}" for name, cost in costs.items() if cost >= 5)
-    print(f"{layout}: {sum(costs.values()):.0f} ns a line ({shares}); {report['counters']['retries']} retries; "
+    line_counts = [second["acknowledged_lines"] for second in report["timeline"]][WARM_UP_SECONDS + 1:]
+    rates = [sum(line_counts[start:start + arguments.seconds]) / arguments.seconds for start in (0, phase_seconds)]
+    costs = {name: 1e9 * (cores[1][name] - cores[0][name]) / (rates[1] - rates[0]) for name in cores[0]}
+    shares = ", ".join(f"{name} {cost:.0f}" for name, cost in costs.items() if abs(cost) >= 5)
+    print(f"{layout}: {sum(costs.values()):.0f} ns a further line ({shares}); "
+          f"{sum(cores[1].values()):.2f} cores at {rates[1]:.0f} lines/s; "
+          f"{report['counters']['retries']} retries; "
           f"acknowledgement p99 {report['latencies']['insert']['p99_ms']:.0f} ms", flush=True)
     return bool(report["correct"] and report["verified"])
 

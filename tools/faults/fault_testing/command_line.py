@@ -28,10 +28,11 @@ from .responses import DEFAULT_TIMEOUT_SECONDS
 from .scale_scenarios import LONG_ABSENCE, MERGE_BACKLOG, MERGE_DURING_FETCH
 from .second_failure_scenarios import FLAPPING, SITE_LOSS, SLOW_RESTARTS, TWO_MACHINES
 from .slow_disk_scenario import SLOW_DISK
-from .upgrade_scenario import UPGRADE
+from .upgrade_scenario import REROUTED_UPGRADE, UPGRADE
 from .upload_flood_scenario import UPLOAD_FLOOD
 
-SCENARIOS = {"two-machines": TWO_MACHINES, "site-loss": SITE_LOSS, "slow-restarts": SLOW_RESTARTS, "flapping": FLAPPING,
+SCENARIOS = {"rerouted-upgrade": REROUTED_UPGRADE,
+             "two-machines": TWO_MACHINES, "site-loss": SITE_LOSS, "slow-restarts": SLOW_RESTARTS, "flapping": FLAPPING,
              "random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
