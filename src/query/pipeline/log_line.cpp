@@ -29,6 +29,7 @@ constexpr size_t kMaxDetailsFactor = 16;
 // Each new label is compared with the existing ones, so the count bounds the time that a line takes.
 constexpr size_t kMaxParsedLabelCount = 10'000;
 constexpr size_t kMinIndexedLabelCount = 256;
+constexpr size_t kMaxKnownNameBytes = 64 << 10;
 
 bool is_ascii(std::string_view text) {
   uint8_t bits = 0;
@@ -69,13 +70,25 @@ void LogLine::load_row(const Row& row, Dialect dialect, logql::LabelRules rules)
   remaining_bytes_ = kBaseGrowthBytes + kGrowthFactor * (is_message_derived_ ? text_bytes_ : row.message.size());
 }
 
+LogLine::KnownName LogLine::find_field_name(std::string_view path) {
+  auto& names = storage_->known_names;
+  if (const auto known = names.find(absl::string_view(path.data(), path.size())); known != names.end())
+    return known->second;
+  const std::string_view name = get_field_label_name(path, name_buffer_);
+  if (storage_->known_name_bytes + path.size() > kMaxKnownNameBytes)
+    return {name.data() == name_buffer_.data() ? copy_text(name) : name, is_ascii(name)};
+  storage_->known_name_bytes += path.size() + sizeof(KnownName);
+  const auto keep_text = [&](std::string_view text) {
+    auto* const copy = static_cast<char*>(storage_->name_arena.allocate(text.size(), 1));
+    return std::string_view(copy, text.copy(copy, text.size()));
+  };
+  return names[{keep_text(path).data(), path.size()}] = {keep_text(name), is_ascii(name)};
+}
+
 void LogLine::load_label(const Field& field) {
-  Label label{get_field_label_name(field.path, name_buffer_), field.value,
-              is_stream_label(field.path) ? Origin::kStream : Origin::kField, &field};
-  if (label.name.data() == name_buffer_.data()) {
-    label.name = copy_text(label.name);
-    has_non_ascii_names_ |= !is_ascii(label.name);
-  }
+  const KnownName name = find_field_name(field.path);
+  Label label{name.text, field.value, is_stream_label(field.path) ? Origin::kStream : Origin::kField, &field};
+  has_non_ascii_names_ |= !name.is_ascii;
   text_bytes_ += field.path.size() + field.value.size();
   has_stream_labels_ |= label.origin == Origin::kStream;
   if (label.value.empty() && get_label_source(label.name) != LabelSource::kField) {

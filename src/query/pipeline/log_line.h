@@ -2,6 +2,9 @@
 // label that a stage adds ranks below the stored labels and above the built-in ones.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/string_view.h>
+
 #include <array>
 #include <memory>
 #include <memory_resource>
@@ -142,15 +145,25 @@ class LogLine {
   bool is_shown_as(std::string_view label_name, std::string_view queried_name) const;
 
  private:
+  struct KnownName {
+    std::string_view text;
+    bool is_ascii = true;
+  };
+
   struct TextStorage {
     std::array<char, 4096> first_block;
     std::pmr::monotonic_buffer_resource arena{first_block.data(), first_block.size()};
+    // The label names of the first paths of all rows so far, since deriving one costs more than the rest of a field.
+    absl::flat_hash_map<absl::string_view, KnownName> known_names;
+    std::pmr::monotonic_buffer_resource name_arena;
+    size_t known_name_bytes = 0;
   };
 
   // Like store_text, but without its limits: a stored line must be readable.
   std::string_view copy_text(std::string_view text);
   // Returns `value` as valid UTF-8, and charges it, because a series key or a result will copy it.
   std::string_view accept_value(std::string_view value);
+  KnownName find_field_name(std::string_view path);
   void load_label(const Field& field);
   void rename_conflicting_fields();
   void rename_reserved_labels(logql::LabelRules rules);
