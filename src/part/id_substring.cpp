@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "part/id_token.h"
 
@@ -11,7 +12,6 @@ namespace {
 
 using Kind = IdSubstring::Kind;
 
-constexpr unsigned kSizeBits = 7;
 constexpr std::string_view kHexDigits = "0123456789abcdef";
 constexpr std::string_view kUuidShape = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
 constexpr size_t kLastUuidGroupSize = 12;
@@ -27,19 +27,33 @@ bool starts_with_uuid(std::string_view text) {
 }  // namespace
 
 IdBounds IdBounds::decode_bits(uint32_t bits) {
-  return {~bits & kUnknownSize, (~bits >> kSizeBits) & kUnknownSize, ((~bits >> (2 * kSizeBits)) & 1) != 0};
+  const auto take_field = [&](uint32_t max_value) { return ~std::exchange(bits, bits / (max_value + 1)) & max_value; };
+  const uint32_t number_size = take_field(kUnknownNumberSize);
+  return {take_field(kUnknownSize),       take_field(kUnknownSize), take_field(1) != 0,
+          take_field(kUnknownDigitCount), take_field(1) != 0,       number_size};
 }
 
 uint32_t IdBounds::encode_bits() const {
-  const uint32_t bits = std::min(max_hex_size, kUnknownSize) | (std::min(max_word_size, kUnknownSize) << kSizeBits) |
-                        (static_cast<uint32_t>(may_have_unindexed_uuid) << (2 * kSizeBits));
-  return bits ^ ((1U << kEncodedBits) - 1);
+  uint32_t bits = 0;
+  const auto prepend_field = [&](uint32_t value, uint32_t max_value) {
+    bits = (bits * (max_value + 1)) + max_value - std::min(value, max_value);
+  };
+  prepend_field(may_have_literal_hex_run ? 1 : 0, 1);
+  prepend_field(max_literal_digit_count, kUnknownDigitCount);
+  prepend_field(may_have_unindexed_uuid ? 1 : 0, 1);
+  prepend_field(max_word_size, kUnknownSize);
+  prepend_field(max_hex_size, kUnknownSize);
+  prepend_field(max_number_size, kUnknownNumberSize);
+  return bits;
 }
 
 void IdBounds::add_bounds(const IdBounds& other) {
   max_hex_size = std::max(max_hex_size, other.max_hex_size);
   max_word_size = std::max(max_word_size, other.max_word_size);
   may_have_unindexed_uuid |= other.may_have_unindexed_uuid;
+  max_literal_digit_count = std::max(max_literal_digit_count, other.max_literal_digit_count);
+  may_have_literal_hex_run |= other.may_have_literal_hex_run;
+  max_number_size = std::max(max_number_size, other.max_number_size);
 }
 
 bool IdSubstring::is_indexed(const IdBounds& bounds) const {
@@ -52,7 +66,8 @@ bool IdSubstring::is_indexed(const IdBounds& bounds) const {
     case Kind::kHexRun:
       return bounds.max_hex_size <= size;
     case Kind::kDigits:
-      return std::max(bounds.max_hex_size, bounds.max_word_size) <= size;
+      return bounds.max_number_size < IdBounds::kUnknownNumberSize &&
+             std::max({bounds.max_hex_size, bounds.max_word_size, bounds.max_number_size}) <= size;
     case Kind::kWord:
       return bounds.max_word_size <= size;
   }

@@ -13,7 +13,9 @@ namespace wintrail {
 struct IdBounds {
   // Also stands for any greater size.
   static constexpr uint32_t kUnknownSize = 127;
-  static constexpr unsigned kEncodedBits = 15;
+  static constexpr unsigned kEncodedBits = 24;
+  static constexpr uint32_t kUnknownNumberSize = 31;
+  static constexpr uint32_t kUnknownDigitCount = 7;
 
   // 0 is the default, which is what releases before 0.4.0 store.
   static IdBounds decode_bits(uint32_t bits);
@@ -22,13 +24,20 @@ struct IdBounds {
 
   // Of the maximal runs of [0-9a-f] with 8 or more bytes and a letter. The index has each, also inside a longer word.
   uint32_t max_hex_size = kUnknownSize;
-  // Of the id tokens that are not such a run.
+  // Of the id tokens that are neither such a run nor only digits.
   uint32_t max_word_size = kUnknownSize;
   // If false, the index has the last group of every text that is shaped like a UUID, whatever surrounds it.
   bool may_have_unindexed_uuid = true;
+  // Unless this is kUnknownDigitCount, each longer run of digits lies within variables, and the variables end with
+  // directories (granule/number_directory.h).
+  uint32_t max_literal_digit_count = kUnknownDigitCount;
+  // If false, each run that max_hex_size describes is a hex value.
+  bool may_have_literal_hex_run = true;
+  // Of the id tokens of only digits, which one random hex id in 2,000 is.
+  uint32_t max_number_size = kUnknownNumberSize;
 };
 
-inline constexpr IdBounds kBoundsWithoutIds{0, 0, false};
+inline constexpr IdBounds kBoundsWithoutIds{0, 0, false, 0, false, 0};
 
 struct IdSubstring {
   enum class Kind : uint8_t { kUuidGroup, kWholeHexRun, kHexRun, kDigits, kWord };

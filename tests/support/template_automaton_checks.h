@@ -29,6 +29,27 @@ inline std::string draw_template_message(std::string_view text, SeededRandom& ra
   return message;
 }
 
+inline void check_window(const RE2& regex, TemplateAutomaton& automaton, std::string_view text, SeededRandom& random) {
+  const TemplateAutomaton::Window window = automaton.find_window(text, TemplateAutomaton::State::kEndOfText);
+  std::array<std::string, 5> messages;
+  columnar::StringList texts;
+  for (std::vector<size_t> offsets; std::string & message : messages) {
+    message = draw_template_message(text, random, offsets);
+    const size_t start = offsets[window.range.start];
+    texts.bytes.append(std::string_view(message).substr(start, offsets[window.range.end] - start));
+    texts.offsets.push_back(texts.bytes.size());
+  }
+  std::vector states(messages.size(), window.next);
+  automaton.prepend_texts(texts, states);
+  for (size_t index = 0; index < messages.size(); ++index) {
+    const TemplateMatch expected =
+        RE2::PartialMatch(messages[index], regex) ? TemplateMatch::kAlways : TemplateMatch::kNever;
+    WINTRAIL_CHECK(states[index] == TemplateAutomaton::State::kUnknown ||
+                       automaton.get_window_match(window, states[index]) == expected,
+                   "`{}` on the window of `{}` differs from RE2", regex.pattern(), messages[index]);
+  }
+}
+
 // Aborts unless what a TemplateAutomaton decides about each of `templates` is what RE2 finds in messages of it. Returns
 // how many matches it has decided.
 inline size_t check_template_automaton(const std::string& expression, std::span<const std::string> templates,
@@ -49,6 +70,10 @@ inline size_t check_template_automaton(const std::string& expression, std::span<
       const TemplateMatch match = automaton->get_match(automaton->prepend_text(text, state));
       const TemplateMatch group_match = automaton->find_groups(text, state, groups);
       decided_count += group_match != TemplateMatch::kDependsOnVariables ? 1 : 0;
+      if (match == TemplateMatch::kDependsOnVariables && state == State::kEndOfText &&
+          automaton->prepend_text(text, state) != State::kUnknown) {
+        check_window(regex, *automaton, text, random);
+      }
       for (int attempt = 0; attempt < 4 && match != TemplateMatch::kDependsOnVariables; ++attempt) {
         std::string message = draw_template_message(text, random, offsets);
         if (state == State::kBeforeLines) message += random.draw_element({"\n", "\nx1 a", "\n\n.X"});

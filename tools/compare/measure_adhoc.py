@@ -106,7 +106,7 @@ def main() -> None:
                     answers[query.name] = compute_expected_answer(cluster, query)
                     answers_path.write_text(json.dumps(answers))
                 runs = [measure_first_run(cluster, query, answers[query.name]) for _ in range(arguments.runs)]
-                cpu_ms, latency_ms = map(statistics.median, zip(*runs))
+                cpu_ms, latency_ms = (statistics.median(run[column] for run in runs) for column in (0, 1))
                 costs_ns.append(cpu_ms * 1e6 / count_lines(cluster, query.selector))
                 print(f"| {query.name} | {cpu_ms:.1f} | {latency_ms:.0f} | {costs_ns[-1]:.2f} |", flush=True)
             print(f"Geometric mean: {statistics.geometric_mean(costs_ns):.2f} ns a line")

@@ -9,8 +9,8 @@ namespace wintrail::columnar {
 namespace {
 
 constexpr size_t kFullPageBytes = 12 << 10;
-constexpr unsigned kIdBoundsShift = 13;
-static_assert(boost::pfr::tuple_size_v<RowTraits> <= kIdBoundsShift);
+constexpr unsigned kIdBoundsShift = 8;
+static_assert(boost::pfr::tuple_size_v<RowTraits> <= kIdBoundsShift && kIdBoundsShift + IdBounds::kEncodedBits <= 32);
 
 int64_t read_later_timestamp(ByteReader& input, int64_t earlier_ns, uint64_t unit_ns) {
   const auto later_ns = static_cast<int64_t>(static_cast<uint64_t>(earlier_ns) + (input.read_varint() * unit_ns));

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "part/granule/number_directory.h"
 #include "part/table/name_code.h"
 
 namespace wintrail::columnar {
@@ -214,7 +215,18 @@ std::optional<NumberColumn> ColumnReader::read_number_column(const ColumnKey& ke
 std::optional<NumberRange> ColumnReader::read_number_range(const ColumnKey& key) {
   ColumnTable* const table =
       open_table(key.source == ColumnSource::kFields ? EntryKind::kRecord : EntryKind::kTemplate);
-  return table == nullptr ? std::nullopt : table->read_number_range(key.index);
+  if (table == nullptr) return std::nullopt;
+  if (const std::optional<NumberRange> range = table->read_number_range(key.index)) return range;
+  const IdBounds& bounds = decoder_->get_granule().location->id_bounds;
+  if (key.source == ColumnSource::kFields || bounds.max_literal_digit_count == IdBounds::kUnknownDigitCount)
+    return std::nullopt;
+  const auto is_one_decimal = [](std::string_view pattern) {
+    static_assert(kNumberPlaceholder == 0xfe);
+    return pattern == "\xfe" || pattern == "\xfe.\xfe";
+  };
+  const ColumnValues column = table->read_indexed_values(key.index);
+  if (column.values.empty() || !std::ranges::all_of(column.values, is_one_decimal)) return std::nullopt;
+  return NumberRange{0, static_cast<double>(find_value_limit(table->read_payload(key.index)))};
 }
 
 std::span<const uint32_t> ColumnReader::read_row_entries(EntryKind kind) {

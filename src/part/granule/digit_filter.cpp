@@ -312,6 +312,13 @@ class DigitFilter {
 
 }  // namespace
 
+bool has_digit_run(std::span<const uint32_t> numbers, std::string_view digits, bool ends_number) {
+  const Buffer<uint32_t> prefixes(numbers.size());
+  const Buffer<RunBits> bits(numbers.size(), 0);
+  return run_kernel<match_numbers>(numbers, DigitRun{.digits = digits, .ends_number = ends_number}, RunBits{1},
+                                   prefixes.data(), bits.data());
+}
+
 Buffer<TemplateMatch> match_rows_by_digits(MessageCursor& cursor, std::span<const TemplateMatch> matches,
                                            std::string_view substring, std::string_view hex_run) {
   // A long hex run rules out more rows than its digits would, and is in no number.

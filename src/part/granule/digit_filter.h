@@ -17,4 +17,7 @@ namespace wintrail::columnar {
 Buffer<TemplateMatch> match_rows_by_digits(MessageCursor& cursor, std::span<const TemplateMatch> matches,
                                            std::string_view substring, std::string_view hex_run);
 
+// True if one of `numbers` contains, or ends with, `digits`, of which there are at most kMaxNumberDigits.
+bool has_digit_run(std::span<const uint32_t> numbers, std::string_view digits, bool ends_number);
+
 }  // namespace wintrail::columnar

@@ -236,14 +236,15 @@ void GranuleDecoder::render_message(uint32_t row, ByteBuffer& message) {
   if (messages_.lines.has_row_lines(row)) read_lines().append_row_text(row, message);
 }
 
-ByteBuffer GranuleDecoder::read_hex_text() {
-  ByteBuffer text = read_hex_bytes(sections_.load_section(kVariableSection));
-  if (ColumnTable* table = open_message_table()) {
-    table->read_all_pages();
-    for (uint32_t key = 0; key < table->get_keys().size(); ++key)
-      text.append(read_hex_bytes(ByteReader(table->read_payload(key))));
+bool GranuleDecoder::find_in_variables(absl::FunctionRef<bool(std::string_view)> is_found) {
+  if (is_found(sections_.load_section(kVariableSection).get_remaining_bytes())) return true;
+  ColumnTable* const table = open_message_table();
+  if (table == nullptr) return false;
+  table->read_all_pages();
+  for (uint32_t key = 0; key < table->get_keys().size(); ++key) {
+    if (const std::string_view payload = table->read_payload(key); !payload.empty() && is_found(payload)) return true;
   }
-  return text;
+  return false;
 }
 
 void GranuleDecoder::keep_only_rows() {

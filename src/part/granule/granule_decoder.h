@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <span>
 
@@ -32,8 +34,9 @@ class GranuleDecoder {
   // The same for the lines of long messages.
   const LineDecoder& read_line_dictionary();
   const LineDecoder& read_lines();
-  // The concatenation of the messages' hex values. Far cheaper than read_messages.
-  ByteBuffer read_hex_text();
+  bool has_all_variables() const { return is_finished(kVariables); }
+  // True if `is_found` holds for the variable section or for the variables of a key. Reads no template.
+  bool find_in_variables(absl::FunctionRef<bool(std::string_view)> is_found);
 
   // Each row's template. With a message table it reads no template.
   std::span<const uint32_t> read_row_templates();

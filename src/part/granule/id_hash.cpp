@@ -40,23 +40,19 @@ template <class Visit>
   return XXH3_64bits(token.data(), token.size()) >> (64 - kIdHashBits);
 }
 
-WINTRAIL_KERNEL uint32_t hash_tokens(std::string_view text, Buffer<uint32_t>& hashes) {
-  uint32_t max_word_size = 0;
+WINTRAIL_KERNEL void hash_tokens(std::string_view text, Buffer<uint32_t>& hashes, IdBounds* bounds) {
   visit_id_tokens(text, [&](std::string_view token) __attribute__((always_inline)) {
     hashes.push_back(compute_token_hash(token));
-    if (token.size() > max_word_size && (count_leading_matches<&TextWindow::match_hex_digits>(token) < token.size() ||
-                                         count_leading_matches<&TextWindow::match_digits>(token) == token.size()))
-      max_word_size = token.size();
+    if (bounds != nullptr) add_token_size(token, *bounds);
   });
-  return max_word_size;
 }
 
 }  // namespace
 
 uint32_t hash_id_token(std::string_view token) { return compute_token_hash(token); }
 
-uint32_t collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes) {
-  return run_kernel<hash_tokens>(text, hashes);
+void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes, IdBounds* bounds) {
+  run_kernel<hash_tokens>(text, hashes, bounds);
 }
 
 [[gnu::flatten]] void collect_word_hashes(const StringList& words, Buffer<uint32_t>& hashes) {

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "part/codec/string_list.h"
+#include "part/id_substring.h"
 #include "part/id_token.h"
 
 namespace wintrail::columnar {
@@ -14,10 +15,20 @@ inline constexpr unsigned kIdHashBits = 27;
 // Part of the format.
 uint32_t hash_id_token(std::string_view token);
 
-// Appends the hash of each id token of padded `text`. Returns IdBounds::max_word_size for it.
-uint32_t collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes);
+// Appends the hash of each id token of padded `text`. With `bounds`, it raises their sizes to those of the tokens.
+void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes, IdBounds* bounds = nullptr);
 // The same for texts that are each one word. It also hashes those without a digit.
 void collect_word_hashes(const StringList& words, Buffer<uint32_t>& hashes);
+
+// `token` must be padded. A hex run with a letter is left to collect_hex_runs.
+[[gnu::always_inline]] inline void add_token_size(std::string_view token, IdBounds& bounds) {
+  const uint32_t size = token.size();
+  if (count_leading_matches<&TextWindow::match_hex_digits>(token) < size) {
+    bounds.max_word_size = std::max(bounds.max_word_size, size);
+  } else if (count_leading_matches<&TextWindow::match_digits>(token) == size) {
+    bounds.max_number_size = std::max(bounds.max_number_size, size);
+  }
+}
 
 // Bit i of the result is set if bytes i to i + 7 are word bytes and include a digit. Every id token has such a range.
 inline uint64_t find_id_ranges(uint64_t word_bytes, uint64_t digits) {

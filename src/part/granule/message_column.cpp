@@ -60,7 +60,7 @@ void MessageEncoder::split_queue() {
   templates_.add_texts(templates);
   for (size_t index = 0; index < messages.size(); ++index) {
     if (!needs_id_scan(MessageTemplate(templates[index]))) continue;
-    max_scanned_word_size_ = std::max(max_scanned_word_size_, collect_id_hashes(messages[index], scanned_id_hashes_));
+    collect_id_hashes(messages[index], scanned_id_hashes_, &scanned_id_bounds_);
   }
   queued_weight_ = 0;
 }
@@ -159,21 +159,20 @@ IdBounds MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
   const SplitMessages messages = get_split_messages();
   collect_word_hashes(hex_values_, hashes);
   IdBounds bounds = collect_hex_runs(messages, lines_.get_dictionary(), hashes);
-  const auto add_word_size = [&](uint32_t size) { bounds.max_word_size = std::max(bounds.max_word_size, size); };
   // Line feeds separate the entries, so they are scanned as one text.
-  add_word_size(collect_id_hashes(lines_.get_dictionary().bytes.get_view(), hashes));
+  collect_id_hashes(lines_.get_dictionary().bytes.get_view(), hashes, &bounds);
   bool needs_rendering = false;
   for (size_t index = 0; index < templates.size(); ++index) {
     const MessageTemplate message_template(templates[index]);
     if (!message_template.has_text_ids()) continue;
     needs_rendering |= message_template.has_variables();
-    if (!message_template.has_variables()) add_word_size(collect_id_hashes(message_template.get_text(), hashes));
+    if (!message_template.has_variables()) collect_id_hashes(message_template.get_text(), hashes, &bounds);
   }
   if (!has_copied_rows()) {
     hashes.append(scanned_id_hashes_);
-    add_word_size(max_scanned_word_size_);
+    bounds.add_bounds(scanned_id_bounds_);
   } else if (needs_rendering) {
-    add_word_size(collect_variable_ids(messages, hashes));
+    collect_variable_ids(messages, hashes, bounds);
   }
   return bounds;
 }
@@ -191,7 +190,7 @@ void MessageEncoder::clear() {
   lines_.clear();
   has_table_ = false;
   scanned_id_hashes_.clear();
-  max_scanned_word_size_ = 0;
+  scanned_id_bounds_ = kBoundsWithoutIds;
   message_sizes_.clear();
 }
 

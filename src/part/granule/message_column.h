@@ -146,7 +146,7 @@ class MessageEncoder {
   size_t queued_weight_ = 0;
   // From the rows of add_message, which therefore need not be rendered or measured.
   Buffer<uint32_t> scanned_id_hashes_;
-  uint32_t max_scanned_word_size_ = 0;
+  IdBounds scanned_id_bounds_ = kBoundsWithoutIds;
   Buffer<uint32_t> message_sizes_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "part/codec/integer_codec.h"
 #include "part/granule/id_hash.h"
+#include "part/granule/number_directory.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -110,13 +111,23 @@ WINTRAIL_KERNEL bool find_number_words(MessageTemplate message_template, Buffer<
       run_end = start + size;
       hashes.push_back(hash_id_token(text.substr(start, size)));
       bounds.max_hex_size = std::max(bounds.max_hex_size, size);
+      bounds.may_have_literal_hex_run = true;
     }
+    const uint64_t digits = window.match_digits() & valid_bytes;
+    // Shorter runs are common, and no search asks for them.
+    uint64_t digit_runs = digits & (digits >> 1);
+    digit_runs &= digit_runs >> 2;
+    static_assert(kMinSearchedDigitCount == 5);
+    for (uint32_t count = kMinSearchedDigitCount; (digit_runs &= digit_runs >> 1) != 0; ++count)
+      bounds.max_literal_digit_count =
+          std::max(bounds.max_literal_digit_count, std::min(count, IdBounds::kUnknownDigitCount));
   }
 }
 
 WINTRAIL_KERNEL IdBounds scan_hex_runs(const SplitMessages& messages, const StringList& lines,
                                        Buffer<uint32_t>& hashes) {
   IdBounds bounds = kBoundsWithoutIds;
+  bounds.max_literal_digit_count = kMinSearchedDigitCount - 1;
   bounds.max_hex_size = find_max_size(messages.hex_values);
   for (size_t index = 0; index < messages.templates.size(); ++index)
     scan_literal_hex(MessageTemplate(messages.templates[index]).get_text(), bounds, hashes);
@@ -128,7 +139,8 @@ WINTRAIL_KERNEL IdBounds scan_hex_runs(const SplitMessages& messages, const Stri
 // Renders only the words that are ids, unless a template has other words than NumberWord describes.
 class IdCollector {
  public:
-  IdCollector(const SplitMessages& messages, Buffer<uint32_t>& hashes) : messages_(messages), hashes_(hashes) {}
+  IdCollector(const SplitMessages& messages, Buffer<uint32_t>& hashes, IdBounds& bounds)
+      : messages_(messages), hashes_(hashes), bounds_(bounds) {}
 
   void plan_templates() {
     const Buffer<uint32_t> use_counts = count_index_uses(messages_.template_indexes, messages_.templates.size());
@@ -141,15 +153,14 @@ class IdCollector {
         plan.word_count = plan.number_count;
         plan.is_rendered = false;
         // A placeholder cuts its word, so this may add the hash of a part of one.
-        scan_text(message_template.get_text());
+        collect_id_hashes(message_template.get_text(), hashes_, &bounds_);
       }
       words_.resize(plan.first_word + plan.word_count);
       plans_.push_back(plan);
     }
   }
 
-  // Returns IdBounds::max_word_size.
-  WINTRAIL_KERNEL uint32_t collect_hashes() {
+  WINTRAIL_KERNEL void collect_hashes() {
     Buffer<uint32_t> id_numbers;
     Buffer<uint32_t> id_words;
     ByteBuffer message;
@@ -159,7 +170,7 @@ class IdCollector {
       const Plan plan = plans_[index];
       if (plan.is_rendered) {
         render_message(MessageTemplate(messages_.templates[index]), numbers, messages_.hex_values, hex_index, message);
-        scan_text(message.get_view());
+        collect_id_hashes(message.get_view(), hashes_, &bounds_);
       }
       for (const NumberWord& word : words_.get_span(plan.first_word, plan.word_count)) {
         if (numbers[word.number_index] < word.min_number) continue;
@@ -180,7 +191,7 @@ class IdCollector {
       ids.offsets.push_back(ids.bytes.size());
     }
     collect_word_hashes(ids, hashes_);
-    return std::max(max_word_size_, find_max_size(ids));
+    for (size_t index = 0; index < ids.size(); ++index) add_token_size(ids[index], bounds_);
   }
 
  private:
@@ -192,11 +203,9 @@ class IdCollector {
     bool is_rendered;
   };
 
-  void scan_text(std::string_view text) { max_word_size_ = std::max(max_word_size_, collect_id_hashes(text, hashes_)); }
-
   const SplitMessages& messages_;
   Buffer<uint32_t>& hashes_;
-  uint32_t max_word_size_ = 0;
+  IdBounds& bounds_;
   Buffer<NumberWord> words_;
   // For each template.
   Buffer<Plan> plans_;
@@ -204,10 +213,10 @@ class IdCollector {
 
 }  // namespace
 
-uint32_t collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes) {
-  IdCollector collector(messages, hashes);
+void collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes, IdBounds& bounds) {
+  IdCollector collector(messages, hashes, bounds);
   collector.plan_templates();
-  return run_kernel<&IdCollector::collect_hashes>(&collector);
+  run_kernel<&IdCollector::collect_hashes>(&collector);
 }
 
 IdBounds collect_hex_runs(const SplitMessages& messages, const StringList& lines, Buffer<uint32_t>& hashes) {

@@ -23,11 +23,11 @@ struct SplitMessages {
 };
 
 // Appends the hashes of the id tokens in the messages that need a scan. It may omit repetitions and whole hex values.
-// Returns IdBounds::max_word_size for those messages.
-uint32_t collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes);
+// It raises the sizes of `bounds` to those of the tokens.
+void collect_variable_ids(const SplitMessages& messages, Buffer<uint32_t>& hashes, IdBounds& bounds);
 
 // Appends the hashes of the long hex runs that are not variables: those after the head of a template, and in `lines`.
-// Returns the bounds of all hex runs and UUIDs, with a max_word_size of 0.
+// Returns the bounds of the messages, apart from those that add_token_size raises.
 IdBounds collect_hex_runs(const SplitMessages& messages, const StringList& lines, Buffer<uint32_t>& hashes);
 
 }  // namespace wintrail::columnar

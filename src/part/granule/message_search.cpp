@@ -1,6 +1,7 @@
 #include "part/granule/message_search.h"
 
 #include <algorithm>
+#include <optional>
 #include <ranges>
 
 #include "part/codec/text_codec.h"
@@ -24,11 +25,23 @@ bool can_variable_contain(uint8_t placeholder, char byte) {
   return placeholder == kHexPlaceholder ? is_hex_digit(byte) : placeholder == kNumberPlaceholder && is_digit(byte);
 }
 
-// Whether `text` starts with `remainder`, or with a part of it and then a variable that can hold its next byte.
-bool can_start_with(const auto& text, const auto& remainder) {
-  const auto [text_end, remainder_end] = std::ranges::mismatch(text, remainder);
-  return remainder_end == remainder.end() ||
-         (text_end != text.end() && can_variable_contain(*text_end, *remainder_end));
+// Returns how many bytes at the start of a template's `text` can stand for a text that starts with `remainder`.
+std::optional<size_t> measure_overlap(const auto& text, const auto& remainder) {
+  auto byte = text.begin();
+  for (auto next = remainder.begin(); next != remainder.end(); ++byte) {
+    if (byte == text.end()) return std::nullopt;
+    if (*byte == *next) {
+      ++next;
+      continue;
+    }
+    const auto can_contain = [placeholder = *byte](char other) { return can_variable_contain(placeholder, other); };
+    if (!can_contain(*next)) return std::nullopt;
+    // A variable is a whole run, unless the next byte of the template can continue it. A fragment of a template
+    // ends with the variable before the next one.
+    if (byte + 1 == text.end() || is_placeholder(byte[1]) || can_contain(byte[1])) return text.size();
+    next = std::find_if_not(next, remainder.end(), can_contain);
+  }
+  return byte - text.begin();
 }
 
 SubstringRequirements analyze_substring(std::string_view substring) {
@@ -54,28 +67,33 @@ SubstringRequirements analyze_substring(std::string_view substring) {
   return requirements;
 }
 
-// Returns false if no values of the variables make a template's `text` contain `substring`, which has no placeholder
-// byte. `literal` is from analyze_substring(substring), and is not empty.
-bool can_variables_complete(std::string_view text, std::string_view substring, std::string_view literal) {
+// Returns the part of a template's `text` that has every occurrence of `substring` for any values of the variables,
+// which is empty if there can be none. `substring` has no placeholder byte. `literal` is from
+// analyze_substring(substring), and is not empty.
+TextRange find_possible_range(std::string_view text, std::string_view substring, std::string_view literal) {
   const size_t literal_start = literal.data() - substring.data();
   const std::string_view before = substring.substr(0, literal_start);
   const std::string_view after = substring.substr(literal_start + literal.size());
+  TextRange range{static_cast<uint32_t>(text.size()), 0};
   // Repetitive text would make the comparisons quadratic, so only the first occurrences are ruled out.
   size_t remaining_occurrences = 16;
   for (size_t start = text.find(literal); start != std::string_view::npos; start = text.find(literal, start + 1)) {
-    if (remaining_occurrences-- == 0 ||
-        (can_start_with(std::views::reverse(text.substr(0, start)), std::views::reverse(before)) &&
-         can_start_with(text.substr(start + literal.size()), after))) {
-      return true;
-    }
+    if (remaining_occurrences-- == 0) return {0, static_cast<uint32_t>(text.size())};
+    const auto leading_size = measure_overlap(std::views::reverse(text.substr(0, start)), std::views::reverse(before));
+    const auto trailing_size =
+        leading_size ? measure_overlap(text.substr(start + literal.size()), after) : std::nullopt;
+    if (!trailing_size) continue;
+    range = {std::min<uint32_t>(range.start, start - *leading_size),
+             std::max<uint32_t>(range.end, start + literal.size() + *trailing_size)};
   }
-  return false;
+  return {std::min(range.start, range.end), range.end};
 }
 
 }  // namespace
 
 Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
-                                      const std::function<bool(std::string_view)>& do_hex_values_contain) {
+                                      const std::function<bool(std::string_view)>& do_hex_values_contain,
+                                      std::span<TextRange> ranges) {
   // Invalid UTF-8 can equal a placeholder, so finding it in a template proves nothing.
   const bool has_placeholder = std::ranges::any_of(
       substring, [](uint8_t byte) { return byte == kNumberPlaceholder || byte == kHexPlaceholder; });
@@ -99,11 +117,16 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
     };
     if (!has_placeholder && (requirements.literal.size() == substring.size() || contains(substring))) {
       matches[index] = TemplateMatch::kAlways;
-    } else if ((has_placeholder || (message_template.has_variables() &&
-                                    can_variables_complete(get_text(index), substring, requirements.literal))) &&
-               (requirements.hex_run.empty() || (may_be_in_hex_value && message_template.get_hex_count() > 0) ||
-                contains(requirements.hex_run))) {
+      return;
+    }
+    const TextRange range = !has_placeholder && message_template.has_variables()
+                                ? find_possible_range(get_text(index), substring, requirements.literal)
+                                : TextRange();
+    if ((has_placeholder || range.size() > 0) &&
+        (requirements.hex_run.empty() || (may_be_in_hex_value && message_template.get_hex_count() > 0) ||
+         contains(requirements.hex_run))) {
       matches[index] = TemplateMatch::kDependsOnVariables;
+      if (!ranges.empty()) ranges[index] = range;
     }
   };
   if (!requirements.literal.empty()) {
@@ -127,6 +150,15 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
 }
 
 std::string_view find_required_literal(std::string_view substring) { return analyze_substring(substring).literal; }
+
+std::string_view find_longest_digit_run(std::string_view text) {
+  std::string_view longest;
+  for (size_t start = 0, end = 0; end < text.size(); ++end) {
+    if (!is_digit(text[end])) start = end + 1;
+    if (end + 1 - start > longest.size()) longest = text.substr(start, end + 1 - start);
+  }
+  return longest;
+}
 
 std::string_view find_hex_run(std::string_view substring, bool ignores_ascii_case) {
   return ignores_ascii_case ? std::string_view() : analyze_substring(substring).hex_run;

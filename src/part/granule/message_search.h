@@ -10,12 +10,16 @@
 namespace wintrail::columnar {
 
 // Returns, for each template, whether its messages contain non-empty `substring`. `do_hex_values_contain` says whether
-// a text may occur in a hex value of the granule.
+// a text may occur in a hex value of the granule. If `ranges` has an element for each template, it may set that of
+// one with kDependsOnVariables to the bytes that have every occurrence.
 Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
-                                      const std::function<bool(std::string_view)>& do_hex_values_contain);
+                                      const std::function<bool(std::string_view)>& do_hex_values_contain,
+                                      std::span<TextRange> ranges = {});
 
 // Returns the longest part of `substring` that no variable can overlap.
 std::string_view find_required_literal(std::string_view substring);
+
+std::string_view find_longest_digit_run(std::string_view text);
 
 // Returns a part of `substring` that lies within one hex value or within the template wherever it occurs, or nothing.
 std::string_view find_hex_run(std::string_view substring, bool ignores_ascii_case);

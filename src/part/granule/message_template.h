@@ -7,7 +7,6 @@
 // Variables replace the first placeholders; bytes after those are literal whatever their value.
 #pragma once
 
-#include <array>
 #include <bit>
 #include <cstdint>
 #include <span>
@@ -92,13 +91,18 @@ class MessageTemplate {
   std::string_view text_;
 };
 
-// Writes `text` with its variables, and returns the end. All ranges must be padded.
-WINTRAIL_KERNEL char* substitute_variables(std::string_view text, std::span<const uint32_t> numbers,
+// False if a placeholder byte of the template stands for itself, which takes invalid UTF-8.
+WINTRAIL_KERNEL bool has_only_variable_placeholders(MessageTemplate message_template) {
+  const PlaceholderCounts counts = count_placeholders(message_template.get_text());
+  return counts.number_count == message_template.get_number_count() &&
+         counts.hex_count == message_template.get_hex_count();
+}
+
+// Writes `text` with its variables, and returns the end. `number_texts` is from format_numbers. All ranges must be
+// padded.
+WINTRAIL_KERNEL char* substitute_variables(std::string_view text, std::span<const uint64_t> number_texts,
                                            const StringList& hex_values, size_t hex_index, size_t hex_end,
                                            char* output) {
-  std::array<uint64_t, MessageTemplate::kMaxNumberCount + (kPaddingBytes / sizeof(uint64_t))> storage;
-  format_numbers(numbers, storage.data());
-  std::span<const uint64_t> number_texts(storage.data(), numbers.size());
   size_t literal_start = 0;
   for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
     uint64_t placeholders = TextWindow(&text[offset]).match_range(kHexPlaceholder, kNumberPlaceholder) &

@@ -2,6 +2,7 @@
 
 #include "part/codec/integer_codec.h"
 #include "part/granule/message_template.h"
+#include "part/granule/number_directory.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -76,7 +77,12 @@ std::span<uint32_t> get_column_values(const NumberLayout& layout, size_t column,
 void write_numbers(ByteBuffer& output, const TemplateUses& uses, std::span<const uint32_t> numbers, Effort effort) {
   const bool splits_by_context = effort == Effort::kHigh && numbers.size() >= 2 * kMinColumnSize;
   write_varint(output, static_cast<uint64_t>(splits_by_context));
-  if (!splits_by_context) return write_integers(output, numbers, effort);
+  NumberDirectoryWriter directory(output);
+  if (!splits_by_context) {
+    directory.add_column(numbers, /*is_series=*/false);
+    write_integers(output, numbers, effort);
+    return directory.write_directory();
+  }
 
   NumberLayout layout;
   run_kernel<assign_columns>(uses, numbers.size(), layout);
@@ -87,8 +93,11 @@ void write_numbers(ByteBuffer& output, const TemplateUses& uses, std::span<const
   cursors.append(layout.column_offsets);
 #pragma unroll 4
   for (const uint16_t* column = columns.data(); const uint32_t number : numbers) values[cursors[*column++]++] = number;
-  for (size_t column = 0; column + 1 < cursors.size(); ++column)
+  for (size_t column = 0; column + 1 < cursors.size(); ++column) {
+    directory.add_column(get_column_values(layout, column, values), /*is_series=*/true);
     write_series(output, get_column_values(layout, column, values), effort);
+  }
+  directory.write_directory();
 }
 
 void read_numbers(ByteReader& input, const TemplateUses& uses, std::span<uint32_t> numbers) {

@@ -20,7 +20,7 @@ struct TemplateUses {
   std::span<const uint32_t> use_counts;
 };
 
-// Uses a single column with low effort.
+// Uses a single column with low effort. Ends with a directory (number_directory.h), which read_numbers does not pass.
 void write_numbers(ByteBuffer& output, const TemplateUses& uses, std::span<const uint32_t> numbers, Effort effort);
 void read_numbers(ByteReader& input, const TemplateUses& uses, std::span<uint32_t> numbers);
 

@@ -18,6 +18,11 @@ class RowSearch {
   std::span<const uint32_t> find_empty_message_rows(GranuleDecoder& decoder);
 
  private:
+  // Decides `rows`, whose templates have `ranges`.
+  void search_ranges(GranuleDecoder& decoder, std::span<const uint32_t> rows, std::span<const TextRange> ranges,
+                     std::string_view substring, bool ignores_ascii_case, TemplateMatch* row_matches);
+
+  StringList texts_;
   ByteBuffer message_;
   ByteBuffer folded_message_;
   Buffer<uint32_t> rows_;

@@ -8,6 +8,7 @@
 #include "part/codec/byte_lookup.h"
 #include "part/codec/decimal.h"
 #include "part/codec/text_codec.h"
+#include "part/granule/message_search.h"
 #include "part/granule/message_template.h"
 
 namespace wintrail::columnar {
@@ -43,15 +44,6 @@ bool has_only_separate_numbers(std::string_view pattern) {
          std::ranges::adjacent_find(pattern, [&](char left, char right) {
            return is_digit(left) && is_digit(right) && (left == kNumberByte || right == kNumberByte);
          }) == pattern.end();
-}
-
-std::string_view find_longest_digit_run(std::string_view text) {
-  std::string_view longest;
-  for (size_t start = 0, end = 0; end < text.size(); ++end) {
-    if (!absl::ascii_isdigit(text[end])) start = end + 1;
-    if (end + 1 - start > longest.size()) longest = text.substr(start, end + 1 - start);
-  }
-  return longest;
 }
 
 }  // namespace

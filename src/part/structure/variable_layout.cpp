@@ -4,6 +4,7 @@
 #include "part/codec/text_codec.h"
 #include "part/granule/limits.h"
 #include "part/granule/message_template.h"
+#include "part/granule/number_directory.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -131,12 +132,14 @@ void VariableLayout::write_key_variables(ByteBuffer& output, size_t key, Variabl
   StringList hex_values;
   hex_values.append(variables.hex_values, start.hex_value, end.hex_value - start.hex_value);
   write_strings(output, hex_values, Effort::kHigh, Alphabet::kHex);
+  NumberDirectoryWriter directory(output);
   for (size_t column = start.column; column < end.column; ++column) {
-    write_series(
-        output,
-        variables.numbers.get_span(column_offsets_[column], column_offsets_[column + 1] - column_offsets_[column]),
-        Effort::kHigh);
+    const std::span numbers =
+        variables.numbers.get_span(column_offsets_[column], column_offsets_[column + 1] - column_offsets_[column]);
+    directory.add_column(numbers, /*is_series=*/true);
+    write_series(output, numbers, Effort::kHigh);
   }
+  directory.write_directory();
 }
 
 void VariableLayout::read_key_variables(ByteReader input, size_t key, Buffer<uint32_t>& numbers,

@@ -85,7 +85,8 @@ class VariableLayout {
   // `key` may be the number of keys.
   size_t get_first_number(size_t key) const { return column_offsets_[key_starts_[key].column]; }
 
-  // Writes nothing if the key has no variables, and otherwise its hex values and then its numbers, which it overwrites.
+  // Writes nothing if the key has no variables, and otherwise its hex values, its numbers, which it overwrites, and
+  // their directory.
   void write_key_variables(ByteBuffer& output, size_t key, Variables& variables) const;
   // Sets the key's range of `numbers`, which holds those of all keys, and `hex_values` to the key's own.
   void read_key_variables(ByteReader input, size_t key, Buffer<uint32_t>& numbers, StringList& hex_values) const;

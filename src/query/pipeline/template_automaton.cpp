@@ -100,6 +100,13 @@ TemplateAutomaton::State TemplateAutomaton::add_state(StateContent content) {
   content.match = can_start(content.certain)    ? TemplateMatch::kAlways
                   : can_start(content.possible) ? TemplateMatch::kDependsOnVariables
                                                 : TemplateMatch::kNever;
+  const PositionSet started = PositionSet(content.possible).reset(RegexProgram::kSearchPosition);
+  content.may_start_text = can_start(started);
+  for (const ByteKind before : {ByteKind::kWord, ByteKind::kOther}) {
+    content.may_start_inside |=
+        find_preferred_edge(RegexProgram::kSearchPosition, before, content.first_byte_kind, started) != nullptr;
+  }
+  content.is_exact = content.possible == content.certain;
   states_.push_back(content);
   transitions_.resize(states_.size() * kByteCount, State::kUnknown);
   return states_by_content_[key] = static_cast<State>(states_.size() - 1);
@@ -145,17 +152,69 @@ TemplateAutomaton::State TemplateAutomaton::prepend_text(std::string_view text, 
   return visit_states(text, state, [](size_t, State) {});
 }
 
-TemplateMatch TemplateAutomaton::find_groups(std::string_view text, State state, std::span<TextRange> groups) {
-  if (text.size() > kMaxTextBytes) return TemplateMatch::kDependsOnVariables;
-  // The second element after the text ends a run of equal states.
+void TemplateAutomaton::prepend_texts(const columnar::StringList& texts, std::span<State> states) {
+  // A transition waits for the one before it, so several texts advance together.
+  constexpr size_t kLaneCount = 4;
+  size_t first = 0;
+  for (; first + kLaneCount <= texts.size(); first += kLaneCount) {
+    const State* const transitions = transitions_.data();
+    std::array<const uint8_t*, kLaneCount> ends{};
+    std::array<size_t, kLaneCount> lane_states{};
+    size_t size = kMaxTextBytes;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      ends[lane] = reinterpret_cast<const uint8_t*>(texts[first + lane].end());
+      lane_states[lane] = static_cast<size_t>(states[first + lane]);
+      size = std::min(size, texts[first + lane].size());
+    }
+    for (size_t count = 1; count <= size; ++count) {
+#pragma unroll
+      for (size_t lane = 0; lane < kLaneCount; ++lane)
+        lane_states[lane] = static_cast<size_t>((transitions + *(ends[lane] - count))[lane_states[lane] * kByteCount]);
+    }
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      const std::string_view text = texts[first + lane];
+      // A transition that has not been computed leads to kUnknown, which no other leaves.
+      const auto state = static_cast<State>(lane_states[lane]);
+      states[first + lane] = state == State::kUnknown ? prepend_text(text, states[first + lane])
+                                                      : prepend_text(text.substr(0, text.size() - size), state);
+    }
+  }
+  for (; first < texts.size(); ++first) states[first] = prepend_text(texts[first], states[first]);
+}
+
+TemplateAutomaton::State TemplateAutomaton::list_states(std::string_view text, State state) {
+  if (text.size() > kMaxTextBytes) return State::kUnknown;
   offset_states_.resize(std::max(offset_states_.size(), text.size() + 2));
   State* const states = offset_states_.data();
   states[text.size()] = state;
   states[text.size() + 1] = State::kUnknown;
-  const TemplateMatch match =
-      get_match(visit_states(text, state, [=](size_t offset, State next) { states[offset] = next; }));
+  return visit_states(text, state, [=](size_t offset, State next) { states[offset] = next; });
+}
+
+// The window starts one byte before the first offset at which a match may start, so kSearchPosition consumes that byte.
+TemplateAutomaton::Window TemplateAutomaton::find_window(std::string_view text, State state) {
+  if (list_states(text, state) == State::kUnknown) return {};
+  uint32_t start = 0;
+  if (!get_content(offset_states_[0]).may_start_text) {
+    while (start < text.size() && !get_content(offset_states_[start]).may_start_inside) ++start;
+  }
+  uint32_t end = 0;
+  while (end < text.size() && !get_content(offset_states_[end]).is_exact) ++end;
+  return {{std::min(start - std::min(start, 1U), end), end}, offset_states_[end]};
+}
+
+TemplateMatch TemplateAutomaton::get_window_match(const Window& window, State state) const {
+  const StateContent& content = get_content(state);
+  if (window.range.start == 0) return content.match;
+  if (!content.is_exact) return TemplateMatch::kDependsOnVariables;
+  return content.certain[RegexProgram::kSearchPosition] ? TemplateMatch::kAlways : TemplateMatch::kNever;
+}
+
+TemplateMatch TemplateAutomaton::find_groups(std::string_view text, State state, std::span<TextRange> groups) {
+  const TemplateMatch match = get_match(list_states(text, state));
   if (match != TemplateMatch::kAlways) return match;
 
+  const State* const states = offset_states_.data();
   std::ranges::fill(groups, TextRange());
   uint32_t position = RegexProgram::kSearchPosition;
   ByteKind before = ByteKind::kTextEdge;

@@ -11,6 +11,7 @@
 #include <memory>
 #include <string>
 
+#include "part/codec/string_list.h"
 #include "part/template_match.h"
 #include "query/pipeline/regex_program.h"
 
@@ -39,6 +40,18 @@ class TemplateAutomaton {
   // For the state of a whole text. kUnknown gives kDependsOnVariables.
   TemplateMatch get_match(State state) const { return states_[static_cast<size_t>(state)].match; }
 
+  // The bytes of a template that decide whether its messages match, and the state of the text after them.
+  struct Window {
+    TextRange range;
+    State next = State::kUnknown;
+  };
+  // For a `text` and `state` whose match is kDependsOnVariables, but whose state is not kUnknown.
+  Window find_window(std::string_view text, State state);
+  // Replaces each of `states` by prepend_text of the text at its index. Faster than one text at a time.
+  void prepend_texts(const columnar::StringList& texts, std::span<State> states);
+  // For the state of what `window` stands for in one message.
+  TemplateMatch get_window_match(const Window& window, State state) const;
+
   // Matches `text` followed by the text of `state`. With kAlways, it has set `groups`, which has one for each captured
   // group, to the same bytes of `text` for all values of the variables. A group outside the match is empty.
   TemplateMatch find_groups(std::string_view text, State state, std::span<TextRange> groups);
@@ -52,6 +65,10 @@ class TemplateAutomaton {
     PositionSet certain;
     ByteKind first_byte_kind = ByteKind::kTextEdge;
     TemplateMatch match = TemplateMatch::kDependsOnVariables;
+    // Whether a match may start with the first byte: if that is the first of the text, and otherwise.
+    bool may_start_text = false;
+    bool may_start_inside = false;
+    bool is_exact = false;  // The two sets are equal.
   };
 
   ByteKind get_byte_kind(uint8_t byte) const;
@@ -64,6 +81,9 @@ class TemplateAutomaton {
   // Calls visit(offset, the state from there on) in descending order, until a state is kUnknown.
   template <class Visit>
   State visit_states(std::string_view text, State state, Visit visit);
+  // Sets offset_states_ for each offset of `text` and for its end, unless it returns kUnknown. kUnknown follows them.
+  State list_states(std::string_view text, State state);
+  const StateContent& get_content(State state) const { return states_[static_cast<size_t>(state)]; }
   const RegexProgram::Edge* find_preferred_edge(uint32_t position, ByteKind before, ByteKind after,
                                                 const PositionSet& targets) const;
 

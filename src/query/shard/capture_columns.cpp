@@ -35,8 +35,7 @@ class CaptureFinder {
 
   GranuleMatches match_rows(const RowList& rows) {
     const size_t template_count = templates_.get_template_count();
-    const std::span matches = granule_.allocate_array<Match>((2 * template_count) + rows.size());
-    std::ranges::fill(matches.first(2 * template_count), Match());
+    std::vector<Match> matches(2 * template_count);
     const std::span row_matches = granule_.allocate_array<uint32_t>(granule_.get_index().row_count);
     const uint32_t* const row_templates = templates_.get_row_templates().data();
     RowList dependent_rows;
@@ -48,15 +47,17 @@ class CaptureFinder {
     }
     granule_.get_slice().add_cost(rows.size());
     if (dependent_rows.size() >= row_matches.size() / 8) granule_.get_reader().prepare_all_messages();
-    size_t match_count = 2 * template_count;
     RowBudget budget(granule_);
     for (const uint32_t row : dependent_rows) {
       if (budget.is_exhausted()) break;
       const std::string_view message = granule_.get_reader().read_message(row);
-      matches[row_matches[row] = match_count++] = match_message(message);
+      row_matches[row] = matches.size();
+      matches.push_back(match_message(message));
       budget.add_cost(kMatchCostNs + message.size());
     }
-    return {matches.first(match_count), row_matches};
+    const std::span copy = granule_.allocate_array<Match>(matches.size());
+    std::ranges::copy(matches, copy.begin());
+    return {copy, row_matches};
   }
 
  private:

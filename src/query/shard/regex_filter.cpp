@@ -10,8 +10,11 @@ namespace wintrail {
 namespace {
 
 using State = TemplateAutomaton::State;
+using Window = TemplateAutomaton::Window;
 
-constexpr uint64_t kRenderCostNs = 30;
+constexpr uint64_t kRenderCostNs = 10;
+// Thousands of rows can share a long template.
+constexpr size_t kMaxRenderedBytes = size_t{2} << 20;
 
 // The last result of prepend_text for a text. kUnknown is followed by itself, so the default is valid.
 struct Transition {
@@ -31,7 +34,30 @@ class RowMatcher {
                         [&] { return templates_.find_template_text(index); });
   }
 
-  bool has_row_lines(uint32_t row) const { return templates_.has_row_lines(row); }
+  // Decides those of `rows`, whose matches depend on their variables, that are cheap to render.
+  void match_variables(RowList rows, std::span<TemplateMatch> matches) {
+    const std::span windows = granule_.allocate_array<Window>(template_transitions_.size());
+    const std::span ranges = granule_.allocate_array<TextRange>(windows.size());
+    std::ranges::fill(windows, Window());
+    size_t byte_count = 0;
+    keep_rows(rows, [&](uint32_t row) {
+      if (templates_.has_row_lines(row)) return false;
+      const uint32_t index = row_templates_[row];
+      if (windows[index].next == State::kUnknown) {
+        windows[index] = automaton_.find_window(templates_.find_template_text(index).value_or(""), State::kEndOfText);
+        ranges[index] = windows[index].range;
+      }
+      return (byte_count += ranges[index].size()) <= kMaxRenderedBytes;
+    });
+    columnar::StringList texts;
+    templates_.render_ranges(rows, ranges, texts);
+    const std::span states = granule_.allocate_array<State>(rows.size());
+    for (size_t index = 0; index < rows.size(); ++index) states[index] = windows[row_templates_[rows[index]]].next;
+    automaton_.prepend_texts(texts, states);
+    for (size_t index = 0; index < rows.size(); ++index)
+      matches[rows[index]] = automaton_.get_window_match(windows[row_templates_[rows[index]]], states[index]);
+    granule_.get_slice().add_cost((kRenderCostNs * rows.size()) + texts.bytes.size());
+  }
 
  private:
   State prepend_text(Transition& known, State next, auto find_text) {
@@ -78,15 +104,7 @@ RowList take_matching_rows(OpenGranule& granule, TemplateAutomaton& automaton, R
     return matches[row] == TemplateMatch::kDependsOnVariables && state != State::kUnknown;
   });
   granule.get_slice().add_cost(rows.size());
-  GranuleReader& reader = granule.get_reader();
-  if (dependent_rows.size() >= matches.size() / 8) reader.prepare_all_messages();
-  RowBudget budget(granule);
-  for (const uint32_t row : dependent_rows) {
-    if (budget.is_exhausted()) break;
-    const std::string_view message = reader.read_message(row);
-    matches[row] = automaton.get_match(automaton.prepend_text(message, State::kEndOfText));
-    budget.add_cost(kRenderCostNs + message.size());
-  }
+  matcher.match_variables(std::move(dependent_rows), matches);
   RowList matching_rows = rows;
   keep_rows(matching_rows, [&](uint32_t row) { return matches[row] == TemplateMatch::kAlways; });
   keep_rows(rows, [&](uint32_t row) { return matches[row] == TemplateMatch::kDependsOnVariables; });

@@ -1,5 +1,6 @@
 #include "part/id_substring.h"
 
+#include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
 #include "part/file/index_page.h"
@@ -64,6 +65,38 @@ TEST(IdSubstring, ALookupFindsEveryGranuleWithTheText) {
     }
   }
   EXPECT_GT(decided_count, 100'000);
+}
+
+TEST(IdSubstring, ASearchOfTheVariablesFindsEveryRowWithTheText) {
+  for (uint64_t seed = 1; seed <= 600 && !HasFailure(); ++seed) {
+    SeededRandom random(seed);
+    // Enough rows for columns of numbers and for a message table.
+    Rows rows(random.draw_element({1, 120}), {.service = "api"});
+    const std::string format =
+        draw_message(random) + random.draw_element({" {} ", "{}", "_{}.{}"}) + draw_message(random);
+    for (OwnedRow& row : rows) {
+      const std::string number = fmt::to_string(
+          random.draw_index(random.draw_element<uint64_t>({100'000, 100'000'000, 10'000'000'000, UINT64_MAX})));
+      row.message = absl::StrReplaceAll(format, {{"{}", number}});
+    }
+    const std::array blocks = {build_block(rows), build_block({{.service = "api", .message = draw_message(random)}})};
+    OpenPart part(random.draw_bool(0.7) ? merge_in_memory(blocks).bytes : blocks[0].bytes);
+    part.visit_granules({}, [&](const GranuleMatch& match) {
+      const Rows stored = part.read_granule_rows(*match.granule);
+      for (int attempt = 0; attempt < 100; ++attempt) {
+        const std::string& message = stored[random.draw_index(stored.size())].message;
+        const size_t start = message.find_first_not_of('.', random.draw_index(message.size()));
+        const std::string text = message.substr(std::min(start, message.size() - 1), random.draw_integer(3, 20));
+        std::vector<uint32_t> expected;
+        for (uint32_t row = 0; row < stored.size(); ++row) {
+          if (stored[row].message.find(text) != std::string::npos) expected.push_back(row);
+        }
+        part.granule_reader.open_granule(part.reader, match.granule);
+        ASSERT_TRUE(std::ranges::equal(part.granule_reader.find_message_rows(text, 0, stored.size()), expected))
+            << "seed " << seed << ": " << text << " in " << message;
+      }
+    });
+  }
 }
 
 TEST(IdSubstring, BoundsOfEarlierReleasesDecideNothing) {

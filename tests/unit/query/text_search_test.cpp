@@ -108,7 +108,8 @@ class TextGenerator {
         return fmt::format("request {} was {} after {} ms", draw_embedded_id(), word, draw_number());
       case 3:
         return fmt::format(R"({{"method":"{}","status":{},"id":"{}","msg":"{} by {}"}})", draw_text({"GET", "PUT"}),
-                           draw_text({"200", "404"}), draw_embedded_id(), word, draw_address());
+                           random.draw_bool(0.9) ? draw_text({"200", "404"}) : draw_number(), draw_embedded_id(), word,
+                           draw_address());
       default:
         return fmt::format("method={} took={}ms id={}", word, draw_number(), draw_embedded_id());
     }
@@ -150,6 +151,8 @@ class TextGenerator {
 
   std::string draw_later_stage() {
     return draw_text({"| status >= 404",
+                      "| status > 998",
+                      "| status >= 99000",
                       R"(| status="404")",
                       R"(| method!="")",
                       R"(| method=~"G.*" or took > 500)",
@@ -191,7 +194,8 @@ class TextGenerator {
       }
       case 4:
         return fmt::format("{}= `{}`", prefix,
-                           draw_text({"10.1.2.3", "1.2.", "404", "4040 1", "=7.", "12", "56789", "1.1\" 5", "0 ms"}));
+                           draw_text({"10.1.2.3", "1.2.", "404", "4040 1", "=7.", "12", "56789", "1.1\" 5", "0 ms",
+                                      "23456789", "3456789012", "34567", "s_1"}));
       default:
         return fmt::format(fmt::runtime(random.draw_bool(0.1) ? "{}~ any_field(`{}`)" : "{}~ `{}`"), prefix,
                            draw_regex());
