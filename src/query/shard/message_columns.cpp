@@ -158,6 +158,7 @@ LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser,
     return format == MessageFormat::kLogfmt || lacks_pairs ? kAbsentCode : kUndecidedCode;
   });
   if (!others.codes.scope) return others;
+  if (granule.get_index().index == kTupleGranuleIndex) return mark_empty_messages(granule, others);
   std::string text = get_required_pair_text(parser.paths.empty() ? name : parser.paths.at(name));
   // A named key counts even without a value.
   if (!parser.paths.empty() && text.ends_with('=')) text.pop_back();

@@ -5,6 +5,9 @@
 
 namespace wintrail {
 
+// Granule::index of the tuples of a rollup, whose messages cannot be searched.
+inline constexpr uint32_t kTupleGranuleIndex = UINT32_MAX;
+
 // The keys from which `parser` takes the label `name`.
 absl::InlinedVector<ColumnKey, 2> find_parsed_keys(OpenGranule& granule, const ColumnParser& parser,
                                                    const std::string& name);

@@ -23,9 +23,9 @@ constexpr uint64_t kSearchRowCostNs = 20;
 constexpr uint64_t kCellByteCostNs = 3;
 constexpr uint64_t kCountCostNs = 5;
 
-// Each cut minute is scanned by itself. With more of them, that would decode a long run many times.
+// Each cut or undecided minute is scanned by itself. With more of them, that would decode a long run many times.
 constexpr size_t kMaxCutSlotCount = 2;
-constexpr size_t kMinRunsPerCutSlot = 2;
+constexpr size_t kMinRunsPerScannedSlot = 2;
 constexpr int64_t kSampledMinuteCount = 4;
 constexpr size_t kMaxNameCount = 64;
 
@@ -248,29 +248,51 @@ void RollupCounter::evaluate_labels(const ScannedPart& part, const RollupEntry& 
   list_tuples(/*reads_labels=*/false);
 }
 
-// Keeps the counts of `service` that have rows which may match, and notes their cut slots.
+// Keeps the counts of `service` that have rows which may match, and notes the slots that must be scanned.
 void RollupCounter::select_counts(Service& service) {
   const bool has_line_filters = !plan_.message_filters.empty();
   uint32_t end = service.first_count;
-  MinuteSlot last_cut_slot = INT32_MIN;
+  MinuteSlot last_scanned_slot = INT32_MIN;
+  service.first_scanned_slot = scanned_slots_.size();
   for (uint32_t index = service.first_count; index < service.end_count; ++index) {
     const TupleCount count = counts_[index];
     const Verdict verdict = count.tuple == kNoTuple ? Verdict::kUndecided : results_.verdicts[count.tuple];
     if (verdict == Verdict::kRejected) continue;
     const SlotState state = classify_slot(count.slot).state;
     if (state == SlotState::kOutside) continue;
-    if (state == SlotState::kCut) {
-      if (std::exchange(last_cut_slot, count.slot) != count.slot) {
-        ++service.cut_slot_count;
-        cut_slots_.insert(count.slot);
-      }
-    } else if (verdict == Verdict::kUndecided ||
-               (has_line_filters && (count.row_count == kUndecidedCount || scan_.counts_bytes))) {
-      service.is_undecided = true;
+    const bool is_undecided = verdict == Verdict::kUndecided ||
+                              (has_line_filters && (count.row_count == kUndecidedCount || scan_.counts_bytes));
+    if ((state == SlotState::kCut || is_undecided) && std::exchange(last_scanned_slot, count.slot) != count.slot) {
+      scanned_slots_.push_back(count.slot);
+      if (state == SlotState::kCut) cut_slots_.insert(count.slot);
+      service.has_undecided_slot |= state == SlotState::kWhole;
     }
     counts_[end++] = count;
   }
   service.end_count = end;
+  service.end_scanned_slot = scanned_slots_.size();
+}
+
+std::span<const MinuteSlot> RollupCounter::get_scanned_slots(const Service& service) const {
+  return scanned_slots_.get_span(service.first_scanned_slot, service.end_scanned_slot - service.first_scanned_slot);
+}
+
+// Follows select_counts for all services.
+void RollupCounter::count_service(Service& service) {
+  const std::span<const MinuteSlot> scanned_slots = get_scanned_slots(service);
+  const std::span counts = counts_.get_span(service.first_count, service.end_count - service.first_count);
+  service.is_undecided |= cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1] ||
+                          (!counts.empty() && counts[0].tuple == kNoTuple) ||
+                          ((service.has_undecided_slot || cut_slots_.size() > kMaxCutSlotCount) &&
+                           scanned_slots.size() * kMinRunsPerScannedSlot > service.runs.size());
+  if (service.is_undecided) return;
+  if (!scanned_slots.empty()) {
+    const auto is_scanned = [&](MinuteSlot slot) { return std::ranges::binary_search(scanned_slots, slot); };
+    service.end_count -= std::ranges::remove_if(counts, is_scanned, &TupleCount::slot).size();
+  }
+  if (service.first_count == service.end_count) return;
+  if (grouper_.depends_on_run()) writer_.reset_groups(grouper_.get_group_count());
+  plan_.sample ? add_samples(service) : add_counts(service);
 }
 
 // Returns the group of `tuple`, whose series has then been found.
@@ -290,9 +312,7 @@ void RollupCounter::add_counts(const Service& service) {
   const auto byte_counts = scan_.counts_bytes ? cells_->read_byte_counts() : std::span<const uint64_t>();
   for (uint32_t index = service.first_count; index < service.end_count; ++index) {
     const TupleCount count = counts_[index];
-    const KnownSlot& slot = classify_slot(count.slot);
-    if (slot.state != SlotState::kWhole) continue;
-    writer_.set_bucket(slot.bucket);
+    writer_.set_bucket(classify_slot(count.slot).bucket);
     writer_.add_count(find_group(count.tuple), scan_.counts_bytes ? byte_counts[count.cell] : count.row_count);
     slice_.statistics.matched_line_count += count.row_count;
   }
@@ -309,7 +329,7 @@ void RollupCounter::add_samples(const Service& service) {
   const auto [first_tuple, last_tuple] = std::ranges::minmax(counts, {}, &TupleCount::tuple);
   Buffer<RankedTuple> ranked;
   for (uint32_t tuple = first_tuple.tuple; tuple <= last_tuple.tuple; ++tuple) {
-    if (results_.verdicts[tuple] != Verdict::kRejected)
+    if (results_.verdicts[tuple] == Verdict::kAccepted)
       ranked.push_back({make_sort_key(results_.samples[tuple]), results_.groups[tuple], tuple});
   }
   radix_sort(ranked, 64, [](const RankedTuple& tuple) { return tuple.key; });
@@ -322,7 +342,6 @@ void RollupCounter::add_samples(const Service& service) {
   Buffer<PairCount> rank_counts;
   for (const TupleCount& count : counts) {
     const KnownSlot& slot = classify_slot(count.slot);
-    if (slot.state != SlotState::kWhole) continue;
     if (buckets.empty() || buckets.back().index != slot.bucket.index) buckets.push_back(slot.bucket);
     rank_counts.push_back(
         {static_cast<uint32_t>(buckets.size() - 1), ranks[count.tuple - first_tuple.tuple], count.row_count});
@@ -346,24 +365,23 @@ void RollupCounter::add_samples(const Service& service) {
 }
 
 std::vector<RemainingScan> RollupCounter::list_remaining_scans(std::span<const GranuleMatch> matches) {
-  // By cut slot. Undecided services have no slot.
+  // By slot. Undecided services have no slot.
   std::map<std::optional<MinuteSlot>, std::vector<SelectedRun>> runs_by_slot;
   for (const Service& service : services_) {
-    if (!service.is_undecided && service.cut_slot_count == 0) continue;
+    if (!service.is_undecided && get_scanned_slots(service).empty()) continue;
     const bool is_unknown = cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1];
     const std::span counts = counts_.get_span(service.first_count, service.end_count - service.first_count);
     for (const SelectedRun& selected : service.runs) {
+      const MinuteSlot first_slot = find_minute_slot(selected.run->min_timestamp_ns);
       const MinuteSlot last_slot = find_minute_slot(selected.run->max_timestamp_ns);
-      auto count =
-          std::ranges::lower_bound(counts, find_minute_slot(selected.run->min_timestamp_ns), {}, &TupleCount::slot);
       if (service.is_undecided) {
+        const auto count = std::ranges::lower_bound(counts, first_slot, {}, &TupleCount::slot);
         if (is_unknown || (count != counts.end() && count->slot <= last_slot)) runs_by_slot[{}].push_back(selected);
         continue;
       }
-      for (; count != counts.end() && count->slot <= last_slot;
-           count = std::ranges::upper_bound(count, counts.end(), count->slot, {}, &TupleCount::slot)) {
-        if (classify_slot(count->slot).state == SlotState::kCut) runs_by_slot[count->slot].push_back(selected);
-      }
+      const std::span<const MinuteSlot> slots = get_scanned_slots(service);
+      for (auto slot = std::ranges::lower_bound(slots, first_slot); slot != slots.end() && *slot <= last_slot; ++slot)
+        runs_by_slot[*slot].push_back(selected);
     }
   }
   std::vector<RemainingScan> scans;
@@ -418,18 +436,10 @@ std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, 
   select_cells();
   counts_rows ? evaluate_labels(part, entry) : list_tuples(/*reads_labels=*/false);
   cut_slots_.clear();
+  scanned_slots_.clear();
   for (Service& service : services_) select_counts(service);
   tuple_run_ = 0;
-  for (Service& service : services_) {
-    service.is_undecided |=
-        cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1] ||
-        (cut_slots_.size() > kMaxCutSlotCount && service.cut_slot_count * kMinRunsPerCutSlot > service.runs.size());
-    if (service.first_count == service.end_count) continue;
-    service.is_undecided |= counts_[service.first_count].tuple == kNoTuple;
-    if (service.is_undecided) continue;
-    if (grouper_.depends_on_run()) writer_.reset_groups(grouper_.get_group_count());
-    plan_.sample ? add_samples(service) : add_counts(service);
-  }
+  for (Service& service : services_) count_service(service);
   return list_remaining_scans(candidates.matches);
 }
 

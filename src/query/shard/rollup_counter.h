@@ -1,5 +1,6 @@
-// Counts rows, or accumulates their samples, from a rollup, and says which rows it leaves to a scan: those of services
-// that it does not decide, and those of minutes that a bucket boundary cuts. Lives for one slice, on one thread.
+// Counts rows, or accumulates their samples, from a rollup, and says which rows it leaves to a scan: those of the
+// services and minutes that it does not decide, and of minutes that a bucket boundary cuts. Lives for one slice, on one
+// thread.
 #pragma once
 
 #include <mutex>
@@ -65,8 +66,10 @@ class RollupCounter {
     // Of counts_. If tuples_ lacks the service, they are its cells, without a tuple.
     uint32_t first_count = 0;
     uint32_t end_count = 0;
-    uint32_t cut_slot_count = 0;
-    bool is_undecided = false;
+    uint32_t first_scanned_slot = 0;  // Of scanned_slots_.
+    uint32_t end_scanned_slot = 0;
+    bool has_undecided_slot = false;
+    bool is_undecided = false;  // All of its rows that may match are scanned.
   };
   // Of the tuples' granule.
   struct TupleResults {
@@ -85,6 +88,8 @@ class RollupCounter {
   void evaluate_labels(const ScannedPart& part, const columnar::RollupEntry& entry);
   bool evaluate_tuples(const ScannedPart& part);
   void select_counts(Service& service);
+  std::span<const columnar::MinuteSlot> get_scanned_slots(const Service& service) const;
+  void count_service(Service& service);
   uint32_t find_group(uint32_t tuple);
   void add_counts(const Service& service);
   void add_samples(const Service& service);
@@ -117,6 +122,7 @@ class RollupCounter {
   TupleResults results_;
   columnar::Buffer<columnar::TupleCount> counts_;
   absl::flat_hash_set<columnar::MinuteSlot> cut_slots_;
+  columnar::Buffer<columnar::MinuteSlot> scanned_slots_;  // Cut or undecided.
   columnar::ByteBuffer key_;
 };
 

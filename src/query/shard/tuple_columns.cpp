@@ -4,6 +4,7 @@
 
 #include "part/codec/integer_codec.h"
 #include "part/granule/limits.h"
+#include "query/shard/message_columns.h"
 
 namespace wintrail {
 
@@ -124,7 +125,7 @@ GranuleMatch TupleColumns::make_match() {
   for (uint32_t level = 0; level < levels_.size(); ++level) level_counts_.push_back({level, 1});
   for (ServiceRun& run : runs_) run.level_counts = level_counts_;
   location_ = {.section_sizes = kSectionSizes, .message_table_section = kSectionSizes.size()};
-  const Granule granule{.index = UINT32_MAX,
+  const Granule granule{.index = kTupleGranuleIndex,
                         .row_count = static_cast<uint32_t>(classes_.size()),
                         .levels = levels_,
                         .runs = runs_,

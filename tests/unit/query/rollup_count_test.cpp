@@ -120,6 +120,28 @@ TEST_P(RollupCountTest, DeletedRowsAreNotCountedBeforeOrAfterTheirRewrite) {
   EXPECT_EQ(check_scan(scan), 0);
 }
 
+TEST(RollupSlotTest, ARowThatOnlyTheStagesDecideCostsAScanOfItsMinute) {
+  for (const auto& [parser, regular, irregular] : {std::tuple("json", R"({"status":200})", R"({"status":500,"cut)"),
+                                                   std::tuple("logfmt", "status=200", "a status=500")}) {
+    std::vector<TestRow> rows(200'000);
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const auto offset_ns = static_cast<int64_t>(index * kMinuteCount * kMinuteNs / rows.size());
+      rows[index] = {kStartNs + 1 + offset_ns, "api", "info", index == 77'777 ? irregular : regular};
+    }
+    TestShard shard({.count_cache_bytes = 0});
+    shard.insert_rows(std::move(rows));
+    shard.merge_all_parts();
+    const CountScan scan{fmt::format("{{}} | {}", parser),
+                         {kStartNs + 1, kStartNs + (kMinuteCount * kMinuteNs)},
+                         5min,
+                         5min,
+                         {.names = {"status"}}};
+    EXPECT_EQ(shard.run_scan(scan), shard.compute_expected(scan)) << parser;
+    EXPECT_GT(shard.decoded_row_count, 0) << parser;
+    EXPECT_LE(shard.decoded_row_count, 3 * 8192) << parser;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(FromRollupsOrRows, RollupCountTest, testing::Values(0, UINT64_MAX));
 
 }  // namespace
