@@ -15,7 +15,9 @@ _BODY = encode_lines([{"service": f"s{index}"} for index in range(100)])
 
 
 def _get_placements(cluster: LocalCluster) -> list[list[str]]:
-    return [sorted(shard["placement"]) for shard in cluster.get_status()["shards"]]
+    """Returns each shard's permanent replicas. A temporary one is listed last, and counts as the absent node."""
+    return [sorted([*shard["placement"][:2], shard["absent"] or shard["placement"][2]])
+            for shard in cluster.get_status()["shards"]]
 
 
 def _check_sites(environment: Environment, site_count: int) -> None:

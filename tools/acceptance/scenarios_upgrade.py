@@ -24,19 +24,19 @@ def _create_previous_cluster(environment: Environment, node_flags: str, shard_co
     return cluster
 
 
-def _upgrade_machine(cluster: Deployment, index: int) -> None:
+def upgrade_machine(cluster: Deployment, index: int) -> None:
     for name in cluster.get_names(index):
         cluster.terminate(name)
         del cluster.binaries[name]
         cluster.start(name)
 
 
-def _wait_for_format_version(cluster: Deployment, environment: Environment) -> None:
+def wait_for_format_version(cluster: Deployment, environment: Environment) -> None:
     environment.recorder.expect_at_most("OP30", "seconds until the format version is raised", poll_until(
         lambda: cluster.get_status().get("format_version") == CLUSTER_FORMAT_VERSION, 60), 60)
 
 
-def _run_upgrade(environment: Environment, script: FaultScript) -> None:
+def run_upgrade(environment: Environment, script: FaultScript) -> None:
     environment.recorder.add("scenario", promises=["OP30"])
     cluster = _create_previous_cluster(environment, "--merge-fan-in 4 --log-retention-entries 30")
     client, = environment.create_model_clients(cluster, [""])
@@ -49,13 +49,13 @@ def upgrade_in_turn(environment: Environment) -> None:
         for index in range(3):
             time.sleep(5)
             with run.expect_service(f"upgrade of machine {index}", index):
-                _upgrade_machine(run.cluster, index)
+                upgrade_machine(run.cluster, index)
                 run.recover()
         with run.expect_service("the format version rises"):
-            _wait_for_format_version(run.cluster, environment)
+            wait_for_format_version(run.cluster, environment)
             time.sleep(15)
 
-    _run_upgrade(environment, upgrade)
+    run_upgrade(environment, upgrade)
 
 
 @register_on_request
@@ -65,7 +65,7 @@ def upgrade_through_faults(environment: Environment) -> None:
         cluster, previous_binary = run.cluster, run.cluster.binaries["node-0"]
         cluster.save_data(*COORDINATORS, "node-0")
         for index in [0, 1]:
-            _upgrade_machine(cluster, index)
+            upgrade_machine(cluster, index)
             run.recover()
             for name in ["node-0", "node-2"]:
                 cluster.erase_data(name)
@@ -81,7 +81,7 @@ def upgrade_through_faults(environment: Environment) -> None:
         cluster.binaries.clear()
         cluster.cut_power(0, 1, 2)
         cluster.restore_power(0, 1, 2)
-        _wait_for_format_version(cluster, environment)
+        wait_for_format_version(cluster, environment)
         time.sleep(8)
         cluster.roll_back_data(*COORDINATORS, "node-0")
         cluster.binaries["node-0"] = previous_binary
@@ -93,9 +93,9 @@ def upgrade_through_faults(environment: Environment) -> None:
         time.sleep(3)
         run.run_admin("OP30", "restore-log")
         run.recover()
-        _wait_for_format_version(cluster, environment)
+        wait_for_format_version(cluster, environment)
 
-    _run_upgrade(environment, upgrade)
+    run_upgrade(environment, upgrade)
 
 
 @register_on_request
@@ -106,9 +106,9 @@ def upgrade_and_delete(environment: Environment) -> None:
     for _ in range(15):
         client.insert_batch()
     for index in range(3):
-        _upgrade_machine(cluster, index)
+        upgrade_machine(cluster, index)
         cluster.wait_until_healthy()
-    _wait_for_format_version(cluster, environment)
+    wait_for_format_version(cluster, environment)
     environment.recorder.expect_equal("OP30", "add-shards",
                                       cluster.run_client("admin", "add-shards", "--total", "5").returncode, 0)
     client.run_round()
@@ -173,13 +173,13 @@ def upgrade_between_retries(environment: Environment) -> None:
             name: words.count(name) for name in requests if words.count(name) != _LINE_COUNT}, {})
 
     send_requests("old", [2])
-    _upgrade_machine(cluster, 0)
+    upgrade_machine(cluster, 0)
     cluster.wait_until_healthy()
     send_requests("mixed", [0, 2])
     for index in [1, 2]:
-        _upgrade_machine(cluster, index)
+        upgrade_machine(cluster, index)
         cluster.wait_until_healthy()
-    _wait_for_format_version(cluster, environment)
+    wait_for_format_version(cluster, environment)
     time.sleep(3)
     send_requests("new", [1])
 
@@ -203,7 +203,7 @@ def refuse_older_release(environment: Environment) -> None:
 
     for _ in range(5):
         client.insert_batch()
-    _upgrade_machine(cluster, 0)
+    upgrade_machine(cluster, 0)
     recorder.expect_at_most("OP19", "seconds until the upgraded node logs the upgrade step",
                             poll_until(lambda: has_logged_instruction(0), 20), 20)
     client.urls = cluster.urls[1:]
@@ -211,7 +211,7 @@ def refuse_older_release(environment: Environment) -> None:
     time.sleep(5)
     recorder.expect_equal("OP19", "an insert and a query at the only upgraded node", get_statuses(0), [503, 503])
     cluster.terminate("node-0")
-    _upgrade_machine(cluster, 1)
+    upgrade_machine(cluster, 1)
     time.sleep(5)
     recorder.expect_equal("OP19", "an insert at an upgraded node whose only peer is older", get_statuses(1)[0], 503)
     recorder.expect_equal("OP19", "an insert at that older node", get_statuses(2)[0], 503)
@@ -219,7 +219,7 @@ def refuse_older_release(environment: Environment) -> None:
     cluster.kill(*names)
     cluster.binaries.clear()
     cluster.start(*names)
-    _wait_for_format_version(cluster, environment)
+    wait_for_format_version(cluster, environment)
     cluster.wait_until_healthy()
     client.urls = cluster.urls
     client.run_round()
@@ -242,6 +242,6 @@ def give_up_node_before_the_raise(environment: Environment) -> None:
         cluster.urls[0], "/api/v1/query", query="{}").status, 503)
     environment.recorder.expect_equal("OP30", "exit status of the give-up", cluster.run_client(
         "admin", "restore-log", "--give-up", "node-2").returncode, 0)
-    _wait_for_format_version(cluster, environment)
+    wait_for_format_version(cluster, environment)
     client.run_round()
     client.audit_tenant()
