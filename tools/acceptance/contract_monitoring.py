@@ -8,7 +8,7 @@ import time
 from harness import poll_until
 
 from .client import Client
-from .deployment import COORDINATORS
+from .deployment import COORDINATORS, Deployment
 from .manual import REPOSITORY, read_code_block, read_page
 from .scenario import Environment, register_scenario
 
@@ -23,7 +23,9 @@ def _list_alerts(client: Client) -> set[str]:
 
 @register_scenario
 def raise_alerts(environment: Environment) -> None:
-    cluster, recorder, client = environment.create_deployment(3, 2), environment.recorder, Client()
+    recorder, client = environment.recorder, Client()
+    cluster = Deployment(environment.binary, environment.scratch_directory, environment.log_directory, recorder)
+    cluster.create(3, 2, "", "--sites", "a,b,c")
     rules = shutil.copy(REPOSITORY / "monitoring/alerts.yml", cluster.config_directory)
     config = re.sub(r"logs-(\d)\.example\.com", lambda match: cluster.machines[int(match[1])].address,
                     read_code_block("runbook.md", "scrape_configs"))
