@@ -29,8 +29,23 @@ on this host. We therefore judged each change by the profile of the functions th
 
 LTO and `-O3` were not tried again. About 40 ns of the sockets' time were the pacing timers of BBR, which is this host's setting.
 
+## Result
+
+`measure_ingest.py incident --duration 35 --cluster-flags=--secure --without-clickhouse`, on 60 shards in one site. The commits alternated on a
+32-vCPU machine, each with its own generator. `faa8e80d` also has the shared row batches and the new query indexes.
+
+| | `ebc1ab7` | `faa8e80d` |
+|---|---|---|
+| Thousand lines per CPU-second | 194, 258, 237 | 270, 210, 242 |
+| Seconds that the vCPUs waited for the host | 17, 2, 17 | 1, 50, 2 |
+| Bytes per line, mostly in unmerged parts | 47.4, 48.5, 48.4 | 51.6, 50.2, 50.2 |
+
+**The medians differ by 3%, which is within the noise.** The rise in bytes was not traced; none of the changes above alters a part.
+
+One run of 600 s, on only three shards in tmpfs on the busy host, gave **2.57** times ClickHouse by bytes, against a target of 4. A line took 33.6 B,
+and 42.3 B in ClickHouse. 600 s at 60 shards were not measured.
+
 ## What remains
 
 - The gateway and the writer still copy rows: 56 ns to gather them, and 18 ns in two other copies.
 - Between sites, [compression](traffic-between-sites.md) costs more than all of the above saves.
-- The ratio to ClickHouse over 600 s was not measured.

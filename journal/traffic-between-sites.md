@@ -19,7 +19,7 @@ more CPU. No metric showed it.
 | Reproduce merges on each replica | It saves 60 B a merge for twice its CPU: 17 ns for each byte saved by the first, and 9 by the second. |
 | Seal with high effort | It saves 40 B for about 450 ns, and makes recent lines six times as slow to read. |
 | Send only the merged parts to the third replica | It would end the promise of three copies. |
-| **Compress the rows** | Chosen. It costs about 4 ns for each byte saved with LZ4, and 8 with zstd. |
+| **Compress the rows** | Chosen. It costs about 3 ns for each byte saved with LZ4, and 6 with zstd. |
 
 We timed codecs on the messages that one gateway sends to six writers of 60 shards: 256 KiB each, with 324 B a row. All ran in one process, message
 by message in turn, at a load average of 90, so the times are about a third too high.
@@ -38,9 +38,9 @@ compression to the order of a connection's frames.
 
 zstd landed first, on the guess that the saved cipher and socket work would pay for half of it. It pays for little of it.
 
-**No codec meets both limits.** In a [cluster](../docs/scale.md#traffic-between-sites) without queries, LZ4 gives about 360 B for 14 to 26% more CPU, and
-zstd 325 B for 38 to 54%. The seal's match finder would give an estimated 385 B for about 10%. LZ4 is the default because its half a core for each
-million lines a second is 3% of the 14.7 cores that ingest and queries took on separate, slower machines. At 2 cents a GB, it saves $8 an hour for that half core.
+**No codec meets both limits.** In a [cluster](../docs/scale.md#traffic-between-sites) without queries, LZ4 gives about 351 B for 11 to 14% more CPU, and
+zstd 318 B for 28 to 30%. The seal's match finder would give an estimated 380 B. LZ4 is the default, because the traffic costs far more than the CPU:
+at 2 cents a GB, its 0.4 cores for each million lines a second save $8 an hour.
 
 ## What remains
 
