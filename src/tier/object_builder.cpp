@@ -4,6 +4,7 @@
 
 #include "common/encoding.h"
 #include "part/file/index_page.h"
+#include "part/rollup/rollup_format.h"
 #include "part/service_alias.h"
 #include "tier/stub_format.h"
 
@@ -28,6 +29,10 @@ struct RemoteRanges {
   int64_t local_time_ns = INT64_MAX;
 };
 
+FileRange join_sections(uint64_t offset, std::span<const uint32_t> sizes) {
+  return {offset, std::reduce(sizes.begin(), sizes.end(), uint64_t{0})};
+}
+
 RemoteRanges list_remote_granules(const PartInput& part, const Footer& footer, const StubOptions& options) {
   RemoteRanges remote{.local_time_ns = options.future_time_ns};
   std::vector<FileRange> future_ranges;
@@ -37,8 +42,7 @@ RemoteRanges list_remote_granules(const PartInput& part, const Footer& footer, c
     for (const Granule& granule : page.get_granules()) {
       // Alias rows come last. A query of any time range may read them.
       if (is_alias_key(granule.runs.back().service)) continue;
-      const std::span sizes = granule.location->section_sizes;
-      const FileRange range{granule.location->offset, std::reduce(sizes.begin(), sizes.end(), uint64_t{0})};
+      const FileRange range = join_sections(granule.location->offset, granule.location->section_sizes);
       const bool is_future = granule.max_timestamp_ns >= options.future_time_ns;
       (is_future ? future_ranges : remote.ranges).push_back(range);
       if (is_future) future_byte_count += range.byte_count;
@@ -60,6 +64,8 @@ RemoteRanges list_remote_ranges(const PartInput& part, const Footer& footer, con
   if (!options.keeps_batch_keys)
     std::ranges::transform(footer.key_pages, std::back_inserter(remote.ranges), &KeyPageEntry::range);
   if (footer.row_origins.byte_count > 0) remote.ranges.push_back(footer.row_origins);
+  for (const RollupEntry& rollup : read_rollup_directory(part, footer.rollup_directory).rollups)
+    remote.ranges.push_back(join_sections(rollup.offset, rollup.section_sizes));
   std::ranges::sort(remote.ranges, {}, &FileRange::offset);
   return remote;
 }

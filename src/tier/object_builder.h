@@ -8,7 +8,8 @@
 
 namespace wintrail {
 
-// The stub keeps every byte other than granules, id pages, row origins and key pages, and the granules of alias rows.
+// The stub keeps every byte other than granules, rollups, id pages, row origins and key pages. It also keeps the
+// granules of alias rows.
 struct StubOptions {
   bool keeps_batch_keys = false;
   // It also keeps the granules with a row from this time on, so that one wrong clock does not make the queries of the

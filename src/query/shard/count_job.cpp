@@ -287,7 +287,8 @@ class CountJob : public ScanJob {
       };
       std::erase_if(matches, [&](const GranuleMatch& match) { return std::ranges::none_of(match.runs, overlaps); });
     }
-    if (!matches.empty() && counter.get_rollup_counter().is_useful(scope)) {
+    if (!matches.empty() && counter.get_rollup_counter().is_useful(scope) &&
+        !are_granules_in_stub(source->part.reader->get_file(), matches)) {
       source->rollups = source->part.reader->load_rollup_directory();
       std::vector<RollupMatches> groups = take_rollup_matches(*source->rollups, matches);
       const std::scoped_lock lock(queue_mutex_);

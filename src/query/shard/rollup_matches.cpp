@@ -36,6 +36,11 @@ uint32_t find_rollup_service(const RollupCells& cells, std::string_view service_
   return service;
 }
 
+bool are_granules_in_stub(const PartInput& file, std::span<const GranuleMatch> matches) {
+  return std::ranges::all_of(
+      matches, [&](const GranuleMatch& match) { return file.has_stub_granules(match.granule->max_timestamp_ns); });
+}
+
 std::vector<RollupMatches> take_rollup_matches(const RollupDirectory& directory, std::vector<GranuleMatch>& matches) {
   std::vector<RollupMatches> groups;
   if (directory.rollups.empty()) return groups;

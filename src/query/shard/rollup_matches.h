@@ -13,6 +13,10 @@ const columnar::RollupEntry* find_rollup(const columnar::RollupDirectory& direct
 // Returns the index of `service_key`, which the rollup must list. It is found fastest at or just after `hint`.
 uint32_t find_rollup_service(const columnar::RollupCells& cells, std::string_view service_key, uint32_t hint);
 
+// True if the part is tiered and its stub has all of `matches`. Its rollups are in the object, and must then not be
+// read.
+bool are_granules_in_stub(const PartInput& file, std::span<const GranuleMatch> matches);
+
 struct RollupMatches {
   const columnar::RollupEntry* rollup = nullptr;
   std::vector<GranuleMatch> matches;

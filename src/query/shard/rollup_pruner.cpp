@@ -64,7 +64,7 @@ std::shared_ptr<const RollupPruner::PossibleCells> RollupPruner::load_cells(Gran
 
 bool RollupPruner::is_ruled_out(GranuleScanner& scanner, const ScannedPart& part, std::span<const GranuleMatch> group,
                                 SearchHints& hints) {
-  if (!filter_.requires_substring()) return false;
+  if (!filter_.requires_substring() || are_granules_in_stub(part.reader->get_file(), group)) return false;
   Slice& slice = scanner.get_granule().get_slice();
   slice.current_part = part.logged.id;
   const std::shared_ptr<const RollupDirectory> directory = part.reader->load_rollup_directory();
