@@ -28,6 +28,7 @@ void PartSet::on_entry_applied(const LogEntry& entry) {
     // A copy that has just become an abandoned part may have a mask.
     masks_changed_.notify_all();
   }
+  if (entry.type == EntryType::kCommitUpload) demote_quarantined_part(entry.part.remote_object->source_id);
   const bool has_part = entry.type == EntryType::kCreatePart || entry.type == EntryType::kMergeParts ||
                         entry.type == EntryType::kReplaceLostPart || entry.type == EntryType::kCommitUpload;
   if (has_part || entry.type == EntryType::kDropRange) erase_missing_parts(entry.part.blocks);
@@ -318,6 +319,14 @@ void PartSet::demote_parts(BlockRange range) {
   };
   std::erase_if(logged_, [&](const auto& entry) { return demote_part(entry.second); });
   std::erase_if(quarantined_, [&](const auto& entry) { return demote_part(entry.second.held); });
+}
+
+void PartSet::demote_quarantined_part(PartId id) {
+  const auto quarantined = quarantined_.extract(id);
+  if (!quarantined) return;
+  const auto& [part, file] = quarantined.mapped().held;
+  if (!unlogged_.try_emplace(id, FoundFile{file, part.summary.byte_count}, log_.get_position()).second)
+    file->is_kept = false;
 }
 
 void PartSet::erase_missing_parts(BlockRange range) {

@@ -141,6 +141,8 @@ class PartSet : public LogObserver {
   bool promote_unlogged_part(const LoggedPart& part);
   // Makes the logged and quarantined parts inside `range` unlogged.
   void demote_parts(BlockRange range);
+  // Its file may be intact, so it then stays until the log's last entry is at get_gc_position.
+  void demote_quarantined_part(PartId id);
   void erase_missing_parts(BlockRange range);
   void update_masked_parts(const LogEntry& entry);
   // Returns false if a held part with the same blocks is no older than `part`.
