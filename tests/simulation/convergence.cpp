@@ -12,9 +12,10 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 
-// A deletion waits for paused merges, for a node that is down, and for the operator to remove quarantined blocks and
-// the objects that no log names.
+// A deletion waits for paused merges, for a node or a bucket that is down, and for the operator to remove quarantined
+// blocks and the objects that no log names.
 bool can_complete_deletions(CheckedCluster& cluster) {
+  if (cluster.get_bucket().faults.refusal_probability == 1) return false;
   return !cluster.get_newest_map().are_merges_paused && std::ranges::all_of(cluster.get_nodes(), [&](NodeId node) {
     return cluster.find_process(node) != nullptr &&
            std::ranges::none_of(cluster.get_disk(node).list_file_paths(),

@@ -47,11 +47,6 @@ void ForkedHistories::run_round() {
   std::erase_if(first.pieces,
                 [&](const auto& acknowledged) { return first.lost_shards.contains(acknowledged.piece.shard); });
 
-  std::set<ShardId> shards_without_witness;
-  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    if (!contains_node(map.shards[shard.value].replicas, witness)) shards_without_witness.insert(shard);
-  }
-
   // Unless every other holder of the first give-up loses it, the second descends from it.
   const bool is_incomparable = random_.draw_bool(0.7);
   for (const NodeId node : cluster_.get_nodes()) {
@@ -82,7 +77,7 @@ void ForkedHistories::run_round() {
     }
   }
   restore_logs(consent, std::nullopt);
-  give_up_lost_parts(shards_without_witness);
+  give_up_lost_parts(/*has_old_disks=*/is_incomparable);
   if (wait_until_solved(cluster_, [&] { return find_problem(second, first); })) check_positions(second, first);
 }
 
@@ -153,13 +148,13 @@ void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId>
 }
 
 // The store may have returned to the first history, whose parts in a shard without the witness are gone.
-// All disks of such a shard are from before the first history, which may have collected an object that they name.
-void ForkedHistories::give_up_lost_parts(const std::set<ShardId>& shards_without_witness) {
+// Disks from before the first history may name an object that it has collected.
+void ForkedHistories::give_up_lost_parts(bool has_old_disks) {
   cluster_.run_for(10s);
   bool has_loss = absl::StrContains(describe_replicas(cluster_), "cannot obtain part");
   // If only a temporary replica had the kept log, the lost parts have common pieces, which are appended or quarantined.
   may_quarantine_logs_ |= has_loss && cluster_.get_options().repair;
-  for (const ShardId shard : shards_without_witness) {
+  for (ShardId shard; has_old_disks && shard.value < cluster_.get_options().get_max_shard_count(); shard = shard + 1) {
     for (const NodeId node : cluster_.get_nodes()) {
       const auto status = cluster_.get_replica_status(node, shard);
       has_loss |= status && status->tier.lost_object_count > 0;

@@ -153,6 +153,7 @@ class SeededRun {
     injector_.stop_round();
     generators_.cancel_tasks();
     cluster_.get_bucket().faults = {};
+    cluster_.get_bucket().on_write = {};
     const TimePoint stop_time = cluster_.get_time();
     const bool has_converged = wait_until_solved(cluster_, [&]() -> std::optional<std::string> {
       if (cluster_.get_time() < stop_time + kSettlingTime) return "the cluster is settling";
@@ -172,7 +173,31 @@ class SeededRun {
 
   bool is_tiered() const { return cluster_.get_options().tiering_age.has_value(); }
 
+  // Another replica supersedes the upload. The uploader resumes just when that one has written its own object.
+  void pause_uploader(NodeId node) {
+    if (paused_uploader_) {
+      cluster_.get_clock().post_callback(
+          [this, paused = *std::exchange(paused_uploader_, {})] { cluster_.resume_node(paused); });
+      if (bucket_random_.draw_bool(0.5)) return;
+    } else if (bucket_random_.draw_bool(0.9)) {
+      return;
+    }
+    cluster_.print_trace("fault: pauses node {} in an upload", node);
+    cluster_.pause_node(node);
+    paused_uploader_ = node;
+    calls_.spawn_task(resume_uploader(node));
+  }
+
+  Task<> resume_uploader(NodeId node) {
+    co_await sleep_for(cluster_.get_clock(), 6s);
+    if (paused_uploader_ != node) co_return;
+    paused_uploader_.reset();
+    cluster_.resume_node(node);
+  }
+
   Task<> generate_bucket_faults() {
+    if (bucket_random_.draw_bool(0.5))
+      cluster_.get_bucket().on_write = std::bind_front(&SeededRun::pause_uploader, this);
     const auto draw_probability = [this] { return bucket_random_.draw_element({0.0, 0.0, 0.0, 0.2, 1.0}); };
     while (true) {
       const BucketFaults& faults = cluster_.get_bucket().faults = {draw_probability(), draw_probability(),
@@ -390,6 +415,7 @@ class SeededRun {
   std::vector<std::vector<TestPiece>> routed_batches_;
   SeededRandom deletion_random_;
   SeededRandom retry_random_;
+  std::optional<NodeId> paused_uploader_;
   SeededRandom bucket_random_{cluster_.get_options().seed + 1};
   LateRetryClient late_retry_client_{cluster_, routed_client_, retry_random_.draw_bits()};
   RowSearchClient row_search_client_{cluster_, retry_random_.draw_bits()};
