@@ -121,6 +121,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged parts or disk errors"
+      - alert: WintrailTieringFails
+        expr: max by (shard) (wintrail_replica_tier_problem) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} cannot upload or delete objects, or has lost one"
       - alert: WintrailBlocksQuarantined
         expr: wintrail_quarantined_blocks > 0
         labels: {severity: warning}

@@ -70,11 +70,18 @@ struct RetentionCommandOptions {
   bool is_confirmed = false;
 };
 
+struct TieringCommandOptions {
+  std::string location;
+  std::string age = "6h";
+  bool is_confirmed = false;
+};
+
 ExitCode run_insert(const ConnectionOptions& connection, const InsertCommandOptions& options);
 ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOptions& options);
 ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions& options);
 ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOptions& options);
 ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionCommandOptions& options);
+ExitCode run_set_tiering(const ConnectionOptions& connection, const TieringCommandOptions& options);
 // Prints the lines of `tenant` in the part files at `paths` as NDJSON.
 ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std::string& tenant);
 // Posts to /api/v1/admin/`operation`, and prints `confirmation` on success.

@@ -163,6 +163,19 @@ void register_retention_command(CLI::App& parent, const SharedConnection& connec
   });
 }
 
+void register_tiering_command(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<TieringCommandOptions>();
+  CLI::App& command = add_client_command(parent, connection, "set-tiering", "Move older lines to object storage");
+  command.add_option("location", options->location, "s3://BUCKET/PREFIX, or file:///DIRECTORY that all nodes share")
+      ->required();
+  command.add_option("--after", options->age, "From the time of a line's insert")->capture_default_str();
+  command.add_flag("-y,--yes", options->is_confirmed, "Accept an age under 2h without asking");
+  set_command_action(command, [=] {
+    refuse_tenant(*connection, "set-tiering");
+    return run_set_tiering(*connection, *options);
+  });
+}
+
 void register_backup_commands(CLI::App& parent, const SharedConnection& connection) {
   const auto options = std::make_shared<BackupCommandOptions>();
   CLI::App& backup = add_client_command(parent, connection, "backup", "Copy the cluster to a directory or S3");
@@ -266,6 +279,7 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   const std::string moving = "Replicas move in the background; `wintrail status` shows the progress.";
   CLI::App& admin = *add_client_command(parent, connection, "admin", "Change the cluster").require_subcommand(1);
   register_retention_command(admin, connection);
+  register_tiering_command(admin, connection);
   register_backup_commands(admin, connection);
   register_deletion_commands(admin, connection);
   add_operation(admin, {"replace-node", {"old", "new"}, "Move one node's replicas to another", moving});

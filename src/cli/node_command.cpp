@@ -61,6 +61,9 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
                       "A new cluster's retention; `admin set-retention` changes it later");
   add_size_option(command, "--send-bandwidth", replica.send_bytes_per_second, "Per second, to replicas that catch up");
   add_size_option(command, "--scrub-bandwidth", replica.scrub_bytes_per_second, "Per second, to verify stored parts");
+  add_size_option(command, "--object-cache", replica.objects.cache_bytes, "Memory for bytes read from object storage");
+  add_size_option(command, "--object-bandwidth", replica.objects.transfer_bytes_per_second,
+                  "Per second, for each upload or verification of an object");
   add_size_option(command, "--spread-threshold", replica.spread_bytes_per_second,
                   "Per second and shard, below which no service widens");
   add_size_option(command, "--insert-buffer", replica.insert_buffer_bytes, "Unacknowledged rows in this node's shards");

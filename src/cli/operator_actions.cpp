@@ -87,6 +87,22 @@ ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionC
                    fmt::format("The retention is {}.", format_duration(retention)));
 }
 
+ExitCode run_set_tiering(const ConnectionOptions& connection, const TieringCommandOptions& options) {
+  NameValuePairs parameters = {{"location", options.location}, {"after", options.age}};
+  HttpRequest request{.method = "POST", .path = "/api/v1/admin/set-tiering", .parameters = parameters};
+  request.parameters.emplace_back("dry_run", "true");
+  const json::value preview = json::parse(send_one_request(connection, request, {.retry_timeout = 15s}));
+  const std::string age = format_duration(std::chrono::seconds(preview.at("after_seconds").to_number<int64_t>()));
+  if (preview.at("needs_confirmation").as_bool()) {
+    write_output(fmt::format(
+        "With an age of {}, queries of the last hour may wait for object storage, and fail while it is down.\n", age));
+    if (!options.is_confirmed) require_confirmation("Use this age?");
+    parameters.emplace_back("confirm", "true");
+  }
+  return run_admin(connection, "set-tiering", parameters,
+                   fmt::format("Lines move to {} after {}.", preview.at("location").as_string().c_str(), age));
+}
+
 ExitCode run_conditional_admin(const ConnectionOptions& connection, const std::string& operation,
                                NameValuePairs parameters, const std::string& confirmation) {
   const Status status = capture_failure([&] {

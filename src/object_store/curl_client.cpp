@@ -215,6 +215,7 @@ std::string CurlClient::perform_request(const char* method, const std::string& u
   }
   if (exchange.body) {
     curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
+    curl_easy_setopt(handle, CURLOPT_MAX_SEND_SPEED_LARGE, static_cast<curl_off_t>(send_bytes_per_second_));
     curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(exchange.body->size()));
     curl_easy_setopt(handle, CURLOPT_READFUNCTION, Exchange::send_bytes);
     curl_easy_setopt(handle, CURLOPT_READDATA, &*exchange.body);

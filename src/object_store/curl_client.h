@@ -36,6 +36,7 @@ class CurlClient {
 
   // Returns the response's ETag, if it has one. Throws Failure as an ObjectStore does.
   std::string send_request(const char* method, const std::string& url, CurlRequest request);
+  void limit_send_rate(uint64_t bytes_per_second) { send_bytes_per_second_ = bytes_per_second; }
   void cancel_requests() { is_cancelled_ = true; }
 
  private:
@@ -48,6 +49,8 @@ class CurlClient {
   std::string region_;
   std::string ca_file_ = read_environment({"AWS_CA_BUNDLE"});
   CredentialSource credentials_{std::bind_front(&CurlClient::send_form, this)};
+  // Of each request; 0 for no limit.
+  uint64_t send_bytes_per_second_ = 0;
   std::atomic<bool> is_cancelled_ = false;
   std::mutex mutex_;
   // Each keeps its connection open. The last is used first, so that its connection is the likeliest to be alive.

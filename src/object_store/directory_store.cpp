@@ -4,6 +4,7 @@
 #include <fstream>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "common/result.h"
 #include "disk/posix_file_system.h"
@@ -106,6 +107,8 @@ class DirectoryStore final : public ObjectStore {
     }
   }
 
+  void limit_write_rate(uint64_t bytes_per_second) override { write_bytes_per_second_ = bytes_per_second; }
+
  private:
   // Writes a temporary file, and calls `assign_name` with its path and the object's.
   void publish_file(const std::string& name, uint64_t byte_count, const ChunkSource& source,
@@ -122,6 +125,8 @@ class DirectoryStore final : public ObjectStore {
       const std::string chunk = source();
       output->append_bytes(chunk);
       offset += chunk.size();
+      if (write_bytes_per_second_ > 0)
+        std::this_thread::sleep_for(1us * (chunk.size() * 1'000'000 / write_bytes_per_second_));
     }
     output->sync_data();
     output.reset();
@@ -140,6 +145,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   fs::path root_;
+  uint64_t write_bytes_per_second_ = 0;
   std::unique_ptr<FileSystem> file_system_ = make_posix_file_system();
   std::mutex mutex_;
 };

@@ -127,6 +127,7 @@ class S3Store final : public ObjectStore {
     }
   }
 
+  void limit_write_rate(uint64_t bytes_per_second) override { client_.limit_send_rate(bytes_per_second); }
   void cancel_requests() override { client_.cancel_requests(); }
 
   void remove_object(const std::string& name) override { send_delete(make_object_url(name)); }

@@ -131,11 +131,10 @@ struct PartReader::State {
                      std::vector<GranuleMatch>& matches) const {
     if (entries.empty()) return;
     const GranuleRange range{entries[0].first_granule, entries.back().first_granule + entries.back().granule_count};
-    const auto indexed = file.has_stub_granules(filter.min_timestamp_ns)
-                             ? std::nullopt
-                             : find_indexed_granules(file, *footer, filter, range);
+    const bool uses_index = !file.has_stub_granules(filter.min_timestamp_ns);
+    const auto indexed = uses_index ? find_indexed_granules(file, *footer, filter, range) : std::nullopt;
     std::optional<std::vector<uint32_t>> with_substring;
-    if (filter.id_substring != nullptr) {
+    if (uses_index && filter.id_substring != nullptr) {
       const std::string_view token = filter.id_substring->token;
       with_substring = find_indexed_granules(file, *footer, {.id_tokens = {&token, 1}}, range);
     }

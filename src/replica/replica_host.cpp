@@ -8,6 +8,7 @@
 #include "replica/parts/part_scrubber.h"
 #include "replica/read/backup_source.h"
 #include "replica/routing/spread_controller.h"
+#include "replica/tier/location_probe.h"
 
 namespace wintrail {
 
@@ -20,6 +21,9 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
                        ReadCheckpointRequest, FenceLogRequest, ChangeRoutingRequest, ReadKeyFilterRequest,
                        ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest, VerifyObjectRequest,
                        ListUnusedObjectsRequest>();
+  serve_requests<ProbeLocationRequest>(context_->network, [this](NodeId /*sender*/, ProbeLocationRequest request) {
+    return serve_location_probe(*context_, std::move(request));
+  });
   context_->recovery->start_serving(*registry_);
   serve_requests<VerifyDeletionRequest>(context_->network, std::bind_front(&ReplicaHost::serve_verify_deletion, this));
   insert_server_ =

@@ -15,6 +15,7 @@
 #include "server/parameters.h"
 #include "server/responses.h"
 #include "server/retention_endpoint.h"
+#include "server/tiering_endpoint.h"
 
 namespace wintrail {
 namespace {
@@ -239,6 +240,7 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, SelfRepair& r
   routes.push_back(
       {{"GET"}, "/api/v1/admin/precondition", Right::kAdmin, std::bind_front(get_precondition, environment)});
   add_route("set-retention", std::bind_front(set_retention, environment));
+  add_route("set-tiering", std::bind_front(set_tiering, environment));
   add_route("add-shards", std::bind_front(grow_cluster, environment, std::ref(repair)));
   add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });
   add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; });

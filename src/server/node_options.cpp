@@ -27,6 +27,8 @@ void complete_tls_options(NodeOptions& options) {
 
 void check_option_values(const NodeOptions& options) {
   check_option(options.replica.part_interval >= 1ms, "--part-interval must be at least 1ms");
+  check_option(options.replica.objects.transfer_bytes_per_second >= 1'000'000,
+               "--object-bandwidth must be at least 1MB");
   check_option(options.replica.retention >= 1s, "--retention must be at least 1s");
   check_option(options.replica.send_bytes_per_second > 0, "--send-bandwidth must be greater than 0");
   for (const std::string& endpoint : options.store.endpoints) parse_base_url(endpoint);

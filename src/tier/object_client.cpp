@@ -55,6 +55,7 @@ ObjectClient::Location& ObjectClient::open_location(const std::string& location)
     // Opening a directory on a stalled mount must not block cancel_requests.
     lock.unlock();
     auto store = get_value(location, capture_failure([&] { return options_.open_store(location); }));
+    store->limit_write_rate(options_.transfer_bytes_per_second);
     lock.lock();
     locations_.try_emplace(location, Location{std::move(store)});
   }

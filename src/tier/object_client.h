@@ -21,6 +21,8 @@ struct ObjectClientOptions {
   uint64_t cache_bytes = uint64_t{256} << 20;
   // The pause before a read's third attempt. Later ones double it.
   Duration retry_delay = 50ms;
+  // Of each upload, and of each download of a whole object, so that they leave the link to inserts.
+  uint64_t transfer_bytes_per_second = 25'000'000;
 };
 
 enum class ObjectOperation : uint8_t { kRead, kWrite, kDelete, kList };

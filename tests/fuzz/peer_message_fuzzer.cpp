@@ -6,6 +6,7 @@
 #include "replica/parts/part_messages.h"
 #include "replica/removal/deletion_verifier.h"
 #include "replica/routing/routing_messages.h"
+#include "replica/tier/location_probe.h"
 #include "server/contact_survey.h"
 #include "server/node_status.h"
 
@@ -36,7 +37,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest, NodeStatusRequest,
                  ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest,
                  ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest,
-                 ReadDeletionBoundRequest, VerifyObjectRequest, ListUnusedObjectsRequest>(
+                 ReadDeletionBoundRequest, VerifyObjectRequest, ListUnusedObjectsRequest, ProbeLocationRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

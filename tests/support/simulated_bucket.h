@@ -40,6 +40,8 @@ class SimulatedBucket {
   BucketFaults faults;
   // Called when a node sends a deletion.
   DeletionObserver on_deletion;
+  // Called when a node has sent the bytes of an object.
+  std::function<void(NodeId node)> on_write;
   uint64_t read_count = 0;
   uint64_t read_byte_count = 0;
 

@@ -190,8 +190,9 @@ void OpenGranule::begin_row_read() {
 bool OpenGranule::is_step_over() {
   if (!first_row_time_ || remaining_ns_at_clock_read_ - slice_.remaining_ns < kClockReadPeriodNs) return false;
   remaining_ns_at_clock_read_ = slice_.remaining_ns;
+  // A wait for object storage is no reason to decode the granule again.
   return Duration(remaining_ns_at_first_row_ - slice_.remaining_ns) >= kMaxRowReadTime ||
-         slice_.runtime.get_time() - *first_row_time_ >= kMaxRowReadTime;
+         (!slice_.has_waited() && slice_.runtime.get_time() - *first_row_time_ >= kMaxRowReadTime);
 }
 
 std::string_view OpenGranule::read_message(uint32_t row) {

@@ -7,7 +7,11 @@ namespace wintrail {
 Task<Status> download_object(NodeContext& context, ObjectAddress address, uint64_t byte_count, uint64_t checksum,
                              ChunkConsumer consume) {
   const auto actual = std::make_shared<StreamingChecksum>();
+  TimePoint next_time = context.get_time();
   for (uint64_t offset = 0; offset < byte_count; offset += kObjectChunkBytes) {
+    co_await sleep_until(context.runtime, next_time);
+    next_time =
+        context.get_time() + 1us * (kObjectChunkBytes * 1'000'000 / context.options.objects.transfer_bytes_per_second);
     auto chunk = co_await run_object_work(context.runtime, [=, client = context.objects] {
       SharedBytes bytes(client->read_range(address, offset, std::min(kObjectChunkBytes, byte_count - offset)));
       actual->append(bytes.get_view());

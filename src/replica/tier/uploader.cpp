@@ -17,7 +17,8 @@ constexpr Duration kMinRetryDelay = 5s;
 constexpr Duration kMaxRetryDelay = 20s;
 constexpr Duration kConfirmTimeout = 10s;
 constexpr Duration kMinVerifyTimeout = 30s;
-constexpr uint64_t kMinVerifiedBytesPerSecond = 1'000'000;
+// Half of the least --object-bandwidth.
+constexpr uint64_t kMinVerifiedBytesPerSecond = 500'000;
 // Each failed attempt adds an obsolete object to the state, and a bucket that takes no writes takes no deletions
 // either.
 constexpr size_t kMaxUncollectedUploadCount = 64;

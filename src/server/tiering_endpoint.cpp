@@ -1,0 +1,105 @@
+#include "server/tiering_endpoint.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <spdlog/spdlog.h>
+
+#include "common/units.h"
+#include "common/utf8.h"
+#include "coordination/placement.h"
+#include "replica/map_exchange.h"
+#include "replica/tier/location_probe.h"
+#include "server/parameters.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+// Each tiered part's entry holds it.
+constexpr size_t kMaxLocationBytes = 512;
+// Below it, queries of the last hour may read objects.
+constexpr Duration kMinUnconfirmedAge = 2h;
+constexpr Duration kMaxAge = std::chrono::days(36'500);
+constexpr Duration kProbeTimeout = 2min;
+
+std::string parse_location(const HttpRequest& request) {
+  std::string location(request.find_parameter("location").value_or(""));
+  while (location.ends_with('/')) location.pop_back();
+  // A relative path would mean another directory on each node.
+  if ((!absl::StartsWithIgnoreCase(location, "s3://") && !absl::StartsWithIgnoreCase(location, "file:///")) ||
+      location.size() > kMaxLocationBytes || repair_utf8(location) != location ||
+      std::ranges::any_of(location, absl::ascii_iscntrl)) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "location must be s3://BUCKET/PREFIX or file:///DIRECTORY, in at most {} bytes of printable UTF-8",
+                  kMaxLocationBytes);
+  }
+  std::transform(location.begin(), std::ranges::find(location, ':'), location.begin(), absl::ascii_tolower);
+  return location;
+}
+
+void check_setting(const ClusterMap& map, const TierSetting& setting) {
+  if (!map.has_newest_format())
+    throw_failure(ErrorCode::kConflict, "tiering can be set once every node is upgraded; see `wintrail status`");
+  if (map.tiering && map.tiering->location != setting.location) {
+    throw_failure(ErrorCode::kConflict, "the cluster keeps its objects in {}, and the location cannot be changed",
+                  map.tiering->location);
+  }
+}
+
+// A client that retries transient errors would repeat a refusal that only the operator can end.
+Task<Status> run_probe_step(NodeEnvironment environment, NodeId node, ProbeLocationRequest request) {
+  const std::string name = environment.directory.get_map()->nodes.at(node.value).name;
+  const Status status = co_await call_node(environment.network, node, request, {.timeout = kProbeTimeout});
+  if (status) co_return status;
+  co_return make_error(ErrorCode::kBadRequest, "{} cannot use the location: {}", name, status.get_error().message);
+}
+
+Task<Status> probe_location(NodeEnvironment environment, std::string location) {
+  const ReplicaSet nodes = list_storage_nodes(*environment.directory.get_map());
+  ProbeLocationRequest request{std::move(location), environment.runtime.draw_random(), ProbeStep::kWriteToken};
+  Status status = co_await run_probe_step(environment, nodes.at(0), request);
+  if (!status) co_return status;
+  request.step = ProbeStep::kCheck;
+  TaskGroup<Status> checks(environment.runtime);
+  for (const NodeId node : nodes) checks.spawn_task(run_probe_step(environment, node, request));
+  while (const std::optional<Status> check = co_await checks.wait_for_result()) {
+    if (status) status = *check;
+  }
+  request.step = status ? ProbeStep::kAccept : ProbeStep::kReject;
+  const Status last_status = co_await run_probe_step(environment, nodes.at(0), request);
+  co_return status ? last_status : status;
+}
+
+}  // namespace
+
+Task<HttpResponse> set_tiering(NodeEnvironment environment, HttpRequest request) {
+  const TierSetting setting{parse_location(request), parse_duration(request.find_parameter("after").value_or("6h"))};
+  if (setting.min_age < 1s || setting.min_age > kMaxAge)
+    throw_failure(ErrorCode::kBadRequest, "after must be from 1s to {}, such as 6h", format_duration(kMaxAge));
+  const bool needs_confirmation = setting.min_age < kMinUnconfirmedAge;
+  const bool is_dry_run = get_boolean_parameter(request, "dry_run");
+  (co_await environment.directory.refresh_map()).throw_if_error();
+  check_setting(*environment.directory.get_map(), setting);
+  if (!is_dry_run) {
+    if (needs_confirmation && !get_boolean_parameter(request, "confirm")) {
+      throw_failure(ErrorCode::kConflict,
+                    "with an age under {}, queries of the last hour may need object storage; repeat the request with "
+                    "confirm=true",
+                    format_duration(kMinUnconfirmedAge));
+    }
+    (co_await probe_location(environment, setting.location)).throw_if_error();
+    const auto edit_map = [&](ClusterMap& map) {
+      check_setting(map, setting);
+      map.tiering = setting;
+    };
+    (co_await environment.directory.update_map(edit_map)).throw_if_error();
+    co_await collect_cluster_maps(environment);
+    spdlog::info("parts move to {} after {}", setting.location, format_duration(setting.min_age));
+  }
+  co_return make_json_response({{"applied", !is_dry_run},
+                                {"location", setting.location},
+                                {"after_seconds", setting.min_age / 1s},
+                                {"needs_confirmation", needs_confirmation}});
+}
+
+}  // namespace wintrail
