@@ -240,6 +240,16 @@ TEST_F(Tier, LostObjectIsReportedUntilItIsRepaired) {
   expect_convergence();
 }
 
+TEST_F(Tier, StubThatEveryReplicaHasLostIsReadFromItsObject) {
+  start_with_one_object(/*is_checked=*/false);
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->kill_node(node);
+    for (const std::string& path : list_part_paths(node)) cluster->get_disk(node).remove_path(path);
+  }
+  heal_faults();
+  expect_convergence();
+}
+
 TEST_F(Tier, OnlyTheOperatorGivesALostObjectUp) {
   // The checker's model has no such loss.
   start_with_one_object(/*is_checked=*/false);

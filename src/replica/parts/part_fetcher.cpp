@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/parts/part_merge.h"
+#include "replica/tier/object_work.h"
 #include "shard_state/deletion_fold.h"
 #include "shard_state/merge_policy.h"
+#include "tier/object_client.h"
 
 namespace wintrail {
 namespace {
@@ -21,6 +23,18 @@ constexpr Duration kStageRequestTimeout = 5s;
 // After this long without a log entry, the shard has no inserts for a transfer to yield to.
 constexpr Duration kInsertSilence = 2s;
 constexpr Duration kPushErrorLifetime = 5s;
+
+// An object ends with a copy of its stub.
+Task<Result<std::shared_ptr<OwnedFile>>> download_stub(ShardCore& core, LoggedPart stub) {
+  const auto bytes = co_await run_object_work(core.context.runtime, [client = core.context.objects, stub] {
+    const RemoteObject& object = *stub.remote_object;
+    return SharedBytes(client->read_range(
+        object.address, object.byte_count - stub.summary.byte_count, stub.summary.byte_count,
+        [&](std::string_view candidate) { return compute_checksum(candidate) == stub.summary.checksum; }));
+  });
+  if (!bytes) co_return bytes.get_error();
+  co_return co_await core.directory.store_file(stub, *bytes, /*needed_bytes=*/0);
+}
 
 }  // namespace
 
@@ -224,6 +238,12 @@ Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> 
     finish_transfer(smaller_part.id);
   }
   if (co_await reproduce_merge(part)) co_return Ok{};
+  if (part.is_remote() && core_.parts.is_missing(part)) {
+    if (const auto file = co_await download_stub(core_, part)) {
+      install_part(part, *file);
+      co_return Ok{};
+    }
+  }
   co_return Error{ErrorCode::kDataUnavailable};
 }
 
