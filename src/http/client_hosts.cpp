@@ -11,10 +11,6 @@ constexpr Duration kFloodTime = 2s;
 
 }  // namespace
 
-bool ClientHosts::has_query_flood() const {
-  return query_connection_count_ > kFreeConnectionCount + insert_connection_count_;
-}
-
 ClientHosts::Connection::Connection(ClientHosts& hosts, std::string address)
     : hosts_(hosts), entry_(&*hosts.hosts_.try_emplace(std::move(address)).first) {
   add_to_counts(1);
@@ -34,7 +30,6 @@ void ClientHosts::Connection::add_to_counts(int difference) {
   if (is_new_) entry_->second.new_connection_count += difference;
   hosts_.connection_count_ += difference;
   if (kind_ == RequestKind::kInsert) hosts_.insert_connection_count_ += difference;
-  if (kind_ == RequestKind::kQuery) hosts_.query_connection_count_ += difference;
 }
 
 void ClientHosts::Connection::record_request(RequestKind kind) {

@@ -53,13 +53,10 @@ class ClientHosts {
 
   size_t get_connection_count() const { return connection_count_; }
   bool has_insert_connections() const { return insert_connection_count_ > 0; }
-  // True if all hosts together have many more connections for queries than for inserts.
-  bool has_query_flood() const;
 
  private:
   size_t connection_count_ = 0;
   size_t insert_connection_count_ = 0;
-  size_t query_connection_count_ = 0;
   std::unordered_map<std::string, Host> hosts_;  // By address. Its entries never move.
 };
 

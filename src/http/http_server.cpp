@@ -29,7 +29,7 @@ class TcpHttpServer final : public HttpServer {
 
   HttpServerStatistics get_statistics() const override {
     return {sessions_.size(), context_.active_request_count, context_.body_budget.get_used_bytes(),
-            dropped_connection_count_, context_.hosts.has_query_flood()};
+            dropped_connection_count_};
   }
 
   Task<> stop_gracefully(TimePoint deadline) override {

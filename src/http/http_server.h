@@ -71,7 +71,6 @@ struct HttpServerStatistics {
   uint64_t buffered_body_bytes = 0;
   // Closed at once, without a response.
   uint64_t dropped_connection_count = 0;
-  bool has_query_flood = false;
 };
 
 // Destruction closes every connection and cancels the running handlers.

@@ -19,12 +19,14 @@ uint64_t get_sender_service_hash(const InsertRequest& request) {
   return request.sender_service_hash ? *request.sender_service_hash : 0;
 }
 
-// Services are unknown before decoding. A connection mostly repeats its services. A new one, or one that a proxy shares
-// between services, tells less, but a storm's requests are still alike in size, so each power of two is a flow.
+// Services are unknown before decoding. Senders of many share one flow, in which the newest request can go first. A
+// connection mostly repeats its services. A new one, or one that a proxy shares between services, tells less, but a
+// storm's requests are still alike in size, so each power of two is a flow.
 Flow select_flow(const InsertRequest& request, uint64_t byte_count) {
   const std::string& named_service = request.parameters.default_service;
   const uint64_t service_hash =
       named_service.empty() ? get_sender_service_hash(request) : compute_checksum(named_service);
+  if (service_hash == Admission::kMixedSender) return {hash_tenant(request.tenant), kMixedServices};
   return {hash_tenant(request.tenant), service_hash + std::bit_width(byte_count)};
 }
 
@@ -46,9 +48,7 @@ Admission::Admission(NodeEnvironment environment, const IngestOptions& options, 
       max_request_bytes_(options.max_request_bytes),
       body_budget_(options.buffer_bytes / 2),
       row_budget_(options.buffer_bytes / 2),
-      credits_(runtime_,
-               {options.part_interval, [&health] { return health.is_loop_late(); },
-                [&directory = environment.directory] { return directory.has_quorum(); }, options.has_query_flood}) {}
+      credits_(runtime_, options.part_interval) {}
 
 // A paused upload holds no credit, because its client may be slow. So it polls instead of queueing.
 Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
@@ -59,9 +59,11 @@ Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgr
   const TimePoint deadline = start_time + get_max_credit_wait(request, upload_bytes) - request.credit_wait_time;
   bool has_credit = false;
   for (Duration max_delay = 10ms;; max_delay = std::min<Duration>(2 * max_delay, 500ms)) {
-    // Queued requests take their class's credit before any poll sees it, so only a body can get its turn there.
-    const bool has_waited = request.credit_wait_time + (runtime_.get_time() - start_time) >= kMaxClassPause;
-    has_credit = (has_waited ? credits_.has_flow_credit(flow) : credits_.has_credit(flow, byte_count)) &&
+    // Queued requests take their class's credit before any poll sees it, so only a body can get its turn there. A body
+    // of one step has arrived anyway, and a pause would only use up its client's timeout.
+    const bool ignores_class = upload_bytes <= kBodyStepBytes ||
+                               request.credit_wait_time + (runtime_.get_time() - start_time) >= kMaxClassPause;
+    has_credit = (ignores_class ? credits_.has_flow_credit(flow) : credits_.has_credit(flow, byte_count)) &&
                  has_row_buffer(request, byte_count);
     if (has_credit || runtime_.get_time() >= deadline) break;
     const Duration delay(runtime_.draw_random() % max_delay.count());
@@ -99,12 +101,20 @@ Task<Result<Admission::Ticket>> Admission::admit_request(const InsertRequest& re
   co_return ticket;
 }
 
-void Admission::record_transfer(Ticket& ticket, Duration transit_time) {
-  if (ticket.credit) ticket.commit = credits_.redeem_credit(std::move(ticket.credit), transit_time);
+std::shared_ptr<Admission::Ticket> Admission::share_ticket(Ticket ticket) {
+  return {new Ticket(std::move(ticket)), [this](const Ticket* shared) {
+            delete shared;
+            credits_.serve_waiters();
+          }};
 }
 
-void Admission::record_acknowledgement(Ticket& ticket) {
-  if (CommitWindow* const window = ticket.commit.get()) window->record_acknowledgement(std::move(ticket.commit));
+void Admission::record_transfer(Ticket& ticket) {
+  if (ticket.credit) ticket.commit = credits_.redeem_credit(std::move(ticket.credit));
+}
+
+void Admission::record_response(Ticket& ticket, bool is_acknowledged) {
+  ticket.credit.reset();
+  if (ticket.commit) ticket.commit->record_response(ticket.commit, is_acknowledged);
 }
 
 void Admission::add_statistics(IngestStatistics& statistics) const {
@@ -119,8 +129,7 @@ Task<> Admission::delay_refusal(ErrorCode code, uint64_t upload_bytes, bool is_a
   // A body of one step has crossed the link without credit, and so will its retry.
   const bool has_used_link = code == ErrorCode::kOverloaded && upload_bytes <= kBodyStepBytes;
   // Reading and refusing a body takes about half the CPU time of storing it.
-  const bool has_used_cpu = (code == ErrorCode::kOverloaded || code == ErrorCode::kNoQuorum) &&
-                            credits_.is_short_of_cpu(upload_bytes + kRequestOverheadBytes);
+  const bool has_used_cpu = (code == ErrorCode::kOverloaded || code == ErrorCode::kNoQuorum) && credits_.is_saturated();
   // A writer's refusal does not show that uploads fill this link: a slow network makes it look congested too.
   if (has_used_cpu || (has_used_link && !is_admitted && link_.is_congested())) {
     co_await sleep_until(runtime_, deadline);

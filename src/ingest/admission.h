@@ -15,6 +15,9 @@ class Admission {
   // The latest time after its arrival at which a request is refused. Many clients time out after 5 s, and reconnect.
   static constexpr Duration kMaxWaitTime = 3500ms;
 
+  // The InsertRequest::sender_service_hash of a sender whose batches mix many services.
+  static constexpr uint64_t kMixedSender = UINT64_MAX;
+
   // What an admitted request holds. Must not outlive the Admission.
   struct Ticket {
     Flow flow;
@@ -31,9 +34,12 @@ class Admission {
   Task<Status> wait_for_upload_credit(InsertRequest& request, BodyProgress progress);
   // Yields kOverloaded if the request cannot start in time.
   Task<Result<Ticket>> admit_request(const InsertRequest& request);
-  // The writers have the request's rows, which spent `transit_time` on the network.
-  void record_transfer(Ticket& ticket, Duration transit_time);
-  void record_acknowledgement(Ticket& ticket);
+  // The end of the last copy lets waiting requests in.
+  std::shared_ptr<Ticket> share_ticket(Ticket ticket);
+  // The writers have the request's rows.
+  void record_transfer(Ticket& ticket);
+  // The client gets its response, or has left. The rest of the ticket should last until the writers have answered.
+  static void record_response(Ticket& ticket, bool is_acknowledged);
   // Precedes the response to a failed request that arrived at `start_time`.
   Task<> delay_refusal(ErrorCode code, uint64_t upload_bytes, bool is_admitted, TimePoint start_time);
 
@@ -41,7 +47,7 @@ class Admission {
   FairBudget& get_row_budget() { return row_budget_; }
   void serve_waiters() { credits_.serve_waiters(); }
 
-  bool is_short_of_cpu() { return credits_.is_short_of_cpu(); }
+  bool is_short_of_cpu() { return credits_.is_saturated(); }
   void add_statistics(IngestStatistics& statistics) const;
 
  private:

@@ -11,14 +11,13 @@ constexpr std::array<uint64_t, 3> kMaxClassBytes = {256 << 10, 4 << 20, UINT64_M
 constexpr uint64_t kFreeBytes = 512 << 10;
 // So that a few greedy flows cannot spend their class's account.
 constexpr uint64_t kFreeRequestsPerClass = 4;
-constexpr Duration kMaxTransitTime = 1s;
 constexpr size_t kMinRetainedAccountCount = 1024;
 
 }  // namespace
 
-ClientCredits::ClientCredits(Runtime& runtime, const CommitWindowOptions& window_options) : runtime_(runtime) {
+ClientCredits::ClientCredits(Runtime& runtime, Duration part_interval) : runtime_(runtime) {
   for (size_t index = 0; index < kMaxClassBytes.size(); ++index) {
-    size_classes_.push_back({{}, CommitWindow(runtime, window_options), FairQueue(runtime, [this, index] {
+    size_classes_.push_back({{}, CommitWindow(runtime, part_interval), FairQueue(runtime, [this, index] {
                                return has_class_credit(size_classes_[index]);
                              })});
   }
@@ -40,6 +39,8 @@ size_t ClientCredits::select_size_class(uint64_t byte_count) {
 }
 
 bool ClientCredits::has_flow_credit(Flow flow) const {
+  // The mix stands for many services, so only its size classes limit it.
+  if (flow.service_hash == kMixedServices) return true;
   const auto account = flow_accounts_.find(flow.get_hash());
   return account == flow_accounts_.end() || account->second.has_credit(runtime_.get_time(), 1);
 }
@@ -78,14 +79,12 @@ Task<ClientCredits::Credit> ClientCredits::wait_for_credit(Flow flow, uint64_t b
   co_return credit;
 }
 
-CommitWindow::Reservation ClientCredits::redeem_credit(Credit credit, Duration transit_time) {
+CommitWindow::Reservation ClientCredits::redeem_credit(Credit credit) {
   const auto [flow, byte_count] = credit.get_deleter();
   const TimePoint now = runtime_.get_time();
-  const double gain = 1 + (convert_to_seconds(std::clamp<Duration>(transit_time, 0s, kMaxTransitTime)) /
-                           convert_to_seconds(kTargetDelay));
   for (Account* account :
        {&flow_accounts_.at(flow.get_hash()), &size_classes_[select_size_class(byte_count)].account}) {
-    account->taken_bytes.add_term(now, gain * static_cast<double>(byte_count));
+    account->taken_bytes.add_term(now, static_cast<double>(byte_count));
   }
   return size_classes_[select_size_class(byte_count)].window.reserve_bytes(byte_count);
 }
@@ -94,8 +93,10 @@ void ClientCredits::serve_waiters() {
   for (SizeClass& size_class : size_classes_) size_class.queue.serve_waiters();
 }
 
-bool ClientCredits::is_short_of_cpu() {
-  return std::ranges::any_of(size_classes_, &CommitWindow::is_full, &SizeClass::window);
+bool ClientCredits::is_saturated() {
+  return std::ranges::any_of(size_classes_, [this](SizeClass& size_class) {
+    return !size_class.queue.empty() && !has_class_credit(size_class);
+  });
 }
 
 uint64_t ClientCredits::get_held_bytes() const {

@@ -12,6 +12,7 @@
 #include "flow_control/decaying_sum.h"
 #include "flow_control/fair_queue.h"
 #include "ingest/commit_window.h"
+#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 
@@ -28,7 +29,7 @@ class ClientCredits {
 
   static constexpr Duration kTargetDelay = 250ms;
 
-  explicit ClientCredits(Runtime& runtime, const CommitWindowOptions& window_options = {});
+  explicit ClientCredits(Runtime& runtime, Duration part_interval = kDefaultPartInterval);
 
   bool has_credit(Flow flow, uint64_t byte_count);
   bool has_flow_credit(Flow flow) const;
@@ -36,16 +37,13 @@ class ClientCredits {
   Credit try_acquire_credit(Flow flow, uint64_t byte_count);
   // Yields null at `deadline`. The request also waits until `has_buffer` returns true.
   Task<Credit> wait_for_credit(Flow flow, uint64_t byte_count, TimePoint deadline, std::function<bool()> has_buffer);
-  // Returns the credit of a request whose rows the writers have taken, which earns more. The `transit_time` on the
-  // network is no queueing, and extends the delay that the new credit is worth. The request holds the
-  // result until it ends.
-  CommitWindow::Reservation redeem_credit(Credit credit, Duration transit_time = 0s);
+  // Returns the credit of a request whose rows the writers have taken, which earns more.
+  CommitWindow::Reservation redeem_credit(Credit credit);
   // Call this when a `has_buffer` may have become true.
   void serve_waiters();
 
-  // True while requests of this size are limited by their CommitWindow.
-  bool is_short_of_cpu(uint64_t byte_count) { return size_classes_[select_size_class(byte_count)].window.is_limited(); }
-  bool is_short_of_cpu();  // For any size.
+  // True while requests wait for the credit or the CommitWindow of their size class.
+  bool is_saturated();
   uint64_t get_held_bytes() const;
 
  private:

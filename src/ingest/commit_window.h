@@ -1,67 +1,78 @@
-// Bounds a gateway's unacknowledged bytes while it is short of CPU. For the event loop thread.
+// Bounds a gateway's unacknowledged bytes while its requests finish too late. For the event loop thread.
 //
-// A credit ends when the writers have the rows. On a starved machine the steps after that queue too, until every
-// request times out and is repeated. So once the event loop is late and a request is overdue, requests start only while
-// the unacknowledged bytes are below those that were acknowledged in the last target time. Either sign alone has causes
-// that admitting less would not remove, such as a slow store or a stolen core. See
-// journal/bug-collapse-when-short-of-cpu.md.
+// A credit ends when the writers have the rows. If they are short of CPU, the steps after that queue too, until every
+// request times out and is repeated. So the window samples the requests' latency in rounds. A late round sets the limit
+// that, by Little's law, gives a target latency at the recent throughput. Timely rounds raise it ever faster, and it
+// ends with the first of them that held nothing back. See journal/commit-window.md.
 #pragma once
 
-#include <functional>
-#include <list>
 #include <memory>
+#include <optional>
 
 #include "flow_control/decaying_sum.h"
 #include "runtime/runtime.h"
-#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 
-struct CommitWindowOptions {
-  Duration part_interval = kDefaultPartInterval;
-  std::function<bool()> is_loop_late = [] { return false; };
-  std::function<bool()> has_quorum = [] { return true; };
-  std::function<bool()> has_query_flood = [] { return false; };
-};
-
 class CommitWindow {
-  struct Request {
-    TimePoint due_time;
-    uint64_t byte_count;
-  };
   struct Releaser {
-    std::list<Request>::iterator request;
-    void operator()(CommitWindow* window) const;
+    TimePoint start_time;
+    uint64_t byte_count;
+    bool has_response = false;
+    bool is_acknowledged = false;
+    void operator()(CommitWindow* window) { window->end_request(*this); }
   };
 
  public:
-  // Must not outlive its window.
+  // Held until the writers have answered, even if the client has left. Must not outlive its window.
   using Reservation = std::unique_ptr<CommitWindow, Releaser>;
 
-  CommitWindow(Runtime& runtime, CommitWindowOptions options);
+  CommitWindow(Runtime& runtime, Duration part_interval);
 
-  // False while the window admits everything.
-  bool is_limited();
-  // True if has_capacity has just returned false, so that a further request would only wait.
-  bool is_full() const { return runtime_.get_time() < full_end_time_; }
+  bool is_limited() const { return limit_bytes_.has_value(); }
   // `admitted_bytes` belong to requests that have started, but have no reservation yet.
   bool has_capacity(uint64_t admitted_bytes);
   Reservation reserve_bytes(uint64_t byte_count);
-  // A reservation that ends without this does not enlarge the window.
-  void record_acknowledgement(Reservation reservation);
+  // Call this when the client gets a response or leaves.
+  void record_response(Reservation& reservation, bool is_acknowledged);
 
  private:
+  // The requests that started in a short time. Latencies are multiples of get_prompt_time.
+  struct Round {
+    TimePoint start_time;
+    // Those still pending then are late.
+    TimePoint deadline;
+    uint64_t pending_bytes = 0;
+    // Not prompt, and not acknowledged, mostly because their clients had left.
+    uint64_t abandoned_bytes = 0;
+    uint64_t timely_bytes = 0;
+    uint64_t prompt_bytes = 0;  // A subset of timely_bytes.
+    double max_latency = 0;     // Of the timely ones.
+  };
+
+  Duration get_prompt_time(uint64_t byte_count) const;
+  bool is_sampled(TimePoint start_time) const;
+  double measure_latency(const Releaser& request) const;
+  void sample_response(Releaser& request);
+  void end_request(Releaser& request);
+  void finish_round_if_due();
+  void reduce_limit(const Round& round);
+  void probe_limit(double latency);
+
   Runtime& runtime_;
-  CommitWindowOptions options_;
-  Duration target_time_;
-  // The oldest first.
-  std::list<Request> requests_;
+  Duration part_interval_;
   uint64_t reserved_bytes_ = 0;
-  DecayingSum acknowledged_bytes_;
-  TimePoint overdue_end_time_;
-  TimePoint late_time_;
-  TimePoint limit_end_time_;
-  TimePoint full_end_time_;
+  // Of the requests that the writers have committed, as far as the gateway can tell.
+  DecayingSum ended_bytes_;
+  std::optional<double> limit_bytes_;
+  bool has_short_timeouts_ = false;
+  std::optional<Round> round_;
+  TimePoint last_arrival_time_;
+  // has_capacity has returned false since the last round.
+  bool was_full_ = false;
+  // These describe the last round. The growth is the fraction by which it raised the limit.
+  double last_latency_ = 0;
+  double last_growth_ = 0;
 };
 
 }  // namespace wintrail

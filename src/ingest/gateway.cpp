@@ -105,8 +105,12 @@ class IngestGateway::Pipeline {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
 
     const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
-    Result<Admission::Ticket> ticket = co_await admission_.admit_request(request);
-    if (!ticket) co_return ticket.get_error();
+    Result<Admission::Ticket> admitted = co_await admission_.admit_request(request);
+    if (!admitted) co_return admitted.get_error();
+    // The delivery's callback shares it, because the writers work on after a client has left.
+    const std::shared_ptr<Admission::Ticket> ticket = admission_.share_ticket(std::move(*admitted));
+    bool is_acknowledged = false;
+    const absl::Cleanup record_response = [&] { Admission::record_response(*ticket, is_acknowledged); };
     const Flow flow = ticket->flow;
     is_admitted = true;
 
@@ -143,7 +147,7 @@ class IngestGateway::Pipeline {
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); },
          batch->identifies_retry ? retry_age : 0s},
         {flow.tenant_hash, std::move(reservation),
-         [&](Duration transit_time) { admission_.record_transfer(*ticket, transit_time); }});
+         [this, ticket](Duration /*transit_time*/) { admission_.record_transfer(*ticket); }});
     if (!receipt && receipt.get_error().code == ErrorCode::kRetryIncomplete && !batch->identifies_retry) {
       // This request may be a second event, so its retry stores it under a new key.
       key_lease.discard_key();
@@ -151,7 +155,7 @@ class IngestGateway::Pipeline {
                       /*is_outcome_unknown=*/true};
     }
     if (!receipt) co_return receipt.get_error();
-    admission_.record_acknowledgement(*ticket);
+    is_acknowledged = true;
     key_lease.discard_key();
     InsertResult result = record_success(format, std::move(*batch), std::move(*receipt));
     result.report_reservation = std::move(report_reservation);
@@ -159,13 +163,13 @@ class IngestGateway::Pipeline {
   }
 
   // Also sets `sender_service_hash`, unless it is null, to the service that is charged. A sender of many services
-  // gets a random value instead, and so a flow of its own.
+  // gets Admission::kMixedSender instead.
   FairBudget::Reservation reserve_pieces(const DecodedBatch& batch, uint64_t row_bytes, BatchKey key,
                                          uint64_t* sender_service_hash) {
     const DecodedPiece* piece = sample_piece(batch, row_bytes, key);
     const uint64_t service_hash = piece != nullptr ? piece->service_hash : 0;
     if (sender_service_hash != nullptr && piece != nullptr) {
-      *sender_service_hash = is_major_piece(*piece, row_bytes) ? service_hash : runtime_.draw_random();
+      *sender_service_hash = is_major_piece(*piece, row_bytes) ? service_hash : Admission::kMixedSender;
     }
     return admission_.get_row_budget().reserve_bytes(service_hash,
                                                      row_bytes + (get_charged_bytes(0) * (batch.pieces.size() + 1)));

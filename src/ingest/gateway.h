@@ -30,8 +30,6 @@ struct IngestOptions {
   Duration deduplication_time = 1h;
   // Reported to Elasticsearch clients. Filebeat refuses a server that is older than itself.
   std::string elasticsearch_version = "8.19.0";
-  // True while queries, not inserts, are the likely cause of a late event loop.
-  std::function<bool()> has_query_flood = [] { return false; };
   // The load simulation wraps this, to charge its CPU time.
   BatchDecoder decode = decode_batch;
 };
@@ -74,7 +72,7 @@ class IngestGateway {
   Task<Result<InsertResult>> insert_batch(InsertRequest request);
 
   const IngestOptions& get_options() const { return options_; }
-  // True while a CommitWindow holds back requests of some size.
+  // True while requests of some size wait for admission, whatever their flow.
   bool is_short_of_cpu();
   const GatewayHealth& get_health() const { return health_; }
   const RequestOutcomes& get_outcomes() const;

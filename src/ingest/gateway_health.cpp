@@ -16,6 +16,8 @@ constexpr Duration kCommonSlownessPeriod = 5s;
 constexpr Duration kClientTimeout = 10s;
 // An insert passes the event loop about four times, and its acknowledgement has 200 ms of slack.
 constexpr Duration kMaxDelay = 50ms;
+// A shorter mean delay costs the clients less than their move would.
+constexpr Duration kMinDemotionDelay = 250ms;
 constexpr size_t kMaxPeerCount = 16;
 // A single one would get all of this node's load, and every handshake.
 constexpr size_t kMinFastPeerCount = 2;
@@ -37,8 +39,6 @@ Status GatewayHealth::check_health() const {
   return make_error(ErrorCode::kOverloaded, "this node is much slower than the other gateways");
 }
 
-bool GatewayHealth::is_loop_late() const { return sustained_delay_ > kMaxDelay; }
-
 std::optional<TimePoint> GatewayHealth::get_demotion_start_time() const {
   return score_.is_demoted(environment_.runtime.get_time()) ? std::optional(demotion_start_time_) : std::nullopt;
 }
@@ -58,8 +58,8 @@ Task<> GatewayHealth::sample_delays() {
     // A saturated loop still runs its timers soon, between slices of its backlog.
     const Duration delay = std::max(now - due_time, runtime.get_busy_time());
     mean_delay_ += (delay - mean_delay_) / 4;
-    sustained_delay_ += (std::min(delay, 3 * kMaxDelay) - sustained_delay_) / 4;
-    const bool is_slow = score_.record_sample(now, delay > kMaxDelay) && has_clients() && !score_.is_demoted(now);
+    const bool is_slow = score_.record_sample(now, delay > kMaxDelay) && mean_delay_ > kMinDemotionDelay &&
+                         has_clients() && !score_.is_demoted(now);
     const bool may_be_isolated = !environment_.directory.has_quorum();
     is_isolated_ &= may_be_isolated;
     if ((is_slow || may_be_isolated) && comparison_.get_task_count() == 0) {

@@ -26,8 +26,6 @@ class GatewayHealth {
   void record_insert() { has_new_insert_ = true; }
   // Fails while this node is demoted, or cut off from the cluster.
   Status check_health() const;
-  // True while the event loop keeps work waiting, whatever the other gateways do.
-  bool is_loop_late() const;
   // The start of the current demotion, if there is one.
   std::optional<TimePoint> get_demotion_start_time() const;
 
@@ -43,8 +41,6 @@ class GatewayHealth {
   NodeEnvironment environment_;
   HealthScore score_;
   Duration mean_delay_{};
-  // The same with clamped samples, so that one pause of the process does not make it late.
-  Duration sustained_delay_{};
   TimePoint demotion_start_time_;
   bool has_new_insert_ = false;
   TimePoint client_end_time_;

@@ -80,7 +80,6 @@ HttpServerOptions Node::make_server_options() {
       .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_),
       .acquire_body_credit =
           [this](HttpRequest& request, BodyProgress progress) {
-            has_query_flood_ = server_->get_statistics().has_query_flood;
             return acquire_upload_credit(services_ ? &services_->get_gateway() : nullptr, request, progress);
           },
       .acquire_discard_credit = std::bind_front(&Node::acquire_discard_credit, this),
@@ -153,7 +152,6 @@ Task<Status> Node::serve_cluster() {
       co_await check_not_superseded(loop_, directory_, cluster_store_, *node, *file_system_, options_.data_directory);
   if (!status) co_return status;
   status = capture_failure([&] {
-    options_.ingest.has_query_flood = [this] { return has_query_flood_; };
     services_.emplace(options_, *node, loop_, *file_system_, cluster_store_, *store_client_, directory_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),

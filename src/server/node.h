@@ -47,8 +47,6 @@ class Node {
   EtcdStore store_;
   ClusterDirectory directory_;
   ClusterStore cluster_store_{store_, directory_};
-  // As of the last upload. The gateway also asks while server_ is being destroyed.
-  bool has_query_flood_ = false;
   std::optional<NodeServices> services_;
   RequestDispatcher dispatcher_;
   std::unique_ptr<HttpServer> server_;

@@ -8,6 +8,8 @@ endforeach()
 # A third of the cluster reaches a fifth more goodput, which would hide a miss.
 add_test(NAME load_simulation_new-agents-full-size COMMAND wintrail-load-simulator new-agents)
 add_test(NAME load_simulation_slow-gateway COMMAND wintrail-load-simulator slow-gateway --shrink 2 --dedicated-gateways)
+add_test(NAME load_simulation_slow-writers
+         COMMAND wintrail-load-simulator slow-writers --shrink 5 --queries 5 --dedicated-gateways)
 # With groups of one shard, a third of the storm still exceeds the link of its writer.
 add_test(NAME load_simulation_burst-and-storm
          COMMAND wintrail-load-simulator burst-and-storm --shrink 3 --gateways 30 --shards-per-group 1)
@@ -16,6 +18,8 @@ add_test(NAME load_simulation_query-flood
          COMMAND wintrail-load-simulator query-flood --shrink 5 --queries 3500 --shards-per-group 6)
 add_test(NAME load_simulation_stalled-links COMMAND wintrail-load-simulator stalled-links --shrink 3 --gateways 30)
 add_test(NAME load_simulation_small-gateways COMMAND wintrail-load-simulator small-gateways --shrink 5 --dedicated-gateways)
+add_test(NAME load_simulation_other-host-query-flood
+         COMMAND wintrail-load-simulator other-host-query-flood --shrink 5 --shards-per-group 6)
 
 # Known issues of the README. Each test passes only if that phase misses its limit.
 add_test(NAME load_simulation_known_bug_saturated-processors
@@ -28,11 +32,3 @@ set_tests_properties(load_simulation_known_bug_saturated-links PROPERTIES PASS_R
 add_test(NAME load_simulation_known_bug_small-gateways
          COMMAND wintrail-load-simulator small-gateways --shrink 5 --dedicated-gateways --reconnect)
 set_tests_properties(load_simulation_known_bug_small-gateways PROPERTIES PASS_REGULAR_EXPRESSION "continued[^\n]*FAILED")
-add_test(NAME load_simulation_known_bug_other-host-query-flood
-         COMMAND wintrail-load-simulator other-host-query-flood --shrink 5 --shards-per-group 6)
-set_tests_properties(load_simulation_known_bug_other-host-query-flood
-                     PROPERTIES PASS_REGULAR_EXPRESSION "overload[^\n]*FAILED.*queries: [^\n]*short of CPU")
-# This seed misses min_goodput by 6%. If a change makes it pass, try others before closing the issue.
-add_test(NAME load_simulation_known_bug_new-agents-full-size COMMAND wintrail-load-simulator new-agents --seed 4)
-set_tests_properties(load_simulation_known_bug_new-agents-full-size
-                     PROPERTIES PASS_REGULAR_EXPRESSION "overload[^\n]*FAILED")

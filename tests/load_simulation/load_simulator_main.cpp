@@ -159,6 +159,22 @@ void run_small_gateways(LoadScenario& scenario) {
   for (int index = 0; index < 3; ++index) scenario.run_phase("  continued", 5s, {.min_goodput = 0.2});
 }
 
+// Every storage machine is left with CPU for about 70% of the load. Gateways on machines of their own see no sign of
+// that but late acknowledgements.
+void run_slow_writers(LoadScenario& scenario) {
+  const auto steal_cpu = [&](double fraction) {
+    for (size_t index = 0; index < scenario.get_options().cluster.machine_count; ++index)
+      scenario.get_cluster().get_machine(index).stolen_fraction = fraction;
+  };
+  scenario.run_phase("steady", 5s, {});
+  steal_cpu(0.975);
+  scenario.run_phase("stolen CPU", 10s, {});
+  scenario.run_phase("  continued", 15s, {.min_goodput = 0.55});
+  steal_cpu(0);
+  scenario.run_phase("recovery", 15s, {.min_goodput = 1.2});
+  scenario.run_phase("after", 2s, {.insert_maximum = 2500ms});
+}
+
 // A gateway is left with less CPU than its clients need. Nothing checks its health, so only it can make them move.
 void run_slow_gateway(LoadScenario& scenario) {
   ModeledMachine& machine = scenario.get_cluster().get_gateway(0).runtime.get_machine();
@@ -189,6 +205,7 @@ int run_load_simulator(int argument_count, char** arguments) {
   const std::map<std::string, void (*)(LoadScenario&)> scenarios = {
       {"stalled-links", run_stalled_links},
       {"slow-gateways", run_slow_gateways},
+      {"slow-writers", run_slow_writers},
       {"steady", run_steady_load},
       {"burst", run_burst},
       {"new-agents", run_new_agents},
@@ -222,6 +239,7 @@ int run_load_simulator(int argument_count, char** arguments) {
   app.add_option("--agents", options.agent_count, "Each sends 500 lines a second");
   app.add_option("--batch-factor", options.batch_factor, "Joins this many agents into one")->check(CLI::Range(1, 200));
   app.add_option("--queries", options.queries_per_second, "Per second");
+  app.add_option_function<int>("--client-timeout-ms", [&](int value) { options.cluster.client_timeout = value * 1ms; });
   app.add_option("--shrink", divisor, "Divides the cluster and its load")->check(CLI::Range(1, 5));
   app.add_flag("--timeline", options.prints_timeline, "Print the ordinary clients' latencies for each second");
   app.add_flag("--reconnect", reconnects, "Agents open a connection for each request");

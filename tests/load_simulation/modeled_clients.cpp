@@ -10,7 +10,6 @@
 namespace wintrail {
 namespace {
 
-constexpr Duration kClientTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kMaxConcurrentRequestCount = 3;
 constexpr size_t kDiscardStepBytes = 32 << 10;
@@ -110,7 +109,8 @@ Task<> ClientGroup::retry_request(Client& client) {
   for (const uint64_t request_id = random_.draw_bits();; ++record.failed_attempt_count) {
     TaskGroup<Status> attempt(clock_);
     attempt.spawn_task(send_request(client, request_id));
-    const std::optional<Status> status = co_await attempt.wait_for_result(clock_.get_time() + kClientTimeout);
+    const std::optional<Status> status =
+        co_await attempt.wait_for_result(clock_.get_time() + cluster_.get_options().client_timeout);
     if (!status || !*status) record_failure(status ? status->get_error().message : "no response");
     if (!status) {
       move_client(client);

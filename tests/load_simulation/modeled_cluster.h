@@ -22,6 +22,7 @@ struct ModeledClusterOptions {
   uint32_t shard_count = 60;
   uint32_t shards_per_group = 2;
   uint64_t spread_bytes_per_second = ReplicaOptions().spread_bytes_per_second;
+  Duration client_timeout = 5s;
   CostModel costs;
 };
 

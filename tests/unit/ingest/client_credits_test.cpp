@@ -99,6 +99,19 @@ TEST_F(Credits, HugeRequestHoldsUpOnlyItsOwnFlow) {
   EXPECT_TRUE(credits.has_credit(kQuietFlow, kRequestBytes));
 }
 
+TEST_F(Credits, IsSaturatedOnlyWhileRequestsWaitForTheirSizeClass) {
+  run_load(6000, 2s, 0, 1000);
+  EXPECT_TRUE(credits.is_saturated());
+  senders.cancel_tasks();
+  EXPECT_FALSE(credits.is_saturated());
+}
+
+TEST_F(Credits, HugeMixedRequestDoesNotHoldUpSmallOnes) {
+  const ClientCredits::Credit credit = credits.try_acquire_credit({0, kMixedServices}, 60 << 20);
+  ASSERT_TRUE(credit);
+  EXPECT_TRUE(credits.has_credit({0, kMixedServices}, kRequestBytes));
+}
+
 TEST_F(Credits, CancelledRequestsReturnTheirCredit) {
   run_load(6000, 1s);
   senders.cancel_tasks();

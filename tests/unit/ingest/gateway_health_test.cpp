@@ -58,7 +58,7 @@ class GatewayHealthTest : public testing::Test {
 
 TEST_F(GatewayHealthTest, SlowGatewayIsDemotedWithinTwoSecondsAndReturns) {
   const TimePoint start_time = runtime.get_time();
-  serve_clients(1500ms, 200ms);
+  serve_clients(1500ms, 800ms);
   EXPECT_GT(health->get_demotion_start_time(), start_time);
   EXPECT_FALSE(health->check_health());
   serve_clients(HealthScore::kMinDemotionTime, 0s);
@@ -67,38 +67,43 @@ TEST_F(GatewayHealthTest, SlowGatewayIsDemotedWithinTwoSecondsAndReturns) {
 }
 
 TEST_F(GatewayHealthTest, ShortBacklogDemotesNothing) {
-  serve_clients(400ms, 400ms);
+  serve_clients(400ms, 1600ms);
   serve_clients(2s, 0s);
   EXPECT_TRUE(health->check_health());
 }
 
 TEST_F(GatewayHealthTest, StaysWhileTheOthersAreNotMuchFaster) {
-  std::ranges::fill(replies, GatewayHealthReply{.mean_delay = 70ms});
-  serve_clients(5s, 200ms);
+  std::ranges::fill(replies, GatewayHealthReply{.mean_delay = 280ms});
+  serve_clients(5s, 800ms);
   EXPECT_TRUE(health->check_health());
 }
 
 TEST_F(GatewayHealthTest, RarelyAsksTheOthersWhileAllAreSlow) {
-  std::ranges::fill(replies, GatewayHealthReply{.mean_delay = 200ms});
-  serve_clients(9s, 200ms);
+  std::ranges::fill(replies, GatewayHealthReply{.mean_delay = 800ms});
+  serve_clients(9s, 800ms);
   EXPECT_LE(request_count, 2 * kPeerGatewayCount);
+}
+
+TEST_F(GatewayHealthTest, StaysWhileItsDelayCostsLessThanAMove) {
+  serve_clients(10s, 200ms);
+  EXPECT_TRUE(health->check_health());
 }
 
 TEST_F(GatewayHealthTest, StaysUnlessClientsUseTwoOtherGateways) {
   std::fill(replies.begin() + 1, replies.end(), GatewayHealthReply{});
-  serve_clients(5s, 200ms);
+  serve_clients(5s, 800ms);
   EXPECT_TRUE(health->check_health());
   replies[1] = replies[0];
-  serve_clients(1s, 200ms);
+  serve_clients(1s, 800ms);
   EXPECT_FALSE(health->check_health());
 }
 
 TEST_F(GatewayHealthTest, AtMostAFifthOfTheGatewaysAreDemoted) {
   replies[0] = replies[1] = {.is_demoted = true};
-  serve_clients(5s, 200ms);
+  serve_clients(5s, 800ms);
   EXPECT_TRUE(health->check_health());
   replies[1] = replies[2];
-  serve_clients(1s, 200ms);
+  serve_clients(1s, 800ms);
   EXPECT_FALSE(health->check_health());
 }
 

@@ -55,7 +55,7 @@ class Gateway : public testing::Test {
       });
     }
     gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory, flow_control},
-                    IngestOptions{.buffer_bytes = buffer_bytes, .has_query_flood = [this] { return has_query_flood; }});
+                    IngestOptions{.buffer_bytes = buffer_bytes});
   }
 
   void change_map(const std::function<void(ClusterMap&)>& change) {
@@ -161,7 +161,6 @@ class Gateway : public testing::Test {
   // The writers share one core, which takes this long for a piece.
   Duration piece_cpu_time{};
   TimePoint cpu_idle_time;
-  bool has_query_flood = false;
   std::optional<ShardId> failing_shard;
   std::vector<Attempt> attempts;
   std::set<std::pair<ShardId, BatchKey>> stored_keys;
@@ -459,8 +458,7 @@ TEST_F(LoadedGateway, IsNotLimitedByALateLoopOrSlowCommitsAlone) {
   EXPECT_THAT(failures, testing::IsEmpty());
 }
 
-TEST_F(LoadedGateway, IsNotLimitedWhileAQueryFloodDelaysIt) {
-  has_query_flood = true;
+TEST_F(LoadedGateway, IsNotLimitedByALateLoopBesideSlowCommits) {
   runtime.busy_time = 200ms;
   for (WriterScript& script : scripts) script.delay = 2s;
   run_load(15s);
@@ -481,6 +479,18 @@ TEST_F(LoadedGateway, RefusesNothingWhenItResumesAfterAFreeze) {
   for (int index = 0; index < 600; ++index) inserts.spawn_task(insert_and_count());
   run_load(6s);
   EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+TEST_F(LoadedGateway, DelaysNoneOfTheClientsThatReturnWhileItCatchesUpAfterAFreeze) {
+  for (WriterScript& script : scripts) script.delay = 4s;
+  run_load(50ms);
+  runtime.run_for(3s);
+  for (WriterScript& script : scripts) script.delay = 900ms;
+  runtime.busy_time = 300ms;
+  run_load(1s);
+  runtime.busy_time = 0s;
+  run_load(10s);
+  EXPECT_EQ(gateway->get_statistics().delayed_request_count, 0);
 }
 
 TEST_F(LoadedGateway, RefusesALargeUploadWithinFiveSeconds) {
