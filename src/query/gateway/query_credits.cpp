@@ -11,6 +11,10 @@ namespace {
 // A backlog is both this long and this old. A burst that arrives at once is none.
 constexpr size_t kMinBacklogLength = 16;
 constexpr Duration kMinBacklogAge = 100ms;
+// The pause for each credit of a paced query. It rises while the event loop is busy, and falls while it is not.
+constexpr Duration kMinCreditPause = 50us;
+constexpr Duration kMaxCreditPause = 4ms;
+constexpr Duration kMaxQueryPause = 500ms;
 
 }  // namespace
 
@@ -41,6 +45,10 @@ void QueryCredits::Holder::release_credits(size_t credit_count) {
   credits_.serve_waiters();
 }
 
+QueryCredits::~QueryCredits() {
+  if (pacing_timer_) runtime_.cancel_timer(*pacing_timer_);
+}
+
 bool QueryCredits::has_backlog(const Holder& holder) const {
   const auto tenant = tenants_.find(holder.tenant_hash_);
   if (tenant == tenants_.end()) return false;
@@ -51,28 +59,68 @@ bool QueryCredits::has_backlog(const Holder& holder) const {
   return waiters.size() >= kMinBacklogLength && waiters.front()->arrival_time_ + kMinBacklogAge <= runtime_.get_time();
 }
 
-QueryCredits::Holder& QueryCredits::select_waiter() const {
-  std::tuple best(SIZE_MAX, SIZE_MAX, kNoDeadline);
+void QueryCredits::update_paced_senders() {
+  const TimePoint now = runtime_.get_time();
+  std::erase_if(pacing_end_times_, [now](const auto& entry) { return entry.second <= now; });
+  if (pacing_end_times_.empty()) {
+    if (runtime_.has_spare_time()) return;
+    credit_pause_ = kMaxCreditPause;
+  }
+  if (waiter_count_ < kMinBacklogLength) return;
+  std::map<uint64_t, size_t> waiter_counts;
+  for (const auto& [tenant_hash, tenant] : tenants_) {
+    for (const auto& [shape_hash, shape] : tenant.shapes) {
+      if (!shape.waiters.empty()) waiter_counts[shape.waiters.front()->sender_hash_] += shape.waiters.size();
+    }
+  }
+  // The waiters' age does not count, because the queries of a flood's first moments can occupy the replicas for
+  // seconds.
+  for (const auto& [sender_hash, waiter_count] : waiter_counts) {
+    // Other hosts queue behind a flood too, but less.
+    if (waiter_count >= std::max(kMinBacklogLength, waiter_count_ / waiter_counts.size()))
+      pacing_end_times_[sender_hash] = now + kMaxWaitTime;
+  }
+}
+
+void QueryCredits::pause_paced_senders(size_t credit_count) {
+  credit_pause_ =
+      std::clamp(credit_pause_ * (runtime_.has_spare_time() ? 9 : 13) / 10, kMinCreditPause, kMaxCreditPause);
+  const Duration pause = std::min(credit_pause_ * static_cast<int64_t>(credit_count), kMaxQueryPause);
+  pacing_timer_ = runtime_.schedule_timer(runtime_.get_time() + pause, [this] {
+    pacing_timer_.reset();
+    serve_waiters();
+  });
+}
+
+QueryCredits::Holder* QueryCredits::select_waiter() const {
+  std::tuple best(SIZE_MAX, SIZE_MAX, SIZE_MAX, kNoDeadline);
   Holder* selected = nullptr;
   for (const auto& [tenant_hash, tenant] : tenants_) {
     for (const auto& [shape_hash, shape] : tenant.shapes) {
       if (shape.waiters.empty()) continue;
-      const std::tuple candidate(tenant.held_count, shape.held_count, shape.waiters.front()->arrival_time_);
-      if (candidate < best) std::tie(best, selected) = std::pair(candidate, shape.waiters.front());
+      Holder* const holder = shape.waiters.front();
+      const bool is_paced = pacing_end_times_.contains(holder->sender_hash_);
+      if (is_paced && pacing_timer_) continue;
+      // Paced shapes mostly hold nothing, so only their queues tell which of them floods.
+      const std::tuple candidate(tenant.held_count, shape.held_count, is_paced ? shape.waiters.size() : 0,
+                                 holder->arrival_time_);
+      if (candidate < best) std::tie(best, selected) = std::pair(candidate, holder);
     }
   }
-  WINTRAIL_CHECK(selected != nullptr, "no query waits for credits");
-  return *selected;
+  return selected;
 }
 
 // The last query may overdraw the credits, so that one of many shards can start.
 void QueryCredits::serve_waiters() {
+  if (waiter_count_ > 0 && held_count_ < kCreditCount) update_paced_senders();
   while (waiter_count_ > 0 && held_count_ < kCreditCount) {
-    Holder& holder = select_waiter();
-    update_holder(holder, /*is_waiting=*/false, holder.requested_count_);
-    holder.expiry_timer_ = runtime_.schedule_timer(runtime_.get_time() + kMaxHoldTime,
-                                                   [&holder] { holder.release_credits(holder.held_count_); });
-    holder.granted_.set_value({});
+    Holder* const holder = select_waiter();
+    if (holder == nullptr) return;
+    if (pacing_end_times_.contains(holder->sender_hash_)) pause_paced_senders(holder->requested_count_);
+    update_holder(*holder, /*is_waiting=*/false, holder->requested_count_);
+    holder->expiry_timer_ = runtime_.schedule_timer(runtime_.get_time() + kMaxHoldTime,
+                                                    [holder] { holder->release_credits(holder->held_count_); });
+    holder->granted_.set_value({});
   }
 }
 

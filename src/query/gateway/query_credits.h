@@ -2,7 +2,9 @@
 //
 // A shard request costs the event loop and the link, which no thread priority protects. So it holds one credit until
 // its reply, and queries start more slowly as soon as those delay the replies. A request that takes long is waiting for
-// a replica's CPU, and returns its credit early. See journal/query-credits.md.
+// a replica's CPU, and returns its credit early. That would let a flood take the CPU from inserts, so a client host
+// that has a backlog while the event loop is busy is also paced, to what leaves the loop spare time. See
+// journal/query-credits.md.
 #pragma once
 
 #include <list>
@@ -24,9 +26,13 @@ class QueryCredits {
   // The credits of one query. Must not outlive the QueryCredits.
   class Holder {
    public:
-    // `shape` identifies the queries of one client host that have one hash_query_shape.
-    Holder(QueryCredits& credits, uint64_t tenant_hash, uint64_t shape)
-        : credits_(credits), tenant_hash_(tenant_hash), shape_(shape), granted_(credits.runtime_) {}
+    // `shape` is the hash_query_shape. Each client host has shapes of its own.
+    Holder(QueryCredits& credits, uint64_t tenant_hash, uint64_t host_hash, uint64_t shape)
+        : credits_(credits),
+          tenant_hash_(tenant_hash),
+          sender_hash_(tenant_hash + host_hash),
+          shape_(shape + host_hash),
+          granted_(credits.runtime_) {}
     Holder(const Holder&) = delete;
     Holder& operator=(const Holder&) = delete;
     ~Holder();
@@ -42,6 +48,7 @@ class QueryCredits {
 
     QueryCredits& credits_;
     const uint64_t tenant_hash_;
+    const uint64_t sender_hash_;
     const uint64_t shape_;
     size_t requested_count_ = 0;
     size_t held_count_ = 0;
@@ -52,6 +59,9 @@ class QueryCredits {
   };
 
   explicit QueryCredits(Runtime& runtime) : runtime_(runtime) {}
+  QueryCredits(const QueryCredits&) = delete;
+  QueryCredits& operator=(const QueryCredits&) = delete;
+  ~QueryCredits();
 
  private:
   struct Shape {
@@ -64,7 +74,10 @@ class QueryCredits {
   };
 
   bool has_backlog(const Holder& holder) const;
-  Holder& select_waiter() const;
+  void update_paced_senders();
+  void pause_paced_senders(size_t credit_count);
+  // Null if every waiter is paused.
+  Holder* select_waiter() const;
   void serve_waiters();
   // Sets whether `holder` waits, and how many credits it holds.
   void update_holder(Holder& holder, bool is_waiting, size_t held_count);
@@ -72,6 +85,10 @@ class QueryCredits {
   Runtime& runtime_;
   size_t held_count_ = 0;
   size_t waiter_count_ = 0;
+  std::map<uint64_t, TimePoint> pacing_end_times_;  // By Holder::sender_hash_.
+  Duration credit_pause_{};
+  // No paced sender starts a query until it fires.
+  std::optional<TimerId> pacing_timer_;
   std::map<uint64_t, Tenant> tenants_;  // Those that hold credits or wait.
 };
 

@@ -207,8 +207,8 @@ bool ScatterGather::may_omit_shard(ShardId shard, const Error& error) const {
 }
 
 Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryRequest> requests) {
-  QueryCredits::Holder credits(context_.credits, compute_checksum(options_.tenant),
-                               hash_request_shape(request_) + options_.client_host_hash);
+  QueryCredits::Holder credits(context_.credits, compute_checksum(options_.tenant), options_.client_host_hash,
+                               hash_request_shape(request_));
   // Later rounds do not queue, because refusing one would waste the earlier ones.
   if (rank_ == 0) {
     rank_ = draw_query_rank(context_.runtime, requests.size());

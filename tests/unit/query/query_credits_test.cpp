@@ -7,10 +7,18 @@
 namespace wintrail {
 namespace {
 
+class SaturableRuntime : public SimulatedRuntime {
+ public:
+  bool has_spare_time() override { return !is_saturated; }
+
+  bool is_saturated = false;
+};
+
 class QueryCreditsTest : public testing::Test {
  protected:
   struct QueryKind {
     uint64_t tenant_hash = 0;
+    uint64_t host_hash = 0;
     uint64_t shape = 0;
     size_t request_count = 6;
     Duration run_time = 10ms;
@@ -20,7 +28,7 @@ class QueryCreditsTest : public testing::Test {
 
   Task<> run_query(QueryKind& kind) {
     const TimePoint arrival_time = runtime.get_time();
-    QueryCredits::Holder holder(credits, kind.tenant_hash, kind.shape);
+    QueryCredits::Holder holder(credits, kind.tenant_hash, kind.host_hash, kind.shape);
     const Status status = co_await holder.acquire_credits(kind.request_count);
     (status ? kind.start_delays : kind.refusal_delays).push_back(runtime.get_time() - arrival_time);
     if (status) co_await sleep_for(runtime, kind.run_time);
@@ -29,7 +37,7 @@ class QueryCreditsTest : public testing::Test {
     for (int index = 0; index < query_count; ++index) scope.spawn_task(run_query(kind));
   }
 
-  SimulatedRuntime runtime;
+  SaturableRuntime runtime;
   QueryCredits credits{runtime};
   QueryKind cheap;
   QueryKind flood{.shape = 1, .request_count = 60, .run_time = 1s};
@@ -54,6 +62,56 @@ TEST_F(QueryCreditsTest, AFloodIsRefusedAtOnceAndDoesNotDelayAnotherShape) {
   EXPECT_LE(std::ranges::max(cheap.start_delays), QueryCredits::kMaxHoldTime);
   EXPECT_THAT(flood.start_delays.size(), testing::AllOf(testing::Gt(600), testing::Le(1000)));
   EXPECT_GT(std::ranges::count(flood.refusal_delays, 0s), 36'000);
+}
+
+TEST_F(QueryCreditsTest, ASaturatedEventLoopThrottlesAFloodButRefusesNoOtherHost) {
+  cheap.host_hash = 1000;
+  runtime.is_saturated = true;
+  for (int step = 0; step < 1000; ++step) {
+    flood.shape = 1 + (step % 10);
+    start_queries(flood, 40);
+    start_queries(cheap, step % 5 == 0 ? 1 : 0);
+    runtime.run_for(10ms);
+  }
+  EXPECT_LT(flood.start_delays.size(), 100);
+  EXPECT_THAT(cheap.refusal_delays, testing::IsEmpty());
+  EXPECT_LE(std::ranges::max(cheap.start_delays), QueryCredits::kMaxHoldTime);
+}
+
+TEST_F(QueryCreditsTest, ASaturatedEventLoopThrottlesEveryShapeOfTheFloodingHostOnly) {
+  runtime.is_saturated = true;
+  QueryKind other_host{.host_hash = 1000};
+  for (int step = 0; step < 1000; ++step) {
+    start_queries(flood, 40);
+    start_queries(cheap, 10);
+    start_queries(other_host, 10);
+    runtime.run_for(10ms);
+  }
+  EXPECT_LT(cheap.start_delays.size(), 2000);
+  EXPECT_EQ(other_host.start_delays.size(), 10'000);
+}
+
+TEST_F(QueryCreditsTest, PacingEndsWithTheSaturationAlthoughTheHostKeepsSending) {
+  runtime.is_saturated = true;
+  for (int step = 0; step < 1500; ++step) {
+    if (step == 500) runtime.is_saturated = false;
+    if (step == 1200) cheap.start_delays = cheap.refusal_delays = {};
+    start_queries(flood, step < 500 ? 40 : 0);
+    start_queries(cheap, 5);
+    runtime.run_for(10ms);
+  }
+  EXPECT_THAT(cheap.refusal_delays, testing::IsEmpty());
+  EXPECT_THAT(cheap.start_delays, testing::AllOf(testing::SizeIs(1500), testing::Each(0s)));
+}
+
+TEST_F(QueryCreditsTest, ASaturatedEventLoopDelaysNoQueryWithoutABacklog) {
+  runtime.is_saturated = true;
+  cheap.run_time = 1s;
+  for (int step = 0; step < 100; ++step) {
+    start_queries(cheap, 5);
+    runtime.run_for(10ms);
+  }
+  EXPECT_THAT(cheap.start_delays, testing::AllOf(testing::SizeIs(500), testing::Each(0s)));
 }
 
 TEST_F(QueryCreditsTest, AFloodOfNewShapesDoesNotDelayAnotherTenant) {
