@@ -3,9 +3,10 @@
 import os
 import re
 import signal
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Iterable
+from typing import Any, Iterable, Iterator
 
 from harness import HttpClient, LoopbackCluster, SimulatedCluster, wait_until
 from harness.processes import get_resident_bytes, is_group_running, read_process_status
@@ -14,6 +15,17 @@ from .responses import DEFAULT_TIMEOUT_SECONDS
 
 START_TIMEOUT_SECONDS = 120
 SANITIZER_REPORT_PATTERN = re.compile(r"(?:ERROR|WARNING|FATAL): \w+Sanitizer.*|runtime error: .*")
+
+
+@contextmanager
+def run_on_cores(cores: list[int]) -> Iterator[None]:
+    """Pins the calling thread, and so the processes that it starts in the block. An empty list changes nothing."""
+    previous_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores or previous_cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cores)
 
 
 @dataclass(eq=False)
@@ -33,6 +45,7 @@ class Cluster:
         self.nodes: list[Process] = []
         self.coordinators: list[Process] = []
         self.unexpected_exits: list[str] = []
+        self.server_cores: list[int] = []  # Empty unless the processes were pinned.
         self.add_new_processes()
         machines = launcher.machines if isinstance(launcher, SimulatedCluster) else []
         self.machines = {machine.name: machine for machine in machines}

@@ -12,6 +12,7 @@ from harness.namespaces import create_network, enter_private_namespaces
 
 from .bad_machine_scenario import BAD_MACHINE
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
+from .cpu_overload_scenarios import INSERT_OVERLOAD, QUERY_FLOOD, RESTART_WITH_TIMEOUTS
 from .experiment import Settings, run_scenario
 from .failover_scenario import FAILOVER
 from .growth_scenario import GROWTH
@@ -38,6 +39,8 @@ SCENARIOS = {"rerouted-upgrade": REROUTED_UPGRADE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
              "limits": LIMITS, "outages": OUTAGES, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE,
              "bad-machine": BAD_MACHINE, "growth": GROWTH, "key-index": KEY_INDEX, "upload-flood": UPLOAD_FLOOD,
+             "restart-with-timeouts": RESTART_WITH_TIMEOUTS, "query-flood": QUERY_FLOOD,
+             "insert-overload": INSERT_OVERLOAD,
              "slow-disk": SLOW_DISK}
 
 

@@ -16,7 +16,7 @@ from harness import LoopbackCluster, Machine, ScenarioError, SimulatedCluster, w
 from harness.processes import has_signal_handler
 
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
-from .cluster import Cluster
+from .cluster import Cluster, run_on_cores
 from .history import read_records
 from .injector import Injector
 from .recorder import Recorder, RecorderOptions
@@ -49,6 +49,7 @@ class Layout:
     shards_per_group: int = 0  # For simulated machines. 0 selects the default.
     starts_with_old_release: bool = False
     site_count: int = 0  # On loopback only. 0 names no sites.
+    server_core_count: int = 0  # If set, the servers share this many cores, and the clients get the others.
 
 
 class Experiment:
@@ -169,7 +170,12 @@ def run_scenario(scenario: Scenario, settings: Settings) -> bool:
     layout = scenario.get_layout(settings)
     options = replace(layout.recorder_options or RecorderOptions(), seed=settings.seed)
     history_path = settings.output_directory / "history.jsonl"
-    cluster = _start_cluster(settings, layout)
+    cores = sorted(os.sched_getaffinity(0))
+    server_cores, client_cores = cores[:layout.server_core_count], cores[layout.server_core_count:]
+    with run_on_cores(server_cores):
+        cluster = _start_cluster(settings, layout)
+    cluster.server_cores = server_cores
+    os.sched_setaffinity(0, client_cores or cores)
     try:
         cluster.wait_until_healthy()
         with closing(Recorder(cluster.urls, history_path, options, cluster.client)) as recorder:
