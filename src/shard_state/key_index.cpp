@@ -10,6 +10,7 @@ size_t KeyIndex::get_max_unsorted_count(size_t sorted_count) { return 8 + (sorte
 
 void KeyIndex::add_keys(BlockNumber block, std::span<const BatchKey> keys) {
   static_assert(sizeof(Entry) == 14, "docs/limits.md states the memory of a key");
+  lowest_block_ = std::min(lowest_block_, block);
   highest_block_ = std::max(highest_block_, block);
   for (const BatchKey& key : keys) {
     auto& [entries, sorted_count] = tables_[key.low % kTableCount];
@@ -34,9 +35,17 @@ void KeyIndex::compact_table(Table& table) const {
   std::sort(first_unsorted, entries.end(), is_less);
   std::vector<Entry> merged_entries;
   merged_entries.reserve(entries.size() + get_max_unsorted_count(entries.size()));
-  merged_entries.resize(entries.size());
-  std::merge(entries.begin(), first_unsorted, first_unsorted, entries.end(), merged_entries.begin(), is_less);
-  std::erase_if(merged_entries, [this](const Entry& entry) { return get_block(entry) < first_kept_block_; });
+  // The new entries are few, so the old ones between them are copied in runs.
+  auto next_sorted = entries.begin();
+  for (auto unsorted = first_unsorted; unsorted != entries.end(); ++unsorted) {
+    const auto run_end =
+        std::find_if(next_sorted, first_unsorted, [&](const Entry& entry) { return is_less(*unsorted, entry); });
+    merged_entries.insert(merged_entries.end(), std::exchange(next_sorted, run_end), run_end);
+    merged_entries.push_back(*unsorted);
+  }
+  merged_entries.insert(merged_entries.end(), next_sorted, first_unsorted);
+  if (lowest_block_ < first_kept_block_)
+    std::erase_if(merged_entries, [this](const Entry& entry) { return get_block(entry) < first_kept_block_; });
   table.sorted_count = merged_entries.size();
   entries = std::move(merged_entries);
 }

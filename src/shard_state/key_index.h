@@ -70,6 +70,7 @@ class KeyIndex {
   std::vector<size_t> full_table_indexes_;
   size_t next_swept_table_index_ = 0;
   BlockNumber first_kept_block_;
+  BlockNumber lowest_block_{UINT64_MAX};
   BlockNumber highest_block_;
 };
 

@@ -68,8 +68,8 @@ TEST_F(SharedBatch, InAFullBufferLosesOnlyPiecesOfItsGreedyService) {
   cluster->run_for(100ms);
   const PendingInsert overdraft = start_insert(cluster->insert_batch(NodeId(1), {make_ordinary_piece(40'000, 4)}));
   cluster->run_for(100ms);
-  std::vector<TestPiece> pieces;
-  for (int index = 0; index < 20; ++index) pieces.push_back(make_ordinary_piece(2'000, 1));
+  std::vector<TestPiece> pieces(20);
+  for (TestPiece& piece : pieces) piece = make_ordinary_piece(2'000, 1);
   pieces.push_back(make_ordinary_piece(8, 2));
   const std::vector<InsertReplies> results = insert_together(pieces);
   EXPECT_THAT(piece_counts, ElementsAre(21));

@@ -24,9 +24,8 @@ class WindowKeys {
   explicit WindowKeys(const Options& options) : options_(options) {}
 
   // What only a writer does. Returns the number of keys that it has read from the files.
-  size_t find_keys(std::vector<BatchKey> keys) const {
+  size_t find_keys(std::span<const BatchKey> keys) const {
     KeyBlocks blocks;
-    if (!files_.empty()) std::ranges::sort(keys, {}, &BatchKey::high);
     for (const File& file : files_) file.file.find_blocks(file.filter, keys, blocks);
     for (size_t index = 0; index < keys.size(); ++index) {
       index_->prefetch_key(keys[std::min(index + 8, keys.size() - 1)]);

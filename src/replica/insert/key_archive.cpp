@@ -89,23 +89,19 @@ Task<Status> KeyArchive::search_keys(std::vector<BatchKey> keys, ArchivedKeys& a
   ArchivedKeys result;
   auto files = co_await load_filters(result);
   if (!files) co_return files.get_error();
-  auto blocks = co_await run_work(core_.context.runtime, WorkClass::kSeal,
-                                  [files = std::move(*files), keys = std::move(keys)]() mutable {
-                                    // In bucket order, the lookups read each filter in one direction.
-                                    std::ranges::sort(keys, {}, &BatchKey::high);
-                                    KeyBlocks found;
-                                    for (const File& file : files) file.file->find_blocks(*file.filter, keys, found);
-                                    std::vector<BatchKey> omission_keys;
-                                    omission_keys.reserve(found.size());
-                                    for (const auto& [key, block] : found)
-                                      omission_keys.push_back(make_omission_key(key));
-                                    // The order of a hash table differs between processes, and a simulated disk draws a
-                                    // fault for each read.
-                                    std::ranges::sort(omission_keys);
-                                    for (const File& file : files)
-                                      file.file->find_blocks(*file.filter, omission_keys, found);
-                                    return found;
-                                  });
+  auto blocks =
+      co_await run_work(core_.context.runtime, WorkClass::kSeal, [files = std::move(*files), keys = std::move(keys)] {
+        KeyBlocks found;
+        for (const File& file : files) file.file->find_blocks(*file.filter, keys, found);
+        std::vector<BatchKey> omission_keys;
+        omission_keys.reserve(found.size());
+        for (const auto& [key, block] : found) omission_keys.push_back(make_omission_key(key));
+        // The order of a hash table differs between processes, and a simulated disk draws a
+        // fault for each read.
+        std::ranges::sort(omission_keys);
+        for (const File& file : files) file.file->find_blocks(*file.filter, omission_keys, found);
+        return found;
+      });
   if (!blocks) co_return blocks.get_error();
   result.blocks = std::move(*blocks);
   archived = std::move(result);

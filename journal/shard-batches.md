@@ -1,0 +1,100 @@
+# One row batch for each shard and flush
+
+## Problem
+
+A client's batch becomes one piece for each shard group: 30 at 60 shards, and 242 at 600 for 500 lines of uniform services. Each piece was a row batch of its own, with its shapes and
+services, an entry of about 60 bytes in a message, an outcome in the reply, a ranking of replicas, and about 260 bytes of retry state. A piece cost about 4 µs, however few rows it had.
+
+## Design
+
+| Step | Before | Now |
+|---|---|---|
+| Decode | Rows were copied into a batch for each group | They stay in one batch. Each group gets a table of references to its rows (`RowSelection`) |
+| Flush | The pieces were listed in a message | Their rows are gathered into one batch for each shard, on a worker if the event loop is busy. A piece is 24 bytes of its table |
+| Ranking | For each piece | Once in 40 ms for each shard, and after any error |
+| Writer | A piece held its rows, fence, deadline and call | It holds a key, a row range and a pointer to what its batch shares. `build_part` skips the rows of duplicates, so nothing is split or copied |
+| Reply | An outcome for each piece | One for each run of equal outcomes, which is usually the batch |
+| Retry | State for every piece | State only after an error. Retried pieces join new batches |
+
+A piece with omission keys, a retry age or over 64 KiB travels alone, in the form of 0.3.0. So the upgrade needs one condition, that no piece shares a batch below format version 4.
+
+Two things stayed with the piece on purpose:
+
+- **The choice between push and offer.** A client's credit returns when its pieces are known to be pushed, which cannot wait for the flush.
+- **Outcomes.** With one outcome for a batch, a duplicate whose block cannot be confirmed, or one service in a full buffer, would fail its neighbours on every attempt.
+
+**A row is not written only once.** Its shard depends on the batch key, which is known after the body is decoded, and decoding runs on workers. Appending to the shards' buffers on the event loop
+would put a copy of every row on the one thread that limits a gateway. So the gather replaces the split, and a row is written by the decoder, moved once with its whole batch, and gathered.
+
+## Measurements
+
+Commit `48aca504` and this change alone, at the same time, on a host with a load average of 130. Six nodes with TLS, 600,000 `incident` lines/s of uniform services, one profile of 8 s each. **All four clusters were short of CPU,**
+with acknowledgements of 4 to 5 s, so their flushes were frequent and their batches small. Nanoseconds for each line:
+
+| | 60 shards, before | After | 600 shards, before | After |
+|---|--:|--:|--:|--:|
+| Bookkeeping at the gateway | 102 | 84 | 572 | 378 |
+| Bookkeeping at the writer | 51 | 37 | 494 | 280 |
+| Gather | | 77 | | 157 |
+| Decode, with the split or the tables | 304 | 295 | 382 | 331 |
+| Sockets and TLS | 344 | 299 | 560 | 462 |
+| Page faults | 166 | 99 | 426 | 127 |
+| All processes | 2,871 | 2,779 | 8,021 | 5,731 |
+
+The last row at 600 shards also differs in etcd and the disk, which this change does not touch, so much of that difference is the host.
+
+**The expected gain of 380 ns at 60 shards did not appear.** The study's 769 ns were all user code outside the named stages. The pieces' own share was 153, and the gather, which reads rows that left the
+cache while they waited, takes back most of what the bookkeeping and the sockets save.
+
+On a quiet machine, one run of 20 s at 2M lines/s on 9 nodes gave 216,000 lines per CPU-second for `ebc1ab7` and 242,000 with this change and the first changes to seals and decoders.
+The acknowledgement p99 was 1,174 and 1,081 ms.
+
+`measure_shard_counts.py 60 600 --rates 125000 625000 --seconds 9`, both releases at once at a load average of 85, gave 2,509 and 3,804 ns for a further line with `ebc1ab7`, and 2,725 and 3,531 now.
+Both runs at 60 shards fell behind their rate, so the ratios of 1.5 and 1.3 are rough.
+
+**One gateway does not take 4M lines/s.** Offered that from a cold start on a quiet machine, `ebc1ab7` acknowledged 0.2 to 2.8M a second and this change 1.1 to 2.4M, with thousands of refusals a second. The event loop used 0.93 cores.
+Its profile is flat: waking workers and peers 11%, copies 5%, the polling of paused uploads about 5%, and the pieces 3%. So the pieces are not its limit. Reading, decoding and answering a request on one worker, or an event loop for each core, would be the next designs.
+
+### What failed
+
+- **Slowed time as a model of 600 shards.** A part interval of 9 s at 1M lines/s needs 175 MB in flight between two nodes, and a writer's credit ends at 64 MB. Both releases refused thousands of requests.
+  `measure_shard_counts.py` now takes the difference between two rates in real time.
+- **A limit of 256 KiB for a message** would leave about 7 rows to a batch if a node writes 100 shards. It is now 64 KiB for each batch, from 256 KiB to 1 MiB. That is by arithmetic, and was not measured apart.
+
+### What remains
+
+- At 600 shards a piece still costs about 240 ns in `PieceOutbox`, which appends to three vectors of its shard outside the cache. One vector would save two misses.
+- Each batch costs the writer a search for its replica and two budgets. That matters only where batches are small.
+- The positions of a response are a tree, at about 35 ns a line at 600 shards.
+- The gather's misses could go if a worker appended the rows, while they are in its cache, to buffers of its own for each shard. That needs the batch key before decoding.
+
+## Acknowledgement latency
+
+A mixed batch waits for the last of its shards, and the nodes seal in turn, so its median is a whole interval. Two changes were tried in the load simulator, one seed each. Neither was kept.
+
+| Acknowledgement p99; maximum, in seconds | `steady --queries 0` | The overload of `burst --shrink 3` |
+|---|---|---|
+| As it is | 1.05; 1.34 | 1.90; 4.25 |
+| All nodes seal at once | 1.13; 1.18 | 4.22; 6.95, because every flush meets the same links |
+| An early seal for a piece that is 100 ms late, instead of 250 | 1.05; 1.34 | 2.53; 5.82 |
+
+The model has no stolen CPU time, which is the likely cause of the 1,278 ms [on separate machines](where-the-time-goes.md). A last flush that is 23 ms late misses its seal, and its pieces then take up to 180 ms more than an interval.
+The next step is to count missed seals on such machines.
+
+## A shard that is down
+
+Every batch that needed such a shard held its connection for 5 s, and each retry made the other shards look its pieces up again.
+
+| Option | Verdict |
+|---|---|
+| Refuse the batch before anything is sent | Rejected. Only a retry that reaches a shard renews its key there, so an outage of over an hour would duplicate the lines that the first attempt stored. |
+| Refuse after 1.5 s of errors | Rejected. A failover or an election of that length would then fail requests that succeed today. |
+| Answer at once, and send the other pieces in the background | Rejected. Nothing would repeat a renewal that fails. |
+| After one timeout, one batch at a time probes the shard. The others store their remaining pieces, and the gateway then refuses their retries for up to 30 s without sending anything | Chosen |
+
+A batch that waits for a [key lookup](../docs/routing.md#retries-across-a-change) at a shard that is down still takes 5 s.
+
+## The history across the upgrade
+
+`faults.py run rerouted-upgrade` kills and replaces each process of 0.3.0, and changes the group size ten times, each time while a node is killed. In one run, 638 retries repeated 59,909 stored lines.
+All 1,121,900 lines were stored once, and the 38,944 checks of exactly-once delivery in the recorded history passed.
