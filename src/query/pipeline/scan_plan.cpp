@@ -349,6 +349,8 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   std::ranges::copy_if(parsers, std::back_inserter(label.parsers),
                        [&](const auto& parser) { return parser->may_set_label(name); });
   for (const PlannedStage& stage : stages) {
+    // A later parser can add a label whose name folds to `name`.
+    if (stage.role == Role::kColumnParser && label.format && name.find('_') != std::string::npos) return std::nullopt;
     if (stage.role != Role::kColumnFormat || !stage.may_change_label(name)) continue;
     const auto listed = std::ranges::find(stage.listed_labels, name);
     // An extraction replaces the label of an earlier stage.

@@ -113,7 +113,7 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
   const auto may_replace_stored_label = [&](const Rank& rank) {
     return rank.parser != nullptr && (has_folded_name || !std::ranges::all_of(rank.keys, has_plain_path));
   };
-  if (has_stored_key && std::ranges::any_of(ranks_, may_replace_stored_label))
+  if ((has_stored_key || label.is_computed()) && std::ranges::any_of(ranks_, may_replace_stored_label))
     ranks_ = {Rank{.unparsed_rows = kUndecidedColumn}};
 }
 

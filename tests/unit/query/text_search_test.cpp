@@ -265,6 +265,47 @@ TEST(TextSearchTest, ScansAgreeWithTheStages) {
   for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) check_seed(seed);
 }
 
+TEST(TextSearchTest, AParsedLabelReplacesAComputedOneWhoseNameItFoldsTo) {
+  TestShard shard;
+  shard.insert_rows({{kStartNs, "api", "", R"({"café":"parsed"})"}});
+  for (const std::string stage : {"pattern `<caf_>:`", "regexp `(?P<caf_>:)`", "label_format caf_=`text`"}) {
+    for (const logql::Dialect dialect : {logql::Dialect::kNative, logql::Dialect::kLoki}) {
+      const CountScan scan{.query = "{} | " + stage + " | json",
+                           .time_range = {kStartNs, kStartNs},
+                           .labels = {.names = {"caf_"}},
+                           .dialect = dialect};
+      EXPECT_EQ(shard.run_scan(scan), shard.compute_expected(scan)) << stage;
+    }
+  }
+}
+
+TEST(TextSearchTest, ACaptureOfALineWithVeryManyFieldsAgreesWithTheStage) {
+  TestRow row{kStartNs, "api", "", "GET /"};
+  for (int index = 0; index < 10'000; ++index) row.fields.push_back({fmt::format("key{}", index), "a"});
+  TestShard shard;
+  shard.insert_rows({row});
+  const CountScan scan{
+      .query = "{} | pattern `<method> `", .time_range = {kStartNs, kStartNs}, .labels = {.names = {"method"}}};
+  EXPECT_EQ(shard.run_scan(scan), (TestShard::Cells{{{"method=GET\xff", 0}, {1}}}));
+  EXPECT_EQ(shard.run_scan(scan), shard.compute_expected(scan));
+}
+
+// The budget of a column ends within the granule, so its remaining rows go through the stages, in several steps.
+TEST(TextSearchTest, RowsBeyondTheBudgetOfAColumnAgreeWithTheStages) {
+  std::vector<TestRow> rows;
+  for (int64_t index = 0; index < 8000; ++index)
+    rows.push_back({kStartNs + index, "api", "", fmt::format("é {} {}", index % 1000, std::string(3000, 'x'))});
+  TestShard shard;
+  shard.insert_rows(rows);
+  const CountScan scan{.query = R"({} | regexp ` (?P<digit>\d)\d ` | digit > 3)",
+                       .time_range = {kStartNs, kStartNs + kSecondNs},
+                       .step = 2s,
+                       .range = 2s,
+                       .labels = {.names = {"digit"}}};
+  EXPECT_EQ(shard.run_scan(scan), shard.compute_expected(scan));
+  EXPECT_LT(shard.max_slice_cost, 30ms);
+}
+
 // Each value of --gtest_random_seed checks other seeds.
 TEST(TextSearchTest, DISABLED_Soak) {
   const uint64_t first_seed = uint64_t{1000} * testing::UnitTest::GetInstance()->random_seed();
