@@ -1,5 +1,7 @@
 #include "part/granule/range_renderer.h"
 
+#include <vector>
+
 namespace wintrail::columnar {
 namespace {
 
@@ -60,7 +62,7 @@ class RangeRenderer {
     MessageCursor& cursor = decoder_.open_message_cursor();
     const NumberLayout& layout = cursor.get_numbers().get_layout();
     // The next number of each column, or null if no slice has one.
-    const Buffer<const uint32_t*> cursors(layout.column_offsets.size() - 1, nullptr);
+    std::vector<const uint32_t*> cursors(layout.column_offsets.size() - 1, nullptr);
     bool has_hex_value = false;
     for (const uint32_t index : used_templates_) {
       const Slice slice = slices_[index];

@@ -82,7 +82,8 @@ LogLine::KnownName LogLine::find_field_name(std::string_view path) {
     auto* const copy = static_cast<char*>(storage_->name_arena.allocate(text.size(), 1));
     return std::string_view(copy, text.copy(copy, text.size()));
   };
-  return names[{keep_text(path).data(), path.size()}] = {keep_text(name), is_ascii(name)};
+  const std::string_view key = keep_text(path);
+  return names[{key.data(), key.size()}] = {keep_text(name), is_ascii(name)};
 }
 
 void LogLine::load_label(const Field& field) {

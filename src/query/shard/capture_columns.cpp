@@ -19,7 +19,7 @@ struct Match {
 
   Kind kind = Kind::kUnknown;
   // The template, or a copy of the part of the message that has the captures.
-  const char* text = nullptr;
+  std::string_view text;
   TextRange* captures = nullptr;
 };
 
@@ -72,7 +72,7 @@ class CaptureFinder {
     granule_.get_slice().add_cost(kMatchCostNs + text->size());
     const std::span captures = allocate_captures();
     if (!extractor_.match_template(*text, has_lines, captures)) return {Match::Kind::kDependsOnRow};
-    return {Match::Kind::kTemplate, text->data(), captures.data()};
+    return {Match::Kind::kTemplate, *text, captures.data()};
   }
 
   Match match_message(std::string_view message) {
@@ -94,8 +94,7 @@ class CaptureFinder {
     for (TextRange& capture : captures) {
       if (capture.size() > 0) capture = {capture.start - bounds.start, capture.end - bounds.start};
     }
-    return {Match::Kind::kMessage, granule_.copy_text(message.substr(bounds.start, bounds.size())).data(),
-            captures.data()};
+    return {Match::Kind::kMessage, granule_.copy_text(message.substr(bounds.start, bounds.size())), captures.data()};
   }
 
   OpenGranule& granule_;
@@ -120,7 +119,7 @@ LabelColumn build_column(OpenGranule& granule, const RowList& rows, const Granul
     const TextRange range = match.captures[name_index];
     if (range == CaptureExtractor::kAbsentCapture) return kAbsentCode;
     if (range.size() > remaining_bytes) return kUndecidedCode;
-    const std::string_view text(match.text + (range.size() > 0 ? range.start : 0), range.size());
+    const std::string_view text = match.text.substr(range.size() > 0 ? range.start : 0, range.size());
     if (match.kind == Match::Kind::kMessage || !columnar::run_kernel<columnar::has_placeholder>(text)) {
       remaining_bytes -= text.size();
       return kFirstValueCode + dictionary.intern(text);

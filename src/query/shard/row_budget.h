@@ -15,7 +15,8 @@ class RowBudget {
   // Follows work that has taken about `cost_ns`.
   void add_cost(uint64_t cost_ns) {
     slice_.add_cost(cost_ns);
-    if ((cost_ns_ += cost_ns) < next_check_ns_) return;
+    cost_ns_ += cost_ns;
+    if (cost_ns_ < next_check_ns_) return;
     next_check_ns_ = cost_ns_ + kCheckPeriodNs;
     slice_.context.check_cancellation();
     // Reading the CPU time is a system call.
