@@ -126,6 +126,9 @@ class MessagePredicate {
     const bool is_alone = regexes_.size() == 1 && plain_texts_.empty() && patterns_.empty() && address_ranges_.empty();
     return is_alone ? regexes_[0].get() : nullptr;
   }
+  bool has_only_address_ranges() const {
+    return !address_ranges_.empty() && regexes_.empty() && plain_texts_.empty() && patterns_.empty();
+  }
   // True if containing one of the substrings is also sufficient.
   bool is_substring_search() const { return is_substring_search_; }
   const IdTokenSets& get_id_token_sets() const { return id_token_sets_; }

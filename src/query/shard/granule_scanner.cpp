@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "part/service_key.h"
+#include "query/shard/address_filter.h"
 #include "query/shard/regex_filter.h"
 
 namespace wintrail {
@@ -417,6 +418,11 @@ GranuleScanner::FoundRows GranuleScanner::find_substring_rows(const MessagePredi
   GranuleReader& reader = granule_.get_reader();
   const RowRange span{rows_.front(), rows_.back() + 1};
   FoundRows found;
+  if (predicate.has_only_address_ranges() && !predicate.searches_fields()) {
+    found.possible = rows_;
+    found.certain = take_rows_with_address(granule_, predicate, found.possible);
+    return found;
+  }
   for (const RequiredLiteral& substring : predicate.get_substrings()) {
     slice_.context.check_cancellation();
     RowList& rows = substring.is_sufficient ? found.certain : found.possible;

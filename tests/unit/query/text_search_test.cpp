@@ -65,7 +65,8 @@ class TextGenerator {
     return fmt::to_string(random.draw_index(random.draw_element<uint64_t>({10, 1000, 100'000})));
   }
   std::string draw_address() {
-    if (draw_irregular()) return draw_text({"::1", "2001:DB8::0a", "::ffff:10.1.2.3", "010.1.2.3", "110.1.2.3.4"});
+    if (draw_irregular())
+      return draw_text({"::1", "2001:DB8::0a", "::ffff:10.1.2.3", "010.1.2.3", "110.1.2.3.4", "a:1::1 .", "1:: ."});
     return fmt::format("{}.1.{}.{}", draw_text({"10", "10", "110"}), random.draw_index(4), random.draw_index(30));
   }
 
