@@ -271,7 +271,8 @@ std::string Replica::describe_problem() const {
   if (core_.log.get_epoch() == Epoch(0) && !start_problem.empty()) return start_problem;
   if (const Status store = core_.follower.check_store(); !store) return store.get_error().message;
   if (!start_problem.empty()) return start_problem;
-  if (core_.log.is_fenced()) return core_.log.check_participation().get_error().message;
+  // A replica that was fenced without a log cannot become current until the restore is repeated.
+  if (core_.log.is_fenced()) return make_fence_error(core_.shard, core_.log.get_fenced_epoch()).message;
   if (!core_.masks.get_problem().empty()) return core_.masks.get_problem();
   if (!core_.log.get_disk_problem().empty()) return core_.log.get_disk_problem();
   if (std::string problem = core_.log.get_branches().describe_unreadable_part(); !problem.empty()) return problem;

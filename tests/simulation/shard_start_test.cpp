@@ -182,6 +182,26 @@ TEST_F(ShardStart, ReplicasRebuildFromARestoredLogOfARetiredNode) {
   expect_convergence();
 }
 
+TEST_F(ShardStart, IncomingReplicaThatAloneWasFencedAsksForRestoreLog) {
+  options.node_count = 4;
+  start_cluster();
+  insert_pieces(kNodeA, 30);
+  drop_requests(MessageType::kReadCheckpoint, kNodeD);
+  cluster->get_store().cut_off_node(kNodeD);
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  cluster->find_process(kNodeD)->directory->adopt_map(cluster->get_newest_map());
+  cluster->run_for(1s);
+  ASSERT_TRUE(cluster->run_call(cluster->run_on_node<LogReport>(kNodeA, [](NodeProcess& process) {
+    return call_node(*process.network, kNodeD, FenceLogRequest{ShardId(0), Epoch(2)});
+  })));
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_NE(get_status(kNodeD).problem.find("restore-log"), std::string::npos) << get_status(kNodeD).problem;
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));
+  expect_convergence();
+}
+
 // A give-up fences every node that it asks. It may then fail, and no later restore-log asks a replaced node.
 TEST_F(ShardStart, ReplacedNodeRetiresDespiteTheFenceOfAFailedRestore) {
   options.node_count = 4;

@@ -30,6 +30,11 @@ std::optional<FormerPlacement> find_former_placement(NodeContext& context, Shard
 
 }  // namespace
 
+Error make_fence_error(ShardId shard, Epoch fenced_epoch) {
+  return make_error(ErrorCode::kLogDiverged, "shard {} awaits epoch {}; if restore-log has ended, run it again", shard,
+                    fenced_epoch);
+}
+
 ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& directory, Signal& changed)
     : context_(context),
       shard_(shard),
@@ -96,10 +101,7 @@ Status ShardLog::check_participation() const {
                       shard_);
   }
   if (!is_member()) return make_error(ErrorCode::kNotReplica, "shard {} is not on node {}", shard_, context_.node);
-  if (is_fenced()) {
-    return make_error(ErrorCode::kLogDiverged, "shard {} awaits epoch {}; if restore-log has ended, run it again",
-                      shard_, fenced_epoch_);
-  }
+  if (is_fenced()) return make_fence_error(shard_, fenced_epoch_);
   return Ok{};
 }
 

@@ -26,6 +26,8 @@ class LogObserver {
   virtual std::vector<LoggedPart> list_copies(BlockRange range) const = 0;
 };
 
+Error make_fence_error(ShardId shard, Epoch fenced_epoch);
+
 class ShardLog {
  public:
   // `changed` is notified after every change, here and in the replica's other components.

@@ -56,7 +56,7 @@ def _wait_for_three_voters(experiment: Experiment) -> float:
 
 def _wait_for_service(experiment: Experiment) -> float:
     return _wait_for_shards(experiment, "takes inserts and queries",
-                            lambda shard: shard["accepts_inserts"] and shard["serves_queries"])
+                            lambda shard: bool(shard["accepts_inserts"] and shard["serves_queries"]))
 
 
 def _expect_three_voters(experiment: Experiment, name: str = "seconds_until_three_voters") -> None:
@@ -148,7 +148,7 @@ def _flap_processes(experiment: Experiment, processes: list[Process]) -> None:
     """Each absence may end before, during or after the temporary moves, and each presence likewise."""
     generator, injector = experiment.generator, experiment.injector
     for _ in range(generator.randint(2, 4)):
-        with generator.choice([injector.stop_processes, injector.freeze_processes])(processes):
+        with injector.stop_processes(processes) if generator.random() < 0.5 else injector.freeze_processes(processes):
             time.sleep(generator.uniform(1, 8))
         time.sleep(generator.uniform(0, 6))
 
