@@ -116,6 +116,8 @@ bool PartFetcher::is_postponed(const LoggedPart& part) const {
   const uint32_t required_count = part.summary.byte_count > kFullBufferBytes ? 2 : 1;
   const auto transfer = transfers_.find(part.id);
   if (transfer != transfers_.end() && transfer->second.request_count >= required_count) return false;
+  // A retiring replica is about to delete all of its parts.
+  if (!core_.context.get_placement(core_.shard).is_temporary_replica(core_.context.node)) return true;
   // Only the result of a merge lets the replica delete its sources.
   return core_.parts.find_cover(part.blocks).empty();
 }
