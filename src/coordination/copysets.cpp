@@ -33,6 +33,7 @@ struct Copyset {
 std::vector<size_t> index_domains(const ClusterMap& map, std::string NodeRecord::* domain) {
   std::map<std::string_view, size_t> indexes;
   std::vector<size_t> node_indexes;
+  node_indexes.reserve(map.nodes.size());
   for (const NodeRecord& record : map.nodes)
     node_indexes.push_back(indexes.try_emplace(record.*domain, indexes.size()).first->second);
   return node_indexes;

@@ -177,8 +177,11 @@ Task<> ReplicaRegistry::remove_retired_replicas() {
       if (context_->is_placed_here(shard)) continue;
       bool is_obsolete =
           replicas_.at(shard)->check_open() && co_await replicas_.at(shard)->get_recovery().quarantine_given_up_shard();
-      if (const std::optional<EpochPosition> replacement = co_await find_replacement(shard))
-        is_obsolete = static_cast<bool>(co_await prepare_removal(shard, *replacement));
+      if (const std::optional<EpochPosition> replacement = co_await find_replacement(shard)) {
+        const Status status = co_await prepare_removal(shard, *replacement);
+        // A move back that this node's map lacks may have made it a voter meanwhile.
+        is_obsolete = status && !replicas_.at(shard)->get_core().log.is_member();
+      }
       if (!is_obsolete || !is_replaceable(shard)) {
         co_await sleep_for(context_->runtime, kRetirementCheckInterval);
         continue;

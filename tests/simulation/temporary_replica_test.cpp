@@ -183,6 +183,25 @@ TEST_F(TemporaryReplica, StoreIsNoEvidenceForItsProcessAtAnotherAddress) {
   expect_original_placement();
 }
 
+// The node would delete the log with which it has joined, and count as a lost disk.
+TEST_F(TemporaryReplica, FormerOneDoesNotJoinAgainWithAnOldMap) {
+  start_with_history();
+  replace_node_temporarily();
+  drop_requests(MessageType::kReplicaStatus, kNodeD);
+  cluster->start_node(kNodeC);
+  wait_until([this] { return !get_placement().is_moving(); });
+  cluster->run_for(2s);
+  cluster->get_store().cut_off_node(kNodeD);
+  drop_requests(MessageType::kClusterMap, kNodeD);
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+    if (!map.shards[0].is_moving()) start_move(map, {ShardId(0), kNodeC, kNodeD});
+  })));
+  cluster->run_for(5s);
+  EXPECT_EQ(count_entries(EntryType::kChangeReplicas), 4U);
+  heal_faults();
+  expect_convergence();
+}
+
 TEST_F(TemporaryReplica, IsReplacedWhenItFailsItself) {
   options.node_count = 5;
   start_with_history();

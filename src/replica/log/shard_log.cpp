@@ -249,7 +249,8 @@ LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_cou
           .store_incarnation = context_.directory.get_store_lease().get_incarnation(),
           .stored_position = get_stored_position(),
           .predecessors = list_predecessors(),
-          .lacks_saved_log = !is_saved_complete_,
+          // A node whose map does not place the shard here may be about to delete the log.
+          .lacks_saved_log = !is_saved_complete_ || !context_.is_placed_here(shard_),
           .may_have_retired = may_have_retired()};
 }
 
