@@ -147,6 +147,18 @@ TEST_F(TemporaryReplica, FetchesTheHistoryOnceAPeerIsDestroyed) {
   expect_original_placement();
 }
 
+TEST_F(TemporaryReplica, RetriesThatBothPeersConfirmCopyNoMergedPart) {
+  start_with_history();
+  const TestPiece second_piece = cluster->make_piece();
+  insert_piece(kNodeA, second_piece);
+  set_merges_paused(false);
+  wait_until([this] { return get_status(kNodeA).target_part_count == 1; });
+  replace_node_temporarily();
+  for (const TestPiece& piece : {old_piece, second_piece}) insert_piece(kNodeA, piece);
+  cluster->run_for(5s);
+  EXPECT_EQ(count_fetched_parts(kNodeD), 0U);
+}
+
 // Both peers are active, as far as the temporary replica can tell, but only it can give the second confirmation.
 TEST_F(TemporaryReplica, ConfirmsARetryInsideALargePartBehindABrokenLink) {
   options.replica.merge_policy.fan_in = 4;

@@ -96,10 +96,14 @@ void PartFetcher::expedite_block(BlockNumber block) {
   if (next == missing_parts.begin() || !core_.log.is_current()) return;
   const auto& [part, next_attempt_time, has_failed, lacks_space] = std::prev(next)->second;
   if (part.blocks.last < block) return;
-  const bool was_postponed = is_postponed(part);
-  ++transfers_[part.id].request_count;
-  // Waiters run later, so `part` stays valid.
-  if (was_postponed) core_.changed.notify_all();
+  if (is_postponed(part)) {
+    // The writer asks again only if the other peer has not confirmed either, which justifies the copy of a merged part.
+    Transfer& transfer = transfers_[part.id];
+    if (part.level > 0 && transfer.requested_blocks.insert(block).second) return;
+    transfer.is_awaited = true;
+    // Waiters run later, so `part` stays valid.
+    core_.changed.notify_all();
+  }
   // A large part would hold up the newest ones.
   if (urgent_count_ == 2 * kMaxUrgentFetches || part.summary.byte_count > kFullBufferBytes ||
       next_attempt_time > core_.context.get_time() || pushed_parts_.contains(part.id) ||
@@ -112,10 +116,8 @@ void PartFetcher::expedite_block(BlockNumber block) {
 
 bool PartFetcher::is_postponed(const LoggedPart& part) const {
   if (!postponer_.is_postponing()) return false;
-  // The writer asks again only if the other peer has not confirmed either, which justifies the copy of a large part.
-  const uint32_t required_count = part.summary.byte_count > kFullBufferBytes ? 2 : 1;
-  const auto transfer = transfers_.find(part.id);
-  if (transfer != transfers_.end() && transfer->second.request_count >= required_count) return false;
+  if (const auto transfer = transfers_.find(part.id); transfer != transfers_.end() && transfer->second.is_awaited)
+    return false;
   // A retiring replica is about to delete all of its parts.
   if (!core_.context.get_placement(core_.shard).is_temporary_replica(core_.context.node)) return true;
   // Only the result of a merge lets the replica delete its sources.

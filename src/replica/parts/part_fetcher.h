@@ -55,8 +55,10 @@ class PartFetcher {
     std::optional<uint64_t> logged_generation;
     bool is_running = false;
     bool has_tried_merging = false;
-    // The confirmations that have found the part missing.
-    uint32_t request_count = 0;
+    // Of the confirmations that have found the part postponed.
+    std::set<BlockNumber> requested_blocks;
+    // It is no longer postponed, because an acknowledgement waits for it.
+    bool is_awaited = false;
   };
 
   // What the missing blocks still need on the disk. 0 during a rebuild.
