@@ -17,7 +17,26 @@ In stress runs of release 0.3.0, one stopped shard of 60 took goodput to zero in
 
 ## Results
 
-MEASUREMENTS
+Real processes on loopback, 60 shards, 100,000 lines/s and 30 queries/s, on a shared 32-vCPU host at load averages of 50 to 150.
+
+| Run | Release 0.3.0 | With temporary replicas |
+|---|---|---|
+| Two of 24 machines with a common shard | 51% of mixed inserts failed, and goodput fell to zero (2 s apart) | 25 s apart, three runs of three: no probe failed; goodput 100% |
+| A site, and later a machine with a coordinator | 15 shards were down until a give-up (10 s apart) | 30 s apart, three runs of three: no probe failed from 20 s after the reboot, with no command |
+| Until every shard has three voters | 30 minutes, or never | 11.5 to 13.7 s in 14 outages, of which one was a site with the observer |
+| Longest acknowledgement across both moves | | 1.0 to 1.1 s, at a part interval of 1 s |
+| Until healthy after the return | | 14.5 to 15.7 s for a machine; 5.5 s for a site |
+| `flapping`, four rounds with 0.5% packet loss | | Every check of the history passed; convergence within 4.6 s |
+
+Failures that are 2 s or 10 s apart still stop a common shard, as before. The machines in the timed runs were killed or stopped, and not silent.
+
+The `slow-restarts` scenario counts the bytes that temporary replicas clone, as a share of all stored bytes.
+
+| Version | Cloned |
+|---|--:|
+| First | 13% |
+| A retiring temporary replica fetches no merge result | 4.5% |
+| A retry fetches a merged part only at its second request | Not measured yet |
 
 ## Comparison with witnesses
 
@@ -43,7 +62,7 @@ machine. Build them if those prove common; temporary replicas would still be nee
 - **"Skip the parts that end before the replica joined"** needs a record of that block. "Postpone each part of which it holds no block" needs none, and survives a restart.
 - **The temporary replica would have fetched the history after the return,** while it retires. It now keeps postponing. My first rule covered every retiring replica that rebuilds, and a scripted test showed that
   a replaced node's copy can be the last one. So the rule covers only former temporary ones.
-- **A retry in a large old part would never be confirmed** behind a broken link between the two peers, although both are active. A second request now fetches the part.
+- **A retry in a large old part would never be confirmed** behind a broken link between the two peers, although both are active. A second request for the block now fetches the part. Fetching small parts at the first request copied history for every retry.
 - **A confirmation of no blocks asked for block 1,** and so copied the oldest part after every change of the retention. Five of the first 1,500 seeds found it.
 - **`can_merge` needs no rule.** The last replica owns a merge only if neither other can.
 - **The return does not wait for the replica to catch up.** A current log suffices, and the shard is then in the same state as after any restart. It waits only if the temporary replica is complete and the other is not.
@@ -51,6 +70,8 @@ machine. Build them if those prove common; temporary replicas would still be nee
 - **No limit of 100 moves a second.** A batch waits for its slowest shard, so spreading the pauses would lengthen them.
 - **A silent machine was asked first** while the change was pending, which would have paused inserts for a timeout or two.
 - **The store's evidence lacked a new replica's address** for up to an hour, so it counted for a process at any address. That was true of every move.
+- **A former temporary replica could join again while its node was deleting it,** because that node's map was old. The loss of one real disk then counted as two. One seed in 3,000 found it.
+  The node now offers its log only if its own map places the shard there. An append that is delayed beyond a whole further move can still name a deleted log; the shard then refuses, and loses nothing.
 - **The kept history's holder may lack the common blocks.** With the chosen log only on a temporary replica, `--allow-data-loss` made the other replicas delete their own differently merged copies. One seed in 3,000 found it.
   Refusing the choice in `restore-log` would not suffice, because replicas can take that log from the store by themselves. They now remember such copies until their rebuild ends.
 
