@@ -109,6 +109,7 @@ class Merger {
         is_cancelled_(is_cancelled) {
     if (options.format_version == kPartFormatVersion) return;
     std::vector<RollupBuilder::Source> sources;
+    sources.reserve(parts_.size());
     for (const SourcePart& part : parts_) sources.push_back({part.file, part.footer, part.omitted_rows != nullptr});
     writer_.add_rollups(sources, options.min_rollup_source_row_count, [this] { check_cancellation(); });
   }
