@@ -73,7 +73,7 @@ class TextGenerator {
   // Few rows have each id, so that the index decides.
   std::string draw_id() {
     const uint64_t bits = 0x9e3779b97f4a7c15 * (1 + random.draw_index(60));
-    const std::string hex = fmt::format("{:016x}", bits);
+    std::string hex = fmt::format("{:016x}", bits);
     switch (id_kinds_[random.draw_index(id_kinds_.size())]) {
       case 0:
         return hex;
@@ -293,9 +293,9 @@ TEST(TextSearchTest, ACaptureOfALineWithVeryManyFieldsAgreesWithTheStage) {
 
 // The budget of a column ends within the granule, so its remaining rows go through the stages, in several steps.
 TEST(TextSearchTest, RowsBeyondTheBudgetOfAColumnAgreeWithTheStages) {
-  std::vector<TestRow> rows;
-  for (int64_t index = 0; index < 8000; ++index)
-    rows.push_back({kStartNs + index, "api", "", fmt::format("é {} {}", index % 1000, std::string(3000, 'x'))});
+  std::vector<TestRow> rows(8000);
+  for (int64_t index = 0; index < std::ssize(rows); ++index)
+    rows[index] = {kStartNs + index, "api", "", fmt::format("é {} {}", index % 1000, std::string(3000, 'x'))};
   TestShard shard;
   shard.insert_rows(rows);
   const CountScan scan{.query = R"({} | regexp ` (?P<digit>\d)\d ` | digit > 3)",
