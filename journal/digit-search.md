@@ -26,6 +26,30 @@ of each step, at load averages of 85 and 138, so compare only the ratios.
 
 The first version listed each template's columns in a loop of its own, whose length the processor mispredicted.
 
+## Variables before templates
+
+Without its templates a column cannot be decoded, because they give its size. So the variables now end with a directory of the
+columns with numbers of four digits or more, and each granule stores its longest run of digits outside variables. A substring
+with a longer run, of at least five digits, or with a hex run, is first looked for in those columns and in the hex values. The
+directory's greatest numbers also bound a JSON or logfmt key for a comparison. The stored size grew by under 0.2%.
+
+`tools/compare/measure_adhoc.py`, CPU ns a line, single runs at a load of 70 to 100:
+
+| Query | Before | Directories | And runs across two numbers |
+|---|--:|--:|--:|
+| Seven digits, all `incident` services | 30 | 18 | 9.0 |
+| The same in one service that has such numbers | 36 to 47 | 19 | 15 |
+| The same on real logs | 102 | 33 | 12 |
+| `duration_ms > 60000`, with the greatest numbers of the last column | 10.6 | 8.8 | 1.8 |
+
+The first version gave up on a granule in which two numbers are adjacent, as those of a run of over eight digits are. That was
+nearly every granule with hex ids, since one in 2,000 has only digits. Now it tests each cut of the substring: a number of eight
+digits must start with the digits after it, and another must end with those before it.
+
+A granule that has the run is searched again, with its templates. Shorter runs, as in `1234` or an IP address, are in every
+granule, so they always need the templates. An address takes 27 ns a line against a roofline of 4.4, and 200 on real logs, where
+[rendering only its bytes](template-matching.md) gained nothing.
+
 ## What is left
 
 A search that finds nothing in the templates already costs a quarter of this on `standard`, and nearly half on `incident` and
