@@ -142,7 +142,7 @@ Task<> Admission::delay_refusal(ErrorCode code, uint64_t upload_bytes, bool is_a
 // wait also bounds what one connection's retries cost.
 Duration Admission::get_max_credit_wait(const InsertRequest& request, uint64_t upload_bytes) const {
   // This connection will close, so the retry can reach a faster gateway, after its Retry-After of a second.
-  if (health_.get_demotion_start_time() > request.connection_start_time) return 1s;
+  if (is_connection_closing(request)) return 1s;
   return std::min<Duration>(2s + (3us * static_cast<int64_t>(upload_bytes)), kMaxWaitTime);
 }
 

@@ -47,6 +47,10 @@ class Admission {
   FairBudget& get_row_budget() { return row_budget_; }
   void serve_waiters() { credits_.serve_waiters(); }
 
+  // True if this gateway has sent its clients away since the request's connection was opened.
+  bool is_connection_closing(const InsertRequest& request) const {
+    return health_.get_demotion_start_time() > request.connection_start_time;
+  }
   bool is_short_of_cpu() { return credits_.is_saturated(); }
   void add_statistics(IngestStatistics& statistics) const;
 

@@ -118,6 +118,8 @@ class IngestGateway::Pipeline {
     request.names_containers_by_pod_label = directory_.get_map()->names_containers_by_pod_label;
     const BodyFormat format = request.format;
     Duration retry_age = request.retry_age >= min_retry_age_ ? request.retry_age : 0s;
+    // Its request is late already, and its client can move only after the response, so it waits for no regular seal.
+    const bool is_connection_closing = admission_.is_connection_closing(request);
     const bool is_sender_waiting = request.is_sender_waiting;
     const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
     ShardRouter router = batch_router_.get_router();
@@ -147,7 +149,8 @@ class IngestGateway::Pipeline {
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); },
          batch->identifies_retry ? retry_age : 0s},
         {flow.tenant_hash, std::move(reservation),
-         [this, ticket](Duration /*transit_time*/) { admission_.record_transfer(*ticket); }});
+         [this, ticket](Duration /*transit_time*/) { admission_.record_transfer(*ticket); },
+         /*is_resent=*/is_connection_closing});
     if (!receipt && receipt.get_error().code == ErrorCode::kRetryIncomplete && !batch->identifies_retry) {
       // This request may be a second event, so its retry stores it under a new key.
       key_lease.discard_key();
