@@ -31,7 +31,7 @@ The first version listed each template's columns in a loop of its own, whose len
 Without its templates a column cannot be decoded, because they give its size. So the variables now end with a directory of the
 columns with numbers of four digits or more, and each granule stores its longest run of digits outside variables. A substring
 with a longer run, of at least five digits, or with a hex run, is first looked for in those columns and in the hex values. The
-directory's greatest numbers also bound a JSON or logfmt key for a comparison. The stored size grew by under 0.2%.
+directory's greatest numbers also bound a JSON or logfmt key for a comparison. With columns of five digits or more, the stored size grew by under 0.2%; it was not measured again for four.
 
 `tools/compare/measure_adhoc.py`, CPU ns a line, single runs at a load of 70 to 100:
 
