@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -62,6 +63,9 @@ struct NodeContext : NodeEnvironment {
   // What the latest inserted part took to build and stage.
   Duration last_commit_time{};
   Semaphore chunk_permits;
+  // The placements whose moves have finished here, until one update of the cluster map records them all.
+  std::map<ShardId, ShardPlacement> finished_moves;
+  Semaphore finished_moves_lock{runtime, 1};
   // Notified once a second. One timer for all periodic work minimizes the wake-ups of an idle node, and lets polls
   // share a request.
   Signal tick;

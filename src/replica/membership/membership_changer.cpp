@@ -159,9 +159,17 @@ Task<> MembershipChanger::record_finished_move() {
   // A stale log may name the same replicas from before this node left the shard, and then lacks no part.
   const ShardPlacement finished = core_.context.get_placement(core_.shard);
   if (!co_await core_.follower.sync_with_store() || !is_move_finished()) co_return;
-  const Status status = co_await core_.context.directory.update_map([shard = core_.shard, finished](ClusterMap& map) {
-    if (get_placement(map, shard) == finished) map.shards[shard.value].retiring_replicas.clear();
-  });
+  // A site's return finishes a move of every shard at once, and each update of the map conflicts with all others.
+  NodeContext& context = core_.context;
+  context.finished_moves[core_.shard] = finished;
+  const auto lock = co_await context.finished_moves_lock.acquire_permit();
+  if (context.finished_moves.empty()) co_return;
+  const Status status =
+      co_await context.directory.update_map([moves = std::exchange(context.finished_moves, {})](ClusterMap& map) {
+        for (const auto& [shard, placement] : moves) {
+          if (get_placement(map, shard) == placement) map.shards[shard.value].retiring_replicas.clear();
+        }
+      });
   if (!status) spdlog::warn("shard {}: cannot record the finished move: {}", core_.shard, status.get_error().message);
 }
 
