@@ -68,6 +68,24 @@ TEST_F(TemporaryReplica, RestartCopiesNoHistory) {
   EXPECT_THAT(list_part_paths(kNodeA), testing::IsSupersetOf(old_paths));
 }
 
+TEST_F(TemporaryReplica, FormerOneCopiesNoHistoryAfterItsOwnRestart) {
+  start_with_history();
+  replace_node_temporarily();
+  cluster->kill_node(kNodeD);
+  cluster->start_node(kNodeC);
+  wait_until([this] { return !get_placement().is_moving(); });
+  // The replica is deleted only once all three others have answered.
+  cluster->kill_node(kNodeB);
+  cluster->start_node(kNodeD);
+  cluster->run_for(2s);
+  restart_node(kNodeD);
+  const std::vector<std::string> paths = list_part_paths(kNodeD);
+  cluster->run_for(5s);
+  EXPECT_TRUE(get_status(kNodeD).is_current);
+  EXPECT_THAT(paths, testing::IsEmpty());
+  EXPECT_EQ(count_fetched_parts(kNodeD), 0U);
+}
+
 TEST_F(TemporaryReplica, ShortAbsenceMovesNothing) {
   start_with_history();
   cluster->cut_power(kNodeC);

@@ -4,11 +4,11 @@
 
 namespace wintrail {
 
-// A replica that opens as a retiring one may have missed the map in which it was temporary.
+// A replica that opens outside the placed ones may have been temporary in an earlier map, or before a restart.
 HistoryPostponer::HistoryPostponer(ShardCore& core) : core_(core) {
   const ShardPlacement& placement = core.context.get_placement(core.shard);
-  was_temporary_ = placement.is_temporary_replica(core.context.node) ||
-                   contains_node(placement.retiring_replicas, core.context.node);
+  was_temporary_ =
+      placement.is_temporary_replica(core.context.node) || !contains_node(placement.replicas, core.context.node);
   tasks_.spawn_task(watch_peers());
 }
 
