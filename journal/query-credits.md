@@ -46,3 +46,24 @@ another. One run each, unless several are listed.
 **Inserts from the flood's own address are not protected** once they need a new connection: they took up to 32 s on separate machines. Telling
 them from queries takes the handshake, which is the cost to avoid. Established health probes of such a host now keep their priority, so that
 shippers need fewer new connections; that was not measured. A flood from hundreds of hosts with under 64 connections each meets only the credits. Cheap queries from the flood's address share its socket backlog.
+
+## Pacing
+
+The stress test sends 5,000 incident queries a second, from the inserts' address, to six nodes on two cores that answer about 500. Inserts had 7% of their goodput and took up to 36 s. A profile showed 80% of the CPU time in
+event loops and query threads. Credits return after 50 ms, so they stop limiting exactly when replies are late for lack of CPU: six gateways still start 30,000 shard requests a second.
+
+Each figure is the longest acknowledgement in one run, on a host with a load average of 40 to 150. The commit window changed between the first rows too.
+
+| Version | Longest | Why it was left |
+|---|--:|---|
+| A shape with a backlog starts one query at a time while the loop is busy | 2.0 s, and 4.3 s as the flood ended | Other hosts' queries waited behind it. |
+| 64 credits for 250 ms, with shapes in turn | 3.6 to 18 s | A frequent cheap shape starved in the unit test. |
+| 32 credits for 500 ms, only for shapes with a backlog | 41 s | The flood has 17 shapes, and went on in those without a backlog. |
+| And their host's other shapes run one at a time; also with a fixed pace | 36 s; 28 to 41 s | Those still started 25 to 190 queries a second on each gateway. |
+| A fixed pace for the whole host | 2.3 to 3.1 s | **It outlasted its cause.** In the simulator, the host's ordinary queries then kept their own backlog. |
+| A pace that follows the loop's spare time | 2.9 s | The first 100 ms were not paced. |
+| And it starts at 16 waiters, whatever their age | 2.8 s | Another host's queries were paced too. |
+| **And only for hosts with at least the mean of the waiters, from 100 credits a second** | See [fault-testing.md](../docs/fault-testing.md#results) | |
+
+What remains is the first two seconds, in which the flood opens about 3,000 connections and the caches are cold. After them, acknowledgements stay within about 1.5 s. Ordinary queries from the flood's address and tenant
+fail with it, because nothing tells them apart. Those of other hosts no longer fail: `other-host-query-flood` had 121 failed attempts, and now has none, so it is no longer a known bug.

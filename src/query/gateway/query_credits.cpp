@@ -13,8 +13,8 @@ constexpr size_t kMinBacklogLength = 16;
 constexpr Duration kMinBacklogAge = 100ms;
 // The pause for each credit of a paced query. It rises while the event loop is busy, and falls while it is not.
 constexpr Duration kMinCreditPause = 50us;
-constexpr Duration kMaxCreditPause = 4ms;
-constexpr Duration kMaxQueryPause = 500ms;
+constexpr Duration kMaxCreditPause = 10ms;
+constexpr Duration kMaxQueryPause = 1s;
 
 }  // namespace
 

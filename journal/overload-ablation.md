@@ -1,0 +1,46 @@
+# What each overload mechanism earns
+
+## Method
+
+The commit "Add switches that turn each overload mechanism off" reads `WINTRAIL_OFF`, and the next one removes it. Each row is the load simulator with the arguments of its CTest entry, one seed, on the code of
+`48aca504`. Goodput is relative to the ordinary load, and times are the longest acknowledgement. **Only the commit window was also switched off on real processes.**
+
+| Switched off | Scenario | On | Off | Fate |
+|---|---|--:|--:|---|
+| The first `CommitWindow` | `small-gateways`, `burst`, `new-agents` | 0.27, 1.90, 1.33 | 0.30, 1.90, 1.28 | [Replaced](commit-window.md), with its three input signals |
+| | The restart with timeouts, on real processes | 21% | 152% | |
+| Credit for transit time | `slow-network`, with batches of 125 kB, 2 MB and 5 MB † | 1.01, 1.02, 1.03 | 1.00, 0.99, 0.99 | Deleted. The longest acknowledgements were 4.5, 3.3 and 7.5 s with it, and 3.2, 4.1 and 4.4 s without. |
+| A size class's credit | `new-agents`; `burst` | 1.33; 5.8 s | 1.08; 7.9 s | Kept |
+| A flow's credit | `burst-and-storm`; `burst` | 1.4 s; 1.90 | 1.8 s; 2.15 | Kept for single services, and deleted for senders of mixed batches |
+| The pause of uploads | `burst`; `new-agents` | 1.90; 1.33 | 1.60; 1.39 | Kept, but a body of one step no longer pauses for its class |
+| Link credit for uploads | `burst` | 1.90 | 1.44 | Kept |
+| `LinkWindow` as a whole | `burst`; `burst-and-storm` | 1.90; 1.4 s | 1.41; 2.4 s | Kept |
+| Its estimate of external delay | `slow-network` | 4.5 s | 12.3 s | Kept |
+| The uploads' `GuaranteedRate` | `slow-network`, with batches of 2 MB † | 1.02 | 0.04 | Kept |
+| The shards' `GuaranteedRate` | `slow-network` | 1.01 | 0.60 | Kept |
+| A writer's credit, so that everything is pushed | `burst-and-storm`; `burst` | 1.4 s; 1.90 | 6.9 s; 2.59 | Kept for fairness, although it costs goodput |
+| Delayed refusals | `new-agents` | 1.33 | 0.93 | Kept |
+| Credit for discarding | `new-agents`; `burst` | 1.33; 1.90 | 1.23; 1.97 | Kept. It was built for `upload-flood`, which was [0.02 without it](byte-credits.md#refused-bodies-filled-the-link). |
+| The newest request first | `new-agents` | 1.33 | 1.17 | Kept |
+| Deferred handshakes | `small-gateways`, from 5 to 10 s | 0.20 | 0.14 | Kept. They now follow the admission queue. |
+| The flow of late handshakes | `small-gateways` | 0.27 | 0.02 | Kept |
+| Demotion of machines | `bad-machines` | 1.3 s | 4.4 s | Kept |
+| Demotion of a gateway | `slow-gateway` | 2.0 s | 12.5 s | Kept; see below |
+| `QueryCredits` | `query-flood` | 1.00 | 0.63 | Kept, and [extended](query-credits.md#pacing) |
+| `RetryBudget` for inserts | Seven scenarios | | Identical | **It earns nothing here.** No scenario has a shard that refuses for long, which is what it is for. |
+| `RetryBudget` for queries | `query-flood`; `other-host-query-flood` | 6,660; 121 failed attempts | 6,169; 52 | **It earns nothing here.** |
+
+† The larger batches ran on the new commit window.
+
+The `RetryBudget` was not deleted, because the delivery and the hedging of queries were being rewritten at the same time. It is the first candidate, now that a shard in an outage is refused without an attempt.
+The simulator has no sockets, so the `DeferredPoller`, the refusal of a flood's queries and the closing of its connections were not measured. Neither were the memory budgets, which bound memory.
+
+So most mechanisms earn their place in some scenario, and the hope of replacing them with one was not met. Three of them limit the same uploads (link credit, class credit and the window), and only single removals were tried.
+
+## A gateway's demotion
+
+On separate machines, gateways sent their clients away ten times at mean delays of 61 to 236 ms, from stolen CPU, and such moments coincided with acknowledgements of 3 to 4 s. A demotion now also needs a mean delay of 250 ms.
+This was not run on separate machines again.
+
+After pieces began to share row batches, `slow-gateway` took 2.5 to 2.95 s with seeds 1 to 3. Neither the thresholds, the order of the queue nor the credits changed that by more than 0.1 s. A client can move only after its next response, so the
+last requests of a closing connection now count as resent, and are sealed at once: 1.6 to 1.8 s with seeds 1 to 4. Doing that for every request of a demoted gateway raised the later p99 to 1.7 s.
