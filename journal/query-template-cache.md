@@ -1,5 +1,7 @@
 # Searching a busy service for a new word
 
+[Stored rollups](stored-rollups.md) have replaced this cache, and kept its fragments.
+
 ## Problem
 
 Queries pick services by their traffic, so the mean substring count covers 100M lines, and one in eleven covers the
