@@ -103,6 +103,28 @@ def test_rebalance_gathers_the_shards_of_a_grown_cluster_in_copysets(tmp_path):
         cluster.check_lines()
 
 
+def test_status_names_the_voters_to_start_and_not_the_returned_replica(tmp_path):
+    with make_cluster(tmp_path, "--nodes", 5, "--shards", 1, node_flags=["--temporary-replica-after", "1s"]) as cluster:
+        def get_shard():
+            return cluster.get_status()["shards"][0]
+
+        cluster.insert_lines()
+        _, peer, absent_node = get_shard()["placement"]
+        cluster.kill_processes(absent_node)
+        wait_until(lambda: all(replica.get("voting") for replica in get_shard()["replicas"]), "three replicas vote")
+        assert f"Temporary replicas stand in for {absent_node} in shards: 0" in cluster.get_status()["problems"]
+        voters = sorted([peer, get_shard()["placement"][2]])
+        cluster.kill_processes(*voters)
+        cluster.run_cluster_command("start", absent_node)
+        wait_until(lambda: get_shard()["missing_voters"] == voters, "the status names both voters")
+        command = f"systemctl start wintrail-node@{voters[0].removeprefix('node-')}"
+        assert (f"Start one of {', '.join(voters)} with the old disk (`{command}`) for shards: 0"
+                in cluster.get_status()["problems"])
+        cluster.run_cluster_command("start", voters[0])
+        wait_until(lambda: get_shard()["accepts_inserts"], "the shard takes inserts")
+        cluster.check_lines()
+
+
 def test_rolling_restart_fails_no_request(tmp_path):
     with make_cluster(tmp_path) as cluster:
         with cluster.run_load(tmp_path / "report.json"):
