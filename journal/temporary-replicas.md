@@ -23,12 +23,12 @@ Real processes on loopback, 60 shards, 100,000 lines/s and 30 queries/s, on a sh
 |---|---|---|
 | Two of 24 machines with a common shard | 51% of mixed inserts failed, and goodput fell to zero (2 s apart) | 25 s apart, three runs of three: no probe failed; goodput 100% |
 | A site, and later a machine with a coordinator | 15 shards were down until a give-up (10 s apart) | 30 s apart, three runs of three: no probe failed from 20 s after the reboot, with no command |
-| Until every shard has three voters | 30 minutes, or never | 11.5 to 13.7 s in 14 outages, of which one was a site with the observer |
-| Longest acknowledgement across both moves | | 1.0 to 1.1 s, at a part interval of 1 s |
-| Until healthy after the return | | 14.5 to 15.7 s for a machine; 5.5 s for a site |
+| Until every shard has three voters | 30 minutes, or never | 11.5 to 14.0 s in 26 outages, of which one was a site with the observer |
+| Longest acknowledgement across both moves | | 1.0 to 1.2 s, at a part interval of 1 s |
+| Until healthy after the return | | 13.2 to 15.7 s for a machine; 5.5 s for a site |
 | `flapping`, four rounds with 0.5% packet loss | | Every check of the history passed; convergence within 4.6 s |
 
-Failures that are 2 s or 10 s apart still stop a common shard, as before. The machines in the timed runs were killed or stopped, and not silent.
+Failures that are 2 s or 10 s apart still stop a common shard, as before.
 
 The `slow-restarts` scenario counts the bytes that temporary replicas clone, as a share of all stored bytes.
 
@@ -36,7 +36,13 @@ The `slow-restarts` scenario counts the bytes that temporary replicas clone, as 
 |---|--:|
 | First | 13% |
 | A retiring temporary replica fetches no merge result | 4.5% |
-| A retry fetches a merged part only at its second request | Not measured yet |
+| A retry fetches a merged part only at its second request. This was a wrong guess at the cause. | 5.6% |
+| A former temporary replica still postpones after its own node's restart | 0 |
+
+The last cause was real history. A retired replica is deleted only while all three others answer, and one each second, so in a rolling restart some outlasted their own node's turn.
+
+With 600 shards on 12 nodes and a frozen site, every shard had three voters after 15.4 and 15.7 s, and no acknowledgement during the moves took over 1.3 s. The return took 53.5 s, because
+each finished move updated the cluster map by itself. One update for all of a node's finished moves made that 6.2 s.
 
 ## Comparison with witnesses
 
@@ -77,6 +83,7 @@ machine. Build them if those prove common; temporary replicas would still be nee
 
 ## Remains
 
+- Retired replicas are deleted one at a time, with a pause of 2 s for each that must stay.
 - A shard has one move at a time. During a long drain or rebuild, and beside a temporary replica, a further failure leaves it with two voters.
 - The observer's timers restart when it fails, which adds up to 2 s and a probe's timeout.
 - A reachable node with a full or stalled disk gets no temporary replicas.
