@@ -56,7 +56,8 @@ Task<Status> run_probe_step(NodeEnvironment environment, NodeId node, ProbeLocat
 
 Task<Status> probe_location(NodeEnvironment environment, std::string location) {
   const ReplicaSet nodes = list_storage_nodes(*environment.directory.get_map());
-  ProbeLocationRequest request{std::move(location), environment.runtime.draw_random(), ProbeStep::kWriteToken};
+  ProbeLocationRequest request{std::move(location), environment.runtime.draw_random(), ProbeStep::kWriteToken,
+                               /*is_in_use=*/environment.directory.get_map()->tiering.has_value()};
   Status status = co_await run_probe_step(environment, nodes.at(0), request);
   if (!status) co_return status;
   request.step = ProbeStep::kCheck;

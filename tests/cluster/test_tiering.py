@@ -179,6 +179,14 @@ def test_deletion_backup_repair_restore_and_retention_with_a_directory(tmp_path)
         tier_all_parts(cluster, location)
         assert json.loads(cluster.run_command("admin", "backup", backup, "--json").stdout)["copied_bytes"] == 0
 
+        # An unmounted volume leaves an empty directory.
+        (tmp_path / "objects").rename(tmp_path / "unmounted")
+        (tmp_path / "objects").mkdir()
+        response = cluster.send_request("POST", "/api/v1/admin/set-tiering", location=location)
+        assert response.status == 400 and "/marker" in response.parse_json()["error"]["message"]
+        (tmp_path / "objects").rmdir()
+        (tmp_path / "unmounted").rename(tmp_path / "objects")
+
         first_objects, query = list_objects(), f'{{}} |= "{make_trace_id(2, 700)}"'
         assert len(query_old_lines(cluster, query).parse_json()["lines"]) == 1
         cluster.run_command("admin", "delete", query, "--yes", "--wait")

@@ -58,7 +58,10 @@ Task<Status> serve_location_probe(NodeContext& context, ProbeLocationRequest req
                            // The client would keep a refused location open, and hide the causes of errors.
                            const std::unique_ptr<ObjectStore> store = open_store(request.location);
                            const std::string token_name = format_object_name(directory, PartId(request.token_id));
-                           if (request.step <= ProbeStep::kCheck) check_root(*store, directory, data_directory);
+                           if (request.step <= ProbeStep::kCheck) {
+                             check_root(*store, directory, data_directory);
+                             if (request.is_in_use) client->check_marker({request.location, directory});
+                           }
                            if (request.step == ProbeStep::kWriteToken) return write_probe(*store, token_name);
                            if (request.step == ProbeStep::kCheck) {
                              run_with_retries(kRetryTimeout, [&] {
@@ -67,7 +70,8 @@ Task<Status> serve_location_probe(NodeContext& context, ProbeLocationRequest req
                              return;
                            }
                            run_with_retries(kRetryTimeout, [&] { store->remove_object(token_name); });
-                           if (request.step == ProbeStep::kAccept) client->write_marker({request.location, directory});
+                           if (request.step == ProbeStep::kAccept && !request.is_in_use)
+                             client->write_marker({request.location, directory});
                          });
 }
 

@@ -11,7 +11,7 @@ struct NodeContext;
 enum class ProbeStep : uint8_t {
   kWriteToken,  // At one node.
   kCheck,       // At every node: reads the token, and writes, lists and deletes an object of its own.
-  kAccept,      // At the first node again: deletes the token, and writes the directory's marker.
+  kAccept,      // At the first node again: deletes the token, and writes a new location's marker.
   kReject,      // Instead: only deletes the token.
 };
 
@@ -22,6 +22,8 @@ struct ProbeLocationRequest {
   std::string location;
   uint64_t token_id = 0;
   ProbeStep step = ProbeStep::kCheck;
+  // The location must have its marker already. A new marker would make an unmounted volume count as the location.
+  bool is_in_use = false;
 };
 
 Task<Status> serve_location_probe(NodeContext& context, ProbeLocationRequest request);
