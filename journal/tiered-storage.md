@@ -16,8 +16,8 @@ The design inferred 1 MB for a part of 0.8 GB, and the target was 0.5%. `part_be
 | Stub with batch keys | 6,149,769 | 1.33% |
 | Object, without keys in its stub | | 106.9% |
 
-So the keys decide. They stay only within twice the deduplication window, which a busy shard has left after two hours. Other line shapes were not measured,
-and the part had no rollups yet. They are in the object, and only their directory is in the stub.
+So the keys decide. They stay only within twice the deduplication window, which a busy shard has left after two hours. Other line shapes were not measured.
+Rollups came later, and only their directory is in the stub: it then has 499,525 of 479,539,441 bytes, or 0.10%.
 
 ## Where the design was changed, and why
 
@@ -48,6 +48,8 @@ reader, and up to 64 slices share a scan.
 - The design says that only `--allow-data-loss` can keep a log from before a collection. In the round with two give-ups, all three disks of a shard return to
   snapshots, and a plain `--give-up` keeps a log that names an expired and deleted object (1 of 12,000 seeds). No replica can know that. It is reported as a lost object,
   and the manual says so. Two old disks and a temporary replica do the same.
+- A history also collects objects after a given-up node has returned with an incomparable one. If the operator then keeps the returned history, it names a deleted object (1 of
+  about 10,000 seeds). The given-up node was no voter, so the rule holds, but this case can be avoided. **It is not fixed.** The simulator gives such objects up.
 - A kept log that only a temporary replica had named a stub that no disk had, and its lines were given up although the object was intact. A stub is now read from its
   object's end when no peer has it.
 - A source that was quarantined after a read error was deleted before its `CommitUpload` was quorum-durable.
@@ -58,6 +60,9 @@ reader, and up to 64 slices share a scan.
   during an outage. Rollups are skipped for the same reason.
 - A wait for the storage counted as a scan step's time, so each step ended after one granule and opened the part again. Without a cache, one query took 1,900 GETs.
 - SeaweedFS creates a bucket on the first write, and so did a mistyped directory. The probe now lists first, and the directory must exist.
+
+An independent tester found that a repeated `set-tiering` wrote the marker into an empty mount point. The nodes then called every object lost, and uploaded new parts to
+the wrong volume. Only the first `set-tiering` now writes the marker.
 
 ## Results
 
@@ -76,10 +81,10 @@ and no wrong one. It ended with a node killed in a multipart upload.
 
 Before the issue's tier is done:
 
-1. Run 100,000 seeds. About 25,000 ran over the session, on several versions of the code.
-2. Have an independent tester read the code and try to lose an object.
-3. Measure the p99 on a quiet machine, the cold queries with parts of production size and several shards on a node, and the stub with rollups and other line shapes.
-4. `commit-superseded-upload` is the one planted bug of eight that no seed has caught. It needs a superseded uploader to resume during its successor's upload.
+1. Run 100,000 seeds. About 40,000 ran over the session, on several versions of the code.
+2. Give an independent tester more time. One had 15 minutes.
+3. Measure the p99 on a quiet machine, the cold queries with parts of production size and several shards on a node, and the stub with other line shapes.
+4. Pause collection while a node reports an incomparable lineage; see the counterexample above.
 5. Run both fuzz targets in the sanitizer tree. They ran without sanitizers: 5.9 million stubs and 1.0 million credentials, without a failure.
 6. Test Amazon S3 and a real token service. Only SeaweedFS and local mocks were used.
 

@@ -14,6 +14,16 @@ constexpr int kMaxAttemptCount = 12;
 
 Task<> run_in_background(Task<Status> call) { (void)co_await call; }
 
+bool has_lost_object(CheckedCluster& cluster) {
+  for (ShardId shard; shard.value < cluster.get_options().get_max_shard_count(); shard = shard + 1) {
+    for (const NodeId node : cluster.get_nodes()) {
+      const auto status = cluster.get_replica_status(node, shard);
+      if (status && status->tier.lost_object_count > 0) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void ForkedHistories::run_round() {
@@ -77,8 +87,16 @@ void ForkedHistories::run_round() {
     }
   }
   restore_logs(consent, std::nullopt);
-  give_up_lost_parts(/*has_old_disks=*/is_incomparable);
-  if (wait_until_solved(cluster_, [&] { return find_problem(second, first); })) check_positions(second, first);
+  give_up_lost_parts();
+  const auto find_remaining_problem = [&] {
+    // The rejected history may have collected an object that the kept one names. Only a later scrub may notice that.
+    if (is_incomparable && has_lost_object(cluster_)) {
+      restore_logs({.allows_data_loss = true}, std::nullopt);
+      cluster_.run_for(10s);
+    }
+    return find_problem(second, first);
+  };
+  if (wait_until_solved(cluster_, find_remaining_problem, 120s)) check_positions(second, first);
 }
 
 NodeId ForkedHistories::draw_node(std::optional<NodeId> excluded_node) {
@@ -148,18 +166,11 @@ void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId>
 }
 
 // The store may have returned to the first history, whose parts in a shard without the witness are gone.
-// Disks from before the first history may name an object that it has collected.
-void ForkedHistories::give_up_lost_parts(bool has_old_disks) {
+void ForkedHistories::give_up_lost_parts() {
   cluster_.run_for(10s);
-  bool has_loss = absl::StrContains(describe_replicas(cluster_), "cannot obtain part");
+  const bool has_loss = absl::StrContains(describe_replicas(cluster_), "cannot obtain part");
   // If only a temporary replica had the kept log, the lost parts have common pieces, which are appended or quarantined.
   may_quarantine_logs_ |= has_loss && cluster_.get_options().repair;
-  for (ShardId shard; has_old_disks && shard.value < cluster_.get_options().get_max_shard_count(); shard = shard + 1) {
-    for (const NodeId node : cluster_.get_nodes()) {
-      const auto status = cluster_.get_replica_status(node, shard);
-      has_loss |= status && status->tier.lost_object_count > 0;
-    }
-  }
   if (has_loss) restore_logs({.allows_data_loss = true}, std::nullopt);
 }
 

@@ -35,7 +35,7 @@ class ForkedHistories {
   void restart_cluster(std::optional<NodeId> absent_node, const StoreImage& store_image);
   History create_history(NodeId absent_node);
   void restore_logs(RestoreConsent consent, std::optional<NodeId> absent_node);
-  void give_up_lost_parts(bool has_old_disks);
+  void give_up_lost_parts();
   void inject_faults(std::optional<RestoreConsent> consent);
   void check_refusal(NodeId witness, const History& first, const History& second);
   std::optional<std::string> find_problem(const History& kept, const History& rejected);
