@@ -8,7 +8,7 @@ A key took 14.6 bytes on the writer and again on the standby. With 242 pieces fo
 
 | Option | Memory | Verdict |
 |---|---|---|
-| Groups of 20 at 600 shards | 30 pieces instead of 242, so 124 GB by arithmetic | Needs no code (`--shards-per-group`), but a query for one service asks 20 shards instead of 2. |
+| Groups of 20 at 600 shards | 30 pieces instead of 242, so 124 GB by arithmetic | Needs no code (`--shards-per-group`), but a query for one service asks 20 shards instead of 2. [shard-batches.md](shard-batches.md#measurements) has its CPU time. |
 | Short fingerprints, checked against the keys in the parts | 3.5 bytes, twice | Not built. A false match reads a page of 256 KiB, so the fingerprints must stay long. |
 | Files, with filters on both replicas | 9 bits for each filter | Not built. About 6% of the lookups would read the disk. |
 | **Files, with filters only where keys are looked up** | 2.84 bytes | Chosen |
@@ -36,4 +36,4 @@ Sorting a block's keys by bucket before the search gained nothing (839 ns), and 
 - A standby reads the filters when it takes over: 130 MB for 58 million keys. That was not timed at this size. On real processes with 900,000 keys in three files, the writer held 2.3 MB and the standby 0.3 MB. After a kill of the writer, all of 20 old retries were recognised, each within 66 ms.
 - A shard that has files sends gateways no Bloom filter after a routing change. It has more than the 262,144 keys at which those ended anyway.
 
-A third of the simulator's seeds write a file every few blocks. It finds `skip-key-files` and `skip-unwritten-keys` at the second seed.
+A third of the simulator's seeds write a file every few blocks. It finds `skip-key-files` and `skip-unwritten-keys` at the second seed. With files in every seed, 7,999 of 8,000 passed. The other lacked a tiered object after a choice of lineage.

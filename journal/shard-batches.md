@@ -49,8 +49,15 @@ cache while they waited, takes back most of what the bookkeeping and the sockets
 On a quiet machine, one run of 20 s at 2M lines/s on 9 nodes gave 216,000 lines per CPU-second for `ebc1ab7` and 242,000 with this change and the first changes to seals and decoders.
 The acknowledgement p99 was 1,174 and 1,081 ms.
 
-`measure_shard_counts.py 60 600 --rates 125000 625000 --seconds 9`, both releases at once at a load average of 85, gave 2,509 and 3,804 ns for a further line with `ebc1ab7`, and 2,725 and 3,531 now.
-Both runs at 60 shards fell behind their rate, so the ratios of 1.5 and 1.3 are rough.
+**The target of 1.3 times the CPU at 600 shards is not shown.** `measure_shard_counts.py --rates 125000 625000 --seconds 9` gave these nanoseconds for a further line at load averages of 75 to 90. Most clusters fell behind their rate, and none had a full window of keys.
+
+| | 60 shards | 600 shards | 600 shards in groups of 20 |
+|---|--:|--:|--:|
+| `ebc1ab7` | 2,509 | 3,804 | |
+| This change, at the same time | 2,725 | 3,531 | |
+| `d83b5c4f`, three clusters at once, twice | 2,610; 2,785 | 5,269; 6,752 | 3,562; 4,632 |
+
+So 600 shards cost 1.3 to 2.4 times as much as 60. Groups of 20, which make as many pieces as 60 shards do, cut that by a third, and make a query for one service ask ten times the shards. The default stays 2.
 
 **One gateway does not take 4M lines/s.** Offered that from a cold start on a quiet machine, `ebc1ab7` acknowledged 0.2 to 2.8M a second and this change 1.1 to 2.4M, with thousands of refusals a second. The event loop used 0.93 cores.
 Its profile is flat: waking workers and peers 11%, copies 5%, the polling of paused uploads about 5%, and the pieces 3%. So the pieces are not its limit. Reading, decoding and answering a request on one worker, or an event loop for each core, would be the next designs.
@@ -79,7 +86,7 @@ A mixed batch waits for the last of its shards, and the nodes seal in turn, so i
 | An early seal for a piece that is 100 ms late, instead of 250 | 1.05; 1.34 | 2.53; 5.82 |
 
 The model has no stolen CPU time, which is the likely cause of the 1,278 ms [on separate machines](where-the-time-goes.md). A last flush that is 23 ms late misses its seal, and its pieces then take up to 180 ms more than an interval.
-The next step is to count missed seals on such machines.
+The next step is to count missed seals on such machines. With 600 shards on 400 nodes, 70 gateways and 4M lines/s, the model gives a p99 of 1.03 s. No real run at 600 shards had enough CPU; the best had 1.31 s.
 
 ## A shard that is down
 
