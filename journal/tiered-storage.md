@@ -54,6 +54,8 @@ reader, and up to 64 slices share a scan.
   object's end when no peer has it.
 - A source that was quarantined after a read error was deleted before its `CommitUpload` was quorum-durable.
 
+A commit of a damaged object, in one seed, was the simulated bucket's error: the verifying read flipped back the bit that the write had flipped.
+
 ## What the cluster tests found
 
 - A substring search for an id asked the object's id index even if the stub had every granule of its time range. One row with a wrong clock thus made a last-hour query fail
@@ -84,12 +86,11 @@ Before the issue's tier is done:
 1. Run 100,000 seeds. About 40,000 ran over the session, on several versions of the code.
 2. Give an independent tester more time. One had 15 minutes.
 3. Measure the p99 on a quiet machine, the cold queries with parts of production size and several shards on a node, and the stub with other line shapes.
-4. Fix the simulator's open failures, of about 1 in 10,000 seeds each:
-   - After a choice between incomparable histories, the kept one can name an object that the other has collected. Pausing collection while a node reports an incomparable
-     lineage would cover the case above, but not a collection before that node's return. Once such an object is given up, the round can end with "piece N is visible 0 times".
-     Whether the rejected history's newer object still has those lines was not checked. Keeping the older objects until every given-up machine is removed would cover all cases.
-   - "Node N has dropped its copy, whose commit only it has recorded", just after the other recorder's disk was wiped. `ObjectChecker::check_commit` polls, and probably
-     missed that both had recorded it. That was not confirmed.
+4. Fix the simulator's open failure, of about 1 in 10,000 seeds.
+   After a choice between incomparable histories, the kept one can name an object that the other has collected. Pausing collection while a node reports an incomparable
+   lineage would cover the case above, but not a collection before that node's return. Once such an object is given up, the round can end with "piece N is visible 0 times".
+   Whether the rejected history's newer object still has those lines was not checked. Keeping the older objects until every given-up machine is removed would cover all cases.
+   `KeptHistoryHasTheObjectThatTheRejectedOneRewrote` is its expected failure.
 5. Run both fuzz targets in the sanitizer tree. They ran without sanitizers: 5.9 million stubs and 1.0 million credentials, without a failure.
 6. Test Amazon S3 and a real token service. Only SeaweedFS and local mocks were used.
 

@@ -119,15 +119,14 @@ void ObjectChecker::check_disks() { std::erase_if(commits_, std::bind_front(&Obj
 
 bool ObjectChecker::check_commit(UnconfirmedCommit& commit) {
   const LoggedPart& stub = commit.entry->entry.part;
-  ReplicaSet recorders;
   for (const NodeId node : cluster_.get_nodes()) {
     if (promises_.is_damaged(node)) return true;
     if (get_objects(find_durable_head(node, commit.shard)).contains(stub.remote_object->address.name) &&
         is_ancestor(commit.entry, find_durable_head(node, commit.shard))) {
-      recorders.push_back(node);
+      commit.recorders.insert(node);
     }
   }
-  if (recorders.size() >= 2) return true;
+  if (commit.recorders.size() >= 2) return true;
   for (const NodeId node : cluster_.get_nodes()) {
     const auto& parts = promises_.get_inventory().get_replica(node, commit.shard).parts;
     const auto holds_part = [&](PartId id) {
@@ -135,7 +134,7 @@ bool ObjectChecker::check_commit(UnconfirmedCommit& commit) {
     };
     if (holds_part(stub.remote_object->source_id)) {
       commit.holders.insert(node);
-    } else if (commit.holders.erase(node) > 0 && contains_node(recorders, node) && holds_part(stub.id)) {
+    } else if (commit.holders.erase(node) > 0 && commit.recorders.contains(node) && holds_part(stub.id)) {
       promises_.report_violation("objects: node {} has dropped its copy of {}, whose commit only it has recorded", node,
                                  format_part_name(stub));
     }

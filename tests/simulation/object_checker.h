@@ -36,6 +36,8 @@ class ObjectChecker {
     const ModelEntry* entry = nullptr;
     // The nodes on which the source has been durable since the entry.
     std::set<NodeId> holders;
+    // The nodes on which the entry has been durable, including those that have lost their disk since.
+    std::set<NodeId> recorders;
   };
   struct Deletion {
     TimePoint time;

@@ -1,5 +1,6 @@
 // Interleavings of uploads and collection. The ObjectChecker judges every commit and deletion besides.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "replica/read/backup_source.h"
 #include "simulation/scenario.h"
@@ -263,6 +264,40 @@ TEST_F(Tier, OnlyTheOperatorGivesALostObjectUp) {
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.allows_data_loss = true})));
   wait_until([&] { return count_entries(EntryType::kReplaceLostPart) == 1; });
   expect_convergence();
+}
+
+// An expected failure; see the limits in docs/guarantees.md.
+TEST_F(Tier, KeptHistoryHasTheObjectThatTheRejectedOneRewrote) {
+  const auto give_up_node = [&](NodeId absent_node, NodeId node) {
+    cluster->roll_back_store({});
+    cluster->run_for(15s);
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(node, {{absent_node}})));
+    cluster->run_for(10s);
+  };
+  start_with_one_object(/*is_checked=*/false);
+  const DiskImage common_disk = cluster->get_disk(kNodeB).take_image();
+  cluster->kill_node(kNodeC);
+  give_up_node(kNodeC, kNodeA);
+  const GiveUpId first_id = get_lineage(cluster->get_newest_map()).get_id();
+  const DiskImage first_disk = cluster->get_disk(kNodeA).take_image();
+  cluster->replace_disk(kNodeA);
+  cluster->replace_disk(kNodeB, common_disk);
+  cluster->roll_back_store({});
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+  give_up_node(kNodeA, kNodeC);
+  // With an empty disk, A is a voter of the second history.
+  cluster->start_node(kNodeA);
+  expect_convergence();
+  delete_first_piece();
+  cluster->run_for(60s);
+
+  cluster->replace_disk(kNodeA, first_disk);
+  cluster->start_node(kNodeA);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.kept_lineages = {first_id}})));
+  cluster->run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_first_object()), "has_first_object");
+  wait_until([&] { return get_status(kNodeA).tier.lost_object_count == 1; }, 2h);
 }
 
 TEST_F(Tier, BackupHasTheWholePartsAndNamesNoObject) {

@@ -31,7 +31,8 @@ class SimulatedBucket::Connection final : public ObjectStore {
     if (bucket_.on_write) bucket_.on_write(node_);
     if (bucket_.draw_fault(bucket_.faults.damaged_write_probability)) {
       if (bucket_.draw_fault(0.5)) return;
-      bucket_.flip_bit(bytes);
+      // Two adjacent bits, so that a read that flips one cannot return the intended bytes.
+      bucket_.flip_bits(bytes, 0b11);
     }
     bucket_.apply_change(
         [&bucket = bucket_, name, bytes] { bucket.objects[name] = {bytes, bucket.clock_.get_time()}; });
@@ -53,7 +54,7 @@ class SimulatedBucket::Connection final : public ObjectStore {
       throw_failure(ErrorCode::kCorrupt, "{} ends before {} bytes at offset {}", name, byte_count, offset);
     std::string bytes = stored.substr(offset, byte_count);
     bucket_.read_byte_count += byte_count;
-    if (bucket_.draw_fault(bucket_.faults.damaged_read_probability)) bucket_.flip_bit(bytes);
+    if (bucket_.draw_fault(bucket_.faults.damaged_read_probability)) bucket_.flip_bits(bytes, 0b1);
     return bytes;
   }
 
@@ -88,9 +89,9 @@ const std::string& SimulatedBucket::get_bytes(const std::string& name) {
   return objects.at(name).bytes;
 }
 
-void SimulatedBucket::flip_bit(std::string& bytes) {
+void SimulatedBucket::flip_bits(std::string& bytes, uint8_t mask) {
   char& byte = bytes[random_.draw_index(bytes.size())];
-  byte = static_cast<char>(byte ^ (1 << random_.draw_index(8)));
+  byte = static_cast<char>(byte ^ std::rotl(mask, static_cast<int>(random_.draw_index(8))));
 }
 
 }  // namespace wintrail

@@ -53,7 +53,8 @@ class SimulatedBucket {
   void admit_request();
   void apply_change(std::function<void()> change);
   const std::string& get_bytes(const std::string& name);
-  void flip_bit(std::string& bytes);
+  // Applies `mask`, rotated at random, to a random byte.
+  void flip_bits(std::string& bytes, uint8_t mask);
 
   Runtime& clock_;
   SeededRandom random_;
