@@ -88,15 +88,12 @@ void ForkedHistories::run_round() {
   }
   restore_logs(consent, std::nullopt);
   give_up_lost_parts();
-  const auto find_remaining_problem = [&] {
-    // The rejected history may have collected an object that the kept one names. Only a later scrub may notice that.
-    if (is_incomparable && has_lost_object(cluster_)) {
-      restore_logs({.allows_data_loss = true}, std::nullopt);
-      cluster_.run_for(10s);
-    }
-    return find_problem(second, first);
-  };
-  if (wait_until_solved(cluster_, find_remaining_problem, 120s)) check_positions(second, first);
+  // The rejected history may have collected an object that the kept one names. Only a later scrub may notice that.
+  const auto has_expected_loss = [&] { return is_incomparable && has_lost_object(cluster_); };
+  if (!wait_until_solved(cluster_, [&] { return has_expected_loss() ? std::nullopt : find_problem(second, first); }))
+    return;
+  if (has_expected_loss()) restore_logs({.allows_data_loss = true}, std::nullopt);
+  if (wait_until_solved(cluster_, [&] { return find_problem(second, first); })) check_positions(second, first);
 }
 
 NodeId ForkedHistories::draw_node(std::optional<NodeId> excluded_node) {

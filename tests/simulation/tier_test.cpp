@@ -1,9 +1,9 @@
 // Interleavings of uploads and collection. The ObjectChecker judges every commit and deletion besides.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "replica/read/backup_source.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -296,7 +296,7 @@ TEST_F(Tier, KeptHistoryHasTheObjectThatTheRejectedOneRewrote) {
   cluster->run_for(15s);
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.kept_lineages = {first_id}})));
   cluster->run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_first_object()), "has_first_object");
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_first_object()), "has_first_object");
   wait_until([&] { return get_status(kNodeA).tier.lost_object_count == 1; }, 2h);
 }
 
