@@ -48,7 +48,7 @@ std::string describe_json_line(std::string line, const ShardRouter& router) {
     return {};
   check_batch(*batch);
   std::string text;
-  visit_batch_rows(batch->pieces.at(0).rows, [&](const Row& row) {
+  visit_batch_rows(batch->pieces.at(0).rows.encode_rows(), [&](const Row& row) {
     text = fmt::format("{}\n{}\n{}\n{}", row.timestamp_ns, row.service, row.level, row.message);
     for (const Field& field : row.fields)
       text += fmt::format("\n{}\n{}\n{}", field.path, field.value, field.type == FieldType::kString);

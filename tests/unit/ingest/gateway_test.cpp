@@ -198,11 +198,11 @@ TEST_F(Gateway, RefusesBatchesForAShardInAnOutageWithoutWaitingForIt) {
   ASSERT_FALSE(insert_body(make_mixed_body(), "first"));
   EXPECT_GE(latency, 5s);
   TaskScope prober;
-  const auto send_probes = [this]() -> Task<> {
-    while (!co_await gateway->insert_batch({.body = make_mixed_body(), .idempotency_key = "first"})) {
+  const auto send_probes = [](IngestGateway& target, auto body) -> Task<> {
+    while (!co_await target.insert_batch({.body = body, .idempotency_key = "first"})) {
     }
   };
-  prober.spawn_task(send_probes());
+  prober.spawn_task(send_probes(*gateway, make_mixed_body()));
   runtime.run_for(100ms);
   const Result<InsertResult> result = insert_body(make_mixed_body(), "second");
   ASSERT_FALSE(result);
