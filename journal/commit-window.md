@@ -44,6 +44,18 @@ These rules each answer a failed test:
 Senders of mixed batches now share one flow. With a flow for each connection, the fair queue served them in the order of arrival, so the newest never went first. A body of one step no longer pauses
 for its size class, because it has arrived anyway. Neither change was measured on real processes by itself; in the simulator, separate flows gave 0.67 instead of 0.91 for "Links", and 0.60 instead of 0.43 for `slow-writers`, with the fifth version.
 
+## Results on real processes
+
+[performance.md](../docs/performance.md#ingest-with-queries-and-failures) has the main job: the longest acknowledgement fell from 10.7 to 13.7 s to 2.2 to 2.4 s. The stress scripts ran on four cores of a host with a load average of 50 to 95.
+
+| Script | Before | After |
+|---|---|---|
+| Restart with timeouts of 1.5 s | Goodput 21% for a minute | Back after 8 to 12 s, of which the store's cold start takes 5 s; backlog gone after 13 and 11 s (two runs) |
+| Inserts at 600,000 lines/s | Recovery in 31 s, as reported by the stress test | 434,000 lines/s, about 90% of the peak; backlog gone after 14 s (one run) |
+| Inserts at 1,200,000 lines/s | The same | 329,000 lines/s, **about 75% of the peak**, because of a dip in the first 16 s; backlog gone after 13 s (one run) |
+
+`long-absence`, `floor` and `many-nodes` were not run.
+
 ## What remains
 
 - With timeouts of 1.5 s, TLS clients that reconnect, and writers whose base latency is already near that, goodput is 0.13 (`slow-writers --client-timeout-ms 1500`).

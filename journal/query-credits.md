@@ -63,7 +63,14 @@ Each figure is the longest acknowledgement in one run, on a host with a load ave
 | A fixed pace for the whole host | 2.3 to 3.1 s | **It outlasted its cause.** In the simulator, the host's ordinary queries then kept their own backlog. |
 | A pace that follows the loop's spare time | 2.9 s | The first 100 ms were not paced. |
 | And it starts at 16 waiters, whatever their age | 2.8 s | Another host's queries were paced too. |
-| **And only for hosts with at least the mean of the waiters, from 100 credits a second** | See [fault-testing.md](../docs/fault-testing.md#results) | |
+| **And only for hosts with at least the mean of the waiters, from 100 credits a second** | 2.36, 2.46 and 1.44 s | In the last run, acknowledgements took 3.2 s some seconds after the flood. |
 
 What remains is the first two seconds, in which the flood opens about 3,000 connections and the caches are cold. After them, acknowledgements stay within about 1.5 s. Ordinary queries from the flood's address and tenant
 fail with it, because nothing tells them apart. Those of other hosts no longer fail: `other-host-query-flood` had 121 failed attempts, and now has none, so it is no longer a known bug.
+
+### Pacing probably fails ordinary queries on a saturated host
+
+In one of three runs of the main job on one host (`c5139b1`), 1,035 queries could not start within 3 s; release 0.3.0 failed none. **It was not traced.** The likely cause is that 16 waiters beside a loop that inserts keep busy start the
+pacing, whose own backlog then sustains it. The pace rises only if the loop has spare time at over 70% of the starts.
+
+The next thing to try is to renew the pacing only while 256 queries wait, which a gateway with under 85 queries a second cannot reach. Starting it only then would be simpler, but the first 100 ms of a flood matter.
