@@ -73,4 +73,6 @@ fail with it, because nothing tells them apart. Those of other hosts no longer f
 In one of three runs of the main job on one host (`c5139b1`), 1,035 queries could not start within 3 s; release 0.3.0 failed none. **It was not traced.** The likely cause is that 16 waiters beside a loop that inserts keep busy start the
 pacing, whose own backlog then sustains it. The pace rises only if the loop has spare time at over 70% of the starts.
 
-The next thing to try is to renew the pacing only while 256 queries wait, which a gateway with under 85 queries a second cannot reach. Starting it only then would be simpler, but the first 100 ms of a flood matter.
+A unit test reproduces that: after a stall, 55 queries a second were refused for as long as the loop stayed busy. Starting the pacing only from 256 waiters fixed it, but failed six queries of another host in the
+`other-host-query-flood` simulation. So 16 waiters start a trial of 300 ms, at most once in 3 s, and only 256 waiters continue it. A gateway with under 85 queries a second cannot reach that. The main job has not run with
+this change.

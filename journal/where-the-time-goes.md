@@ -68,3 +68,53 @@ One generator had only the busiest service, so that each of its batches went to 
   At the nine generators with the least stolen time, newest-N's p99 was still 102 to 174 ms, against 51 ms on a quieter day.
 - **The CPU of queries is 37% messages.** A shard request costs 0.59 ms on the storage nodes' event loops with its freshness probe, 0.17 ms on the gateway's, and 1.2 ms on the workers.
 - **The CPU of ingest is 57% event loops,** which parse 0.93 GB/s and pass 1.06 GB/s between the nodes.
+
+## After it (`aa19d57e`)
+
+One run, with temporary replicas, shared row batches, rollups and LZ4 between sites. It lasted 930 s, and each site was a run of 20 machines. All 1.94 billion lines were stored once, and of 284,693 queries none failed or was wrong.
+
+**These machines were not the first run's, so the two columns do not compare the code.** Some processors were of an older kind, other tenants took more time, and seals, whose code barely changed, took 1.27 times the CPU.
+On one machine, alternately, [this code takes about 3% more CPU](../docs/performance.md#ingest-with-queries-and-failures) than release 0.3.0 without sites.
+
+| | Before | After | After, divided by 1.27 | Limit |
+|---|--:|--:|--:|--:|
+| Cores for ingest | 8.6 | 11.9 | 9.4 | 2.3 |
+| Of those, event loops and compression | 4.9 | 6.8 | 5.4 | |
+| First merges, now with rollups | 1.19 | 1.96 | 1.54 | |
+| Further cores for the queries | 9.4 | 11.7 | 9.2 | 1.0 |
+| Of those, the storage nodes' workers | 5.6 | 7.6 | 6.0 | |
+| Thousand lines per CPU-second, without; with queries | 233; 111 | 168; 85 | 213; 108 | 860; 600 |
+| MB/s from the gateways to the writers | 684 | 272 | | |
+| Acknowledgement, typical; slowest 1%, ms | 1,024; 1,278 | 1,065; 1,425 | | 480; 930 |
+| Newest-N, ms | 18; 205 | 24; 234 | | 8 |
+| All services' errors, and their slowest 1% from empty caches, ms | 59; 291; 1,933 | 81; 533; 2,720 | | 10 |
+
+| Share of a machine's time, with queries | Storage | Gateway |
+|---|--:|--:|
+| Computing, in our processes | 9; 12; 17% | 15; 16; 19% |
+| Sending and receiving, and other system work | 9% | 21% |
+| Idle with disk I/O pending | 1; 2; 3% | 0% |
+| Taken by other tenants | 8; 34; 58% | 5; 22; 37% |
+| Idle | 74% | 61% |
+
+| Phase | Longest acknowledgement at each generator, s | Why the last were last |
+|---|--:|---|
+| Ingest alone | 2.2; 3.7; 5.5 | Not traced. Generators sent up to 1.4 s late, and other tenants took up to 1.7 of their 3 cores. |
+| With queries | 2.1; 2.3; 2.4 | The same, with lags of up to 0.7 s |
+| A storage machine's power cut | 2.9; 3.4; 3.5 | Not traced. In the same seconds, 467 inserts left a gateway that did not answer. |
+| A gateway's freeze | 2.3; 2.4; 2.8 | The wait for credit is gone. |
+| The power cut of etcd's leader | 1.9; 4.7; 4.9 | Waiting for the election; the last two were not traced. |
+| The power cut of a site of 20 machines | 2.7; 2.8; 2.8 | Waiting for the standbys. All 60 shards had a temporary replica within 15 s. |
+| A further machine, 40 s later | 2.2; 2.6; 2.7 | The same. No shard stopped. |
+| The site's return | 2.3; 2.4; 7.6 | Not traced; one generator sent up to 1.8 s late. The moves back took 8 s for half of the shards, 17 s for 85%, and 36 s until the cluster was healthy. |
+| 4M lines/s | 26.8; 31.3; 33.9 | More work, and **worse than before**: the gateways' links were 90% full, tasks waited for a processor 54% of the time, and compression took 3.4 cores. 3.7M lines/s were acknowledged. |
+
+### What stands in the way
+
+- **Rollups did not make the steady mix cheaper.** They cover merged parts, and a shard request's time goes to up to 48 unmerged parts and to the edges of its window. Errors of all services still took seconds from
+  empty caches and after each failover, with only six to twelve minutes of lines. That was not profiled.
+- **A shard request's messages cost 0.66 ms on the storage nodes' event loops.** On one host with 100 shards a node, an id lookup cost 0.35 ms a shard: about a third for one id page of each unmerged part, a quarter
+  for waking threads, and the rest in a flat profile of the request and its freshness probe. A request for each node would not help here, where a node has one replica. A read lease would remove the probe, but
+  every acknowledgement would then wait for the lease's holder. Neither was built.
+- **Inserts still wait for the last of 30 staggered seals.** Aligned phases were not tried on these machines.
+- **Compression moves the gateways' limit from their sending links to their processors,** which the tunnel already fills. It should yield when a gateway is short of CPU.

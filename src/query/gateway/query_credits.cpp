@@ -11,6 +11,10 @@ namespace {
 // A backlog is both this long and this old. A burst that arrives at once is none.
 constexpr size_t kMinBacklogLength = 16;
 constexpr Duration kMinBacklogAge = 100ms;
+// Inserts alone can keep the event loop busy, and pacing would then sustain its own backlog. So it outlasts a short
+// trial only with more waiters than ordinary traffic brings within kMaxWaitTime.
+constexpr size_t kMinFloodWaiterCount = QueryCredits::kMaxWaiterCount / 2;
+constexpr Duration kTrialTime = 300ms;
 // The pause for each credit of a paced query. It rises while the event loop is busy, and falls while it is not.
 constexpr Duration kMinCreditPause = 50us;
 constexpr Duration kMaxCreditPause = 10ms;
@@ -66,7 +70,9 @@ void QueryCredits::update_paced_senders() {
     if (runtime_.has_spare_time()) return;
     credit_pause_ = kMaxCreditPause;
   }
-  if (waiter_count_ < kMinBacklogLength) return;
+  const bool is_flood = waiter_count_ >= kMinFloodWaiterCount;
+  if (!is_flood && (waiter_count_ < kMinBacklogLength || now < next_trial_time_)) return;
+  next_trial_time_ = now + kMaxWaitTime;
   std::map<uint64_t, size_t> waiter_counts;
   for (const auto& [tenant_hash, tenant] : tenants_) {
     for (const auto& [shape_hash, shape] : tenant.shapes) {
@@ -78,7 +84,7 @@ void QueryCredits::update_paced_senders() {
   for (const auto& [sender_hash, waiter_count] : waiter_counts) {
     // Other hosts queue behind a flood too, but less.
     if (waiter_count >= std::max(kMinBacklogLength, waiter_count_ / waiter_counts.size()))
-      pacing_end_times_[sender_hash] = now + kMaxWaitTime;
+      pacing_end_times_[sender_hash] = now + (is_flood ? kMaxWaitTime : kTrialTime);
   }
 }
 

@@ -86,6 +86,7 @@ class QueryCredits {
   size_t held_count_ = 0;
   size_t waiter_count_ = 0;
   std::map<uint64_t, TimePoint> pacing_end_times_;  // By Holder::sender_hash_.
+  TimePoint next_trial_time_;
   Duration credit_pause_{};
   // No paced sender starts a query until it fires.
   std::optional<TimerId> pacing_timer_;

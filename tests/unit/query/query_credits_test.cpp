@@ -114,6 +114,18 @@ TEST_F(QueryCreditsTest, ASaturatedEventLoopDelaysNoQueryWithoutABacklog) {
   EXPECT_THAT(cheap.start_delays, testing::AllOf(testing::SizeIs(500), testing::Each(0s)));
 }
 
+TEST_F(QueryCreditsTest, ASaturatedEventLoopRefusesNoOrdinaryQueryAfterAStall) {
+  runtime.is_saturated = true;
+  cheap.request_count = 15;
+  start_queries(cheap, 100);
+  for (int step = 0; step < 1000; ++step) {
+    start_queries(cheap, 1);
+    runtime.run_for(18ms);
+  }
+  EXPECT_THAT(cheap.refusal_delays, testing::IsEmpty());
+  EXPECT_THAT(cheap.start_delays, testing::Each(testing::Lt(500ms)));
+}
+
 TEST_F(QueryCreditsTest, AFloodOfNewShapesDoesNotDelayAnotherTenant) {
   cheap.tenant_hash = 1;
   for (int step = 0; step < 8000; ++step) {
