@@ -33,6 +33,8 @@ Both are a search that something overtakes, so one counter in the cluster map no
 appended only under the value at which its rows were searched. A log entry in every shard would fence exactly, but each insert would have to carry it through the gateway. So a run waits 15 s instead, for
 an append or insert that had passed its check. This replaced the limit of 30 minutes on the age of a search.
 
+The first version added 1 or 2 to the counter, and its test failed later: two runs that began at once wrote equal maps, which an update takes for its own success, and so shared an id. The step is now random.
+
 ## Limits
 
 A line without a timestamp that a retry has stored counts as absent. A line counts as stored if another batch stored one that is equal in everything, the timestamp included.

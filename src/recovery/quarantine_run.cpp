@@ -8,13 +8,15 @@ constexpr Duration kStartDelay = 15s;
 
 }  // namespace
 
-Task<Result<QuarantineRun>> begin_quarantine_run(ClusterDirectory& directory) {
+Task<Result<QuarantineRun>> begin_quarantine_run(Runtime& runtime, ClusterDirectory& directory) {
+  // Two updates that write equal maps both succeed, so concurrent runs must not choose the same id.
+  const uint64_t random_step = 2 * (runtime.draw_random() % (uint64_t{1} << 32));
   QuarantineRun run{.start_delay = kStartDelay};
   const Status status = co_await directory.update_map([&](ClusterMap& map) {
     if (!map.has_newest_format())
       throw_failure(ErrorCode::kConflict, "recover-quarantine needs format version {}; upgrade every node first",
                     kClusterFormatVersion);
-    map.quarantine_run_count += has_quarantine_run(map) ? 2 : 1;
+    map.quarantine_run_count += random_step + (has_quarantine_run(map) ? 2 : 1);
     run.id = map.quarantine_run_count;
   });
   co_return status ? Result<QuarantineRun>(run) : status.get_error();

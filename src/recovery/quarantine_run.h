@@ -16,7 +16,7 @@ struct QuarantineRun {
 inline bool has_quarantine_run(const ClusterMap& map) { return map.quarantine_run_count % 2 == 1; }
 
 // Supersedes a run that has not ended, because its process may be gone.
-Task<Result<QuarantineRun>> begin_quarantine_run(ClusterDirectory& directory);
+Task<Result<QuarantineRun>> begin_quarantine_run(Runtime& runtime, ClusterDirectory& directory);
 // Fails with kConflict if another run has superseded this one.
 Task<Status> check_quarantine_run(ClusterDirectory& directory, uint64_t run_id);
 // Call it only once every insert of the run has been acknowledged.

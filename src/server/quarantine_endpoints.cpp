@@ -19,8 +19,9 @@ uint64_t get_run_id(const HttpRequest& request) {
   return parse_unsigned("run", request.find_parameter("run").value_or(""));
 }
 
-Task<HttpResponse> begin_run(ClusterDirectory& directory, HttpRequest /*request*/) {
-  co_return make_response(encode_value(*co_await begin_quarantine_run(directory)), "application/octet-stream");
+Task<HttpResponse> begin_run(NodeEnvironment environment, HttpRequest /*request*/) {
+  co_return make_response(encode_value(*co_await begin_quarantine_run(environment.runtime, environment.directory)),
+                          "application/octet-stream");
 }
 
 Task<HttpResponse> end_run(ClusterDirectory& directory, HttpRequest request) {
@@ -51,7 +52,8 @@ void add_quarantine_routes(Routes& routes, NodeEnvironment environment, IngestGa
                     "/api/v1/admin/quarantine/insert",
                     Right::kAdmin,
                     std::bind_front(insert_rows, directory, std::ref(gateway))});
-  routes.push_back({{"POST"}, "/api/v1/admin/quarantine/begin", Right::kAdmin, std::bind_front(begin_run, directory)});
+  routes.push_back(
+      {{"POST"}, "/api/v1/admin/quarantine/begin", Right::kAdmin, std::bind_front(begin_run, environment)});
   routes.push_back({{"POST"}, "/api/v1/admin/quarantine/end", Right::kAdmin, std::bind_front(end_run, directory)});
 }
 

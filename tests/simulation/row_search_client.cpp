@@ -27,7 +27,7 @@ Task<> RowSearchClient::run_empty_recovery() {
   cluster_.get_checker().record_quarantine_run();
   const auto run = co_await cluster_.run_on_node<QuarantineRun>(
       random_.draw_element(cluster_.get_nodes()),
-      [](NodeProcess& process) { return begin_quarantine_run(*process.directory); });
+      [](NodeProcess& process) { return begin_quarantine_run(process.runtime, *process.directory); });
   if (!run) co_return;
   co_await sleep_for(cluster_.get_clock(), run->start_delay);
   const Status status = co_await cluster_.run_on_node<Ok>(
