@@ -74,5 +74,8 @@ In one of three runs of the main job on one host (`c5139b1`), 1,035 queries coul
 pacing, whose own backlog then sustains it. The pace rises only if the loop has spare time at over 70% of the starts.
 
 A unit test reproduces that: after a stall, 55 queries a second were refused for as long as the loop stayed busy. Starting the pacing only from 256 waiters fixed it, but failed six queries of another host in the
-`other-host-query-flood` simulation. So 16 waiters start a trial of 300 ms, at most once in 3 s, and only 256 waiters continue it. A gateway with under 85 queries a second cannot reach that. The main job has not run with
+`other-host-query-flood` simulation. So 16 waiters start a trial of a second, at most once in 3 s, and only 256 waiters continue it. A gateway with under 85 queries a second cannot reach that. The main job has not run with
 this change.
+
+The trial costs some of the flood's protection. In one run each, side by side, the flood's longest acknowledgement was 2.9 s without a trial, 5.5 s with one of 300 ms, and 3.4 s with one of a second. All three miss 2.5 s.
+A flood delays the event loop, so its waiters reach 256 late. Pacing by the queries' own share of the loop's time would need no threshold, and is the next thing to try.

@@ -83,7 +83,7 @@ and no wrong one. It ended with a node killed in a multipart upload.
 
 Before the issue's tier is done:
 
-1. Run 100,000 seeds. About 40,000 ran over the session, on several versions of the code.
+1. Make 100,000 seeds pass; [five fail](#100000-seeds-at-894b5280).
 2. Give an independent tester more time. One had 15 minutes.
 3. Measure the p99 on a quiet machine, the cold queries with parts of production size and several shards on a node, and the stub with other line shapes.
 4. Fix the simulator's open failure, of about 1 in 10,000 seeds.
@@ -108,3 +108,13 @@ Known limits, roughly by their cost to a user:
 - The location cannot be changed, and nothing brings parts back to the disks.
 
 The issue's "Tenants" section was not started.
+
+## 100,000 seeds at `894b5280`
+
+99,995 passed.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 9493, 55716 | After a choice between two histories, lines are missing or a shard cannot be read | The kept history names an object that the other has collected. |
+| 15867, 67705 | The same round, with a shard that cannot be read | Probably the same; not confirmed. |
+| 49973 | A replica has no copy of a block that it has shown | Its copy had a read error and was then tiered, while its disk had no room for the stub. Both peers were complete. Whether the checker or the deletion is wrong was not decided. |

@@ -115,6 +115,7 @@ On one machine, alternately, [this code takes about 3% more CPU](../docs/perform
   empty caches and after each failover, with only six to twelve minutes of lines. That was not profiled.
 - **A shard request's messages cost 0.66 ms on the storage nodes' event loops.** On one host with 100 shards a node, an id lookup cost 0.35 ms a shard: about a third for one id page of each unmerged part, a quarter
   for waking threads, and the rest in a flat profile of the request and its freshness probe. A request for each node would not help here, where a node has one replica. A read lease would remove the probe, but
-  every acknowledgement would then wait for the lease's holder. Neither was built.
+  every acknowledgement would then wait for the lease's holder. Neither was built. With 2,400 shards on six nodes, ten id lookups a second still saturate the event loops, before and after:
+  probes time out and fall back to the store, and now temporary replicas start as well.
 - **Inserts still wait for the last of 30 staggered seals.** Aligned phases were not tried on these machines.
 - **Compression moves the gateways' limit from their sending links to their processors,** which the tunnel already fills. It should yield when a gateway is short of CPU.

@@ -14,7 +14,7 @@ constexpr Duration kMinBacklogAge = 100ms;
 // Inserts alone can keep the event loop busy, and pacing would then sustain its own backlog. So it outlasts a short
 // trial only with more waiters than ordinary traffic brings within kMaxWaitTime.
 constexpr size_t kMinFloodWaiterCount = QueryCredits::kMaxWaiterCount / 2;
-constexpr Duration kTrialTime = 300ms;
+constexpr Duration kTrialTime = 1s;
 // The pause for each credit of a paced query. It rises while the event loop is busy, and falls while it is not.
 constexpr Duration kMinCreditPause = 50us;
 constexpr Duration kMaxCreditPause = 10ms;

@@ -123,7 +123,7 @@ TEST_F(QueryCreditsTest, ASaturatedEventLoopRefusesNoOrdinaryQueryAfterAStall) {
     runtime.run_for(18ms);
   }
   EXPECT_THAT(cheap.refusal_delays, testing::IsEmpty());
-  EXPECT_THAT(cheap.start_delays, testing::Each(testing::Lt(500ms)));
+  EXPECT_THAT(cheap.start_delays, testing::Each(testing::Lt(1500ms)));
 }
 
 TEST_F(QueryCreditsTest, AFloodOfNewShapesDoesNotDelayAnotherTenant) {
