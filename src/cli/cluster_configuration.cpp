@@ -159,7 +159,7 @@ void ClusterConfiguration::create_shared_credentials() const {
   write_file("ca.pem", authority.certificate);
   write_file("ca-key.pem", authority.private_key);
   toml::array tokens;
-  for (const std::string name : {"insert", "query", "admin"}) {
+  for (const std::string name : {"insert", "query", "metrics", "admin"}) {
     const std::string secret = generate_random_hex(kSecretBytes);
     write_file(name + ".token", secret + "\n");
     tokens.push_back(

@@ -56,9 +56,13 @@ Token parse_token(const toml::node& entry) {
   Token token{.name = fields["name"].value_or("unnamed"), .secret_digest = compute_digest(secret)};
   for (const toml::node& right : *rights) {
     const auto* const name = std::find(kRightNames.begin() + 1, kRightNames.end(), right.value_or(std::string()));
-    if (name == kRightNames.end()) throw_at_line(right.source(), "a right must be \"insert\", \"query\" or \"admin\"");
+    if (name == kRightNames.end()) {
+      throw_at_line(right.source(), R"(a right must be "insert", "query", "metrics" or "admin")");
+    }
     token.rights.insert(static_cast<Right>(name - kRightNames.begin()));
   }
+  // The status, which the query right covers, reveals more than the metrics.
+  if (token.rights.contains(Right::kQuery)) token.rights.insert(Right::kMetrics);
   reject_unknown_keys(*entry.as_table(), {"name", "secret", "rights", "tenants"});
   if (!fields["tenants"]) return token;
   const toml::array* tenants = fields["tenants"].as_array();
@@ -129,9 +133,9 @@ Status AccessControl::authorize_request(const HttpRequest& request, Right right)
   if (right == Right::kNone) return Ok{};
 
   const Credentials credentials = parse_authorization(request.find_header("authorization").value_or(""));
-  // A browser attaches cached basic credentials to the requests of any page.
-  if (credentials.is_basic && is_cross_origin(request)) {
-    return make_error(ErrorCode::kForbidden, "cross-origin requests cannot use basic authentication");
+  // A browser attaches both to the requests of any page, and a sign-on proxy may have added the token for a cookie.
+  if ((credentials.is_basic || request.find_header("cookie")) && is_cross_origin(request)) {
+    return make_error(ErrorCode::kForbidden, "cross-origin requests cannot use basic authentication or cookies");
   }
   const Token* token = find_token(credentials.secret);
   if (token == nullptr) {
@@ -148,9 +152,7 @@ Status AccessControl::authorize_request(const HttpRequest& request, Right right)
 
 Result<std::string> AccessControl::resolve_tenant(const HttpRequest& request, const Route& route) const {
   if (route.right == Right::kNone) return std::string();
-  const Token* token = has_bound_token_
-                           ? find_token(parse_authorization(request.find_header("authorization").value_or("")).secret)
-                           : nullptr;
+  const Token* token = has_bound_token_ ? find_request_token(request) : nullptr;
   const bool is_bound = token != nullptr && !token->tenants.empty();
   if (route.right != Right::kInsert && !route.is_tenant_scoped) {
     if (!is_bound) return std::string();
@@ -190,6 +192,10 @@ Status AccessControl::check_local_request(const HttpRequest& request) const {
     last_local_address_ = value;
   }
   return Ok{};
+}
+
+const Token* AccessControl::find_request_token(const HttpRequest& request) const {
+  return find_token(parse_authorization(request.find_header("authorization").value_or("")).secret);
 }
 
 const Token* AccessControl::find_token(std::string_view secret) const {

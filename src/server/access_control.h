@@ -36,6 +36,8 @@ class AccessControl {
   Status authorize_request(const HttpRequest& request, Right right) const;
   // For an authorized request, yields the tenant that it names or that its token implies; empty for the default one.
   Result<std::string> resolve_tenant(const HttpRequest& request, const Route& route) const;
+  // Returns null if the request has no valid token.
+  const Token* find_request_token(const HttpRequest& request) const;
 
  private:
   Status check_local_request(const HttpRequest& request) const;

@@ -6,6 +6,7 @@
 
 #include "common/timestamp.h"
 #include "query/cursor.h"
+#include "server/audit_log.h"
 #include "server/parameters.h"
 #include "server/query_parameters.h"
 #include "server/responses.h"
@@ -76,9 +77,14 @@ Task<HttpResponse> delete_lines(DeletionService& deletions, QueryGateway& gatewa
   }
   const DeletionResult result = *co_await deletions.delete_lines(deletion, std::move(scope));
   json::object body = {{"lines", result.line_count}, {"applied", !deletion.is_dry_run}};
-  if (deletion.is_dry_run) body["scope"] = seal_cursor(CursorKind::kDeletionScope, encode_value(result.scope));
-  if (!deletion.is_dry_run) body["id"] = format_id(deletion.deletion);
-  co_return make_json_response(body);
+  if (deletion.is_dry_run) {
+    body["scope"] = seal_cursor(CursorKind::kDeletionScope, encode_value(result.scope));
+    co_return make_json_response(body);
+  }
+  body["id"] = format_id(deletion.deletion);
+  HttpResponse response = make_json_response(body);
+  response.headers.emplace_back(kDeletionIdHeader, format_id(deletion.deletion));
+  co_return response;
 }
 
 Task<HttpResponse> list_deletions(DeletionService& deletions, HttpRequest request) {
@@ -119,7 +125,7 @@ Task<HttpResponse> delete_loki_lines(DeletionService& deletions, QueryGateway& g
                                     .filter = parameters.get_query(),
                                     .dialect = parameters.get_dialect()};
   (co_await deletions.delete_lines(deletion, std::nullopt)).throw_if_error();
-  co_return HttpResponse{.status = 204};
+  co_return HttpResponse{.status = 204, .headers = {{std::string(kDeletionIdHeader), format_id(deletion.deletion)}}};
 }
 
 Task<HttpResponse> list_loki_deletions(DeletionService& deletions, HttpRequest request) {

@@ -66,7 +66,7 @@ void Node::reload_token_file() {
 
 Routes Node::make_startup_routes() {
   return {{{"GET"}, "/ready", Right::kNone, [this](HttpRequest) { return get_readiness(); }},
-          {{"GET"}, "/metrics", Right::kQuery, [this](HttpRequest) { return get_metrics(); }}};
+          {{"GET"}, "/metrics", Right::kMetrics, [this](HttpRequest) { return get_metrics(); }}};
 }
 
 HttpServerOptions Node::make_server_options() {

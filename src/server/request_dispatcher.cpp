@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "server/audit_log.h"
 #include "server/ingest_requests.h"
 #include "server/responses.h"
 
@@ -29,6 +30,18 @@ bool can_succeed_later(const HttpResponse& response) {
 
 bool declares_body(const HttpRequest& request) {
   return request.find_header("transfer-encoding") || request.find_header("content-length").value_or("0") != "0";
+}
+
+bool is_administrative_command(const Route& route, const HttpRequest& request) {
+  return route.right == Right::kAdmin && request.method != "GET" && request.method != "HEAD";
+}
+
+// The challenge for basic authentication would open the browser's password prompt over the web UI's own.
+void adapt_challenge(const HttpRequest& request, HttpResponse& response) {
+  if (!request.find_header("x-requested-with")) return;
+  for (auto& [name, value] : response.headers) {
+    if (name == "WWW-Authenticate") value = "Bearer";
+  }
 }
 
 // Repeats the authorization before each frame, because a WebSocket can outlive its token.
@@ -135,7 +148,7 @@ std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& requ
       return refuse_request(request, availability.get_error());
   }
   request.tenant = *tenant;
-  request.needs_open_input = route->right == Right::kAdmin && request.method != "GET" && request.method != "HEAD";
+  request.needs_open_input = is_administrative_command(*route, request);
   if (route->right == Right::kInsert) request.kind = RequestKind::kInsert;
   if (route->right == Right::kQuery && route->is_tenant_scoped) request.kind = RequestKind::kQuery;
   return std::nullopt;
@@ -148,6 +161,11 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
   const bool is_insert = route->right == Right::kInsert;
   const bool ignores_status = is_rsyslog(request);
   const bool tolerates_polling = is_insert && !is_sender_waiting(request);
+  std::optional<AuditRecord> audit_record;
+  if (is_administrative_command(*route, request)) {
+    const Token* token = access_control_.find_request_token(request);
+    audit_record.emplace(request, token != nullptr ? token->name : "");
+  }
   HttpResponse response;
   try {
     if (request.kind == RequestKind::kQuery) {
@@ -163,6 +181,7 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
   }
   response.drops_connection = can_succeed_later(response) && ignores_status;
   response.tolerates_polling = tolerates_polling;
+  if (audit_record) audit_record->log_response(response);
   get_route_statistics(route).durations.add_duration(runtime_.get_time() - start_time);
   co_return finish_response(route, std::move(response));
 }
@@ -173,6 +192,13 @@ HttpResponse RequestDispatcher::refuse_request(const HttpRequest& request, const
       route != nullptr ? route->right == Right::kInsert : service_routes_.empty() && request.method == "POST";
   HttpResponse response = format_error(is_insert, error);
   response.drops_connection = can_succeed_later(response) && is_rsyslog(request);
+  adapt_challenge(request, response);
+  if (route != nullptr && is_administrative_command(*route, request)) {
+    // Without this condition, anyone could fill the log.
+    if (const Token* token = access_control_.find_request_token(request)) {
+      AuditRecord(request, token->name).log_response(response);
+    }
+  }
   return finish_response(route, std::move(response));
 }
 

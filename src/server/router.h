@@ -9,10 +9,10 @@
 
 namespace wintrail {
 
-enum class Right : uint8_t { kNone, kInsert, kQuery, kAdmin };
+enum class Right : uint8_t { kNone, kInsert, kQuery, kAdmin, kMetrics };
 
 // Indexed by Right.
-inline constexpr std::array<std::string_view, 4> kRightNames = {"none", "insert", "query", "admin"};
+inline constexpr std::array<std::string_view, 5> kRightNames = {"none", "insert", "query", "admin", "metrics"};
 
 struct Route {
   std::vector<std::string> methods;

@@ -40,10 +40,12 @@ export class ApiError extends Error {
 function parseError(status, body) {
   try {
     const { code, message } = JSON.parse(body).error;
-    return new ApiError(status, code, message);
+    if (typeof code === "string") return new ApiError(status, code, message);
   } catch {
-    return new ApiError(status, `HTTP ${status}`, body.slice(0, 200)); // A proxy's response.
+    // A proxy's response.
   }
+  const message = status === 401 ? "The proxy's session has ended. Reload the page to sign in." : body.slice(0, 200);
+  return new ApiError(status, `HTTP ${status}`, message);
 }
 
 /** @param {Parameters} parameters Undefined and false ones are omitted. */
@@ -67,12 +69,18 @@ async function sendRequest(path, token, { form, signal, overdue, timeoutMs = REQ
     const response = await fetch(`../api/v1/${path}`, {
       method: form ? "POST" : "GET",
       body: form && encodeParameters(form),
-      headers: { ...(token && { Authorization: `Bearer ${token}` }), ...(tenant && { "X-Scope-OrgID": tenant }) },
-      // Otherwise a 401 opens the browser's own password prompt.
-      credentials: "omit",
+      headers: {
+        // Otherwise a 401 opens the browser's own password prompt.
+        "X-Requested-With": "XMLHttpRequest",
+        ...(token && { Authorization: `Bearer ${token}` }),
+        ...(tenant && { "X-Scope-OrgID": tenant }),
+      },
+      // Only a proxy redirects, to a sign-on page that the Content-Security-Policy would block.
+      redirect: "manual",
       cache: "no-store",
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
+    if (response.type === "opaqueredirect") return { status: 401, body: "" };
     synchronizeClock(response, requestTimeMs);
     return { status: response.status, body: await response.text() };
   } catch {
@@ -87,8 +95,8 @@ async function sendRequest(path, token, { form, signal, overdue, timeoutMs = REQ
  * Undefined unless the token is useless for every request. One that is bound to tenants gets 403 only for some.
  * @param {ApiError} error
  */
-function describeTokenProblem({ status, message }) {
-  if (status === 401) return "The cluster does not know this token. Check that you copied all of it.";
+function describeTokenProblem({ status, code, message }) {
+  if (code === "unauthorized") return "The cluster does not know this token. Check that you copied all of it.";
   return status === 403 && message.endsWith("lacks the query right") ? "This token lacks the query right." : undefined;
 }
 
