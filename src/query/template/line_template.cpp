@@ -37,6 +37,7 @@ class TemplateInterpreter {
     return std::nullopt;
   }
 
+  void set_root_value(const TemplateValue& root) { variables_.at(0) = root; }
   std::string take_output() { return std::move(output_); }
 
  private:
@@ -204,6 +205,14 @@ class TemplateInterpreter {
 };
 
 }  // namespace
+
+std::string expand_template(const TemplateSyntax& syntax, LogLine& line, const TemplateValue& root) {
+  const auto get_value = [](std::string_view) { return std::string_view(); };
+  TemplateInterpreter interpreter(syntax, line, get_value);
+  interpreter.set_root_value(root);
+  interpreter.run_statements(syntax.statements);
+  return interpreter.take_output();
+}
 
 LineTemplate::LineTemplate(std::string_view source) {
   Result<TemplateSyntax> syntax = capture_failure([&] { return parse_template(source); });

@@ -26,7 +26,10 @@ TemplateValue parse_number_literal(const std::string& text) {
 
 class TemplateParser {
  public:
-  explicit TemplateParser(std::string_view source) : tokens_(split_template(source)) {}
+  TemplateParser(std::string_view source, bool has_root_value, std::span<const TemplateFunction> extra_functions)
+      : tokens_(split_template(source)), extra_functions_(extra_functions) {
+    if (has_root_value) scope_.emplace_back("$", declare_variable("."));
+  }
 
   TemplateSyntax parse_whole_template() {
     syntax_.statements = parse_statements();
@@ -167,7 +170,9 @@ class TemplateParser {
 
   Expression parse_call(bool takes_arguments, std::optional<Expression> piped_value) {
     if (!is_next(TokenKind::kIdentifier)) throw_unexpected("a function");
-    const TemplateFunction& function = get_template_function(tokens_[index_++].text);
+    const std::string& name = tokens_[index_++].text;
+    const auto extra = std::ranges::find(extra_functions_, name, &TemplateFunction::name);
+    const TemplateFunction& function = extra != extra_functions_.end() ? *extra : get_template_function(name);
     syntax_.reads_clock |= function.name == "now";
     syntax_.reads_line |= function.name == "__line__" || function.name == "__timestamp__";
     Expression call{.kind = Expression::Kind::kCall, .function = &function};
@@ -225,6 +230,7 @@ class TemplateParser {
   }
 
   std::vector<TemplateToken> tokens_;
+  std::span<const TemplateFunction> extra_functions_;
   size_t index_ = 0;
   int depth_ = 0;
   int loop_depth_ = 0;
@@ -234,6 +240,9 @@ class TemplateParser {
 
 }  // namespace
 
-TemplateSyntax parse_template(std::string_view source) { return TemplateParser(source).parse_whole_template(); }
+TemplateSyntax parse_template(std::string_view source, bool has_root_value,
+                              std::span<const TemplateFunction> extra_functions) {
+  return TemplateParser(source, has_root_value, extra_functions).parse_whole_template();
+}
 
 }  // namespace wintrail

@@ -40,7 +40,12 @@ struct TemplateSyntax {
   bool reads_line = false;  // Its text or its timestamp.
 };
 
-// Throws Failure with kBadRequest, kUnsupported or kLimitExceeded.
-TemplateSyntax parse_template(std::string_view source);
+// Throws Failure with kBadRequest, kUnsupported or kLimitExceeded. With `has_root_value`, the dot and `$` are variable
+// 0 instead of the labels. `extra_functions` hide the common ones of the same names.
+TemplateSyntax parse_template(std::string_view source, bool has_root_value = false,
+                              std::span<const TemplateFunction> extra_functions = {});
+// For a template that has a root value. `line` gives the dialect, the limits and the context of functions. Throws
+// Failure.
+std::string expand_template(const TemplateSyntax& syntax, LogLine& line, const TemplateValue& root);
 
 }  // namespace wintrail
