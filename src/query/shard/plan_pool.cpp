@@ -8,6 +8,7 @@ namespace wintrail {
 PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query)), charge_(slice.context.memory) {
   query_.label_rules = slice.context.label_rules;
   auto plan = std::make_unique<ScanPlan>(make_scan_plan(query_));
+  slice.context.reads_clock |= plan->reads_clock;
   plan_bytes_ = plan->regex_bytes;
   charge_.add_bytes(plan_bytes_);
   if (plan->services && !(plan->selects_routing_label && plan->label_rules == logql::LabelRules::kCurrent)) {

@@ -16,12 +16,15 @@ TimeRange round_time_range(TimeRange range) {
 
 }  // namespace
 
+bool is_result_cached(const ShardQueryRequest& request) {
+  const std::optional<LogScan>& log_scan = request.log_scan;
+  return log_scan ? !log_scan->is_forward && !log_scan->after && log_scan->blocks.last == LogScan().blocks.last
+                  : !std::ranges::all_of(request.count_scans, may_stop_early);
+}
+
 std::optional<BatchKey> make_repetition_key(const ShardQueryRequest& request, const QueryOptions& options) {
+  if (!is_result_cached(request) || options.count_cache_bytes == 0) return std::nullopt;
   std::optional<LogScan> log_scan = request.log_scan;
-  const bool is_cached =
-      log_scan ? !log_scan->is_forward && !log_scan->after && log_scan->blocks.last == LogScan().blocks.last
-               : !std::ranges::all_of(request.count_scans, may_stop_early);
-  if (!is_cached || options.count_cache_bytes == 0) return std::nullopt;
   if (log_scan) log_scan->time_range = round_time_range(log_scan->time_range);
   std::vector<CountScan> count_scans = request.count_scans;
   for (CountScan& scan : count_scans) scan.time_range = round_time_range(scan.time_range);

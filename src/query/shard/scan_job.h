@@ -30,7 +30,7 @@ struct ScanCaches {
       : indexes(options.index_cache_bytes),
         open_parts(indexes, file_system, options),
         lines(options.count_cache_bytes / 4),
-        counts(options.count_cache_bytes / 4),
+        counts(options.count_cache_bytes / 8),
         windows(options.count_cache_bytes / 2),
         large_granules(options.max_total_memory_bytes / 4) {}
 
@@ -55,6 +55,7 @@ struct ScanContext {
   std::string tenant;
   logql::LabelRules label_rules = logql::LabelRules::kCurrent;
   bool may_restart = false;  // A job may fail with kRestartCode.
+  bool reads_clock = false;  // A repetition may have another result.
   std::atomic<bool> is_cancelled = false;
   std::mutex statistics_mutex;
   ScanStatistics statistics;

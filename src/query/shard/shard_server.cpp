@@ -169,22 +169,12 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                                                          const ShardQueryRequest& request, RunningRequest& progress,
                                                          TimePoint deadline, bool may_restart) {
   if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
-  std::shared_ptr<Execution> execution;
-  const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
-  // A job cannot resume after a failure, so one that needs an object starts again on the threads that may wait.
-  for (const bool is_remote : {false, true}) {
-    if (execution) execution->context.is_cancelled = true;
-    execution = std::make_shared<Execution>(context_, caches_, snapshot, request, deadline);
-    execution->context.may_restart = may_restart;
-    progress.is_remote = execution->is_remote = is_remote;
-    const Status status = co_await run_slices(execution, progress, deadline);
-    if (status) break;
-    if (is_remote || status.get_error().code != ErrorCode::kNeedsRemoteRead) co_return status.get_error();
-  }
+  Result<ScanResults> scanned = co_await load_results(snapshot, request, progress, deadline, may_restart);
+  if (!scanned) co_return scanned.get_error();
   ShardQueryReply reply{.position = snapshot->position,
                         .last_block = snapshot->blocks.last,
-                        .results = std::move(execution->results),
-                        .statistics = execution->context.statistics,
+                        .results = std::move(scanned->results),
+                        .statistics = scanned->statistics,
                         .unconfirmed_hash = snapshot->unconfirmed_hash,
                         .fence_version = snapshot->fence_version,
                         .unconfirmed_session = snapshot->unconfirmed_session};
@@ -199,6 +189,30 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
   reply.lineage_id = snapshot->lineage_id;
   if (request.log_scan) describe_removable_lines(*snapshot, request.tenant, reply);
   co_return reply;
+}
+
+Task<Result<ScanResults>> ShardServer::load_results(std::shared_ptr<const Snapshot> snapshot,
+                                                    const ShardQueryRequest& request, RunningRequest& progress,
+                                                    TimePoint deadline, bool may_restart) {
+  const std::optional<BatchKey> key = replies_.make_key(request);
+  if (const ScanResults* known = key ? replies_.find_results(*snapshot, *key) : nullptr) co_return *known;
+  std::shared_ptr<Execution> execution;
+  const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
+  // A job cannot resume after a failure, so one that needs an object starts again on the threads that may wait.
+  for (const bool is_remote : {false, true}) {
+    if (execution) execution->context.is_cancelled = true;
+    execution = std::make_shared<Execution>(context_, caches_, snapshot, request, deadline);
+    execution->context.may_restart = may_restart;
+    progress.is_remote = execution->is_remote = is_remote;
+    const Status status = co_await run_slices(execution, progress, deadline);
+    if (status) break;
+    if (is_remote || status.get_error().code != ErrorCode::kNeedsRemoteRead) co_return status.get_error();
+  }
+  if (key && !execution->context.reads_clock) {
+    const uint64_t line_count = request.log_scan ? execution->context.statistics.matched_line_count : 0;
+    replies_.insert_results(*snapshot, *key, {execution->results, {.matched_line_count = line_count}});
+  }
+  co_return ScanResults{std::move(execution->results), execution->context.statistics};
 }
 
 Task<Error> ShardServer::wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline) {
@@ -282,6 +296,7 @@ Task<ShardServer::SliceOutcome> ShardServer::run_slice(std::shared_ptr<Execution
 Task<> ShardServer::close_idle_parts() {
   for (bool has_open_parts = true; has_open_parts || !running_requests_.empty();) {
     co_await sleep_for(context_.runtime, kIdlePartTimeout);
+    replies_.drop_idle_shards();
     const uint64_t query_count = context_.statistics.shard_query_count;
     has_open_parts = *co_await run_work(context_.runtime, WorkClass::kTransfer, [caches = caches_] {
       return caches->open_parts.close_idle_parts();

@@ -11,6 +11,7 @@
 #include "query/gateway/query_credits.h"
 #include "query/shard/leased_snapshots.h"
 #include "query/shard/query_queue.h"
+#include "query/shard/reply_cache.h"
 #include "query/shard/scan_job.h"
 #include "runtime/async.h"
 
@@ -83,6 +84,8 @@ class ShardServer {
   Task<Result<ShardQueryReply>> scan_snapshot(std::shared_ptr<const Snapshot> snapshot,
                                               const ShardQueryRequest& request, RunningRequest& progress,
                                               TimePoint deadline, bool may_restart);
+  Task<Result<ScanResults>> load_results(std::shared_ptr<const Snapshot> snapshot, const ShardQueryRequest& request,
+                                         RunningRequest& progress, TimePoint deadline, bool may_restart);
   Task<Status> run_slices(std::shared_ptr<Execution> execution, RunningRequest& progress, TimePoint deadline);
   // Yields kRestartCode, or the error of the time limit.
   Task<Error> wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline);
@@ -92,6 +95,7 @@ class ShardServer {
   QueryContext& context_;
   ShardAccess source_;
   std::shared_ptr<ScanCaches> caches_;
+  ReplyCache replies_{context_.options.count_cache_bytes / 8};
   QueryQueue queue_;
   LeasedSnapshots leases_{context_.runtime};
   // By request id. The handlers' frames own the values.
