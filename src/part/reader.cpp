@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/result.h"
+#include "part/file/id_filter.h"
 #include "part/file/id_index.h"
 #include "part/file/tie_gap_section.h"
 #include "part/file/time_histogram.h"
@@ -77,15 +78,6 @@ bool may_have_shared_granule(const IndexPageEntry& page) {
   return is_tenant_cut || tenant != get_key_tenant(page.first_service_prefix);
 }
 
-// Returns the runs for a GranuleMatch; none if the granule does not pass `filter`.
-std::span<const ServiceRun> select_runs(const Granule& granule, const GranuleFilter& filter,
-                                        const ServiceRange& services) {
-  if (!overlaps_time_range(granule, filter)) return {};
-  const std::span<const ServiceRun> runs = services.select_items(granule.runs, get_run_bounds);
-  if (filter.service && !runs.empty() && !overlaps_time_range(runs[0], filter)) return {};
-  return runs;
-}
-
 }  // namespace
 
 bool is_shared_granule(const Granule& granule) {
@@ -114,8 +106,24 @@ struct PartReader::State {
 
   const Footer& load_footer() {
     const std::scoped_lock lock(footer_mutex);
-    if (!footer) footer = load_value(PartCache::State::kFooterSlot, [this] { return read_footer(file); });
+    if (footer) return *footer;
+    footer = load_value(PartCache::State::kFooterSlot, [this] { return read_footer(file); });
+    are_ids_decisive = footer->format_version > 1 && std::ranges::none_of(footer->index_pages, may_have_shared_granule);
     return *footer;
+  }
+
+  // Follows load_footer. Returns null until the part has had enough lookups.
+  std::shared_ptr<const IdFilter> load_id_filter() {
+    std::unique_lock lock(footer_mutex);
+    if (std::shared_ptr<const IdFilter> filter = id_filter.lock()) return filter;
+    const std::optional<uint32_t> cost = IdFilter::estimate_lookup_cost(*footer);
+    if (!cost || ++unfiltered_lookup_count <= *cost) return nullptr;
+    unfiltered_lookup_count = 0;
+    lock.unlock();
+    auto filter = load_value(PartCache::State::kIdFilterSlot, [this] { return IdFilter(file, *footer); });
+    lock.lock();
+    id_filter = filter;
+    return filter;
   }
 
   std::shared_ptr<const IndexPage> load_index_page(const IndexPageEntry& entry) const {
@@ -154,11 +162,17 @@ struct PartReader::State {
       const bool may_be_shared = filter.tenant && may_have_shared_granule(entry);
       if (!may_be_shared && !passes_index(entry.first_granule, entry.granule_count, part_bounds)) continue;
       const std::shared_ptr<const IndexPage> page = load_index_page(entry);
-      for (const Granule& granule : services.select_items(page->get_granules(), get_granule_bounds)) {
+      const IndexPage::ServiceRows service_rows =
+          filter.service ? page->find_service(*filter.service) : IndexPage::ServiceRows();
+      for (const Granule& granule :
+           filter.service ? service_rows.granules : services.select_items(page->get_granules(), get_granule_bounds)) {
         if (!passes_index(granule.index, 1, granule.location->id_bounds) &&
             !(may_be_shared && is_shared_granule(granule)))
           continue;
-        const std::span<const ServiceRun> runs = select_runs(granule, filter, services);
+        if (!overlaps_time_range(granule, filter)) continue;
+        const std::span<const ServiceRun> runs =
+            filter.service ? service_rows.get_run(granule) : services.select_items(granule.runs, get_run_bounds);
+        if (filter.service && !overlaps_time_range(runs[0], filter)) continue;
         if (!runs.empty()) matches.push_back({{page, &granule}, runs});
         run_count += runs.size();
       }
@@ -171,6 +185,11 @@ struct PartReader::State {
   const PartInput& file;
   std::mutex footer_mutex;
   std::shared_ptr<const Footer> footer;
+  // The id index has every token, and no granule passes without it.
+  bool are_ids_decisive = false;
+  uint32_t unfiltered_lookup_count = 0;
+  // The cache owns it. Finding it there would cost more than using it.
+  std::weak_ptr<const IdFilter> id_filter;
 };
 
 PartReader::PartReader(PartCache& cache, PartId id, std::unique_ptr<PartInput> input)
@@ -191,6 +210,22 @@ std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter)
                           services, matches);
   }
   return matches;
+}
+
+bool PartReader::may_have_id_tokens(std::span<const std::string> tokens) const {
+  const Footer& footer = state_->load_footer();
+  if (!state_->are_ids_decisive || tokens.empty()) return true;
+  if (const std::shared_ptr<const IdFilter> filter = state_->load_id_filter()) {
+    return std::ranges::all_of(
+        tokens, [&](const std::string& token) { return filter->may_contain_hash(hash_id_token(token)); });
+  }
+  const std::vector<std::string_view> views(tokens.begin(), tokens.end());
+  return !find_indexed_granules(state_->file, footer, {.id_tokens = views}, {0, footer.granule_count})->empty();
+}
+
+bool PartReader::may_have_id_substring(const IdSubstring& substring) const {
+  return !substring.is_indexed(decode_id_bounds(state_->load_footer().trait_bits)) ||
+         may_have_id_tokens({&substring.token, 1});
 }
 
 RowTraits PartReader::load_traits() const { return decode_traits(state_->load_footer().trait_bits); }

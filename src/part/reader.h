@@ -155,6 +155,10 @@ class PartReader {
   // Returns, in row order, every granule that may hold a row that passes `filter`. Decodes only the index pages that
   // cover the service, the time range and the granules with the tokens.
   std::vector<GranuleMatch> find_granules(const GranuleFilter& filter) const;
+  // False only if find_granules finds nothing with these GranuleFilter::id_tokens, or this id_substring, for any
+  // tenant. It is far cheaper, above all in a small part that is asked often.
+  bool may_have_id_tokens(std::span<const std::string> tokens) const;
+  bool may_have_id_substring(const IdSubstring& substring) const;
   RowTraits load_traits() const;
   // Returns the entries of `tenant`, or null if the part has no histogram because it would be too large.
   std::shared_ptr<const TimeHistogram> load_time_histogram(std::string_view tenant = {}) const;

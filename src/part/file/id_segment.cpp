@@ -266,6 +266,18 @@ WINTRAIL_KERNEL void list_page_entries(const PageView& page, uint32_t page_index
   });
 }
 
+WINTRAIL_KERNEL void mark_hashes(const PageView& page, uint32_t page_index, unsigned shift, uint64_t* words) {
+  const KeyLayout layout = page.get_layout();
+  const uint32_t first_hash = page_index << layout.page_shift;
+  // The lowest stored bit is not the one at its position; see compute_first_key.
+  const uint32_t unknown_bits = make_low_mask(layout.dropped_bits + 1);
+  page.visit_keys(0, layout.get_key_limit(), [&](uint32_t key) __attribute__((always_inline)) {
+    const uint32_t hash = first_hash + ((key / layout.granule_count) << layout.dropped_bits);
+    for (uint32_t bit = (hash & ~unknown_bits) >> shift; bit <= (hash | unknown_bits) >> shift; ++bit)
+      words[bit / 64] |= uint64_t{1} << (bit % 64);
+  });
+}
+
 }  // namespace
 
 void write_id_segment(SectionWriter& output, const IdEntries& entries, Effort effort, unsigned dropped_bits,
@@ -300,6 +312,11 @@ std::vector<uint16_t> IdSegmentReader::find_hash(const IdSegment& segment, uint3
   std::ranges::sort(indexes);
   indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
   return indexes;
+}
+
+void IdSegmentReader::mark_page_hashes(const IdSegment& segment, size_t page, unsigned shift,
+                                       std::span<uint64_t> words) {
+  run_kernel<mark_hashes>(PageView(load_page(segment, page), segment), page, shift, words.data());
 }
 
 void IdSegmentReader::read_page(const IdSegment& segment, size_t page, IdEntries& entries) {

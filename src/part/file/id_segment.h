@@ -57,6 +57,8 @@ class IdSegmentReader {
   std::vector<uint16_t> find_hash(const IdSegment& segment, uint32_t hash);
   // Sets `entries` to those of a page.
   void read_page(const IdSegment& segment, size_t page, IdEntries& entries);
+  // Sets bit (hash >> shift) of `words` for each hash that find_hash finds in the page. Not for format version 1.
+  void mark_page_hashes(const IdSegment& segment, size_t page, unsigned shift, std::span<uint64_t> words);
 
  private:
   ByteReader load_page(const IdSegment& segment, size_t page);

@@ -1,5 +1,7 @@
 #include "part/file/index_page.h"
 
+#include <absl/hash/hash.h>
+
 #include <boost/pfr/core.hpp>
 
 #include "part/granule/limits.h"
@@ -17,6 +19,12 @@ int64_t read_later_timestamp(ByteReader& input, int64_t earlier_ns, uint64_t uni
   check_format(later_ns >= earlier_ns, "a time range is inverted");
   return later_ns;
 }
+
+// Seeded for each process, so that no choice of names makes the table slow.
+uint64_t hash_service(std::string_view service) {
+  return absl::HashOf(absl::string_view(service.data(), service.size()));
+}
+uint16_t get_hash_tag(uint64_t hash) { return hash >> 48; }
 
 }  // namespace
 
@@ -120,10 +128,42 @@ void IndexPage::read_run(ByteReader& input, Granule& granule, ServiceRun& run) {
   check_format(run.row_count > 0, "a run is empty");
 }
 
+size_t IndexPage::count_service_slots() const { return std::bit_ceil((runs_.elements.size() * 3 / 2) + 1); }
+
+void IndexPage::build_service_table() const {
+  service_slots_.assign(count_service_slots(), {});
+  ServiceSlot* last_slot = nullptr;
+  for (uint32_t index = 0; index < granules_.size(); ++index) {
+    const std::span<const ServiceRun> runs = granules_[index].runs;
+    const bool continues_service = index > 0 && runs[0].service == granules_[index - 1].runs.back().service;
+    if (continues_service) ++last_slot->granule_count;
+    for (uint16_t run = continues_service ? 1 : 0; run < runs.size(); ++run) {
+      const uint64_t hash = hash_service(runs[run].service);
+      size_t slot = hash & (service_slots_.size() - 1);
+      while (service_slots_[slot].granule_count > 0) slot = (slot + 1) & (service_slots_.size() - 1);
+      *(last_slot = &service_slots_[slot]) = {index, 1, run, get_hash_tag(hash)};
+    }
+  }
+}
+
+IndexPage::ServiceRows IndexPage::find_service(std::string_view service) const {
+  std::call_once(service_table_flag_, [this] { build_service_table(); });
+  const uint64_t hash = hash_service(service);
+  const size_t mask = service_slots_.size() - 1;
+  for (size_t index = hash & mask; service_slots_[index].granule_count > 0; index = (index + 1) & mask) {
+    const ServiceSlot& slot = service_slots_[index];
+    if (slot.hash_tag == get_hash_tag(hash) &&
+        granules_[slot.first_granule].runs[slot.first_run_index].service == service) {
+      return {get_granules().subspan(slot.first_granule, slot.granule_count), slot.first_run_index};
+    }
+  }
+  return {};
+}
+
 size_t IndexPage::estimate_memory_bytes() const {
-  return sizeof *this + bytes_.size() + (granules_.size() * (sizeof(Granule) + sizeof(GranuleLocation))) +
-         section_sizes_.get_byte_count() + levels_.get_byte_count() + runs_.get_byte_count() +
-         level_counts_.get_byte_count();
+  return sizeof *this + (count_service_slots() * sizeof(ServiceSlot)) + bytes_.size() +
+         (granules_.size() * (sizeof(Granule) + sizeof(GranuleLocation))) + section_sizes_.get_byte_count() +
+         levels_.get_byte_count() + runs_.get_byte_count() + level_counts_.get_byte_count();
 }
 
 uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation& location) {

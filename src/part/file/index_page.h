@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -58,12 +59,33 @@ Buffer<uint32_t> list_run_sizes(const Granule& granule);
 // Immutable. Granules refer to the page's memory, and their texts are padded.
 class IndexPage {
  public:
+  // The rows of one service. In each granule after the first, they are the first run.
+  struct ServiceRows {
+    std::span<const ServiceRun> get_run(const Granule& granule) const {
+      return granule.runs.subspan(&granule == granules.data() ? first_run_index : 0, 1);
+    }
+
+    std::span<const Granule> granules;
+    uint32_t first_run_index = 0;
+  };
+
   IndexPage(const PartInput& file, const Footer& footer, size_t page_index);
 
   std::span<const Granule> get_granules() const { return granules_; }
+  ServiceRows find_service(std::string_view service) const;
   size_t estimate_memory_bytes() const;
 
  private:
+  // A binary search of a page that is not in the CPU's cache takes some 25 dependent misses, and this table takes 4.
+  struct ServiceSlot {
+    uint32_t first_granule;
+    uint32_t granule_count;  // 0 in an empty slot.
+    uint16_t first_run_index;
+    uint16_t hash_tag;
+  };
+
+  size_t count_service_slots() const;
+  void build_service_table() const;
   void read_granule(ByteReader& input, Granule& granule, GranuleLocation& location);
   void read_run(ByteReader& input, Granule& granule, ServiceRun& run);
 
@@ -91,6 +113,8 @@ class IndexPage {
   Arena<std::string_view> levels_;
   Arena<ServiceRun> runs_;
   Arena<LevelCount> level_counts_;
+  mutable std::once_flag service_table_flag_;
+  mutable Buffer<ServiceSlot> service_slots_;  // Linear probing.
 };
 
 class IndexWriter {

@@ -277,6 +277,10 @@ class CountJob : public ScanJob {
   }
 
   void open_scope(const PartScope& scope, GranuleCounter& counter) {
+    if (GranuleScanner& scanner = counter.get_scanner();
+        GranuleScanner::searches_ids(scanner.get_plan()) && scanner.is_ruled_out_by_ids(*scope.part)) {
+      return;
+    }
     const auto source = std::make_shared<OpenPart>(ScannedPart(context_, *scope.part));
     counter.set_scope(scope);
     if (counter.get_index_counter().count_from_histogram(source->part)) return;

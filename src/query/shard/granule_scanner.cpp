@@ -95,6 +95,12 @@ bool are_in_index(const std::vector<ColumnFilter>& filters, const ScannedPart& p
                              [&](const ColumnFilter& filter) { return part.is_filter_in_index(filter, match); });
 }
 
+bool may_index_miss_id(const ScanPlan& plan, const PartSummary& part) {
+  return part.may_have_id_after_escape && std::ranges::any_of(plan.message_filters, [](const MessagePredicate& filter) {
+           return !filter.is_negated() && filter.may_id_follow_escape();
+         });
+}
+
 }  // namespace
 
 GranuleScanner::GranuleScanner(const ScanPlan& plan, Slice& slice) : plan_(plan), slice_(slice) {
@@ -129,19 +135,30 @@ bool GranuleScanner::has_built_in_match(const ScannedPart& part, TimeRange time_
   });
 }
 
+bool GranuleScanner::searches_ids(const ScanPlan& plan) {
+  return !plan.services && (!plan.id_token_sets.empty() || !plan.id_substrings.empty()) &&
+         std::ranges::none_of(plan.message_filters, &MessagePredicate::searches_service_and_level);
+}
+
+bool GranuleScanner::is_ruled_out_by_ids(const VisiblePart& visible) {
+  // The index of a tiered part is in its object, and the query may need only the stub.
+  if (visible.part.is_remote() || (!plan_.id_token_sets.empty() && may_index_miss_id(plan_, visible.part.summary)))
+    return false;
+  slice_.current_part = visible.part.id;
+  slice_.add_cost(kLookupCostNs * std::max(plan_.id_token_sets.size(), plan_.id_substrings.size()));
+  const std::shared_ptr<const PartReader> reader = slice_.context.caches->open_parts.open_part(visible);
+  if (plan_.id_token_sets.empty())
+    return std::ranges::none_of(plan_.id_substrings, [&](auto& text) { return reader->may_have_id_substring(text); });
+  return std::ranges::none_of(plan_.id_token_sets, [&](auto& tokens) { return reader->may_have_id_tokens(tokens); });
+}
+
 std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedPart& part, TimeRange time_range,
                                                                   std::optional<uint32_t> segment_index) {
   slice_.current_part = part.logged.id;
   std::span token_sets = part.logged.summary.format_version > 1 ? plan_.id_token_sets : plan_.value_id_token_sets;
   if (!token_sets.empty() && has_built_in_match(part, time_range, segment_index)) token_sets = {};
   std::vector<GranuleMatch> indexed = look_up_granules(part, time_range, segment_index, token_sets);
-  const auto may_miss_id = [](const MessagePredicate& filter) {
-    return !filter.is_negated() && filter.may_id_follow_escape();
-  };
-  if (token_sets.empty() || !part.logged.summary.may_have_id_after_escape ||
-      std::ranges::none_of(plan_.message_filters, may_miss_id)) {
-    return indexed;
-  }
+  if (token_sets.empty() || !may_index_miss_id(plan_, part.logged.summary)) return indexed;
   std::unordered_set<uint32_t> indexed_granules;
   for (const GranuleMatch& match : indexed) indexed_granules.insert(match.granule->index);
   std::vector<GranuleMatch> matches = look_up_granules(part, time_range, segment_index, {});

@@ -20,6 +20,9 @@ class GranuleScanner {
 
   const ScanPlan& get_plan() const { return plan_; }
   OpenGranule& get_granule() { return granule_; }
+  // True if the query needs an id in any service. is_ruled_out_by_ids is then worth calling before a part is searched.
+  static bool searches_ids(const ScanPlan& plan);
+  bool is_ruled_out_by_ids(const VisiblePart& visible);
   // Returns the granules of `part` that may hold a match, with only the runs of the tenant. No run is returned twice.
   std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, TimeRange time_range,
                                                     std::optional<uint32_t> segment_index = std::nullopt);

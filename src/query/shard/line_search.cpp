@@ -14,6 +14,7 @@ namespace {
 // A search that has read this many granules without a match consults rollups. One costs more than most searches do.
 constexpr uint64_t kMinFailedGranuleCount = 8;
 constexpr size_t kMaxGroupGranuleCount = 32;
+constexpr uint32_t kMaxCheckedPartCount = 16;
 
 // Returns how many of `matches`, from the first, are consecutive granules that hold only one service.
 size_t count_group_granules(std::span<const GranuleMatch> matches) {
@@ -88,26 +89,57 @@ uint32_t LineSearch::get_last_row(std::span<const ServiceRun> runs) const {
   return scan_.is_forward ? runs.back().first_row + runs.back().row_count - 1 : runs.front().first_row;
 }
 
-LineSearch::LineSearch(ScanContext& context, LogScan scan, const std::optional<KnownLines>& known)
-    : context_(context), scan_(std::move(scan)) {
+LineSearch::LineSearch(ScanContext& context, LogScan scan, const std::optional<KnownLines>& known, bool searches_ids)
+    : context_(context), scan_(std::move(scan)), searches_ids_(searches_ids) {
   if (scan_.limit == 0 || (scan_.after && !start_after_cursor())) return;
   // Parts are pushed best first, so that none moves up the heap.
   const auto parts = context.snapshot->find_parts_since(scan_.time_range.min_ns);
-  candidates_.reserve(parts.size());
+  searches_ids_ ? unchecked_parts_.reserve(parts.size()) : candidates_.reserve(parts.size());
   if (known && scan_.time_range.overlaps(known->time_range.min_ns, known->time_range.max_ns)) {
     start_from_known_lines(*known);
   } else {
     for (size_t index = 0; index < parts.size(); ++index)
-      push_segments(parts[scan_.is_forward ? index : parts.size() - 1 - index], {scan_.time_range, scan_.blocks});
+      add_part(parts[scan_.is_forward ? index : parts.size() - 1 - index], {scan_.time_range, scan_.blocks});
   }
+  for (uint32_t first = 0; first < unchecked_parts_.size(); first += kMaxCheckedPartCount)
+    push_unchecked_parts({first, std::min<uint32_t>(first + kMaxCheckedPartCount, unchecked_parts_.size())});
 }
 
-void LineSearch::push_segments(const VisiblePart& visible, Scope scope) {
+void LineSearch::add_part(const VisiblePart& visible, Scope scope) {
   const LoggedPart& part = visible.part;
   if (part.blocks.last < scope.blocks.first || part.blocks.first > scope.blocks.last ||
       !scope.time_range.overlaps(part.summary.min_timestamp_ns, part.summary.max_timestamp_ns)) {
     return;
   }
+  if (!searches_ids_) return push_segments(visible, scope);
+  const auto overlaps_scope = [&](const TimeSegment& segment) {
+    return scope.time_range.overlaps(segment.min_timestamp_ns, segment.max_timestamp_ns);
+  };
+  if (part.summary.segments.empty() || std::ranges::any_of(part.summary.segments, overlaps_scope))
+    unchecked_parts_.push_back({&visible, scope});
+}
+
+void LineSearch::push_unchecked_parts(RowRange indexes) {
+  Rank rank{INT64_MAX, UINT64_MAX, UINT64_MAX};
+  for (const auto& [visible, scope] : std::span(unchecked_parts_).subspan(indexes.first, indexes.size()))
+    rank = std::min(rank, get_best_rank(visible->part.summary, visible->part, scope.time_range));
+  push_candidate({.kind = Candidate::Kind::kParts, .best_rank = rank, .remaining_rows = indexes});
+}
+
+void LineSearch::check_parts(RowRange indexes, GranuleScanner& scanner) {
+  do {
+    const auto& [visible, scope] = unchecked_parts_[indexes.first++];
+    if (scanner.is_ruled_out_by_ids(*visible)) continue;
+    const std::scoped_lock lock(mutex_);
+    push_segments(*visible, scope);
+  } while (indexes.size() > 0 && !scanner.get_granule().get_slice().is_over());
+  if (indexes.size() == 0) return;
+  const std::scoped_lock lock(mutex_);
+  push_unchecked_parts(indexes);
+}
+
+void LineSearch::push_segments(const VisiblePart& visible, Scope scope) {
+  const LoggedPart& part = visible.part;
   const auto segments = list_time_segments(part.summary);
   for (uint32_t index = 0; index < segments.size(); ++index) {
     if (!scope.time_range.overlaps(segments[index].min_timestamp_ns, segments[index].max_timestamp_ns)) continue;
@@ -132,12 +164,12 @@ void LineSearch::start_from_known_lines(const KnownLines& known) {
   keep_best_hits(hits, nullptr);
   for (const VisiblePart& visible : std::views::reverse(context_.snapshot->find_parts_since(all.min_ns))) {
     if (visible.part.blocks.first > known.last_block) {
-      push_segments(visible, {all, scan_.blocks});
+      add_part(visible, {all, scan_.blocks});
       continue;
     }
-    push_segments(visible, {covered, {known.last_block + 1, scan_.blocks.last}});
-    if (covered.max_ns < all.max_ns) push_segments(visible, {{covered.max_ns + 1, all.max_ns}, scan_.blocks});
-    if (covered.min_ns > all.min_ns) push_segments(visible, {{all.min_ns, covered.min_ns - 1}, scan_.blocks});
+    add_part(visible, {covered, {known.last_block + 1, scan_.blocks.last}});
+    if (covered.max_ns < all.max_ns) add_part(visible, {{covered.max_ns + 1, all.max_ns}, scan_.blocks});
+    if (covered.min_ns > all.min_ns) add_part(visible, {{all.min_ns, covered.min_ns - 1}, scan_.blocks});
   }
 }
 
@@ -224,6 +256,9 @@ bool LineSearch::run_step(GranuleScanner& scanner, RollupPruner& pruner) {
   int64_t& last_ns = scan_.is_forward ? time_range.max_ns : time_range.min_ns;
   last_ns = orient_value(std::min(orient_value(last_ns), worst.time));
   switch (candidate.kind) {
+    case Candidate::Kind::kParts:
+      check_parts(candidate.remaining_rows, scanner);
+      break;
     case Candidate::Kind::kSegment:
       expand_segment(candidate, time_range, scanner);
       break;

@@ -37,8 +37,9 @@ struct FoundLines {
 
 class LineSearch {
  public:
-  // `context` and `known` must outlive the search. `known` is only for a backward scan of all blocks without a cursor.
-  LineSearch(ScanContext& context, LogScan scan, const std::optional<KnownLines>& known);
+  // `searches_ids` is from GranuleScanner. `context` and `known` must outlive the search. `known` is only for a
+  // backward scan of all blocks without a cursor.
+  LineSearch(ScanContext& context, LogScan scan, const std::optional<KnownLines>& known, bool searches_ids);
 
   // Returns false if no step is left to start. Several threads may call this at a time.
   bool run_step(GranuleScanner& scanner, RollupPruner& pruner);
@@ -64,6 +65,7 @@ class LineSearch {
 
   struct Candidate {
     enum class Kind : uint8_t {
+      kParts,  // Those of `remaining_rows` in unchecked_parts_.
       kSegment,
       kGroup,      // See count_group_granules. Most are never opened, so their granules stay out of the heap.
       kTiedGroup,  // Runs that all have one service and one timestamp. The first in the scan's direction is last.
@@ -79,6 +81,12 @@ class LineSearch {
     RowRange remaining_rows = kAllRows;
     uint32_t segment_index = 0;
     SearchHints hints;
+  };
+
+  // Most parts lack an id, and ruling them out costs less than a candidate for each of their segments.
+  struct UncheckedPart {
+    const VisiblePart* visible = nullptr;
+    Scope scope;
   };
 
   struct Hit {
@@ -106,7 +114,7 @@ class LineSearch {
   std::optional<uint64_t> count_passed_hits(std::span<const Hit> tied_hits, GranuleScanner& scanner) const;
   void relocate_cursor(GranuleScanner& scanner);
   bool may_tie_with_next(std::span<const int64_t> timestamps, const ServiceRun& run, uint32_t row) const;
-  void push_segments(const VisiblePart& visible, Scope scope);
+  void add_part(const VisiblePart& visible, Scope scope);
   void start_from_known_lines(const KnownLines& known);
   bool precedes_cursor(const Rank& rank, std::string_view service_key) const;
   bool is_settled(const Hit& hit) const;
@@ -114,8 +122,11 @@ class LineSearch {
 
   // These need mutex_.
   void push_candidate(Candidate candidate);
+  void push_unchecked_parts(RowRange indexes);
+  void push_segments(const VisiblePart& visible, Scope scope);
   void push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches, Scope scope);
 
+  void check_parts(RowRange indexes, GranuleScanner& scanner);
   void expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner);
   // Otherwise it may set the candidate's hints.
   bool is_ruled_out(Candidate& candidate, std::span<const GranuleMatch> group, GranuleScanner& scanner,
@@ -129,6 +140,8 @@ class LineSearch {
   LogScan scan_;  // `after` is set only if it is a line of this shard.
   // The limit, plus the returned lines that equal a cursor without a row number.
   size_t capacity_ = scan_.limit;
+  bool searches_ids_;
+  std::vector<UncheckedPart> unchecked_parts_;
   bool may_cursor_have_moved_ = false;
   // The oriented location of the cursor's row, once its part is open, if the cursor has a row number.
   std::atomic<uint64_t> cursor_location_ = 0;

@@ -46,7 +46,7 @@ class LogJob : public ScanJob {
         scan_(std::move(scan)),
         max_bytes_(scan_.max_bytes == 0 ? kMaxReplyBytes : std::min(scan_.max_bytes, kMaxReplyBytes)),
         plans_(slice, make_search_query(scan_)),
-        search_(context_, scan_, known_) {
+        search_(context_, scan_, known_, GranuleScanner::searches_ids(*plans_.lease_plan())) {
     if (known_) context_.counted_granules.emplace();
     if (scan_.returns_discarded_rows) row_plans_.emplace(slice, parse_scan_query(scan_));
   }

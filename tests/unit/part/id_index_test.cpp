@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "part/file/id_filter.h"
 #include "part/granule/id_hash.h"
 #include "support/string_file.h"
 #include "unit/part/random_rows.h"
@@ -45,6 +46,14 @@ void check_index(const IndexFile& file, const TokenGranules& expected) {
     false_positive_count += static_cast<size_t>(granules.size() > expected_granules.size());
   }
   EXPECT_LE(false_positive_count, 2 + (expected.size() / 50));
+  if (!IdFilter::estimate_lookup_cost(file.footer)) return;
+  const IdFilter filter(*file.input, file.footer);
+  for (const auto& [token, expected_granules] : expected)
+    ASSERT_TRUE(expected_granules.empty() || filter.may_contain_hash(hash_id_token(token))) << token;
+  size_t passed_count = 0;
+  for (int index = 0; index < 1000; ++index)
+    passed_count += filter.may_contain_hash(hash_id_token(fmt::format("absent_{:06}", index))) ? 1 : 0;
+  EXPECT_LT(passed_count, 100);
 }
 
 TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {

@@ -128,6 +128,15 @@ class ScanGenerator {
   // Gives `took` few enough values for a rollup.
   bool has_few_durations = false;
 
+  std::string draw_id_query() {
+    const std::string id = draw_id();
+    return fmt::format(
+        fmt::runtime(draw_text({"{{trace_id=`{0}`}}", "{{}} |= `{0}`", R"({{}} |~ `\b{0}\b`)", "{{}} |= `id {0}`",
+                                "{{trace_id=~`{0}|{1}`}}", "{{level=`info`}} |~ `{0}|{1}`", "{{}} |= `{2}`",
+                                R"({{}} |~ any_field(`\b{0}\b`))", "{{}} | json | trace_id=`{0}`"})),
+        id, draw_id(), id.substr(3));
+  }
+
  private:
   void add_name_conflicts(TestRow& row) {
     if (random.draw_bool(0.5)) {
@@ -506,6 +515,33 @@ size_t check_rollup_seed(uint64_t seed) {
     check_log_scan(shard, scan, "");
   }
   return undecoded_count;
+}
+
+// Enough lookups for the parts to get id filters.
+TEST(ScanPropertyTest, RepeatedIdLookupsAgreeWithTheStages) {
+  for (uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    ScanGenerator generator(seed, /*has_edge_cases=*/seed % 2 == 0);
+    SeededRandom& random = generator.random;
+    TestShard shard;
+    for (int64_t block = 0; block < 20; ++block) {
+      std::vector<TestRow> rows = generator.draw_block(kStartNs + (block * kSecondNs));
+      rows.resize(std::min<size_t>(rows.size(), 300));
+      shard.insert_rows(std::move(rows));
+      if (block % 7 == 2) shard.merge_parts(shard.get_part_count() - 2, shard.get_part_count());
+      if (block == 15 && seed % 3 == 0)
+        shard.delete_rows([](std::string_view message) { return compute_checksum(message) % 3 == 0; });
+      for (int index = 0; index < 3; ++index) {
+        const std::string tenant = random.draw_bool(0.15) ? "other" : "";
+        LogScan log_scan = draw_log_scan(generator);
+        log_scan.query = generator.draw_id_query();
+        log_scan.limit = random.draw_element<uint32_t>({1, 100});
+        check_log_scan(shard, log_scan, tenant);
+        check_count_scan(shard, {.query = log_scan.query, .time_range = log_scan.time_range, .step = 10s, .range = 10s},
+                         tenant);
+      }
+    }
+  }
 }
 
 TEST(ScanPropertyTest, CountsFromRollupsAgreeWithTheStages) {
