@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--binary", type=Path, required=True)
         command.add_argument("--previous-binary", type=lambda path: Path(path).resolve(),
                              help="the previous release, which adds the upgrade_* scenarios to the default set")
+        command.add_argument("--tiering", action="store_true", help="move each part to object storage after 2 s")
     for command in [run, isolated, observe]:
         command.add_argument("--output-directory", type=Path, required=True)
         command.add_argument("--seed", type=int, default=1)
@@ -79,13 +80,15 @@ def main() -> bool:
         return report_records([observe_cluster(arguments)])
     binary, output_directory = arguments.binary.resolve(), arguments.output_directory.resolve()
     if arguments.command == "isolated":
-        run_isolated_scenario(arguments.scenario, binary, output_directory, arguments.seed, arguments.previous_binary)
+        run_isolated_scenario(arguments.scenario, binary, output_directory, arguments.seed, arguments.previous_binary,
+                              arguments.tiering)
         return True
     names = arguments.scenarios or [name for name in SCENARIOS if name not in ON_REQUEST_NAMES
                                     or arguments.previous_binary and name.startswith("upgrade_")]
     if unknown_names := set(names) - SCENARIOS.keys():
         raise SystemExit(f"unknown scenarios: {sorted(unknown_names)}")
-    run_scenarios(names, binary, output_directory, arguments.seed, arguments.jobs, arguments.previous_binary)
+    run_scenarios(names, binary, output_directory, arguments.seed, arguments.jobs, arguments.previous_binary,
+                  arguments.tiering)
     return report_records([output_directory / name / RECORD_NAME for name in names])
 
 

@@ -19,7 +19,8 @@ from .verdict import Verdict
 RECORD_NAME = "record.ndjson"
 
 
-def run_isolated_scenario(name: str, binary: Path, directory: Path, seed: int, previous_binary: Path | None) -> None:
+def run_isolated_scenario(name: str, binary: Path, directory: Path, seed: int, previous_binary: Path | None,
+                          is_tiered: bool) -> None:
     if os.getpid() != 1:
         raise SystemExit("`isolated` must be the first process of new namespaces; use `run`")
     scratch_directory = directory / "scratch"
@@ -28,14 +29,14 @@ def run_isolated_scenario(name: str, binary: Path, directory: Path, seed: int, p
     run_command("ip", "link", "set", "lo", "up")
     recorder = Recorder(directory / RECORD_NAME)
     try:
-        SCENARIOS[name](Environment(binary, scratch_directory, directory, recorder, seed, previous_binary))
+        SCENARIOS[name](Environment(binary, scratch_directory, directory, recorder, seed, previous_binary, is_tiered))
         recorder.add("end")
     except Exception:
         recorder.add("exception", text=traceback.format_exc())
 
 
 def run_scenarios(names: list[str], binary: Path, output_directory: Path, seed: int, job_count: int,
-                  previous_binary: Path | None) -> None:
+                  previous_binary: Path | None, is_tiered: bool) -> None:
     def run_scenario(name: str) -> None:
         directory, start = output_directory / name, time.monotonic()
         directory.mkdir(parents=True, exist_ok=True)
@@ -43,7 +44,8 @@ def run_scenarios(names: list[str], binary: Path, output_directory: Path, seed: 
             path.unlink(missing_ok=True)
         subprocess.run([*UNSHARE_COMMAND, sys.executable, "-m", __package__, "isolated", name, "--binary", binary,
                         "--output-directory", directory, "--seed", str(seed),
-                        *([f"--previous-binary={previous_binary}"] if previous_binary else [])],
+                        *([f"--previous-binary={previous_binary}"] if previous_binary else []),
+                        *["--tiering"] * is_tiered],
                        stdin=subprocess.DEVNULL)
         print(f"ran {name} in {time.monotonic() - start:.0f} s", flush=True)
 

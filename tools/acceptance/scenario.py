@@ -11,6 +11,7 @@ from typing import Callable, Iterator, Sequence
 from .deployment import Deployment
 from .model_client import ModelClient, run_model_clients
 from .record import Recorder
+from .tiering import TIERED_NODE_FLAGS, audit_objects, enable_tiering
 from .workload import Workload
 
 # Keeps the next fault away from a window's last requests, until they have either met the limit or missed it.
@@ -25,10 +26,13 @@ class Environment:
     recorder: Recorder
     seed: int
     previous_binary: Path | None = None
+    is_tiered: bool = False
 
     def create_deployment(self, machine_count: int, shard_count: int, node_flags: str = "") -> Deployment:
         cluster = Deployment(self.binary, self.scratch_directory, self.log_directory, self.recorder)
-        cluster.create(machine_count, shard_count, node_flags)
+        cluster.create(machine_count, shard_count, f"{node_flags} {TIERED_NODE_FLAGS * self.is_tiered}")
+        if self.is_tiered:
+            enable_tiering(cluster, self.recorder)
         return cluster
 
     def create_model_clients(self, cluster: Deployment, tenants: Sequence[str],
@@ -114,6 +118,7 @@ def run_faults(environment: Environment, cluster: Deployment, script: FaultScrip
             time.sleep(4)
             script(FaultRun(environment, cluster, workload, recorder, random.Random(environment.seed)))
         workload.stop_and_audit()
+        audit_objects(cluster, recorder)
         cluster.record_crashes()
         recorder.expect_equal("NOCRASH", "processes that have exited", [
             name for name, process in cluster.processes.items() if process.poll() is not None], [])

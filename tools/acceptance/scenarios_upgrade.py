@@ -9,6 +9,7 @@ from .batches import encode_lines, format_timestamp
 from .deployment import CLUSTER_FORMAT_VERSION, COORDINATORS, Deployment
 from .scenario import Environment, FaultRun, FaultScript, register_on_request, run_faults
 from .scenarios_backup import restore_backup, start_backup
+from .tiering import enable_tiering
 
 _LINE_COUNT = 12
 
@@ -34,6 +35,8 @@ def upgrade_machine(cluster: Deployment, index: int) -> None:
 def wait_for_format_version(cluster: Deployment, environment: Environment) -> None:
     environment.recorder.expect_at_most("OP30", "seconds until the format version is raised", poll_until(
         lambda: cluster.get_status().get("format_version") == CLUSTER_FORMAT_VERSION, 60), 60)
+    if environment.is_tiered:
+        enable_tiering(cluster, environment.recorder)
 
 
 def run_upgrade(environment: Environment, script: FaultScript) -> None:
