@@ -6,6 +6,7 @@
 #include "cli/backup_actions.h"
 #include "cli/client_actions.h"
 #include "cli/deletion_actions.h"
+#include "cli/pattern_action.h"
 #include "cli/quarantine_recovery.h"
 
 namespace wintrail {
@@ -139,6 +140,36 @@ void register_tail_command(CLI::App& parent, const SharedConnection& connection)
       ->check(CLI::Range(0, 10'000))
       ->capture_default_str();
   set_command_action(command, [=] { return run_tail(*connection, *options); });
+}
+
+void register_patterns_command(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<PatternCommandOptions>();
+  QueryCommandOptions& query = options->query;
+  CLI::App& command =
+      add_client_command(parent, connection, "patterns", "Group lines by pattern, or show what has changed");
+  command.add_option("logql", query.search.logql, "LogQL, such as '{service=\"api\"}' (default: {})");
+  command.add_option("-w,--word", query.search.words, "Only lines with this whole word; repeatable")
+      ->allow_extra_args(false);
+  command.add_option("-s,--since", query.search.since, "Start of the range (default: 1h, or 15m with --compare)");
+  command.add_option("--start,--from", query.start, "The same as --since")->excludes("--since");
+  command.add_option("--end,--to,--until", query.end, "End of the range, exclusive (default: now)");
+  add_duration_option(command, "--compare", options->compared_offset, "Rank the changes against this much earlier")
+      ->default_str("");
+  command.add_option("-n,--limit", query.limit, "Number of patterns (default: 100), or of changes (20)")
+      ->check(CLI::Range(1, 100'000));
+  command.add_option("--step", query.step, "Interval of the counts over time")->excludes("--compare");
+  command.add_flag("--filters", options->shows_filters, "Also print the filter that returns each pattern's lines");
+  command.add_flag("--no-fields", options->omits_fields, "Do not compare field values")->needs("--compare");
+  command.add_flag("--allow-stale", query.allows_stale, "Skip the freshness check");
+  command.add_flag("--allow-partial", query.allows_partial, "Warn about unavailable shards instead of failing");
+  command.add_flag_callback(
+      "--json", [options] { options->query.search.format = OutputFormat::kJson; },
+      "Print the response of /api/v1/patterns");
+  add_color_option(command, query.search.color);
+  command.footer(R"(Examples:
+  wintrail patterns '{service="api"}' --since 15m
+  wintrail patterns '{service="api"}' --compare 1h --filters)");
+  set_command_action(command, [=] { return run_patterns(*connection, *options); });
 }
 
 void register_status_command(CLI::App& parent, const SharedConnection& connection) {
@@ -334,6 +365,7 @@ void register_client_commands(CLI::App& parent) {
   register_insert_command(parent, connection);
   register_query_command(parent, connection);
   register_tail_command(parent, connection);
+  register_patterns_command(parent, connection);
   register_status_command(parent, connection);
   register_admin_commands(parent, connection);
 }

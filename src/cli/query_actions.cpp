@@ -1,4 +1,4 @@
-// `wintrail query` and `wintrail tail`.
+// `wintrail query`, `wintrail tail` and `wintrail patterns`.
 #include <absl/strings/str_replace.h>
 #include <unistd.h>
 
@@ -6,7 +6,10 @@
 
 #include "cli/client_actions.h"
 #include "cli/context_lines.h"
+#include "cli/pattern_action.h"
+#include "cli/pattern_report.h"
 #include "common/timestamp.h"
+#include "common/units.h"
 #include "query/logql/parser.h"
 #include "server/allocator.h"
 
@@ -142,6 +145,39 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
   } else {
     loop.run_task(print_log_query(client, printer, search));
   }
+  return ExitCode::kSuccess;
+}
+
+ExitCode run_patterns(const ConnectionOptions& connection, const PatternCommandOptions& options) {
+  const QueryCommandOptions& query = options.query;
+  check_for_bare_text(query.search.logql);
+  if (!logql::is_log_query(query.search.logql))
+    throw_failure(ErrorCode::kBadRequest, "patterns needs a log query, such as '{{service=\"api\"}}'");
+  EventLoop loop;
+  ApiClient client(loop, connection);
+  LogSearch search = make_search(query, loop.get_unix_time_ns());
+  NameValuePairs parameters = search.other_parameters;
+  parameters.emplace_back("query", search.logql);
+  // The node's clock sets both ends of a relative range, so that its length is exact.
+  const std::string& start = query.start.empty() ? query.search.since : query.start;
+  search.has_relative_start = search.has_default_end && !parse_timestamp(start);
+  if (!start.empty()) {
+    add_time_range(parameters, search);
+  } else if (!search.has_default_end) {
+    parameters.emplace_back("end", format_rfc3339(search.end_ns));
+  }
+  if (query.limit > 0) parameters.emplace_back("limit", fmt::to_string(query.limit));
+  if (!query.step.empty()) parameters.emplace_back("step", query.step);
+  if (options.compared_offset > 0s) parameters.emplace_back("compare", format_duration(options.compared_offset));
+  if (options.omits_fields) parameters.emplace_back("fields", "false");
+  std::string report;
+  const TextStyler styler(query.search.color);
+  const std::string body = loop.run_task(client.send_request(
+      make_query_request("/api/v1/patterns", std::move(parameters)), {},
+      [&](const std::string& text) { report = format_pattern_report(text, styler, options.shows_filters); }));
+  write_output(query.search.format == OutputFormat::kJson
+                   ? escape_control_characters(body.substr(0, body.rfind('}') + 1)) + '\n'
+                   : report);
   return ExitCode::kSuccess;
 }
 

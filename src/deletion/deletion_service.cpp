@@ -43,10 +43,13 @@ DeletionRequest DeletionService::make_request(std::string tenant, TimeRange time
 Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest request,
                                                            std::optional<DeletionScope> scope) {
   const TimePoint scope_deadline = environment_.runtime.get_time() + kScopeTimeout;
-  Status status = co_await run_work(environment_.runtime, WorkClass::kGatewayQuery,
-                                    [scan = LogScan{.query = request.filter, .dialect = request.dialect}] {
-                                      make_scan_plan(parse_scan_query(scan));
-                                    });
+  Status status =
+      co_await run_work(environment_.runtime, WorkClass::kGatewayQuery,
+                        [scan = LogScan{.query = request.filter, .dialect = request.dialect}] {
+                          // A later release may repeat the deletion, and compute other signatures.
+                          if (make_scan_plan(parse_scan_query(scan)).reads_signatures)
+                            throw_failure(ErrorCode::kUnsupported, "a deletion cannot select lines by signature");
+                        });
   if (status) status = co_await environment_.directory.refresh_map();
   if (!status) co_return status.get_error();
   const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();

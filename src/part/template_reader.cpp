@@ -12,6 +12,10 @@ TemplateReader::TemplateReader(GranuleReader& reader)
 size_t TemplateReader::get_template_count() const { return messages_.templates.size(); }
 std::span<const uint32_t> TemplateReader::get_row_templates() const { return messages_.template_indexes; }
 
+std::string_view TemplateReader::get_template_text(uint32_t template_index) const {
+  return MessageTemplate(messages_.templates[template_index]).get_text();
+}
+
 std::optional<std::string_view> TemplateReader::find_template_text(uint32_t template_index) const {
   const MessageTemplate entry(messages_.templates[template_index]);
   return run_kernel<has_only_variable_placeholders>(entry) ? std::optional(entry.get_text()) : std::nullopt;

@@ -24,6 +24,7 @@ class TemplateReader {
 
   size_t get_template_count() const;
   std::span<const uint32_t> get_row_templates() const;
+  std::string_view get_template_text(uint32_t template_index) const;
   // Returns std::nullopt if a placeholder byte of the template stands for itself, which takes invalid UTF-8.
   std::optional<std::string_view> find_template_text(uint32_t template_index) const;
 

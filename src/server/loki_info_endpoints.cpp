@@ -32,12 +32,12 @@ Task<HttpResponse> serve_build_information(QueryGateway&, HttpRequest) {
                                             {"goVersion", ""}});
 }
 
-// Logs Drilldown hides its patterns view if this says that there is none.
+// Logs Drilldown shows its patterns view only with pattern_ingester_enabled.
 Task<HttpResponse> serve_drilldown_limits(QueryGateway&, HttpRequest) {
   const json::object limits{
       {"max_entries_limit_per_query", kMaxLineLimit}, {"volume_enabled", true}, {"discover_log_levels", true}};
   co_return make_json_response(
-      json::object{{"limits", limits}, {"pattern_ingester_enabled", false}, {"version", kLokiVersion}});
+      json::object{{"limits", limits}, {"pattern_ingester_enabled", true}, {"version", kLokiVersion}});
 }
 
 }  // namespace

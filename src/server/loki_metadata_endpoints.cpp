@@ -479,10 +479,6 @@ Task<HttpResponse> serve_detected_labels(QueryGateway& gateway, HttpRequest requ
   co_return co_await make_detected_response(std::move(list), std::move(coverage), std::move(memory));
 }
 
-Task<HttpResponse> refuse_patterns(QueryGateway&, HttpRequest) {
-  throw_failure(ErrorCode::kUnsupported, "pattern detection (/loki/api/v1/patterns) is not supported");
-}
-
 }  // namespace
 
 void add_loki_metadata_routes(Routes& routes, QueryGateway& gateway) {
@@ -496,8 +492,7 @@ void add_loki_metadata_routes(Routes& routes, QueryGateway& gateway) {
       {"index/volume_range", serve_volume},
       {"detected_fields", serve_detected_fields},
       {"detected_field/*/values", serve_detected_field_values},
-      {"detected_labels", serve_detected_labels},
-      {"patterns", refuse_patterns}};
+      {"detected_labels", serve_detected_labels}};
   for (const auto& [path, handler] : kHandlers)
     add_query_route(routes, fmt::format("/loki/api/v1/{}", path), gateway, handler);
 }

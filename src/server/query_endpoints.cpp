@@ -8,6 +8,7 @@
 #include "server/label_queries.h"
 #include "server/loki_query_endpoints.h"
 #include "server/parameters.h"
+#include "server/pattern_endpoints.h"
 #include "server/positions.h"
 #include "server/query_parameters.h"
 #include "server/responses.h"
@@ -21,20 +22,6 @@ constexpr uint32_t kDefaultLineLimit = 100;
 constexpr uint32_t kDefaultTailLimit = 1000;
 constexpr uint32_t kDefaultValueLimit = 1000;
 constexpr Duration kMaxTailWait = 60s;
-
-// The last members of every response, and the end of its object.
-std::string format_coverage(const Coverage& coverage, bool allows_partial) {
-  std::string text = R"(,"positions":)" + format_positions_json(coverage.positions);
-  if (allows_partial) text += fmt::format(R"(,"missing_shards":[{}])", fmt::join(coverage.missing_shards, ","));
-  return text + '}';
-}
-
-std::string format_statistics(const Coverage& coverage) {
-  const ScanStatistics& statistics = coverage.statistics;
-  return fmt::format(R"(,"statistics":{{"seconds":{:.6f},"scanned_lines":{},"scanned_bytes":{},"matched_lines":{}}})",
-                     std::chrono::duration<double>(coverage.elapsed_time).count(), statistics.scanned_line_count,
-                     statistics.scanned_byte_count, statistics.matched_line_count);
-}
 
 std::string format_cursor(const std::optional<std::string>& cursor) {
   return R"(,"next_cursor":)" + (cursor ? '"' + *cursor + '"' : "null");
@@ -209,6 +196,7 @@ void add_query_routes(Routes& routes, QueryEngine& engine, TailRecords& tail_rec
   add_query_route(routes, "/api/v1/tail", gateway, serve_tail);
   add_query_route(routes, "/api/v1/fields", gateway, serve_fields);
   add_query_route(routes, "/api/v1/fields/*/values", gateway, serve_field_values);
+  add_pattern_routes(routes, gateway);
   add_loki_query_routes(routes, gateway, tail_records);
   add_loki_metadata_routes(routes, gateway);
   add_loki_info_routes(routes, gateway);

@@ -32,6 +32,19 @@ void append_point_time(std::string& output, const MetricRequest& request, const 
   while (output.back() == '0' && output.end()[-2] != '.') output.pop_back();
 }
 
+std::string format_coverage(const Coverage& coverage, bool allows_partial) {
+  std::string text = R"(,"positions":)" + format_positions_json(coverage.positions);
+  if (allows_partial) text += fmt::format(R"(,"missing_shards":[{}])", fmt::join(coverage.missing_shards, ","));
+  return text + '}';
+}
+
+std::string format_statistics(const Coverage& coverage) {
+  const ScanStatistics& statistics = coverage.statistics;
+  return fmt::format(R"(,"statistics":{{"seconds":{:.6f},"scanned_lines":{},"scanned_bytes":{},"matched_lines":{}}})",
+                     std::chrono::duration<double>(coverage.elapsed_time).count(), statistics.scanned_line_count,
+                     statistics.scanned_byte_count, statistics.matched_line_count);
+}
+
 HttpResponse attach_positions(HttpResponse response, const Positions& positions) {
   add_positions_header(response, positions);
   return response;

@@ -182,6 +182,6 @@ def test_an_invalid_query_is_not_formatted(tenant):
     assert "column 4" in response.parse_json()["error"]
 
 
-def test_clients_are_told_the_version_and_that_there_are_no_patterns(tenant):
+def test_clients_are_told_the_version_and_that_there_are_patterns(tenant):
     assert tenant.get_json("status/buildinfo")["revision"].startswith("wintrail-")
-    assert tenant.get_json("drilldown-limits")["pattern_ingester_enabled"] is False
+    assert tenant.get_json("drilldown-limits")["pattern_ingester_enabled"] is True

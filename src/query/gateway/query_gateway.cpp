@@ -129,6 +129,17 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
   co_return result;
 }
 
+Task<Result<ShardCounts>> QueryGateway::gather_counts(std::vector<CountScan> scans, ReadOptions options) {
+  return run_query(options.tenant, scans.front().query, run_count_scans(scans, options));
+}
+
+Task<Result<ShardCounts>> QueryGateway::run_count_scans(std::vector<CountScan> scans, ReadOptions options) {
+  ScatterGather shards(context_, client_, get_map_, std::move(options));
+  Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = std::move(scans)});
+  if (!replies) co_return replies.get_error();
+  co_return ShardCounts{std::move(*replies), shards.get_coverage(), shards.get_memory()};
+}
+
 Task<Result<TailResult>> QueryGateway::tail_logs(TailRequest request) {
   const std::string tenant = request.tenant;
   return tail_slots_.run_poll(tenant, tails_.read_lines(std::move(request)));

@@ -12,6 +12,13 @@ namespace wintrail {
 
 struct MetricPlan;
 
+// Each reply has an encoded CountScanResult for each scan, and is charged to `memory`.
+struct ShardCounts {
+  ShardReplies replies;
+  Coverage coverage;
+  ResultMemory memory;
+};
+
 class QueryGateway {
  public:
   QueryGateway(QueryContext& context, ClusterMapSource get_map);
@@ -25,6 +32,8 @@ class QueryGateway {
   Task<Result<LogResult>> query_logs(LogScan scan, ReadOptions options);
   Task<Result<MetricResult>> query_metric(MetricRequest request, ReadOptions options);
   Task<Result<LabelCountResult>> count_labels(LabelCountRequest request, ReadOptions options);
+  // `scans` is not empty. All of them read one snapshot of each shard.
+  Task<Result<ShardCounts>> gather_counts(std::vector<CountScan> scans, ReadOptions options);
   Task<Result<TailResult>> tail_logs(TailRequest request);
 
  private:
@@ -33,6 +42,7 @@ class QueryGateway {
   Task<Result<std::shared_ptr<const MetricPlan>>> plan_metric_query(MetricRequest request);
   Task<Result<MetricResult>> run_metric_query(MetricRequest request, ReadOptions options);
   Task<Result<LabelCountResult>> run_label_count(LabelCountRequest request, ReadOptions options);
+  Task<Result<ShardCounts>> run_count_scans(std::vector<CountScan> scans, ReadOptions options);
 
   QueryContext& context_;
   ClusterMapSource get_map_;

@@ -119,8 +119,19 @@ struct UnwrapStage {
   LabelFilter::Kind conversion = LabelFilter::Kind::kNumber;  // Or kDuration or kBytes.
 };
 
-using Stage = std::variant<LabelFilter, LineFilter, JsonStage, LogfmtStage, RegexpStage, PatternStage, ProjectionStage,
-                           LineFormatStage, LabelFormatStage, DecolorizeStage, UnpackStage, UnwrapStage>;
+// `| signature`, or the line filter `|> signature("pattern")`. See patterns/signature.h.
+struct SignatureStage {
+  enum class Kind : uint8_t { kLabel, kFilter, kNegatedFilter };
+
+  Kind kind = Kind::kLabel;
+  std::vector<std::string> patterns;
+  // For kLabel: about one line in this many gets the label.
+  uint64_t sampling_interval = 1;
+};
+
+using Stage =
+    std::variant<LabelFilter, LineFilter, JsonStage, LogfmtStage, RegexpStage, PatternStage, ProjectionStage,
+                 LineFormatStage, LabelFormatStage, DecolorizeStage, UnpackStage, UnwrapStage, SignatureStage>;
 
 struct LogQuery {
   std::string text;           // Parses to this query; it is what shards receive.

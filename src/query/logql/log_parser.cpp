@@ -70,7 +70,9 @@ void LogParser::parse_stages(LogQuery& query) {
   bool is_unwrapped = query.find_unwrap_stage() != nullptr;
   while (true) {
     const size_t stage_offset = lexer_.peek_token().offset;
-    if (std::optional<LineFilter> filter = accept_line_filter()) {
+    if (std::optional<SignatureStage> stage = accept_signature_filter()) {
+      query.stages.emplace_back(std::move(*stage));
+    } else if (std::optional<LineFilter> filter = accept_line_filter()) {
       query.stages.emplace_back(std::move(*filter));
     } else if (lexer_.accept_token("|")) {
       query.stages.push_back(parse_piped_stage());
@@ -165,6 +167,39 @@ std::optional<LineFilter> LogParser::accept_line_filter() {
   return std::nullopt;
 }
 
+std::optional<SignatureStage> LogParser::accept_signature_filter() {
+  if (!lexer_.is_next("|>") && !lexer_.is_next("!>")) return std::nullopt;
+  Lexer lookahead = lexer_;
+  lookahead.take_token();
+  if (!lookahead.is_next("signature")) return std::nullopt;
+  using Kind = SignatureStage::Kind;
+  SignatureStage stage{.kind = lexer_.take_token().text == "|>" ? Kind::kFilter : Kind::kNegatedFilter};
+  do {
+    count_term();
+    std::optional<std::string> pattern = accept_call("signature");
+    if (!pattern) lexer_.throw_unexpected("signature() around every operand of 'or'");
+    stage.patterns.push_back(*std::move(pattern));
+  } while (lexer_.accept_token("or"));
+  return stage;
+}
+
+SignatureStage LogParser::parse_signature_stage() {
+  constexpr double kMaxSamplingInterval = 1e15;
+  SignatureStage stage;
+  if (lexer_.peek_token().kind == Token::Kind::kQuantity) {
+    const std::optional<double> interval = parse_number(lexer_.peek_token().text);
+    if (!interval || !(*interval >= 1 && *interval <= kMaxSamplingInterval))
+      lexer_.throw_unexpected("a sampling interval from 1 to 1e15");
+    stage.sampling_interval = static_cast<uint64_t>(*interval);
+    lexer_.take_token();
+  } else if (lexer_.peek_token().kind == Token::Kind::kString) {
+    do {
+      stage.patterns.push_back(parse_string());
+    } while (lexer_.accept_token(","));
+  }
+  return stage;
+}
+
 Stage LogParser::parse_piped_stage() {
   // A label may have the name of a stage, as in `| pattern="x"`; the operator after it tells them apart.
   Lexer lookahead = lexer_;
@@ -188,6 +223,7 @@ Stage LogParser::parse_piped_stage() {
   if (lexer_.accept_token("label_format")) return parse_label_format_stage();
   if (lexer_.accept_token("decolorize")) return DecolorizeStage{};
   if (lexer_.accept_token("unpack")) return UnpackStage{};
+  if (lexer_.accept_token("signature")) return parse_signature_stage();
   if (lexer_.accept_token("unwrap")) return parse_unwrap_stage();
   throw_failure(ErrorCode::kUnsupported, "the pipeline stage '{}' is not supported", first.text);
 }

@@ -35,6 +35,8 @@ class LogParser {
   void increase_depth();
   std::optional<LineFilter> accept_line_filter();
   void parse_line_filter_operand(LineFilter& filter);
+  std::optional<SignatureStage> accept_signature_filter();
+  SignatureStage parse_signature_stage();
   Stage parse_piped_stage();
   LabelFilter parse_text_matcher(std::string name);
   LabelFilter parse_disjunction();

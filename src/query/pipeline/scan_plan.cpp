@@ -3,6 +3,7 @@
 #include <re2/re2.h>
 
 #include "part/service_key.h"
+#include "query/patterns/signature_classifier.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
@@ -68,7 +69,7 @@ class PlanBuilder {
     plan_.automata.resize(plan_.message_filters.size());
     // The query is charged for the memory of further expressions, which would not include their automata.
     if (compiler_.get_charged_bytes() > 0) std::ranges::generate(plan_.automata, [] { return nullptr; });
-    plan_.regex_bytes = compiler_.get_charged_bytes();
+    plan_.regex_bytes += compiler_.get_charged_bytes();
     return std::move(plan_);
   }
 
@@ -166,6 +167,39 @@ class PlanBuilder {
     PlannedStage stage{.may_change_message = true, .may_set_error = true};
     message_format_ = make_column_format(format.template_text);
     use_column_formats(stage, {&message_format_, 1});
+    return stage;
+  }
+
+  PlannedStage plan_stage(const logql::SignatureStage& source) {
+    using Kind = logql::SignatureStage::Kind;
+    if (plan_.label_rules != logql::LabelRules::kCurrent) {
+      throw_failure(ErrorCode::kUnsupported,
+                    "patterns and signatures are not supported until every node runs release 0.4.0 or later");
+    }
+    plan_.reads_signatures = true;
+    const std::string name(kSignatureLabel);
+    PlannedStage stage{.may_discard = source.kind != Kind::kLabel};
+    if (!stage.may_discard) stage.listed_labels = {name};
+    if (is_message_changed_ || plan_.keeps_oversized_lines || ++column_format_count_ > kMaxColumnFormatCount)
+      return stage;
+    plan_.regex_bytes += SignatureClassifier::kMaxCacheBytes;
+    const auto format = std::make_shared<const ColumnFormat>(
+        ColumnFormat{.line_template = LineTemplate(""), .signatures = std::make_shared<SignatureClassifier>(source)});
+    stage.role = stage.may_discard ? Role::kReplaced : Role::kColumnFormat;
+    if (!stage.may_discard) {
+      stage.formats = {format};
+      return stage;
+    }
+    const auto comparison = source.kind == Kind::kFilter ? logql::Comparison::kNotEqual : logql::Comparison::kEqual;
+    plan_.column_filters.push_back({.label = {.format = format},
+                                    .predicate = LabelPredicate({.name = name, .comparison = comparison}, compiler_),
+                                    .is_late = true});
+    // Indexes and rollups can then skip granules.
+    logql::LineFilter literals;
+    for (const std::string& pattern : source.patterns)
+      literals.alternatives.emplace_back(find_longest_literal(pattern));
+    if (source.kind == Kind::kFilter && std::ranges::count(literals.alternatives, "") == 0)
+      add_message_filter(MessagePredicate(literals, compiler_));
     return stage;
   }
 

@@ -36,6 +36,7 @@ struct ColumnParser {
 using ColumnParsers = std::vector<std::shared_ptr<const ColumnParser>>;
 
 struct ColumnFormat;
+class SignatureClassifier;
 
 // A label as one point of the pipeline sees it.
 struct LabelReference {
@@ -61,6 +62,8 @@ struct ColumnFormat {
   LineTemplate line_template;
   logql::Dialect dialect = logql::Dialect::kNative;
   std::vector<LabelReference> inputs;  // Distinct.
+  // If set, it gives the text instead, from the stored message.
+  std::shared_ptr<SignatureClassifier> signatures;
 };
 
 // A label filter, a line filter after line_format, or an unwrap stage, which discards the rows without its label.
@@ -116,8 +119,9 @@ struct ScanPlan {
   // A matching message has one of these, unless there is none. They are of use only without id token sets.
   std::vector<IdSubstring> id_substrings;
   bool reads_clock = false;
+  bool reads_signatures = false;
   bool keeps_oversized_lines = false;  // See LogQuery.
-  uint64_t regex_bytes = 0;            // RegexCompiler::get_charged_bytes.
+  uint64_t regex_bytes = 0;            // RegexCompiler::get_charged_bytes, and the caches of signatures.
 
   // In order of cost. The index of a part usually decides the first two.
   std::vector<ColumnFilter> service_filters;

@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "query/logql/literals.h"
+#include "query/patterns/signature_classifier.h"
 #include "query/pipeline/capture_matcher.h"
 #include "query/pipeline/regex_limits.h"
 #include "query/template/line_template.h"
@@ -63,6 +64,7 @@ struct StageCompiler {
 
   LineStage operator()(const logql::JsonStage& stage) const { return make_json_stage(stage, hints); }
   LineStage operator()(const logql::LogfmtStage& stage) const { return make_logfmt_stage(stage, hints); }
+  LineStage operator()(const logql::SignatureStage& stage) const { return make_signature_stage(stage); }
   LineStage operator()(const logql::UnpackStage&) const { return make_unpack_stage(hints); }
 
   LineStage operator()(const logql::RegexpStage& stage) const {

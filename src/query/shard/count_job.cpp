@@ -10,6 +10,7 @@
 #include "common/checksum.h"
 #include "query/count_merger.h"
 #include "query/encoded_counts.h"
+#include "query/patterns/signature_limits.h"
 #include "query/shard/granule_counter.h"
 #include "query/work_guard.h"
 
@@ -202,6 +203,7 @@ class CountJob : public ScanJob {
       for (; !has_more && !idle_tables_.empty(); idle_tables_.pop_back())
         table_->add_table(*idle_tables_.back().second);
       series_count_ = table_->get_series_count();
+      if (plan->reads_signatures) check_signature_series_count(series_count_);
     } else {
       idle_tables_.emplace_back(std::this_thread::get_id(), std::move(table));
     }

@@ -1,6 +1,7 @@
 #include "query/shard/format_columns.h"
 
 #include "common/utf8.h"
+#include "query/patterns/signature_column.h"
 #include "query/shard/row_budget.h"
 #include "query/shard/row_groups.h"
 
@@ -57,6 +58,7 @@ class FormatExpander {
 };
 
 LabelColumn build_column(OpenGranule& granule, const ColumnFormat& format, const RowList& rows) {
+  if (format.signatures) return build_signature_column(granule, *format.signatures, rows);
   FormatExpander expander(granule, format, rows);
   const RowGroups groups = group_rows(granule, expander.get_columns(), rows);
   const std::span row_groups = granule.expand_to_rows(groups.groups, rows);

@@ -55,7 +55,7 @@ RollupCounter::RollupCounter(const CountScan& scan, GranuleScanner& scanner, Ser
       query_(query) {}
 
 bool RollupCounter::can_count(const PartScope& scope) const {
-  return !grouper_.needs_lines() && scan_.labels.mode != LabelSelection::Mode::kLabelNames &&
+  return !grouper_.needs_lines() && !plan_.reads_signatures && scan_.labels.mode != LabelSelection::Mode::kLabelNames &&
          !needs_timestamps(scan_.accumulation) && scope.blocks.contains(scope.part->part.blocks) &&
          (plan_.message_filters.empty() || query_.get_filter().is_useful());
 }

@@ -1,0 +1,177 @@
+#include "cli/pattern_report.h"
+
+#include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <cmath>
+#include <span>
+
+#include "common/result.h"
+
+namespace wintrail {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kChartWidth = 16;
+constexpr std::string_view kRemainderText = "(other lines)";
+
+std::string get_text(const json::value& value, std::string_view fallback = {}) {
+  return std::string(value.is_null() ? fallback
+                                     : std::string_view(value.as_string().c_str(), value.as_string().size()));
+}
+uint64_t get_count(const json::value& value) { return value.to_number<uint64_t>(); }
+
+std::string format_share(double share) {
+  return share > 0 && share < 0.001 ? "<0.1%" : fmt::format("{:.{}f}%", 100 * share, share < 0.1 ? 1 : 0);
+}
+
+// Each character is the mean of some steps.
+std::vector<double> resample_counts(const json::value& value, size_t width) {
+  const json::array& counts = value.as_array();
+  std::vector<double> means;
+  for (size_t index = 0; index < width && !counts.empty(); ++index) {
+    const size_t first = index * counts.size() / width;
+    const size_t end = std::max(first + 1, (index + 1) * counts.size() / width);
+    double sum = 0;
+    for (size_t step = first; step < end; ++step) sum += counts[step].to_number<double>();
+    means.push_back(sum / static_cast<double>(end - first));
+  }
+  return means;
+}
+
+std::string format_chart(std::span<const double> means, double max_mean) {
+  static constexpr std::string_view kBars[] = {"·", "▁", "▂", "▃", "▄", "▅", "▆", "▇", "█"};
+  std::string chart;
+  for (const double mean : means) chart += kBars[mean == 0 ? 0 : static_cast<size_t>(std::ceil(8 * (mean / max_mean)))];
+  return chart;
+}
+
+double find_max_mean(std::span<const double> means) { return means.empty() ? 0 : std::ranges::max(means); }
+
+Style get_level_style(std::string_view level) {
+  return level == "error" || level == "fatal" ? Style::kRed : level == "warn" ? Style::kYellow : Style::kPlain;
+}
+
+class ReportWriter {
+ public:
+  ReportWriter(const TextStyler& styler, bool shows_filters) : styler_(styler), shows_filters_(shows_filters) {}
+
+  std::string format_list(const json::object& body) {
+    const uint64_t line_count = get_count(body.at("count"));
+    if (line_count == 0) return "No lines match; --since widens the range.\n";
+    add_line(styler_.format_text(
+        fmt::format("{:>13}  {:>5}  {:<{}}  {:<6}  PATTERN", "LINES", "SHARE", "OVER TIME", kChartWidth, "LEVEL"),
+        Style::kBold));
+    for (const json::value& pattern : body.at("patterns").as_array()) {
+      add_pattern(pattern, get_text(pattern.at("pattern")), line_count);
+      add_filter(pattern, 8);
+    }
+    if (get_count(body.at("remainder").at("count")) > 0) add_pattern(body.at("remainder"), kRemainderText, line_count);
+    return std::move(text_);
+  }
+
+  std::string format_comparison(const json::object& body) {
+    const uint64_t baseline_count = get_count(body.at("baseline_count"));
+    add_line(fmt::format("{} lines from {} to {}, and {} in the earlier period.",
+                         format_count(get_count(body.at("count"))), format_time(body.at("start")),
+                         format_time(body.at("end")), format_count(baseline_count)));
+    if (baseline_count == 0) add_line("The earlier period has no lines, so every pattern counts as new.");
+    const json::array& changes = body.at("changes").as_array();
+    if (changes.empty()) add_line("No pattern is new, has grown or has stopped.");
+    for (size_t index = 0; index < changes.size(); ++index) add_change(changes[index], index + 1);
+    if (const uint64_t count = get_count(body.at("omitted_changes")); count > 0)
+      add_line(fmt::format("\n{} more changes; --limit shows them.", format_count(count)));
+    if (body.at("fields").as_array().empty()) return std::move(text_);
+    const std::string service = get_text(body.at("field_service"));
+    add_line('\n' + styler_.format_text(fmt::format("Field values that set the recent lines{} apart",
+                                                    service.empty() ? "" : " of " + service),
+                                        Style::kBold));
+    add_fields(body.at("fields"), "now", "before");
+    return std::move(text_);
+  }
+
+ private:
+  // To the second.
+  static std::string format_time(const json::value& time) {
+    return get_text(time).substr(0, sizeof "2027-01-01T00:00:00" - 1) + 'Z';
+  }
+
+  void add_line(std::string_view line) { text_.append(line).push_back('\n'); }
+
+  void add_filter(const json::value& entry, size_t indent) {
+    if (shows_filters_ && !entry.at("filter").is_null())
+      add_line(std::string(indent, ' ') + styler_.format_text(get_text(entry.at("filter")), Style::kDim));
+  }
+
+  void add_pattern(const json::value& entry, std::string_view pattern, uint64_t line_count) {
+    const json::object& levels = entry.at("levels").as_object();
+    const auto* const most_frequent = std::ranges::max_element(
+        levels, {}, [](const json::key_value_pair& level) { return get_count(level.value()); });
+    const std::string level = most_frequent == levels.end() ? "" : std::string(most_frequent->key());
+    const uint64_t count = get_count(entry.at("count"));
+    const std::vector<double> means = resample_counts(entry.at("counts"), kChartWidth);
+    add_line(fmt::format(
+        "{:>13}  {:>5}  {}  {}  {}", format_count(count),
+        format_share(static_cast<double>(count) / static_cast<double>(line_count)),
+        styler_.format_text(format_chart(means, find_max_mean(means)), Style::kCyan),
+        styler_.format_text(fmt::format("{:<6}", level + (levels.size() > 1 ? "+" : "")), get_level_style(level)),
+        styler_.format_text(pattern)));
+  }
+
+  void add_change(const json::value& change, size_t number) {
+    const std::string kind = get_text(change.at("change"));
+    const std::string level = get_text(change.at("level"));
+    const std::string source = get_text(change.at("service"), "several services") + (level.empty() ? "" : ", " + level);
+    add_line(fmt::format("\n{:>2}. {} {}", number, styler_.format_text(fmt::format("{:<7}", kind), Style::kBold),
+                         styler_.format_text(get_text(change.at("pattern"), kRemainderText), get_level_style(level))));
+    const std::vector<double> before = resample_counts(change.at("baseline_counts"), kChartWidth / 2);
+    const std::vector<double> after = resample_counts(change.at("counts"), kChartWidth);
+    const double max_mean = std::max(find_max_mean(before), find_max_mean(after));
+    const std::string expected =
+        kind == "new" ? ""
+                      : fmt::format(" instead of about {}",
+                                    format_count(std::llround(change.at("expected_count_since").to_number<double>())));
+    add_line(fmt::format("    {} {}  {}: {} lines{} since {}",
+                         styler_.format_text(format_chart(before, max_mean), Style::kDim),
+                         styler_.format_text(format_chart(after, max_mean), Style::kCyan), styler_.format_text(source),
+                         format_count(get_count(change.at("count_since"))), expected, format_time(change.at("since"))));
+    add_fields(change.at("fields"), "of these lines", "of the others");
+    add_filter(change, 4);
+  }
+
+  void add_fields(const json::value& fields, std::string_view share_name, std::string_view reference_name) {
+    for (const json::value& field : fields.as_array()) {
+      add_line(fmt::format(
+          "    {}: {} {}, {} {}",
+          styler_.format_text(get_text(field.at("name")) + '=' + json::serialize(field.at("value")), Style::kGreen),
+          format_share(field.at("share").to_number<double>()), share_name,
+          format_share(field.at("reference_share").to_number<double>()), reference_name));
+    }
+  }
+
+  const TextStyler& styler_;
+  bool shows_filters_;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string format_pattern_report(std::string_view body, const TextStyler& styler, bool shows_filters) {
+  try {
+    const json::object object = json::parse({body.data(), body.size()}).as_object();
+    ReportWriter writer(styler, shows_filters);
+    std::string text = object.contains("changes") ? writer.format_comparison(object) : writer.format_list(object);
+    if (object.at("sampled").as_bool())
+      text +=
+          "The lines have too many patterns, so rare ones are among the other lines. A narrower query finds them.\n";
+    if (const json::value* shards = object.if_contains("missing_shards");
+        shards != nullptr && !shards->as_array().empty())
+      print_diagnostic("warning: the result lacks shards " + json::serialize(*shards));
+    return text;
+  } catch (const std::exception& error) {
+    throw_failure(ErrorCode::kInternal, "the response is not a list of patterns: {}", error.what());
+  }
+}
+
+}  // namespace wintrail

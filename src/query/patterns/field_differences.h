@@ -1,0 +1,24 @@
+// Finds the field values that set some lines apart from others. The newest lines name the fields that are worth
+// counting, and the counts are exact.
+#pragma once
+
+#include "query/patterns/pattern_changes.h"
+
+namespace wintrail {
+
+struct LineSelection {
+  std::string query;  // A log query that stages can be appended to.
+  TimeRange time_range;
+};
+
+struct FieldComparison {
+  LineSelection lines;
+  LineSelection reference;
+  // True if `reference` includes `lines`, which are then compared with its other lines.
+  bool is_subset = false;
+};
+
+// Yields the differences by descending evidence. Throws Failure.
+Task<std::vector<FieldDifference>> find_field_differences(ScanSequence& scans, FieldComparison comparison);
+
+}  // namespace wintrail

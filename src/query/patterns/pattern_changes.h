@@ -1,0 +1,41 @@
+// Ranks the patterns whose rate differs from that of an earlier period. docs/patterns.md states the rules.
+#pragma once
+
+#include "query/patterns/pattern_counts.h"
+
+namespace wintrail {
+
+// A value whose share of some lines differs from its share of those that they are compared with.
+struct FieldDifference {
+  std::string name;
+  std::string value;
+  std::string filter;  // The stages that pass the lines with this value.
+  uint64_t line_count = 0;
+  // Both are of the lines that have the field.
+  double share = 0;
+  double reference_share = 0;
+  double evidence = 0;
+};
+
+struct PatternChange {
+  enum class Kind : uint8_t { kNew, kGrown, kStopped };
+
+  Kind kind = Kind::kNew;
+  // Its service is empty if it has the lines of all services.
+  PatternSeries series;
+  // The change affects the steps from this one on, which have `changed_count` lines instead of `expected_count`.
+  uint32_t first_step = 0;
+  uint64_t changed_count = 0;
+  double expected_count = 0;
+  double score = 0;
+  std::vector<FieldDifference> fields;
+};
+
+// `counts` has baseline counts. Returns the changes by descending score.
+std::vector<PatternChange> find_pattern_changes(const PatternCounts& counts, const StepGrid& grid);
+
+// Return the stages that pass the lines of `service`, unless it is empty, and those of `series`, which has a pattern.
+std::string format_service_filter(std::string_view service, logql::Dialect dialect);
+std::string format_series_filter(const PatternCounts& counts, const PatternSeries& series, logql::Dialect dialect);
+
+}  // namespace wintrail

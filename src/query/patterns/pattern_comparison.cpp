@@ -1,0 +1,109 @@
+#include "query/patterns/pattern_comparison.h"
+
+#include "common/units.h"
+#include "query/patterns/field_differences.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint32_t kStepCount = 30;
+// This many of the first changes get field values.
+constexpr size_t kExplainedChangeCount = 3;
+// Each field costs a pass over the lines, so they are compared in a part of the range that has about this many.
+constexpr double kMaxFieldLineCount = 2e6;
+
+TimeRange shift_time_range(TimeRange range, Duration offset) {
+  return {range.min_ns - offset.count(), range.max_ns - offset.count()};
+}
+
+void check_request(const ComparisonRequest& request) {
+  const __int128_t length_ns = __int128_t{request.time_range.max_ns} - request.time_range.min_ns + 1;
+  if (length_ns <= 0) throw_failure(ErrorCode::kBadRequest, "a comparison needs an end after its start");
+  if (request.offset <= 0s) throw_failure(ErrorCode::kBadRequest, "compare must be positive");
+  if (request.offset.count() < length_ns) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "compare={} is shorter than the time range, so the two periods would overlap; shorten the range",
+                  format_duration(request.offset));
+  }
+  if (__int128_t{request.time_range.min_ns} - request.offset.count() < INT64_MIN)
+    throw_failure(ErrorCode::kBadRequest, "the earlier period must not start before the year 1678");
+}
+
+// Returns the steps from `first_step` to `last_step`, or their end if the lines of `service` in them are too many.
+TimeRange limit_time_range(const PatternComparison& comparison, std::string_view service, uint32_t first_step,
+                           uint32_t last_step) {
+  const StepGrid& grid = comparison.grid;
+  uint64_t line_count = 0;
+  uint64_t baseline_count = 0;
+  for (const PatternSeries& series : comparison.counts.series) {
+    if (!service.empty() && series.service != service) continue;
+    for (uint32_t step = first_step; step <= last_step; ++step) {
+      line_count += series.counts[step];
+      baseline_count += series.baseline_counts[step];
+    }
+  }
+  TimeRange range{grid.get_step_start_ns(first_step), last_step + 1 < grid.get_step_count()
+                                                          ? grid.get_step_start_ns(last_step + 1) - 1
+                                                          : grid.get_time_range().max_ns};
+  const double fraction = kMaxFieldLineCount / static_cast<double>(std::max({line_count, baseline_count, uint64_t{1}}));
+  if (fraction < 1)
+    range.min_ns = range.max_ns - static_cast<int64_t>(fraction * grid.get_length_ns(first_step, last_step + 1));
+  return range;
+}
+
+// Compares the lines of `change` with the other lines of its service at the same time. That time ends with the last
+// step that has a typical number of them, in the baseline if they have stopped.
+Task<> explain_change(ScanSequence& scans, const ComparisonRequest& request, const PatternComparison& comparison,
+                      PatternChange& change) {
+  const PatternSeries& series = change.series;
+  if (series.pattern_index == PatternSeries::kRemainder) co_return;
+  const bool has_stopped = change.kind == PatternChange::Kind::kStopped;
+  const std::vector<uint64_t>& counts = has_stopped ? series.baseline_counts : series.counts;
+  const uint32_t first_step = has_stopped ? 0 : change.first_step;
+  const uint64_t max_count = std::ranges::max(std::span(counts).subspan(first_step));
+  uint32_t last_step = counts.size() - 1;
+  while (2 * counts[last_step] < max_count) --last_step;
+  const TimeRange range = shift_time_range(limit_time_range(comparison, series.service, first_step, last_step),
+                                           has_stopped ? request.offset : 0s);
+  change.fields = co_await find_field_differences(
+      scans, {.lines = {request.query + format_series_filter(comparison.counts, series, scans.get_dialect()), range},
+              .reference = {request.query + format_service_filter(series.service, scans.get_dialect()), range},
+              .is_subset = true});
+}
+
+}  // namespace
+
+Task<PatternComparison> compare_patterns(ScanSequence& scans, ComparisonRequest request) {
+  check_request(request);
+  const StepGrid grid(request.time_range, StepGrid::select_step(request.time_range, kStepCount));
+  PatternCounts counts =
+      co_await count_patterns(scans, {.query = request.query, .grid = grid, .baseline_offset = request.offset});
+  const size_t work_bytes = counts.series.size() * kStepCount * sizeof(uint64_t) * 8;
+  PatternComparison comparison = *co_await run_sized_work(
+      scans.get_runtime(), work_bytes,
+      [grid, counts = std::move(counts), max_count = request.max_change_count]() mutable {
+        std::vector<PatternChange> changes = find_pattern_changes(counts, grid);
+        const size_t omitted_count = changes.size() - std::min<size_t>(changes.size(), max_count);
+        changes.resize(changes.size() - omitted_count);
+        return PatternComparison{grid, std::move(counts), std::move(changes), omitted_count};
+      });
+  if (!request.compares_fields) co_return comparison;
+  for (PatternChange& change :
+       std::span(comparison.changes).first(std::min(comparison.changes.size(), kExplainedChangeCount)))
+    co_await explain_change(scans, request, comparison, change);
+  uint32_t first_step = 0;
+  if (!comparison.changes.empty()) {
+    const PatternChange& first = comparison.changes[0];
+    first_step = first.first_step;
+    if (first.kind != PatternChange::Kind::kStopped) comparison.field_service = first.series.service;
+  }
+  const TimeRange range = limit_time_range(comparison, comparison.field_service, first_step, grid.get_step_count() - 1);
+  const std::string service_filter = format_service_filter(comparison.field_service, scans.get_dialect());
+  const std::string query = request.query + service_filter;
+  comparison.fields = co_await find_field_differences(
+      scans, {.lines = {query, range}, .reference = {query, shift_time_range(range, request.offset)}});
+  for (FieldDifference& field : comparison.fields) field.filter.insert(0, service_filter);
+  co_return comparison;
+}
+
+}  // namespace wintrail

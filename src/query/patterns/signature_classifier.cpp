@@ -1,0 +1,75 @@
+#include "query/patterns/signature_classifier.h"
+
+#include "common/checksum.h"
+#include "query/work_guard.h"
+
+namespace wintrail {
+namespace {
+
+// Of a dictionary's slots, offsets and tags.
+constexpr uint64_t kCacheEntryBytes = 64;
+
+}  // namespace
+
+std::string_view SignatureClassifier::get_label_value(std::string_view signature) {
+  if (stage_.patterns.empty()) return signature;
+  const auto match = std::ranges::find_if(
+      stage_.patterns, [signature](const std::string& pattern) { return matches_pattern(pattern, signature); });
+  if (match == stage_.patterns.end()) return {};
+  return pattern_number_ = std::to_string(match - stage_.patterns.begin() + 1);
+}
+
+uint64_t SignatureClassifier::hash_signature(std::string_view signature) { return compute_checksum(signature); }
+
+bool SignatureClassifier::is_sampled(uint64_t signature_hash, int64_t timestamp_ns) const {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  uint64_t hash = (signature_hash ^ static_cast<uint64_t>(timestamp_ns)) * kMultiplier;
+  hash = (hash ^ (hash >> 32)) * kMultiplier;
+  return (static_cast<__uint128_t>(hash) * stage_.sampling_interval) >> 64 == 0;
+}
+
+void SignatureClassifier::trim_cache() {
+  const uint64_t byte_count = templates_.get_strings().bytes.size() + signatures_.get_strings().bytes.size() +
+                              (kCacheEntryBytes * (templates_.size() + signatures_.size()));
+  if (byte_count <= kMaxCacheBytes) return;
+  templates_.clear();
+  template_classes_.clear();
+  signatures_.clear();
+}
+
+SignatureClassifier::TemplateClass SignatureClassifier::add_template(std::string_view text) {
+  compute_signature(text, signature_);
+  scanned_byte_count_ += text.size();
+  return template_classes_.emplace_back(intern_signature(), signature_.has_exception, signature_.depends_on_variables);
+}
+
+uint32_t SignatureClassifier::classify_lines(uint32_t signature_id, std::string_view exception,
+                                             bool is_exception_last) {
+  signature_.text = get_signature(signature_id);
+  append_further_lines(signature_.text, exception, is_exception_last);
+  return intern_signature();
+}
+
+uint32_t SignatureClassifier::intern_signature() {
+  signature_.text.reserve(signature_.text.size() + columnar::kPaddingBytes);
+  return signatures_.intern(signature_.text);
+}
+
+LineStage make_signature_stage(const logql::SignatureStage& stage) {
+  using Kind = logql::SignatureStage::Kind;
+  return [classifier = std::make_shared<SignatureClassifier>(stage), kind = stage.kind,
+          pattern_count = stage.patterns.size(), signature = Signature()](LogLine& line) mutable {
+    WorkGuard::count_work(line.get_message().size() + pattern_count);
+    compute_signature(line.get_message(), signature);
+    std::string_view value = classifier->get_label_value(signature.text);
+    if (kind != Kind::kLabel) return value.empty() == (kind == Kind::kNegatedFilter);
+    if (classifier->is_sampling() &&
+        !classifier->is_sampled(SignatureClassifier::hash_signature(signature.text), line.get_timestamp_ns())) {
+      value = {};
+    }
+    line.set_label(kSignatureLabel, line.store_text(value));
+    return true;
+  };
+}
+
+}  // namespace wintrail

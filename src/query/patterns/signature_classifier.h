@@ -1,0 +1,68 @@
+// What the stage `| signature` and the filter `|> signature("...")` compute for a line.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "part/codec/string_list.h"
+#include "query/logql/ast.h"
+#include "query/patterns/signature.h"
+#include "query/pipeline/extractors.h"
+
+namespace wintrail {
+
+inline constexpr std::string_view kSignatureLabel = "signature";
+
+// For one thread at a time.
+class SignatureClassifier {
+ public:
+  // trim_cache keeps the cache within this, and so it grows to this plus one granule's templates.
+  static constexpr uint64_t kMaxCacheBytes = uint64_t{2} << 20;
+
+  // What the messages of one template have in common.
+  struct TemplateClass {
+    uint32_t signature_id = 0;
+    bool has_exception = false;
+    bool depends_on_variables = false;
+  };
+
+  explicit SignatureClassifier(logql::SignatureStage stage) : stage_(std::move(stage)) {}
+
+  // Returns the signature itself, or if the stage has patterns, the number of the first that matches, from 1, or else
+  // the empty text. The result is valid until the next call.
+  std::string_view get_label_value(std::string_view signature);
+  bool is_sampling() const { return stage_.sampling_interval > 1; }
+  bool is_sampled(uint64_t signature_hash, int64_t timestamp_ns) const;
+  // The same on every node.
+  static uint64_t hash_signature(std::string_view signature);
+
+  // Invalidates all ids if the cache is full.
+  void trim_cache();
+  // `text` must be padded.
+  TemplateClass classify_template(std::string_view text) {
+    const uint32_t index = templates_.intern(text);
+    return index < template_classes_.size() ? template_classes_[index] : add_template(text);
+  }
+  // Returns the id of a first line's signature after append_further_lines.
+  uint32_t classify_lines(uint32_t signature_id, std::string_view exception, bool is_exception_last);
+  size_t get_signature_count() const { return signatures_.size(); }
+  std::string_view get_signature(uint32_t signature_id) const { return signatures_.get_strings()[signature_id]; }
+  // The total size of the templates that classify_template has not found in the cache.
+  uint64_t get_scanned_byte_count() const { return scanned_byte_count_; }
+
+ private:
+  TemplateClass add_template(std::string_view text);
+  uint32_t intern_signature();
+
+  logql::SignatureStage stage_;
+  Signature signature_;
+  std::string pattern_number_;
+  columnar::StringDictionary templates_;
+  std::vector<TemplateClass> template_classes_;
+  columnar::StringDictionary signatures_;
+  uint64_t scanned_byte_count_ = 0;
+};
+
+LineStage make_signature_stage(const logql::SignatureStage& stage);
+
+}  // namespace wintrail

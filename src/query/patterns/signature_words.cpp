@@ -1,0 +1,95 @@
+#include "query/patterns/signature_words.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "part/granule/message_template.h"
+
+namespace wintrail::signatures {
+namespace {
+
+constexpr size_t kMaxConstantWordBytes = 96;
+constexpr size_t kMaxExceptionClassBytes = 160;
+// As in "S3" or "OAuth2".
+constexpr size_t kMaxClassDigitCount = 2;
+
+constexpr std::string_view kStatementKeys[] = {"msg", "message", "event",  "error",    "err",
+                                               "log", "cause",   "reason", "exception"};
+constexpr std::string_view kOutcomeKeys[] = {"level", "lvl", "severity", "status", "result", "outcome"};
+
+constexpr std::array<uint8_t, 256> list_byte_traits() {
+  std::array<uint8_t, 256> traits{};
+  for (size_t byte = 0; byte < traits.size(); ++byte) {
+    if (byte <= ' ' || byte == 0x7f) traits[byte] = kDelimiter;
+    if (byte >= '0' && byte <= '9') traits[byte] = kDigit | kHexDigit;
+    if ((byte | 0x20) >= 'a' && (byte | 0x20) <= 'z') traits[byte] = kLetter;
+    if (byte >= 'a' && byte <= 'f') traits[byte] |= kHexDigit;
+    if (byte >= 0x80) traits[byte] = kNonAscii;
+  }
+  for (const char delimiter : std::string_view("\"'`=,;:()[]{}<>|\\")) traits[delimiter] = kDelimiter;
+  traits['/'] = kSlash;
+  traits['@'] = kAtSign;
+  traits[columnar::kNumberPlaceholder] = traits[columnar::kHexPlaceholder] = kPlaceholder;
+  return traits;
+}
+
+bool has_run(std::string_view text, ByteTrait trait, size_t min_length) {
+  size_t length = 0;
+  for (const char byte : text) {
+    length = (get_traits(byte) & trait) != 0 ? length + 1 : 0;
+    if (length == min_length) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+constexpr std::array<uint8_t, 256> kByteTraits = list_byte_traits();
+
+bool has_variable_text(Word word) {
+  if ((word.traits & (kDigit | kPlaceholder)) != 0) return true;
+  return word.text.size() >= columnar::kMinHexValueLength &&
+         (word.text.size() > kMaxConstantWordBytes || has_run(word.text, kHexDigit, columnar::kMinHexValueLength));
+}
+
+bool is_locator(Word word) {
+  if ((word.traits & kSlash) != 0 && (word.text[0] == '/' || word.text.find('/') != word.text.rfind('/'))) return true;
+  return (word.traits & kAtSign) != 0 && word.text[0] != '@';
+}
+
+bool is_date_word(std::string_view word) {
+  static constexpr std::string_view kNames[] = {"Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul",
+                                                "Aug", "Sep", "Oct", "Nov", "Dec", "Mon", "Tue",
+                                                "Wed", "Thu", "Fri", "Sat", "Sun", "AM",  "PM"};
+  return word.size() <= 3 && absl::ascii_isupper(word[0]) && std::ranges::find(kNames, word) != std::end(kNames);
+}
+
+bool has_exception_suffix(std::string_view word) { return word.ends_with("Exception") || word.ends_with("Error"); }
+
+bool is_exception_class(Word word) {
+  return has_exception_suffix(word.text) && word.text != "Error" && word.text != "Exception" &&
+         (word.traits & (kPlaceholder | kSlash | kAtSign | kNonAscii)) == 0 &&
+         word.text.size() <= kMaxExceptionClassBytes && !has_run(word.text, kDigit, kMaxClassDigitCount + 1);
+}
+
+KeyRole get_key_role(Word key) {
+  // The last segment of snake_case, dotted.names and camelCase decides.
+  size_t start = key.text.size();
+  while (start > 0 && absl::ascii_islower(key.text[start - 1])) --start;
+  const bool has_lower_case = start < key.text.size();
+  while (start > 0 && absl::ascii_isupper(key.text[start - 1])) {
+    --start;
+    if (has_lower_case) break;
+  }
+  const std::string_view segment = key.text.substr(start);
+  const auto is_segment = [segment](std::string_view name) {
+    return std::ranges::equal(segment, name, {}, absl::ascii_tolower);
+  };
+  const KeyRole role = std::ranges::any_of(kStatementKeys, is_segment) ? KeyRole::kStatement
+                       : std::ranges::any_of(kOutcomeKeys, is_segment) ? KeyRole::kOutcome
+                                                                       : KeyRole::kData;
+  return role == KeyRole::kData || has_variable_text(key) ? KeyRole::kData : role;
+}
+
+}  // namespace wintrail::signatures

@@ -1,0 +1,317 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "part/service_key.h"
+#include "query/patterns/pattern_changes.h"
+#include "query/patterns/pattern_clustering.h"
+#include "support/seeded_random.h"
+#include "support/signature_checks.h"
+#include "unit/query/test_shard.h"
+
+namespace wintrail {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+std::string get_signature(std::string_view line) {
+  Signature signature;
+  compute_signature(line, signature);
+  return signature.text;
+}
+
+TEST(Signature, MasksWhatLooksVariable) {
+  static constexpr std::pair<std::string_view, std::string_view> kCases[] = {
+      {"", ""},
+      {"Jan  5 10:00:01 db12 sshd[77]: closed", "<_> sshd[<_>]: closed"},
+      {"GET /a/b?x=y&z=w from bob@example.com id deadbeef", "GET <_> from <_> id <_>"},
+      {"IN (1, 2, 3) AND name = 'o''k' or it's", "IN (<_>) AND name = '<_>''<_>' or it's"},
+      {R"(1.2.3.4 "GET /x HTTP/1.1" 200 "Mozilla/5.0 (X11; Linux) Safari")", R"(<_> "GET <_>" <_> "<_>")"},
+      {R"(open "a b" failed, error: "no such file" user=bob)", R"(open "<_>" failed, error: "no such file" user=<_>)"},
+      {R"({"ts":1,"level":"info","a":{"b":[1]},"msg":"sent 5 mails","to":"Ann Lee"})",
+       R"(<_>,"level":"info",<_>,"msg":"sent <_> mails",<_>)"},
+      {R"({"what":"sent 5 mails","to":"ann"})", R"({"what":"sent <_> mails","to":"<_>"})"},
+      {R"({"log":"{\"id\":\"x\",\"msg\":\"hi there\"}\n","stream":"stdout"})",
+       R"({"log":"<_>,\"msg\":\"hi there\"<_>",<_>)"},
+      {R"(ts=5 level=warn msg="slow query" table=users result=OK)", R"(<_> level=warn msg="slow query" <_> result=OK)"},
+      {"user=bob has left", "<_> has left"},
+      {"type=com.aws.AmazonS3Exception at 5", "type=com.aws.AmazonS3Exception at <_>"},
+      {"Traceback:\n  File \"a.py\"\nValueError: bad 5", "Traceback:<_>ValueError<_>"},
+      {"java.io.IOException: closed\n\tat a.B", "java.io.IOException: closed<_>"},
+      {"got <nil> and \x1b[31mred\x1b[0m", "got <_> and <_>red<_>"},
+      {"用户123登录失败 \xff\xc3 größe", "用户<_>登录失败 <_> größe"}};
+  for (const auto& [line, expected] : kCases) EXPECT_EQ(get_signature(line), expected);
+}
+
+std::string draw_text(SeededRandom& random, size_t piece_count, bool has_invalid_bytes) {
+  static constexpr std::array<std::string_view, 62> kPieces = {" ",
+                                                               " ",
+                                                               " ",
+                                                               " ",
+                                                               "   ",
+                                                               "\"",
+                                                               "\"",
+                                                               "\\\"",
+                                                               "\\",
+                                                               "\\n",
+                                                               "'",
+                                                               "=",
+                                                               "=",
+                                                               ":",
+                                                               ",",
+                                                               "{",
+                                                               "}",
+                                                               "[",
+                                                               "<",
+                                                               ">",
+                                                               "<_>",
+                                                               "<*>",
+                                                               "/",
+                                                               "@",
+                                                               "-",
+                                                               ".",
+                                                               "_",
+                                                               "\n",
+                                                               "\x1b[",
+                                                               "m",
+                                                               ";",
+                                                               "|",
+                                                               "msg",
+                                                               "error",
+                                                               "level",
+                                                               "status",
+                                                               "Error",
+                                                               "Exception",
+                                                               "a",
+                                                               "user",
+                                                               "dead",
+                                                               "beef",
+                                                               "Jan",
+                                                               "é",
+                                                               "失败",
+                                                               "7",
+                                                               "42",
+                                                               "1234",
+                                                               "123456789012",
+                                                               "x86",
+                                                               "4bf92f3577b34da6",
+                                                               "aaaaaaaa-bbbb-cccc-dddd-eeeeeeeeeeee",
+                                                               "{\"msg\":\"",
+                                                               "\",\"",
+                                                               "\":\"",
+                                                               "\nio.S3Exception",
+                                                               "\n\tat frame(File.java:12)",
+                                                               "took",
+                                                               "msg=\"",
+                                                               "\xfe",
+                                                               "\xfd",
+                                                               "\xc3"};
+  std::string text;
+  while (piece_count-- > 0) text += kPieces[random.draw_index(kPieces.size() - (has_invalid_bytes ? 0 : 3))];
+  return text;
+}
+
+TEST(Signature, IsThatOfTheTemplateAndDescribesTheLine) {
+  SeededRandom random(1);
+  for (int index = 0; index < 200'000; ++index) {
+    const std::string line = draw_text(random, random.draw_index(index % 50 == 0 ? 400 : 16), index % 4 == 0);
+    ASSERT_EQ(find_signature_violation(line), std::nullopt) << testing::PrintToString(line);
+  }
+}
+
+TEST(Signature, IsShortForALineOfManyMegabytes) {
+  for (const std::string_view piece : {"a", "a ", "\"", " 'a", "k=v ", "\\", "{", "é", "é1", "\n", "\"\\\""}) {
+    std::string line;
+    while (line.size() < (size_t{2} << 20)) line += piece;
+    EXPECT_LT(get_signature(line).size(), 1000) << piece;
+  }
+}
+
+std::vector<std::string> cluster_counts(const std::vector<SignatureCount>& counts) {
+  QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
+  MemoryCharge charge(memory);
+  const PatternSet set = cluster_signatures(counts, charge, kNeverCancelled);
+  for (size_t index = 0; index < counts.size(); ++index) {
+    for (size_t pattern = 0; pattern < set.patterns.size(); ++pattern)
+      EXPECT_EQ(matches_pattern(set.patterns[pattern], counts[index].signature), set.pattern_indexes[index] == pattern);
+  }
+  return set.patterns;
+}
+
+TEST(PatternClustering, JoinsNamesButNotStatementsOrExceptions) {
+  std::deque<std::string> texts = {"connection was refused", "connection was closed"};
+  for (const std::string_view name : {"Ann", "Bob", "Cy", "Di", "Ed", "<_>"})
+    texts.push_back(fmt::format("user {} signed in", name));
+  for (const std::string_view name : {"A", "B", "C", "D", "E"})
+    texts.push_back(fmt::format("job failed: {}Error", name));
+  std::vector<SignatureCount> counts;
+  for (const std::string& text : texts) counts.push_back({text, 100, 100});
+  const auto expected = UnorderedElementsAre("connection was refused", "connection was closed", "user <*> signed in",
+                                             "job failed: AError", "job failed: BError", "job failed: CError",
+                                             "job failed: DError", "job failed: EError");
+  EXPECT_THAT(cluster_counts(counts), expected);
+  std::ranges::reverse(counts);
+  EXPECT_THAT(cluster_counts(counts), expected);
+  counts.push_back({"user root signed in", 500, 0});
+  EXPECT_THAT(cluster_counts(counts), testing::Contains("user root signed in"));
+}
+
+constexpr int64_t kSpanNs = 600'000'000'000;
+
+std::vector<TestRow> draw_rows(SeededRandom& random, std::span<const std::string> statements, size_t row_count) {
+  std::vector<TestRow> rows(row_count);
+  for (TestRow& row : rows) {
+    row.timestamp_ns = static_cast<int64_t>(random.draw_index(kSpanNs)) - (random.draw_bool(0.02) ? kSpanNs / 2 : 0);
+    row.service = make_service_key(random.draw_bool(0.2) ? "other" : "", random.draw_element({"api", "cart", "db"}));
+    row.level = random.draw_element({"info", "error", ""});
+    const std::string_view name = random.draw_element({"ann", "bob", "cy", "di", "ed", "fay", "u7", "日本"});
+    const uint64_t number = random.draw_bits() >> random.draw_index(64);
+    const std::string& statement = random.draw_element(statements);
+    switch (random.draw_index(7)) {
+      case 0:
+        row.message =
+            fmt::format(R"({{"id":"{:x}","msg":"{} paid {} in full","user":"{}"}})", number, name, number, name);
+        break;
+      case 1:
+        row.message = fmt::format(R"(level=info msg="job done" user={} ms={})", name, number);
+        break;
+      case 2:
+        row.message =
+            fmt::format("{} {}{}", statement, name, random.draw_element({"", "\nio.Wide12Error", "\nE123Error"}));
+        for (uint64_t frame = number % 3 * 20; frame > 0; --frame)
+          row.message += fmt::format("\n\tat frame(File.java:{})", frame);
+        row.message += random.draw_element({"", "\n", "\nValueError", "\nKeyError: 5"});
+        break;
+      case 3:
+        row.fields = {{"event", std::string(name)}};
+        break;
+      case 4:
+        row.message = random.draw_bool(0.1) ? "" : fmt::format("session of {} has ended after {} s", name, number);
+        break;
+      default:
+        row.message = fmt::format("{}{}", statement, number);
+    }
+  }
+  return rows;
+}
+
+std::vector<std::string> draw_statements(SeededRandom& random) {
+  std::vector<std::string> statements(12);
+  for (std::string& statement : statements)
+    statement = draw_text(random, random.draw_skewed_duration(400ns).count() + 3, false);
+  return statements;
+}
+
+// The expected results come from the stages on the inserted rows, and so from no template.
+TEST(SignatureScan, IsTheSameOnInsertedMergedMaskedAndTieredParts) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    SeededRandom random(seed);
+    const std::vector<std::string> statements = draw_statements(random);
+    TestShard shard;
+    const std::string filter = format_pattern_filter("session of <*> has ended after <_> s");
+    const std::string negated_filter = '!' + filter.substr(1);
+    for (int round = 0; round < 5; ++round) {
+      for (int block = 0; block < 2; ++block) shard.insert_rows(draw_rows(random, statements, 400));
+      if (round == 1) shard.merge_all_parts();
+      if (round == 2) shard.delete_rows([](std::string_view message) { return message.size() % 3 == 0; });
+      if (round == 3) shard.merge_all_parts();
+      if (round == 4) shard.tier_parts({});
+      const std::string tenant = random.draw_element({"", "other"});
+      for (const std::string& query :
+           {std::string("{} | signature"), std::string("{} | signature 3"), "{} " + negated_filter + " | signature",
+            std::string(R"({} | json | signature "", "session of <*> has ended after <_> s")"), "{} " + filter}) {
+        const CountScan scan{query, {-kSpanNs, kSpanNs - 1}, 1min, 1min, {.names = {"level", "signature"}}};
+        EXPECT_EQ(shard.run_scan(scan, tenant), shard.compute_expected(scan, tenant)) << query;
+      }
+      const LogScan scan{.query = "{} " + filter, .limit = 30};
+      EXPECT_EQ(shard.read_all_pages(scan, tenant), shard.compute_expected(scan, tenant));
+    }
+  }
+}
+
+TEST(SignatureScan, IsRefusedWhileANodeMayRunAnEarlierRelease) {
+  TestShard shard;
+  shard.label_rules = logql::LabelRules::kPrevious;
+  const Status status = capture_failure([&] { shard.run_scan(CountScan{"{} | signature", {0, 1}}); });
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.get_error().code, ErrorCode::kUnsupported);
+}
+
+Task<Result<PatternCounts>> count_cluster_patterns(QueryGateway& gateway, PatternCountRequest request) {
+  ScanSequence scans(gateway, {}, logql::Dialect::kNative);
+  co_return co_await count_patterns(scans, std::move(request));
+}
+
+TEST(PatternCounts, PartitionTheLinesWhicheverReplicasAnswer) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCluster cluster(seed);
+    const std::vector<std::string> statements = draw_statements(cluster.random);
+    for (int block = 0; block < 6; ++block) cluster.insert_rows(draw_rows(cluster.random, statements, 300));
+    const TimeRange range{-static_cast<int64_t>(cluster.random.draw_index(kSpanNs)), kSpanNs - 12'345'678'901};
+    const StepGrid grid(range, 47s);
+    const auto count_all = [&] {
+      return *cluster.run_query(count_cluster_patterns(cluster.get_gateway(), {"{}", grid, 40}));
+    };
+    const auto count_lines = [&](const std::string& filter) {
+      const auto result = cluster.run_query(cluster.get_gateway().count_labels({"{}" + filter, range}, {}));
+      return result->counts.empty() ? 0 : result->counts[0].line_count;
+    };
+    const PatternCounts counts = count_all();
+    std::map<uint32_t, uint64_t> totals;
+    std::vector<uint64_t> step_totals(grid.get_step_count());
+    for (const PatternSeries& series : counts.series) {
+      totals[series.pattern_index] += std::reduce(series.counts.begin(), series.counts.end());
+      std::ranges::transform(step_totals, series.counts, step_totals.begin(), std::plus());
+    }
+    std::vector<uint64_t> expected_step_totals(grid.get_step_count());
+    for (const TestRow& row : cluster.get_rows()) {
+      if (get_key_tenant(row.service).empty() && range.contains(row.timestamp_ns, row.timestamp_ns))
+        ++expected_step_totals[(row.timestamp_ns - (grid.get_first_multiple() * Duration(47s).count())) /
+                               Duration(47s).count()];
+    }
+    EXPECT_EQ(step_totals, expected_step_totals);
+    ASSERT_EQ(counts.patterns.size(), 40);
+    for (uint32_t index = 0; index < counts.patterns.size(); ++index)
+      EXPECT_EQ(count_lines(format_pattern_filter(counts.patterns[index])), totals[index]) << counts.patterns[index];
+
+    cluster.merge_random_parts();
+    cluster.freeze_node(0);
+    const PatternCounts later = count_all();
+    EXPECT_EQ(later.patterns, counts.patterns);
+    EXPECT_TRUE(std::ranges::equal(later.series, counts.series, {}, &PatternSeries::counts, &PatternSeries::counts));
+  }
+}
+
+// Each series has independent lines, which arrive in bursts of `burst_size`.
+PatternCounts draw_steady_counts(SeededRandom& random, const StepGrid& grid, uint64_t burst_size, double growth) {
+  PatternCounts counts;
+  for (uint32_t index = 0; index < 200; ++index) {
+    PatternSeries& series = counts.series.emplace_back(index, index % 10 == 0 ? "error" : "info", "api");
+    const double probability = burst_size > 1 ? 0.02 : 0.3 / (index + 1);
+    for (uint32_t step = 0; step < grid.get_step_count(); ++step) {
+      series.counts.push_back(0);
+      series.baseline_counts.push_back(0);
+      for (int trial = 0; trial < 100; ++trial) {
+        series.counts.back() += random.draw_bool(growth * probability) ? burst_size : 0;
+        series.baseline_counts.back() += random.draw_bool(probability) ? burst_size : 0;
+      }
+    }
+  }
+  return counts;
+}
+
+TEST(PatternChanges, AreRareOnSteadyBurstyAndUniformlyGrowingTraffic) {
+  const StepGrid grid({0, Duration(15min).count() - 1}, 30s);
+  for (const auto& [burst_size, growth] : {std::pair(1, 1.0), std::pair(50, 1.0), std::pair(1, 3.0)}) {
+    SeededRandom random(1);
+    size_t change_count = 0;
+    for (int run = 0; run < 20; ++run)
+      change_count += find_pattern_changes(draw_steady_counts(random, grid, burst_size, growth), grid).size();
+    EXPECT_LE(change_count, 4) << burst_size << ' ' << growth;
+  }
+}
+
+}  // namespace
+}  // namespace wintrail
