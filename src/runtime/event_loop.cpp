@@ -77,19 +77,24 @@ struct EventLoop::State {
   explicit State(const EventLoopOptions& options)
       : core_count(options.thread_count > 0 ? options.thread_count : count_usable_cores()),
         is_always_busy(options.is_always_busy),
-        workers(core_count, options.worker_idle_timeout, [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {}
+        workers(core_count, options.worker_idle_timeout, std::bind_front(&State::deliver_to_loop, this)) {}
 
   void run_turn() {
     const bool is_idle = posted.empty() && after_turn.empty() && next_turn.empty();
     const TimePoint poll_time = is_idle ? std::chrono::steady_clock::now() : TimePoint();
-    const bool may_block = is_idle && prepare_to_sleep(poll_time);
+    static const Duration kQuantum = std::chrono::microseconds(getenv("QUANTUM") ? atoi(getenv("QUANTUM")) : 0);
+    const bool pauses = is_idle && had_events && kQuantum > 0s;
+    if (pauses && poll_time < wake_up_time + kQuantum) std::this_thread::sleep_until(wake_up_time + kQuantum);
+    const bool may_block = is_idle && !pauses && prepare_to_sleep(poll_time);
     const std::span<epoll_event> ready_events = poller.collect_events(events, may_block);
     const TimePoint now = std::chrono::steady_clock::now();
-    if (may_block && now - poll_time >= kMinSleepTime) {
+    if ((may_block || pauses) && now - poll_time >= kMinSleepTime) {
       awake_debt = std::max<Duration>(get_awake_debt(poll_time) - ((now - poll_time) / 2), 0s);
       wake_up_time = now;
     }
+    workers.wake_overdue_workers(now);
     take_delivered();
+    had_events = !is_idle || !ready_events.empty() || !finished.empty();
 
     running.swap(next_turn);
     for (const epoll_event& event : ready_events) poller.dispatch_event(event);
@@ -118,7 +123,7 @@ struct EventLoop::State {
 
   // Returns false if there is something to do. A busy loop sets no kernel timer, and its workers wake nobody.
   bool prepare_to_sleep(TimePoint now) {
-    const TimePoint deadline = timers.get_next_deadline();
+    const TimePoint deadline = std::min(timers.get_next_deadline(), workers.get_wake_deadline());
     if (deadline <= now) return false;
     if (std::exchange(armed_deadline, deadline) != deadline) {
       const auto seconds = floor<std::chrono::seconds>(deadline.time_since_epoch());
@@ -126,14 +131,15 @@ struct EventLoop::State {
       timerfd_settime(kernel_timer.get_descriptor(), TFD_TIMER_ABSTIME, &setting, nullptr);
     }
     const std::lock_guard lock(delivered_mutex);
+    is_sleep_short = deadline - now <= kMaxWakeDelay;
     return is_sleeping = delivered.empty();
   }
 
-  // Thread-safe.
-  void deliver_to_loop(WorkItem item) {
+  // Thread-safe. The results of consecutive items share one wake-up, and their replies one packet.
+  void deliver_to_loop(WorkItem item, bool has_next_item) {
     std::unique_lock lock(delivered_mutex);
     delivered.push_back(std::move(item));
-    if (!std::exchange(is_sleeping, false)) return;
+    if ((has_next_item && is_sleep_short) || !std::exchange(is_sleeping, false)) return;
     lock.unlock();  // The loop needs the mutex first.
     wake_loop();
   }
@@ -172,6 +178,8 @@ struct EventLoop::State {
   std::mutex delivered_mutex;
   std::vector<WorkItem> delivered;
   bool is_sleeping = false;
+  bool is_sleep_short = false;
+  bool had_events = false;
   WorkerPool workers;
 };
 

@@ -1,6 +1,5 @@
 #include "runtime/worker_pool.h"
 
-#include <absl/container/inlined_vector.h>
 #include <pthread.h>
 #include <sys/resource.h>
 
@@ -12,16 +11,9 @@ namespace {
 // With this the event loop preempts every worker; see set_thread_time_slice.
 constexpr Duration kEventLoopTimeSlice = 300us;
 
-std::optional<StartedWork> take_front(std::deque<StartedWork>& items) {
-  if (items.empty()) return std::nullopt;
-  StartedWork started = std::move(items.front());
-  items.pop_front();
-  return started;
-}
-
 }  // namespace
 
-WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, std::function<void(WorkItem)> on_finished)
+WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, FinishHandler on_finished)
     : idle_timeout_(idle_timeout),
       on_finished_(std::move(on_finished)),
       base_nice_value_(getpriority(PRIO_PROCESS, 0)),
@@ -65,28 +57,62 @@ WorkStatistics WorkerPool::get_statistics() const {
 
 std::optional<StartedWork> WorkerPool::dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller) {
   if (is_stopped_) return std::nullopt;
-  std::optional<StartedWork> own_item;
-  absl::InlinedVector<std::shared_ptr<std::condition_variable>, 2> sleepers;
+  Sleepers sleepers;
   while (std::optional<StartedWork> started = scheduler_.start_next_item()) {
     const WorkPriority priority = get_priority(started->tag.work_class);
     PriorityState& state = get_state(priority);
     state.ready_items.push_back(std::move(*started));
-    if (caller != nullptr && caller->priority == priority && !own_item) {
-      own_item = take_front(state.ready_items);
-    }
     // A thread that is between two items will find this one.
-    if (++state.unfinished_item_count <= state.live_worker_count - state.idle_workers.size()) continue;
-    if (state.idle_workers.empty()) {
-      start_worker(priority);
-    } else {
-      state.idle_workers.back()->is_idle = false;
-      sleepers.push_back(state.idle_workers.back()->woken);
-      state.idle_workers.pop_back();
+    if (++state.unfinished_item_count <= state.count_awake_workers()) continue;
+    static const int kMask = getenv("MASK") ? atoi(getenv("MASK")) : 2;
+    // Only the event loop can set its own timer.
+    if (caller != nullptr || state.count_awake_workers() == 0 || !(kMask >> static_cast<int>(priority) & 1)) {
+      add_awake_worker(priority, sleepers);
+    } else if (get_wake_deadline() == kNoDeadline) {
+      wake_deadline_ = std::chrono::steady_clock::now() + kMaxWakeDelay;
     }
+  }
+  std::optional<StartedWork> own_item;
+  if (caller != nullptr && !get_state(caller->priority).ready_items.empty()) {
+    own_item = take_ready_item(get_state(caller->priority));
   }
   lock.unlock();
   for (const auto& sleeper : sleepers) sleeper->notify_one();
   return own_item;
+}
+
+void WorkerPool::wake_overdue_workers(TimePoint now) {
+  if (now < get_wake_deadline()) return;
+  Sleepers sleepers;
+  std::unique_lock lock(mutex_);
+  wake_deadline_ = kNoDeadline;
+  for (size_t index = 0; index < priorities_.size(); ++index) {
+    const PriorityState& state = priorities_[index];
+    const size_t awake_count = state.count_awake_workers();
+    for (size_t count = awake_count; count < std::min(2 * awake_count, state.unfinished_item_count); ++count) {
+      add_awake_worker(static_cast<WorkPriority>(index), sleepers);
+    }
+    if (state.unfinished_item_count > state.count_awake_workers()) wake_deadline_ = now + kMaxWakeDelay;
+  }
+  lock.unlock();
+  for (const auto& sleeper : sleepers) sleeper->notify_one();
+}
+
+void WorkerPool::add_awake_worker(WorkPriority priority, Sleepers& sleepers) {
+  std::vector<Worker*>& idle_workers = get_state(priority).idle_workers;
+  if (idle_workers.empty()) return start_worker(priority);
+  idle_workers.back()->is_idle = false;
+  sleepers.push_back(idle_workers.back()->woken);
+  idle_workers.pop_back();
+}
+
+StartedWork WorkerPool::take_ready_item(PriorityState& state) {
+  StartedWork started = std::move(state.ready_items.front());
+  state.ready_items.pop_front();
+  if (std::ranges::all_of(priorities_, [](const PriorityState& other) { return other.ready_items.empty(); })) {
+    wake_deadline_ = kNoDeadline;
+  }
+  return started;
 }
 
 // A new thread inherits its creator's nice value. That is never too high, because a finished item frees a core only for
@@ -124,12 +150,13 @@ void WorkerPool::run_worker(Worker& worker) {
       setpriority(PRIO_PROCESS, 0, base_nice_value_ + get_nice_increment(worker.priority, node_count));
     }
     started->item.work();
-    on_finished_(std::move(started->item));
+    WorkItem finished = std::move(started->item);
     const Duration start_cpu_time = std::exchange(cpu_time, read_thread_cpu_time());
     std::unique_lock lock(mutex_);
     scheduler_.finish_item(tag, cpu_time - start_cpu_time);
     --get_state(worker.priority).unfinished_item_count;
     started = dispatch_items(std::move(lock), &worker);
+    on_finished_(std::move(finished), started.has_value());
     if (!started) started = wait_for_item(worker);
   }
 }
@@ -142,7 +169,7 @@ std::optional<StartedWork> WorkerPool::wait_for_item(Worker& worker) {
     state.idle_workers.push_back(&worker);
     worker.woken->wait_for(lock, idle_timeout_, [&] { return !worker.is_idle || is_stopped_; });
   }
-  if (!is_stopped_ && !worker.is_idle) return take_front(state.ready_items);
+  if (!is_stopped_ && !worker.is_idle) return take_ready_item(state);
   std::erase(state.idle_workers, &worker);
   worker.has_exited = true;
   --state.live_worker_count;
