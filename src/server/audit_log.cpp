@@ -4,20 +4,29 @@
 
 #include "common/json_text.h"
 #include "common/utf8.h"
+#include "http/url.h"
 
 namespace wintrail {
 namespace {
 
-// A deletion's query holds the text that is to be erased. The others are long and opaque.
-bool is_omitted_parameter(std::string_view name) {
-  return name == "query" || name == "scope" || name == "precondition";
+// Any token can cause a record, so its length is bounded.
+constexpr size_t kMaxTextBytes = 512;
+constexpr size_t kMaxParameterCount = 16;
+constexpr size_t kMaxFormBytes = size_t{1} << 20;
+
+bool is_deletion(const HttpRequest& request) { return request.path.find("/delete") != std::string::npos; }
+
+bool is_logged_parameter(const HttpRequest& request, std::string_view name) {
+  // Any other parameter of a deletion, even a misspelled one, may hold the text that is to be erased.
+  if (is_deletion(request)) return name == "start" || name == "end" || name == "dry_run";
+  return name != "precondition";
 }
 
 void append_member(std::string& members, std::string_view name, std::string_view value) {
   if (!members.empty()) members += ',';
-  append_json_string(members, repair_utf8(name));
+  append_json_string(members, repair_utf8(name.substr(0, kMaxTextBytes)));
   members += ':';
-  append_json_string(members, repair_utf8(value));
+  append_json_string(members, repair_utf8(value.substr(0, kMaxTextBytes)));
 }
 
 void write_record(std::string_view event, std::string_view members) {
@@ -32,11 +41,18 @@ AuditRecord::AuditRecord(const HttpRequest& request, std::string_view token_name
   append_member(request_members_, "token", token_name);
   append_member(request_members_, "method", request.method);
   append_member(request_members_, "path", request.path);
-  if (!request.tenant.empty()) append_member(request_members_, "tenant", request.tenant);
-  std::string parameters;
-  for (const auto& [name, value] : request.parameters) {
-    if (!is_omitted_parameter(name)) append_member(parameters, name, value);
+  // A refused request has no resolved tenant.
+  const std::string_view tenant = request.find_header("x-scope-orgid").value_or(request.tenant);
+  if (!tenant.empty()) append_member(request_members_, "tenant", tenant);
+  NameValuePairs pairs = request.parameters;
+  if (is_deletion(request) && request.body.size() <= kMaxFormBytes) {
+    // The handler refuses an invalid form.
+    std::ignore = capture_failure([&] { std::ranges::move(parse_query_string(request.body), back_inserter(pairs)); });
   }
+  std::erase_if(pairs, [&](const auto& pair) { return !is_logged_parameter(request, pair.first); });
+  pairs.resize(std::min(pairs.size(), kMaxParameterCount));
+  std::string parameters;
+  for (const auto& [name, value] : pairs) append_member(parameters, name, value);
   request_members_ += fmt::format(R"(,"parameters":{{{}}})", parameters);
   write_record("request", request_members_);
 }

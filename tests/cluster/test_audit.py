@@ -67,13 +67,15 @@ def test_deletion_is_logged_with_its_id_and_without_its_query(cluster, api):
     headers = {"Authorization": f"Bearer {ALICE_SECRET}", "X-Scope-OrgID": api}
     cluster.run_command("insert", "--tenant", api, stdin=make_lines("billing", 3))
     if api == "native":
-        cluster.run_command("admin", "--tenant", api, "delete", query, "--yes")
+        cluster.run_command("admin", "--tenant", api, "delete", query, "--since", "1h", "--yes")
     else:
         assert cluster.send_request("POST", "/loki/api/v1/delete", headers=headers, query=query, start="1000000000",
                                     end=datetime.now(timezone.utc).isoformat()).status == 204
     [deletion] = cluster.send_request("GET", "/api/v1/admin/deletions", headers=headers).parse_json()["deletions"]
     record = wait_for_record(cluster, deletion=deletion["id"])
-    assert (record["token"], record["tenant"]) == ("alice", api)
+    assert (record["token"], record["tenant"]) == ("alice", api) and "start" in record["parameters"]
+    assert cluster.send_request("POST", "/loki/api/v1/delete", headers=headers, Query=query).status == 400
+    wait_for_record(cluster, tenant=api, status=400)
     assert "4111-1111" not in cluster.read_log("node-0")
 
 
