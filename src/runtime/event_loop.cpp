@@ -82,19 +82,15 @@ struct EventLoop::State {
   void run_turn() {
     const bool is_idle = posted.empty() && after_turn.empty() && next_turn.empty();
     const TimePoint poll_time = is_idle ? std::chrono::steady_clock::now() : TimePoint();
-    static const Duration kQuantum = std::chrono::microseconds(getenv("QUANTUM") ? atoi(getenv("QUANTUM")) : 0);
-    const bool pauses = is_idle && had_events && kQuantum > 0s;
-    if (pauses && poll_time < wake_up_time + kQuantum) std::this_thread::sleep_until(wake_up_time + kQuantum);
-    const bool may_block = is_idle && !pauses && prepare_to_sleep(poll_time);
+    const bool may_block = is_idle && prepare_to_sleep(poll_time);
     const std::span<epoll_event> ready_events = poller.collect_events(events, may_block);
     const TimePoint now = std::chrono::steady_clock::now();
-    if ((may_block || pauses) && now - poll_time >= kMinSleepTime) {
+    if (may_block && now - poll_time >= kMinSleepTime) {
       awake_debt = std::max<Duration>(get_awake_debt(poll_time) - ((now - poll_time) / 2), 0s);
       wake_up_time = now;
     }
     workers.wake_overdue_workers(now);
     take_delivered();
-    had_events = !is_idle || !ready_events.empty() || !finished.empty();
 
     running.swap(next_turn);
     for (const epoll_event& event : ready_events) poller.dispatch_event(event);
@@ -179,7 +175,6 @@ struct EventLoop::State {
   std::vector<WorkItem> delivered;
   bool is_sleeping = false;
   bool is_sleep_short = false;
-  bool had_events = false;
   WorkerPool workers;
 };
 

@@ -40,6 +40,7 @@ void WorkerPool::join_threads() {
   {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
+    wake_deadline_ = kNoDeadline;
   }
   for (Worker& worker : workers_) {
     worker.woken->notify_one();
@@ -64,9 +65,8 @@ std::optional<StartedWork> WorkerPool::dispatch_items(std::unique_lock<std::mute
     state.ready_items.push_back(std::move(*started));
     // A thread that is between two items will find this one.
     if (++state.unfinished_item_count <= state.count_awake_workers()) continue;
-    static const int kMask = getenv("MASK") ? atoi(getenv("MASK")) : 2;
     // Only the event loop can set its own timer.
-    if (caller != nullptr || state.count_awake_workers() == 0 || !(kMask >> static_cast<int>(priority) & 1)) {
+    if (priority != WorkPriority::kQuery || caller != nullptr || state.count_awake_workers() == 0) {
       add_awake_worker(priority, sleepers);
     } else if (get_wake_deadline() == kNoDeadline) {
       wake_deadline_ = std::chrono::steady_clock::now() + kMaxWakeDelay;
@@ -85,15 +85,12 @@ void WorkerPool::wake_overdue_workers(TimePoint now) {
   if (now < get_wake_deadline()) return;
   Sleepers sleepers;
   std::unique_lock lock(mutex_);
-  wake_deadline_ = kNoDeadline;
-  for (size_t index = 0; index < priorities_.size(); ++index) {
-    const PriorityState& state = priorities_[index];
-    const size_t awake_count = state.count_awake_workers();
-    for (size_t count = awake_count; count < std::min(2 * awake_count, state.unfinished_item_count); ++count) {
-      add_awake_worker(static_cast<WorkPriority>(index), sleepers);
-    }
-    if (state.unfinished_item_count > state.count_awake_workers()) wake_deadline_ = now + kMaxWakeDelay;
+  const PriorityState& state = get_state(WorkPriority::kQuery);
+  const size_t awake_count = state.count_awake_workers();
+  for (size_t count = awake_count; count < std::min(2 * awake_count, state.unfinished_item_count); ++count) {
+    add_awake_worker(WorkPriority::kQuery, sleepers);
   }
+  wake_deadline_ = state.unfinished_item_count > state.count_awake_workers() ? now + kMaxWakeDelay : kNoDeadline;
   lock.unlock();
   for (const auto& sleeper : sleepers) sleeper->notify_one();
 }
@@ -109,9 +106,7 @@ void WorkerPool::add_awake_worker(WorkPriority priority, Sleepers& sleepers) {
 StartedWork WorkerPool::take_ready_item(PriorityState& state) {
   StartedWork started = std::move(state.ready_items.front());
   state.ready_items.pop_front();
-  if (std::ranges::all_of(priorities_, [](const PriorityState& other) { return other.ready_items.empty(); })) {
-    wake_deadline_ = kNoDeadline;
-  }
+  if (get_state(WorkPriority::kQuery).ready_items.empty()) wake_deadline_ = kNoDeadline;
   return started;
 }
 

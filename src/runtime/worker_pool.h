@@ -3,8 +3,9 @@
 // A thread keeps one priority, because raising it again needs a privilege. The most recently idle thread is woken
 // first, so that a light load stays on one warm thread and the others can exit.
 //
-// Waking a thread costs as much CPU time as a cheap item takes. So an item first waits kMaxWakeDelay for a thread that is
-// awake already, and the number of those doubles each time that items have waited that long. See journal/wake-ups.md.
+// Waking a thread costs as much CPU time as a cheap query. So a query's item first waits kMaxWakeDelay for a thread
+// that is awake already, and the number of those doubles each time that items have waited that long. See
+// journal/wake-ups.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -22,7 +23,7 @@
 
 namespace wintrail {
 
-inline const Duration kMaxWakeDelay = std::chrono::microseconds(getenv("DELAY") ? atoi(getenv("DELAY")) : 1000);
+inline constexpr Duration kMaxWakeDelay = 2ms;
 
 // Methods are for the event loop thread.
 class WorkerPool {

@@ -88,6 +88,43 @@ TEST(EventLoopTest, ABlockedWorkClassDoesNotDelayAnother) {
   loop.join_workers();
 }
 
+TEST(EventLoopTest, QueryItemsGetThreadsOfTheirOwnWhileTheOthersBlock) {
+  constexpr int kItemCount = 7;
+  EventLoop loop({.thread_count = kItemCount});
+  std::latch running(kItemCount);
+  int finished_count = 0;
+  for (int index = 0; index < kItemCount; ++index) {
+    loop.submit_work(
+        WorkClass::kQuery, [&] { running.arrive_and_wait(); },
+        [&] {
+          if (++finished_count == kItemCount) loop.stop_loop();
+        });
+  }
+  loop.run_loop();
+  EXPECT_EQ(finished_count, kItemCount);
+}
+
+TEST(EventLoopTest, AResultArrivesWhileItsThreadBlocksInTheNextItem) {
+  EventLoop loop({.thread_count = 2});
+  std::latch delivered(1);
+  std::atomic<bool> has_second_finished = false;
+  loop.submit_work(
+      WorkClass::kQuery, [] {},
+      [&] {
+        EXPECT_FALSE(has_second_finished);
+        delivered.count_down();
+      });
+  loop.submit_work(
+      WorkClass::kQuery,
+      [&] {
+        delivered.wait();
+        has_second_finished = true;
+      },
+      [&] { loop.stop_loop(); });
+  loop.run_loop();
+  EXPECT_TRUE(has_second_finished);
+}
+
 TEST(EventLoopTest, BackgroundWorkHasALowerPriority) {
   EventLoop loop;
   const auto get_nice_value = [] { return getpriority(PRIO_PROCESS, gettid()); };
