@@ -166,3 +166,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An upgrade or a first start is unfinished, so the cluster has no retention"
+      - alert: WintrailRulesUnhealthy
+        expr: sum by (tenant) (wintrail_rules_unhealthy) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} rules of tenant {{ $labels.tenant }} cannot be evaluated or delivered"
+      - alert: WintrailRuleFileRefused
+        expr: max by (tenant) (wintrail_rule_files_refused) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A rule file of tenant {{ $labels.tenant }} is invalid"
+      - alert: WintrailRulesWithoutStandby
+        expr: sum by (tenant) (wintrail_rules_without_standby) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} rules of tenant {{ $labels.tenant }} depend on one machine"

@@ -8,6 +8,7 @@
 #include "cli/deletion_actions.h"
 #include "cli/pattern_action.h"
 #include "cli/quarantine_recovery.h"
+#include "cli/rule_actions.h"
 
 namespace wintrail {
 namespace {
@@ -170,6 +171,20 @@ void register_patterns_command(CLI::App& parent, const SharedConnection& connect
   wintrail patterns '{service="api"}' --since 15m
   wintrail patterns '{service="api"}' --compare 1h --filters)");
   set_command_action(command, [=] { return run_patterns(*connection, *options); });
+}
+
+void register_rule_commands(CLI::App& parent, const SharedConnection& connection) {
+  CLI::App& rules = add_client_command(parent, connection, "rules", "Check and list alerting and recording rules");
+  rules.require_subcommand(1);
+  const auto paths = std::make_shared<std::vector<std::string>>();
+  CLI::App& check = *rules.add_subcommand("check", "Validate rule files, without a cluster");
+  check.add_option("path", *paths, "Rule files, or directories for --rules-dir")->required();
+  set_command_action(check, [=] { return run_check_rules(*paths); });
+
+  const auto prints_json = std::make_shared<bool>();
+  CLI::App& list = add_client_command(rules, connection, "list", "Show the tenant's rules, their health and alerts");
+  list.add_flag("--json", *prints_json, "Print the response of /prometheus/api/v1/rules");
+  set_command_action(list, [=] { return run_list_rules(*connection, *prints_json); });
 }
 
 void register_status_command(CLI::App& parent, const SharedConnection& connection) {
@@ -366,6 +381,7 @@ void register_client_commands(CLI::App& parent) {
   register_query_command(parent, connection);
   register_tail_command(parent, connection);
   register_patterns_command(parent, connection);
+  register_rule_commands(parent, connection);
   register_status_command(parent, connection);
   register_admin_commands(parent, connection);
 }

@@ -128,6 +128,17 @@ void add_limit_options(CLI::App& command, NodeOptions& options) {
                      "Version reported to Elasticsearch clients");
 }
 
+void add_rule_options(CLI::App& command, RulerOptions& options) {
+  command.option_defaults()->group("Alerts");
+  command.add_option("--rules-dir", options.directory, "Directory of TENANT/*.yaml rule files; SIGHUP reloads them");
+  add_list_option(command, "--alertmanager-url", options.alertmanager_urls, "Each of these receives every alert")
+      ->default_str("");
+  command.add_option("--remote-write-url", options.remote_write_url, "Receives the samples of recording rules");
+  add_list_option(command, "--external-labels", options.external_labels, "NAME=VALUE pairs for all alerts and samples")
+      ->default_str("");
+  command.add_option("--external-url", options.external_url, "Base of the links in alerts (default: --advertise-url)");
+}
+
 void add_process_options(CLI::App& command, NodeOptions& options) {
   command.option_defaults()->group("Process");
   command.add_option("--threads", options.event_loop.thread_count, "Size of the largest worker pools; 0: core count");
@@ -146,6 +157,7 @@ void add_node_options(CLI::App& command, NodeOptions& options) {
   add_security_options(command, options);
   add_replica_options(command, options);
   add_limit_options(command, options);
+  add_rule_options(command, options.rules);
   add_process_options(command, options);
 }
 

@@ -103,6 +103,8 @@ class PooledHttpClient final : public HttpClient {
         connection.emplace(
             co_await connect_stream(loop_, pool.url.address, select_tls_context(pool.url, options_.tls), deadline));
       }
+      // A process that was frozen meanwhile must not send a request that its caller considers obsolete.
+      if (loop_.get_time() >= deadline) throw_failure(ErrorCode::kUnreachable, "timed out connecting to {}", base_url);
       TaskScope sampler;
       if (request.progress) {
         sampler.spawn_task(record_progress(connection->get_stream(), request.progress));

@@ -61,6 +61,10 @@ enum class MessageType : uint8_t {
   // server/
   kNodeStatus = 64,
   kListContacts = 65,
+  // rules/
+  kRuleCatalog = 71,
+  kRuleState = 72,
+  kRuleList = 73,
   // recovery/
   kReducePart = 75,
   kSearchRows = 76,

@@ -19,13 +19,6 @@ constexpr size_t kMinSecretLength = 16;
 constexpr size_t kMaxTenantLength = 150;
 constexpr std::string_view kTenantSyntax = "1 to 150 ASCII letters, digits or characters of !-_.*'()";
 
-// Loki's rule.
-bool is_valid_tenant(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxTenantLength && std::ranges::all_of(name, [](char character) {
-    return absl::ascii_isalnum(character) || std::string_view("!-_.*'()").find(character) != std::string_view::npos;
-  });
-}
-
 std::array<unsigned char, 32> compute_digest(std::string_view secret) {
   std::array<unsigned char, 32> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), digest.data());
@@ -101,6 +94,12 @@ bool is_cross_origin(const HttpRequest& request) {
 }
 
 }  // namespace
+
+bool is_valid_tenant(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxTenantLength && std::ranges::all_of(name, [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("!-_.*'()").find(character) != std::string_view::npos;
+  });
+}
 
 std::vector<Token> parse_token_file(std::string_view text) {
   toml::table document;

@@ -14,6 +14,9 @@ namespace wintrail {
 // Stored rows have the empty name instead.
 inline constexpr std::string_view kDefaultTenantName = "default";
 
+// Loki's rule.
+bool is_valid_tenant(std::string_view name);
+
 struct Token {
   std::string name;
   // Digests have one length, so comparing them reveals nothing about a secret's length or prefix.

@@ -122,6 +122,7 @@ void Node::run_until_shutdown() {
   loop_.set_signal_handler(SIGHUP, [this] {
     reload_token_file();
     certificates_.reload_files();
+    if (services_) services_->get_rules().reload_files();
   });
   spdlog::info("wintrail {} {} {} in {}, listening on {}", WINTRAIL_VERSION, kStartNotice, options_.record.name,
                options_.data_directory, options_.listen_address);

@@ -18,8 +18,8 @@ class Node {
   explicit Node(NodeOptions options);
   ~Node();
 
-  // Serves until SIGTERM, SIGINT or the node's removal, then shuts down gracefully. SIGHUP reloads the credentials.
-  // Throws Failure if the node cannot be, or stay, a member of the cluster.
+  // Serves until SIGTERM, SIGINT or the node's removal, then shuts down gracefully. SIGHUP reloads the credentials and
+  // the rules. Throws Failure if the node cannot be, or stay, a member of the cluster.
   void run_until_shutdown();
 
  private:

@@ -32,6 +32,7 @@ void check_option_values(const NodeOptions& options) {
   check_option(options.replica.retention >= 1s, "--retention must be at least 1s");
   check_option(options.replica.send_bytes_per_second > 0, "--send-bandwidth must be greater than 0");
   for (const std::string& endpoint : options.store.endpoints) parse_base_url(endpoint);
+  check_ruler_options(options.rules);
   check_address_syntax("--listen", options.listen_address);
   check_address_syntax("--peer-listen", options.peer_listen_address);
 }
@@ -54,6 +55,10 @@ NodeOptions complete_node_options(NodeOptions options) {
   if (record.url.empty()) {
     record.url = (has_client_tls ? "https://" : "http://") + make_advertised_address(options.listen_address);
   }
+  std::error_code error;
+  check_option(options.rules.directory.empty() || std::filesystem::is_directory(options.rules.directory, error),
+               fmt::format("--rules-dir {} is not a directory", options.rules.directory));
+  if (options.rules.external_url.empty()) options.rules.external_url = record.url;
   options.client_tls.advertised_hosts = {extract_host(record.url)};
   options.peer_tls.advertised_hosts = {extract_host(record.peer_address)};
   options.data_directory = std::filesystem::absolute(options.data_directory).lexically_normal();

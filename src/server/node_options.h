@@ -11,6 +11,7 @@
 #include "query/options.h"
 #include "replica/options.h"
 #include "rpc/payload_codec.h"
+#include "rules/ruler_options.h"
 
 namespace wintrail {
 
@@ -40,6 +41,7 @@ struct NodeOptions {
   SelfRepairOptions repair;
   IngestOptions ingest;
   QueryOptions query;
+  RulerOptions rules;
 };
 
 // Fills in the defaults that depend on other options. Throws Failure(kBadRequest) for a combination that is invalid, or

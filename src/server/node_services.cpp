@@ -75,6 +75,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       query_engine_(environment_, replicas_, options.query),
       tail_records_(loop, file_system, options.data_directory),
       deletions_(environment_, replicas_, [this] { return disk_monitor_.find_problem(); }),
+      rules_(node, loop, *network_, directory, query_engine_.get_gateway(), options.rules),
       self_repair_(node, loop, *network_, directory, options.repair, [this] { return get_repair_health(); }),
       settings_negotiator_(
           node, loop, *network_, directory, options.replica.retention,
@@ -98,6 +99,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
   add_admin_routes(routes, environment_, self_repair_, store_client, options_.store.endpoints);
   add_backup_routes(routes, environment_.directory, replicas_.get_backup_source());
   add_deletion_routes(routes, deletions_, query_engine_);
+  rules_.add_routes(routes);
   add_quarantine_routes(routes, environment_, gateway_);
   // Last, because the Elasticsearch routes begin with a wildcard.
   add_ingest_routes(routes, gateway_);
@@ -132,6 +134,7 @@ void NodeServices::collect_metrics(MetricSet& metrics) const {
   add_metrics(metrics, replicas_.get_object_statistics());
   add_metrics(metrics, gateway_.get_statistics());
   add_metrics(metrics, flow_control_);
+  rules_.collect_metrics(metrics);
   add_metrics(metrics, query_engine_.get_statistics());
   const NodeStatus status = get_node_status();
   add_metrics(metrics, status);

@@ -12,6 +12,7 @@
 #include "server/node_options.h"
 #include "server/node_status.h"
 #include "server/router.h"
+#include "server/rule_service.h"
 #include "server/tail_records.h"
 
 namespace wintrail {
@@ -32,6 +33,7 @@ class NodeServices {
   std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const { return network_->list_tls_contexts(); }
   LinkWindow& get_link() { return flow_control_.link; }
   IngestGateway& get_gateway() { return gateway_; }
+  RuleService& get_rules() { return rules_; }
   TailRecords& get_tail_records() { return tail_records_; }
   void collect_metrics(MetricSet& metrics) const;
   // Makes gateways choose other writers, and returns when every piece that this node has accepted is answered.
@@ -51,6 +53,7 @@ class NodeServices {
   QueryEngine query_engine_;
   TailRecords tail_records_;
   DeletionService deletions_;
+  RuleService rules_;
   SelfRepair self_repair_;
   SettingsNegotiator settings_negotiator_;
   DiskMonitor disk_monitor_;

@@ -1,0 +1,45 @@
+# Alerts that survive a machine's failure
+
+## The problem
+
+A platform team's evaluation ranked the missing ruler third among its gaps. The demand was harder than what Loki or Prometheus promise: no single machine's death, freeze or
+restart may lose an alert, restart its `for` time, resolve it falsely, or delay it by over two intervals.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Why not |
+|---|---|
+| Every node evaluates every rule, as a pair of Prometheus servers does | The query load grows with the nodes. It remains as the behaviour before format version 4. |
+| Leases and state in the coordination store | Writes at every evaluation; a lease must expire before a takeover; alerts would stop with the store's quorum, although queries go on. A lease does not fence Alertmanager either. |
+| No state: each evaluation reads `for` plus the window | Costs a multiple at every evaluation, and late lines or a deletion would rewrite an alert's past. It remains as the restore without a checkpoint. |
+| State as a fold at aligned times, copied to two standbys | Chosen. |
+
+The fold makes every copy of the state a valid checkpoint. So nothing needs consensus: a stale copy costs a longer range query, and two evaluators send the same alerts.
+The stored lines also replace the write-ahead log that Loki keeps for remote write.
+
+## Decisions
+
+- **The unit is a rule, not a group.** With groups, a rollout could resolve an alert falsely: the evaluator with the new file dies, and its standby's old version of the group lacks the rule.
+  LogQL cannot read recorded series, so the order within a group means nothing. A group of 1,000 rules is also divided among the nodes.
+- **Standbys wait for the first holder instead of taking over by a timer.** A timer would triple the load exactly when queries are slow. A dead or frozen holder fails the call through the
+  transport's heartbeats in a few hundred milliseconds, and one whose query or delivery has failed says so.
+- **Catalogs are polled.** Asking down the ranking for each rule needs no catalog, but costs nodes times rules in messages, and walks far if few nodes have rules.
+- **The median clock.** A clock that is ahead reads an empty future and resolves everything. With two nodes the lower one counts, which can only delay.
+- **A default `query_offset` of 5 s.** A writer's death holds inserts for up to 2.5 s, which is 4% of a window of one minute.
+- **An invalid file does not stop a node,** unlike in Prometheus. A node also stores lines, and one team's typing error must not block a reboot.
+- **`limit` keeps the alerts.** Prometheus drops them, which resolves them in the middle of the storm that exceeded the limit.
+- **A removed rule sends no resolution,** because another node may still have it, or the same rule under a new group name.
+- **libyaml, not yaml-cpp.** Go's parser derives from libyaml, so both accept the same files. Merge keys and the check for repeated keys are ours.
+
+## What cannot be closed
+
+Alertmanager has no fencing token, and the last request wins. A process can freeze between its last reading of the clock and the system call that sends a resolution. The resumed node
+therefore sends the present state again, which bounds the false resolution to a round trip (`CorrectsAtOnceAResolutionThatAFreezeHasDelayedAfterItsLastCheck`). Never sending
+resolutions would close it, but would delay each by four minutes.
+
+## What the simulation found
+
+- Seed 93: after queries had hung for five minutes, a replayed resolution was already older than its retention, and was erased before it was sent. It now dates from the evaluation that finds it.
+- Seed 1,194: an alert that was delivered late, just before the next evaluation time, was resolved 60 ms later. It now fires for three quarters of an interval after its delivery.

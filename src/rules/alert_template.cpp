@@ -1,0 +1,166 @@
+#include "rules/alert_template.h"
+
+#include <absl/strings/numbers.h>
+
+#include <cmath>
+
+#include "common/result.h"
+#include "common/units.h"
+#include "common/utf8.h"
+#include "http/url.h"
+#include "query/template/template_syntax.h"
+
+namespace wintrail {
+namespace {
+
+using Call = TemplateCall;
+using Value = TemplateValue;
+
+constexpr std::string_view kPrologue =
+    "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}";
+// An alert is copied to two nodes and sent at each evaluation.
+constexpr size_t kMaxTextBytes = size_t{64} << 10;
+
+Value call_common_function(const Call& call, std::string_view name, std::vector<Value> arguments) {
+  return get_template_function(name).evaluate({arguments, call.line});
+}
+
+double get_number(const Call& call) {
+  const Value& value = call.arguments[0];
+  if (std::holds_alternative<double>(value) || std::holds_alternative<int64_t>(value)) return convert_to_float(value);
+  double number = 0;
+  if (absl::SimpleAtod(call.get_text(0), &number)) return number;
+  throw_failure(ErrorCode::kBadRequest, "\"{}\" is not a number", call.get_text(0));
+}
+
+// Go's %.4g.
+std::string format_four_digits(double number) {
+  return std::isfinite(number) ? fmt::format("{:.4g}", number) : format_shortest_float(number);
+}
+
+// Divides by `base` while the magnitude reaches it, or multiplies while it is below 1.
+std::string format_with_prefix(double number, double base, bool has_fractions) {
+  const bool is_small = has_fractions && std::abs(number) < 1;
+  const std::string_view prefixes = is_small ? "munpfazy" : "kMGTPEZY";
+  size_t step_count = 0;
+  for (; std::isfinite(number) && number != 0 && step_count < prefixes.size(); ++step_count) {
+    if (is_small ? std::abs(number) >= 1 : std::abs(number) < base) break;
+    number = is_small ? number * base : number / base;
+  }
+  std::string text = format_four_digits(number);
+  if (step_count > 0) text.append(1, prefixes[step_count - 1]).append(has_fractions ? "" : "i");
+  return text;
+}
+
+Value humanize_duration(const Call& call) {
+  const double seconds = get_number(call);
+  if (!std::isfinite(seconds)) return format_four_digits(seconds);
+  if (std::abs(seconds) < 60) return format_with_prefix(seconds, 1000, /*has_fractions=*/true) + "s";
+  const auto total = static_cast<int64_t>(std::min(std::abs(seconds), 9e18));
+  std::string text = seconds < 0 ? "-" : "";
+  if (total >= 86400) text += fmt::format("{}d ", total / 86400);
+  if (total >= 3600) text += fmt::format("{}h ", total / 3600 % 24);
+  return text + fmt::format("{}m {}s", total / 60 % 60, total % 60);
+}
+
+// Prometheus's times have millisecond precision.
+Value convert_to_time(const Call& call) {
+  const double seconds = get_number(call);
+  if (!std::isfinite(seconds) || std::abs(seconds) > 9.2e9) {
+    throw_failure(ErrorCode::kBadRequest, "{} is not a Unix time", seconds);
+  }
+  return TemplateTime{absl::FromUnixMillis(static_cast<int64_t>(seconds * 1e9) / 1'000'000)};
+}
+
+Value humanize_timestamp(const Call& call) {
+  return std::isfinite(get_number(call)) ? convert_to_text(convert_to_time(call))
+                                         : format_four_digits(get_number(call));
+}
+
+Value parse_seconds(const Call& call) {
+  const std::string_view text = call.get_text(0);
+  const bool is_negative = text.starts_with('-');
+  return (is_negative ? -1 : 1) * convert_to_seconds(parse_duration(text.substr(is_negative ? 1 : 0)));
+}
+
+Value replace_matches(const Call& call, std::string expression, std::string replacement, std::string text) {
+  return call_common_function(call, "regexReplaceAll",
+                              {std::move(expression), std::move(text), std::move(replacement)});
+}
+
+Value strip_port(const Call& call) {
+  return replace_matches(call, R"(^(?:\[([^\]]*)\]|([^:]*)):[^:]*$)", "${1}${2}", call.get_text(0));
+}
+
+// An IP address stays whole.
+Value strip_domain(const Call& call) {
+  return replace_matches(call, R"(^(\d+\.\d+\.\d+\.\d+)(:[^:]*)?$|^([^.:]*)\.[^:]*(:[^:]*)?$)", "${1}${2}${3}${4}",
+                         call.get_text(0));
+}
+
+Value make_arguments_map(const Call& call) {
+  TemplateMap map;
+  for (Value& value : call.arguments) map.members.emplace(fmt::format("arg{}", map.members.size()), std::move(value));
+  return make_template_map(std::move(map));
+}
+
+// Relative to the external URL, like Prometheus's.
+Value make_search_link(const Call& call) { return "/ui/?" + format_query_string({{"query", call.get_text(0)}}); }
+
+// The line of a call has the evaluation time as its timestamp, and the external URL as its text.
+constexpr TemplateFunction kFunctions[] = {
+    {"humanize", 1, 1, [](const Call& call) -> Value { return format_with_prefix(get_number(call), 1000, true); }},
+    {"humanize1024", 1, 1, [](const Call& call) -> Value { return format_with_prefix(get_number(call), 1024, false); }},
+    {"humanizePercentage", 1, 1,
+     [](const Call& call) -> Value { return format_four_digits(100 * get_number(call)) + "%"; }},
+    {"humanizeDuration", 1, 1, humanize_duration},
+    {"humanizeTimestamp", 1, 1, humanize_timestamp},
+    {"toTime", 1, 1, convert_to_time},
+    {"parseDuration", 1, 1, parse_seconds},
+    {"now", 0, 0, [](const Call& call) -> Value { return convert_to_seconds(Duration(call.line.get_timestamp_ns())); }},
+    {"toUpper", 1, 1, [](const Call& call) { return get_template_function("upper").evaluate(call); }},
+    {"toLower", 1, 1, [](const Call& call) { return get_template_function("lower").evaluate(call); }},
+    {"urlQueryEscape", 1, 1, [](const Call& call) { return get_template_function("urlquery").evaluate(call); }},
+    {"match", 2, 2,
+     [](const Call& call) -> Value { return is_true_value(get_template_function("count").evaluate(call)); }},
+    {"reReplaceAll", 3, 3,
+     [](const Call& call) { return replace_matches(call, call.get_text(0), call.get_text(1), call.get_text(2)); }},
+    {"stripPort", 1, 1, strip_port},
+    {"stripDomain", 1, 1, strip_domain},
+    {"safeHtml", 1, 1, [](const Call& call) -> Value { return call.get_text(0); }},
+    {"args", 0, TemplateFunction::kUnlimited, make_arguments_map},
+    {"graphLink", 1, 1, make_search_link},
+    {"tableLink", 1, 1, make_search_link},
+    {"externalURL", 0, 0, [](const Call& call) -> Value { return std::string(call.line.get_message()); }},
+    {"pathPrefix", 0, 0, [](const Call& call) -> Value { return parse_base_url(call.line.get_message()).path_prefix; }},
+};
+
+Value convert_labels(const LabelSet& labels) {
+  return make_template_map({.members = {labels.begin(), labels.end()}, .default_value = std::string()});
+}
+
+}  // namespace
+
+AlertTemplate::AlertTemplate(std::string_view source) {
+  if (source.find("{{") == std::string_view::npos) {
+    constant_text_ = source;
+    return;
+  }
+  syntax_ = std::make_shared<const TemplateSyntax>(
+      parse_template(std::string(kPrologue).append(source), /*has_root_value=*/true, kFunctions));
+}
+
+std::string AlertTemplate::expand_text(const AlertTemplateData& data) const {
+  if (!syntax_) return constant_text_;
+  LogLine line;
+  line.load_row({.timestamp_ns = data.time_ns, .message = data.external_url}, logql::Dialect::kLoki);
+  const Value root = make_template_map({.members = {{"Labels", convert_labels(data.labels)},
+                                                    {"ExternalLabels", convert_labels(data.external_labels)},
+                                                    {"ExternalURL", std::string(data.external_url)},
+                                                    {"Value", data.value}}});
+  const Result<std::string> result = capture_failure([&] { return expand_template(*syntax_, line, root); });
+  const std::string text = result ? *result : fmt::format("<error expanding template: {}>", result.get_error().message);
+  return repair_utf8(std::string_view(text).substr(0, kMaxTextBytes));
+}
+
+}  // namespace wintrail

@@ -1,0 +1,193 @@
+#include "rules/rule_destinations.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <snappy.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/url/parse.hpp>
+#include <protozero/pbf_writer.hpp>
+
+#include "common/json_text.h"
+#include "common/timestamp.h"
+#include "common/utf8.h"
+#include "http/url.h"
+
+namespace wintrail {
+namespace {
+
+// A destination that does not answer would otherwise take a descriptor for each rule.
+constexpr size_t kMaxConnectionCount = 16;
+constexpr size_t kMaxResponseBytes = size_t{1} << 20;
+constexpr size_t kMaxQuotedResponseBytes = 300;
+
+void append_labels(std::string& output, const LabelSet& labels) {
+  output.push_back('{');
+  for (const auto& [name, value] : labels) {
+    if (output.back() != '{') output.push_back(',');
+    append_json_string(output, name);
+    append_json_string(output.append(":"), value);
+  }
+  output.push_back('}');
+}
+
+HttpRequest make_post_request(const std::string& tenant, std::string content_type, std::string body) {
+  HttpRequest request{.method = "POST", .body = std::move(body), .max_response_bytes = kMaxResponseBytes};
+  request.headers = {{"content-type", std::move(content_type)}, {"user-agent", "wintrail/" WINTRAIL_VERSION}};
+  if (!tenant.empty()) request.headers.emplace_back("x-scope-orgid", tenant);
+  return request;
+}
+
+}  // namespace
+
+DestinationUrl parse_destination_url(std::string_view text) {
+  const auto url = boost::urls::parse_uri(text);
+  DestinationUrl destination;
+  if (url && !url->has_query() && !url->has_fragment()) {
+    destination.base_url =
+        fmt::format("{}://{}", std::string_view(url->scheme()), std::string(url->encoded_host_and_port()));
+    destination.path = url->path();
+    if (url->has_userinfo())
+      destination.authorization = "Basic " + absl::Base64Escape(url->user() + ':' + url->password());
+  }
+  if (!capture_failure([&] { parse_base_url(destination.base_url); })) {
+    throw_failure(ErrorCode::kBadRequest, "expected a URL of the form http[s]://[user:password@]host[:port][/path]");
+  }
+  return destination;
+}
+
+AlertBodies format_alert_bodies(const Rule& rule, const RuleContext& context, const RuleState& state, int64_t now_ns) {
+  NameValuePairs link_parameters = {{"query", rule.definition.query}};
+  if (const std::string& tenant = rule.definition.group.tenant; !tenant.empty())
+    link_parameters.emplace_back("tenant", tenant);
+  const std::string link = context.external_url + "/ui/?" + format_query_string(link_parameters);
+  AlertBodies bodies;
+  const auto append_alert = [&](const LabelSet& labels, const Alert& alert, bool is_firing) {
+    std::string& output = is_firing ? bodies.firing : bodies.resolved;
+    append_labels(output.append(output.empty() ? "[" : ",").append(R"({"labels":)"),
+                  add_outgoing_labels(rule, context, labels));
+    append_labels(output.append(R"(,"annotations":)"), alert.annotations);
+    append_rfc3339(output.append(R"(,"startsAt":")"), alert.fired_ns.value_or(alert.active_ns));
+    append_rfc3339(output.append(R"(","endsAt":")"),
+                   is_firing ? now_ns + get_alert_validity(rule).count() : alert.resolved_ns);
+    append_json_string(output.append(R"(","generatorURL":)"), link);
+    output.push_back('}');
+  };
+  for (const auto& [labels, alert] : state.active_alerts) {
+    if (alert.fired_ns) append_alert(labels, alert, /*is_firing=*/true);
+  }
+  for (const auto& [labels, alert] : state.resolved_alerts) {
+    append_alert(labels, alert, is_reported_as_firing(rule, alert, state.attempt_ns));
+  }
+  for (std::string* body : {&bodies.firing, &bodies.resolved}) {
+    if (!body->empty()) body->push_back(']');
+  }
+  return bodies;
+}
+
+std::string encode_write_request(const InstantVector& samples, int64_t time_ns) {
+  std::string message;
+  protozero::pbf_writer request(message);
+  for (const auto& [labels, value] : samples) {
+    protozero::pbf_writer series(request, /*timeseries*/ 1);
+    for (const auto& [name, text] : labels) {
+      protozero::pbf_writer label(series, /*labels*/ 1);
+      label.add_string(/*name*/ 1, name);
+      label.add_string(/*value*/ 2, text);
+    }
+    protozero::pbf_writer sample(series, /*samples*/ 2);
+    sample.add_double(/*value*/ 1, value);
+    sample.add_int64(/*timestamp*/ 2, time_ns / 1'000'000);
+  }
+  std::string compressed;
+  snappy::Compress(message.data(), message.size(), &compressed);
+  return compressed;
+}
+
+RuleDestinations::Destination::Destination(Runtime& runtime, DestinationUrl destination_url)
+    : url(std::move(destination_url)), connections(runtime, kMaxConnectionCount), statistics{url.base_url + url.path} {}
+
+RuleDestinations::RuleDestinations(Runtime& runtime, HttpClient& client,
+                                   const std::vector<std::string>& alertmanager_urls,
+                                   const std::string& remote_write_url)
+    : runtime_(runtime), client_(client) {
+  constexpr std::string_view kAlertsPath = "/api/v2/alerts";
+  for (const std::string& text : alertmanager_urls) {
+    DestinationUrl url = parse_destination_url(text);
+    while (url.path.ends_with('/')) url.path.pop_back();
+    if (!url.path.ends_with(kAlertsPath)) url.path += kAlertsPath;
+    alertmanagers_.emplace_back(runtime, std::move(url));
+  }
+  if (!remote_write_url.empty()) remote_write_.emplace(runtime, parse_destination_url(remote_write_url));
+}
+
+Task<Status> RuleDestinations::post_alerts(std::string tenant, std::string body, TimePoint deadline) {
+  if (alertmanagers_.empty()) co_return Ok{};
+  const HttpRequest request = make_post_request(tenant, "application/json", std::move(body));
+  const auto broadcast = std::make_shared<Broadcast>(Future<Status>(runtime_), alertmanagers_.size());
+  for (Destination& alertmanager : alertmanagers_) {
+    requests_.spawn_task(post_to_alertmanager(alertmanager, request, deadline, broadcast));
+  }
+  co_return *co_await broadcast->outcome.wait_until(kNoDeadline);
+}
+
+Task<> RuleDestinations::post_to_alertmanager(Destination& destination, HttpRequest request, TimePoint deadline,
+                                              std::shared_ptr<Broadcast> broadcast) {
+  // With 400, Alertmanager has still taken the valid alerts.
+  const Status status =
+      co_await send_request(destination, std::move(request), deadline, [](int code) { return code == 400; });
+  if (status || status.get_error().code == ErrorCode::kBadRequest || --broadcast->pending_count == 0) {
+    broadcast->outcome.set_value(status);
+  }
+}
+
+Task<Status> RuleDestinations::write_samples(std::string tenant, std::string body) {
+  HttpRequest request = make_post_request(tenant, "application/x-protobuf", std::move(body));
+  request.headers.emplace_back("content-encoding", "snappy");
+  request.headers.emplace_back("x-prometheus-remote-write-version", "0.1.0");
+  // The protocol forbids repeating these.
+  const auto is_final_status = [](int code) { return code / 100 == 4 && code != 429; };
+  return send_request(*remote_write_, std::move(request), runtime_.get_time() + kRequestTimeout, is_final_status);
+}
+
+Task<Status> RuleDestinations::send_request(Destination& destination, HttpRequest request, TimePoint deadline,
+                                            bool (*is_final_status)(int)) {
+  const std::string& url = destination.statistics.url;
+  request.path = destination.url.path.empty() ? "/" : destination.url.path;
+  if (!destination.url.authorization.empty())
+    request.headers.emplace_back("authorization", destination.url.authorization);
+  TaskGroup<Semaphore::Permit> admission(runtime_);
+  admission.spawn_task(destination.connections.acquire_permit());
+  const std::optional<Semaphore::Permit> permit = co_await admission.wait_for_result(deadline);
+  Result<HttpResponse> response = Error{ErrorCode::kTimeout, "no connection became free in time"};
+  if (const Duration timeout = deadline - runtime_.get_time(); permit && timeout > 0s) {
+    response = co_await client_.send_request(destination.url.base_url, std::move(request), timeout);
+  }
+  ++destination.statistics.request_count;
+  if (response && response->status / 100 == 2) {
+    if (std::exchange(destination.is_failing, false)) spdlog::info("{} accepts requests again", url);
+    co_return Ok{};
+  }
+  ++destination.statistics.failure_count;
+  const Error error =
+      response
+          ? make_error(
+                is_final_status(response->status) ? ErrorCode::kBadRequest : ErrorCode::kUnreachable,
+                "{} answered {}: {}", url, response->status,
+                repair_utf8(std::string(absl::StripAsciiWhitespace(response->body.substr(0, kMaxQuotedResponseBytes)))))
+          : make_error(ErrorCode::kUnreachable, "cannot send to {}: {}", url, response.get_error().message);
+  // The response may quote labels, which come from log lines.
+  if (!std::exchange(destination.is_failing, true)) {
+    spdlog::warn("{}", response ? fmt::format("{} answered {}", url, response->status) : error.message);
+  }
+  co_return error;
+}
+
+std::vector<DestinationStatistics> RuleDestinations::get_statistics() const {
+  std::vector<DestinationStatistics> statistics;
+  for (const Destination& alertmanager : alertmanagers_) statistics.push_back(alertmanager.statistics);
+  if (remote_write_) statistics.push_back(remote_write_->statistics);
+  return statistics;
+}
+
+}  // namespace wintrail

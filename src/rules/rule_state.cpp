@@ -1,0 +1,137 @@
+#include "rules/rule_state.h"
+
+#include <bit>
+#include <set>
+
+#include "rules/alert_template.h"
+
+namespace wintrail {
+namespace {
+
+// Prometheus's staleness marker, a particular NaN.
+constexpr uint64_t kStaleValueBits = 0x7ff0000000000002;
+constexpr const char* kTenantLabel = "wintrail_tenant";
+
+// As in Prometheus, an empty value removes the label.
+void set_label(LabelSet& labels, const std::string& name, std::string value) {
+  if (value.empty()) {
+    labels.erase(name);
+  } else {
+    labels[name] = std::move(value);
+  }
+}
+
+Status check_result(const Rule& rule, size_t series_count, size_t distinct_count) {
+  if (distinct_count < series_count) {
+    return make_error(ErrorCode::kBadRequest, "the rule's labels make {} series into {} label sets", series_count,
+                      distinct_count);
+  }
+  if (const uint64_t limit = rule.definition.group.limit; limit > 0 && series_count > limit) {
+    return make_error(ErrorCode::kLimitExceeded, "the query returned {} series, above the group's limit of {}",
+                      series_count, limit);
+  }
+  return Ok{};
+}
+
+Alerts make_pending_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result) {
+  Alerts alerts;
+  for (const auto& [series_labels, value] : result) {
+    const AlertTemplateData data{series_labels, value, time_ns, context.external_labels, context.external_url};
+    LabelSet labels = series_labels;
+    for (const auto& [name, text] : rule.label_templates) set_label(labels, name, text->expand_text(data));
+    labels.erase("__name__");
+    labels["alertname"] = rule.definition.name;
+    Alert alert{.value = value, .active_ns = time_ns};
+    for (const auto& [name, text] : rule.annotation_templates) alert.annotations[name] = text->expand_text(data);
+    alerts.emplace(std::move(labels), std::move(alert));
+  }
+  return alerts;
+}
+
+}  // namespace
+
+int64_t get_first_replay_time_ns(const Rule& rule, int64_t checkpoint_ns, int64_t time_ns) {
+  return rule.get_evaluation_time_ns(std::max(checkpoint_ns, time_ns - get_replay_limit(rule).count())) +
+         rule.definition.group.interval.count();
+}
+
+int64_t get_first_restore_time_ns(const Rule& rule, int64_t time_ns, bool includes_hold_duration) {
+  const RuleDefinition& definition = rule.definition;
+  const Duration limit = get_replay_limit(rule);
+  const int64_t kept_ns =
+      rule.get_evaluation_time_ns(time_ns - std::min(definition.keep_firing_duration, limit).count());
+  if (!includes_hold_duration) return kept_ns;
+  return rule.get_evaluation_time_ns(std::max(kept_ns - definition.hold_duration.count(), time_ns - limit.count()));
+}
+
+Status advance_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result,
+                      RuleState& state) {
+  const RuleDefinition& definition = rule.definition;
+  Alerts alerts = make_pending_alerts(rule, context, time_ns, result);
+  if (Status status = check_result(rule, result.size(), alerts.size()); !status) return status;
+  for (auto& [labels, previous] : state.active_alerts) {
+    if (const auto present = alerts.find(labels); present != alerts.end()) {
+      present->second.active_ns = previous.active_ns;
+      present->second.fired_ns = previous.fired_ns;
+      present->second.delivered_ns = previous.delivered_ns;
+    } else if (previous.fired_ns) {
+      previous.absent_since_ns = previous.absent_since_ns.value_or(time_ns);
+      const bool keeps_firing = Duration(time_ns - *previous.absent_since_ns) < definition.keep_firing_duration;
+      // It has been sent as firing until the present attempt, so its resolution must be kept from then on.
+      previous.resolved_ns = keeps_firing ? 0 : std::max(time_ns, state.attempt_ns);
+      (keeps_firing ? alerts : state.resolved_alerts).insert_or_assign(labels, std::move(previous));
+    }
+  }
+  // Unlike in Prometheus, a longer `for` returns no firing alert to pending, since nodes may have different versions.
+  for (auto& [labels, alert] : alerts) {
+    if (!alert.fired_ns && Duration(time_ns - alert.active_ns) >= definition.hold_duration) alert.fired_ns = time_ns;
+    if (alert.fired_ns) state.resolved_alerts.erase(labels);
+  }
+  state.active_alerts = std::move(alerts);
+  std::erase_if(state.resolved_alerts, [&](const auto& entry) {
+    const Alert& alert = entry.second;
+    if (!alert.delivered_ns) return Duration(time_ns - alert.resolved_ns) > get_replay_limit(rule);
+    return Duration(time_ns - std::max(alert.resolved_ns, *alert.delivered_ns)) > get_alert_validity(rule);
+  });
+  return Ok{};
+}
+
+Result<InstantVector> advance_recorded_series(const Rule& rule, const RuleContext& context, const InstantVector& result,
+                                              RuleState& state) {
+  InstantVector samples = result;
+  std::set<LabelSet> series;
+  for (auto& [labels, value] : samples) {
+    for (const auto& [name, text] : rule.labels) set_label(labels, name, text);
+    labels["__name__"] = rule.definition.name;
+    labels = add_outgoing_labels(rule, context, std::move(labels));
+    series.insert(labels);
+  }
+  if (const Status status = check_result(rule, result.size(), series.size()); !status) return status.get_error();
+  for (LabelSet& labels : state.recorded_series) {
+    if (!series.contains(labels)) samples.emplace_back(std::move(labels), std::bit_cast<double>(kStaleValueBits));
+  }
+  state.recorded_series.assign(series.begin(), series.end());
+  return samples;
+}
+
+bool is_reported_as_firing(const Rule& rule, const Alert& resolved_alert, int64_t time_ns) {
+  return !resolved_alert.delivered_ns ||
+         Duration(time_ns - *resolved_alert.delivered_ns) < rule.definition.group.interval * 3 / 4;
+}
+
+void record_delivery(RuleState& state, int64_t now_ns) {
+  for (Alerts* alerts : {&state.active_alerts, &state.resolved_alerts}) {
+    for (auto& [labels, alert] : *alerts) {
+      if (alert.fired_ns && !alert.delivered_ns) alert.delivered_ns = now_ns;
+    }
+  }
+}
+
+LabelSet add_outgoing_labels(const Rule& rule, const RuleContext& context, LabelSet labels) {
+  labels.insert(context.external_labels.begin(), context.external_labels.end());
+  // Also for the default tenant, whose lines could otherwise pose as another's.
+  set_label(labels, kTenantLabel, rule.definition.group.tenant);
+  return labels;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,180 @@
+#include "rules/ruler.h"
+
+#include "common/utf8.h"
+#include "http/url.h"
+#include "rules/rule_file.h"
+
+namespace wintrail {
+namespace {
+
+RuleContext make_rule_context(const RulerOptions& options) {
+  RuleContext context{.external_url = options.external_url};
+  while (context.external_url.ends_with('/')) context.external_url.pop_back();
+  for (const std::string& text : options.external_labels) {
+    const size_t separator = text.find('=');
+    const std::string name = text.substr(0, separator);
+    if (separator >= text.size() - 1 || !is_valid_label_name(name) || !is_valid_utf8(text)) {
+      throw_failure(ErrorCode::kBadRequest, "--external-labels: expected NAME=VALUE, found \"{}\"", text);
+    }
+    context.external_labels[name] = text.substr(separator + 1);
+  }
+  return context;
+}
+
+void merge_report(RuleListing::Entry& entry, NodeId node, RuleReport report) {
+  const bool is_first = entry.holders.empty();
+  entry.holders.push_back(node);
+  if (is_first) {
+    entry.report = std::move(report);
+    return;
+  }
+  entry.has_several_versions |= report.version != entry.report.version;
+  if (get_progress(report.state) > get_progress(entry.report.state)) entry.report.state = std::move(report.state);
+  if (report.version == entry.report.state.rule_version) {
+    entry.report.version = report.version;
+    entry.report.definition = std::move(report.definition);
+  }
+}
+
+}  // namespace
+
+void check_ruler_options(const RulerOptions& options) {
+  const auto check_url = [](std::string_view flag, const std::string& url) {
+    const Status status = capture_failure([&] { parse_destination_url(url); });
+    if (!status) throw_failure(ErrorCode::kBadRequest, "{}: {}", flag, status.get_error().message);
+  };
+  for (const std::string& url : options.alertmanager_urls) check_url("--alertmanager-url", url);
+  if (!options.remote_write_url.empty()) check_url("--remote-write-url", options.remote_write_url);
+  if (!options.external_url.empty()) parse_base_url(options.external_url);
+  make_rule_context(options);
+}
+
+Ruler::Ruler(NodeId node, Runtime& runtime, Network& network, RulePeers::MapSource get_map, HttpClient& client,
+             RuleQueryFunction run_query, const RulerOptions& options)
+    : network_(network),
+      get_map_(std::move(get_map)),
+      peers_(node, runtime, network, get_map_),
+      destinations_(runtime, client, options.alertmanager_urls, options.remote_write_url),
+      environment_{node,
+                   runtime,
+                   peers_,
+                   destinations_,
+                   std::move(run_query),
+                   std::make_shared<const RuleContext>(make_rule_context(options))} {
+  serve_requests<RuleStateRequest>(network, std::bind_front(&Ruler::serve_state, this));
+  serve_requests<RuleListRequest>(network, std::bind_front(&Ruler::serve_list, this));
+}
+
+void Ruler::set_rules(const RuleSet& rules) {
+  file_errors_ = rules.errors;
+  std::vector<uint64_t> keys;
+  for (const RulePointer& rule : rules.rules) keys.push_back(rule->key);
+  peers_.set_rule_keys(std::move(keys));
+  std::map<uint64_t, std::shared_ptr<RuleRunner>> previous_runners = std::exchange(runners_, {});
+  for (const RulePointer& rule : rules.rules) {
+    if (auto previous = previous_runners.extract(rule->key)) {
+      previous.mapped()->set_rule(rule);
+      runners_.insert(std::move(previous));
+    } else {
+      TenantEvaluation& tenant =
+          tenants_.try_emplace(rule->definition.group.tenant, environment_.runtime).first->second;
+      runners_.emplace(rule->key, std::make_shared<RuleRunner>(environment_, tenant, rule));
+    }
+  }
+  for (const auto& [key, runner] : previous_runners) runner->stop_evaluating();
+}
+
+Task<Result<RuleStateRequest::Reply>> Ruler::serve_state(NodeId sender, RuleStateRequest request) {
+  peers_.report_request(sender);
+  const auto entry = runners_.find(request.rule_key);
+  if (entry == runners_.end()) co_return RuleStateRequest::Reply{};
+  const std::shared_ptr<RuleRunner> runner = entry->second;
+  co_return co_await runner->serve_state(request);
+}
+
+Task<Result<RuleListRequest::Reply>> Ruler::serve_list(NodeId /*sender*/, RuleListRequest request) {
+  RuleListRequest::Reply reply;
+  for (const auto& [key, runner] : runners_) {
+    const Rule& rule = runner->get_rule();
+    if (rule.definition.group.tenant != request.tenant) continue;
+    if (std::ranges::count(peers_.select_holders(key), environment_.node) == 0) continue;
+    RuleState& state = reply.rules.emplace_back(key, rule.version, rule.definition, runner->get_state()).state;
+    state.resolved_alerts.clear();
+    state.recorded_series.clear();
+  }
+  std::ranges::copy_if(file_errors_, std::back_inserter(reply.file_errors),
+                       [&](const RuleFileError& error) { return error.tenant == request.tenant; });
+  co_return reply;
+}
+
+Task<Ruler::NodeReply> Ruler::request_list(NodeId node, std::string tenant) {
+  const RuleListRequest request{std::move(tenant)};
+  if (node == environment_.node) co_return NodeReply{node, co_await serve_list(node, request)};
+  co_return NodeReply{node, co_await call_node(network_, node, request, {.timeout = 5s, .is_bulk = true})};
+}
+
+Task<RuleListing> Ruler::list_rules(std::string tenant) {
+  TaskGroup<NodeReply> calls(environment_.runtime);
+  calls.spawn_task(request_list(environment_.node, tenant));
+  for (const NodeId node : peers_.list_members()) calls.spawn_task(request_list(node, tenant));
+  RuleListing listing;
+  std::map<uint64_t, RuleListing::Entry> entries;
+  while (std::optional<NodeReply> result = co_await calls.wait_for_result()) {
+    auto& [node, reply] = *result;
+    if (!reply) {
+      listing.warnings.push_back(
+          fmt::format("{} did not answer, so rules that only it has are missing", get_node_name(node)));
+      continue;
+    }
+    for (const RuleFileError& error : reply->file_errors) {
+      listing.warnings.push_back(fmt::format("{} refused {}", get_node_name(node), error.message));
+    }
+    for (RuleReport& report : reply->rules) {
+      RuleListing::Entry& entry = entries[report.key];
+      merge_report(entry, node, std::move(report));
+    }
+  }
+  for (auto& [key, entry] : entries) {
+    std::ranges::sort(entry.holders);
+    listing.entries.push_back(std::move(entry));
+  }
+  std::ranges::sort(listing.entries, {}, [](const RuleListing::Entry& entry) {
+    const RuleDefinition& definition = entry.report.definition;
+    return std::tie(definition.group.file, definition.group.name, definition.index, entry.report.key);
+  });
+  std::ranges::sort(listing.warnings);
+  co_return listing;
+}
+
+std::string Ruler::get_node_name(NodeId node) const {
+  const std::shared_ptr<const ClusterMap> map = get_map_();
+  return node.value < map->nodes.size() ? map->nodes[node.value].name : fmt::format("node {}", node);
+}
+
+RulerStatistics Ruler::get_statistics() const {
+  const std::shared_ptr<const ClusterMap> map = get_map_();
+  RulerStatistics statistics{.destinations = destinations_.get_statistics()};
+  statistics.tenants.try_emplace("");
+  for (const auto& [name, tenant] : tenants_) statistics.tenants[name].counters = tenant.counters;
+  for (const RuleFileError& error : file_errors_) ++statistics.tenants[error.tenant].file_error_count;
+  for (const auto& [key, runner] : runners_) {
+    TenantRuleStatistics& tenant = statistics.tenants[runner->get_rule().definition.group.tenant];
+    ++tenant.loaded_rule_count;
+    if (!runner->is_holder()) continue;
+    const std::vector<NodeId> holders = peers_.select_holders(key);
+    if (holders.front() != environment_.node) continue;
+    const auto is_local = [&](NodeId node) {
+      return node.value < map->nodes.size() &&
+             map->nodes[node.value].machine == map->nodes[environment_.node.value].machine;
+    };
+    const RuleState& state = runner->get_state();
+    ++tenant.assigned_rule_count;
+    tenant.unhealthy_rule_count += state.get_error().empty() ? 0 : 1;
+    tenant.single_machine_rule_count += std::ranges::all_of(holders, is_local) ? 1 : 0;
+    for (const auto& [labels, alert] : state.active_alerts)
+      ++(alert.fired_ns ? tenant.firing_alert_count : tenant.pending_alert_count);
+  }
+  return statistics;
+}
+
+}  // namespace wintrail
