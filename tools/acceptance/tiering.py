@@ -22,6 +22,7 @@ def audit_objects(cluster: Deployment, recorder: Recorder) -> None:
     """Call after the final export, which has read every object. Does nothing without tiering."""
     if "tiering" not in cluster.get_status():
         return
+    cluster.run_client("admin", "merges", "resume")  # A pause also stops the uploads.
 
     def sum_metric(name: str) -> float:
         return sum(cluster.get_metric(index, f"wintrail_replica_{name}") for index in range(len(cluster.machines))
