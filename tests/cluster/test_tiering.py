@@ -199,7 +199,8 @@ def test_deletion_backup_repair_restore_and_retention_with_a_directory(tmp_path)
         cluster.run_command("admin", "backup", backup)
         lost_object = min(list_objects() - first_objects)
         lost_object.unlink()
-        assert query_old_lines(cluster, 'sum(count_over_time({} |= "7 ms" [1d]))', step="1h").status == 503
+        response = query_old_lines(cluster, 'sum(count_over_time({} |= "7 ms" [1d]))', step="1h")
+        assert (response.status, response.parse_json()["error"]["code"]) == (503, "object_lost")
         wait_until(lambda: str(lost_object) in "".join(cluster.get_status()["problems"]), "the status names it")
         pattern = "parts/" + "".join(cluster.get_status()["problems"]).split("parts/")[1].split('"')[0]
         shutil.copy(next(backup.glob(pattern)), lost_object)

@@ -254,8 +254,9 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
     context_.statistics.scanned_row_count += outcome.scanned_row_count;
     if (outcome.error && outcome.last_part && indicates_damage(outcome.error->code)) {
       source_.report_suspect_part(execution->context.snapshot->shard, *outcome.last_part);
-      co_return make_error(ErrorCode::kDataUnavailable, "part {:016x} is unreadable: {}", *outcome.last_part,
-                           outcome.error->message);
+      const bool is_object_lost = outcome.error->code == ErrorCode::kObjectLost;
+      co_return make_error(is_object_lost ? ErrorCode::kObjectLost : ErrorCode::kDataUnavailable,
+                           "part {:016x} is unreadable: {}", *outcome.last_part, outcome.error->message);
     }
     if (outcome.error && outcome.error->code == ErrorCode::kTimeout) co_return make_time_limit_error(context_.options);
     if (outcome.error) co_return *outcome.error;
