@@ -83,7 +83,8 @@ struct FieldCollector {
 
 WINTRAIL_KERNEL const char* collect_fields(std::string_view text, FieldList& event) {
   const FieldCollector collector{event};
-  return ObjectScanner(text, event.arena).scan_object(collector);
+  event.string_stops.index_text(text);
+  return ObjectScanner(text, event.string_stops, event.arena).scan_object(collector);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "ingest/json_cursor.h"
+#include "ingest/string_stop_index.h"
 #include "part/row.h"
 
 namespace wintrail {
@@ -91,6 +92,7 @@ struct FieldList {
   std::vector<Field> fields;
   CoreValues core_values;
   TextArena arena;
+  StringStopIndex string_stops;  // Only scan_event uses it.
 };
 
 }  // namespace wintrail

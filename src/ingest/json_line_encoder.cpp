@@ -6,6 +6,8 @@
 namespace wintrail {
 namespace {
 
+using columnar::Padding;
+
 // A field takes at least five bytes, so no line of such a chunk has too many.
 constexpr size_t kMaxChunkBytes = 4 * FieldList::kMaxFieldCount;
 constexpr uint32_t kMaxBackoffCallCount = 64;
@@ -41,15 +43,15 @@ class LeafEncoder {
     // Such a field may have the name of an added one.
     if (has_added_fields_ && (leaf.parent.empty() ? leaf.key : leaf.parent).starts_with('_')) return false;
     path_bytes_ += leaf.parent.size() + leaf.key.size();
-    const uint32_t kind = static_cast<uint32_t>(leaf.type) | values_.add_value(leaf.value);
+    const uint32_t kind = static_cast<uint32_t>(leaf.type) | values_.add_value<Padding::kPresent>(leaf.value);
     if (!std::exchange(has_new_parent_, false)) [[likely]] {
-      shape_.add_key(leaf.key, kind);
+      shape_.add_key<Padding::kPresent>(leaf.key, kind);
       return true;
     }
     if (shape_.get_end() > buffers_.shape.end() || has_core_first_key(leaf.parent) ||
         has_first_key(leaf.parent, kRawLevelName))
       return false;
-    shape_.add_key(leaf.parent, leaf.key, kind);
+    shape_.add_key<Padding::kPresent>(leaf.parent, leaf.key, kind);
     return true;
   }
   [[gnu::always_inline]] void change_parent() { has_new_parent_ = true; }
@@ -88,12 +90,14 @@ WINTRAIL_KERNEL bool JsonLineEncoder::encode_chunk(std::string_view lines, const
       std::is_same_v<Roles, AliasedRoles> ? document.added_fields : std::span<const Field>();
   reserve_buffers(buffers_, lines.size(), added_fields);
   buffers_.arena.clear_text();
+  if (std::exchange(indexed_end_, lines.end()) != lines.end()) buffers_.string_stops.index_text(lines);
   const RoleContext context{mapper_, buffers_.arena, document.fallback_service};
   for (const char* line = lines.begin(); line < lines.end(); line = reader_.get_next_line_address()) {
     if (*line != '{') return false;
     Roles roles(context);
     LeafEncoder encoder(buffers_, roles, !added_fields.empty());
-    const char* const end = ObjectScanner({line, lines.end()}, buffers_.arena).scan_object(encoder);
+    const char* const end =
+        ObjectScanner({line, lines.end()}, buffers_.string_stops, buffers_.arena).scan_object(encoder);
     if (end == nullptr) return false;
     for (const Field& field : added_fields) encoder.add_top_level_field(field.path, field.value);
     const auto add_field = [&](std::string_view key, std::string_view value)

@@ -18,6 +18,7 @@ class JsonLineEncoder {
     columnar::ByteBuffer record;
     columnar::ByteBuffer hex_values;
     TextArena arena;
+    StringStopIndex string_stops;
   };
 
   // The arguments must outlive the encoder.
@@ -48,6 +49,7 @@ class JsonLineEncoder {
   EventMapper& mapper_;
   RowSink& sink_;
   Buffers& buffers_;
+  const char* indexed_end_ = nullptr;  // Of the text of buffers_.string_stops.
   // Looking up each key as an alias costs a tenth more, so that starts only with a line that needs it.
   bool uses_aliases_ = false;
   uint32_t backoff_call_count_ = 0;

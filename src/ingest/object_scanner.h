@@ -1,4 +1,4 @@
-// Reads and validates a JSON object of the usual form in one pass, without an index. See journal/json-parsing.md.
+// Reads and validates a JSON object of the usual form in one pass over its string stops. See journal/json-parsing.md.
 //
 // It declines what loggers rarely write: whitespace other than spaces before a key and one after a colon, an escape in
 // a key or an array, a surrogate, and deep nesting. It also declines all invalid JSON. JsonCursor then reads the line,
@@ -9,7 +9,7 @@
 #include <array>
 
 #include "ingest/field_list.h"
-#include "ingest/json_scalars.h"
+#include "ingest/string_stop_index.h"
 
 namespace wintrail {
 
@@ -27,10 +27,10 @@ struct ScannedLeaf {
 //   void change_parent()                The next leaf may have another parent than the one before.
 class ObjectScanner {
  public:
-  // `text` must be valid UTF-8 that starts with '{', and be followed by a control character and kBodyPadding readable
-  // bytes. `arena` receives the values that differ from their JSON text.
-  [[gnu::always_inline]] ObjectScanner(std::string_view text, TextArena& arena)
-      : next_(text.begin()), end_(text.end()), arena_(arena) {}
+  // `text` must be valid UTF-8 that starts with '{', and ends where the text of `stops` does. `arena` receives the
+  // values that differ from their JSON text.
+  [[gnu::always_inline]] ObjectScanner(std::string_view text, const StringStopIndex& stops, TextArena& arena)
+      : next_(text.begin()), end_(text.end()), stops_(stops.get_view()), arena_(arena) {}
 
   // Returns the address after the object, or null if it is declined.
   template <class Visitor>
@@ -83,8 +83,11 @@ class ObjectScanner {
       if (*next_++ != ' ') return false;
     }
     const char* const begin = next_ + 1;
-    stops = match_string_stops(begin);
-    const char* const end = stops != 0 ? begin + std::countr_zero(stops) : find_string_stop(begin);
+    stops = stops_.load_stops(begin);
+    const char* end = begin + std::countr_zero(stops);
+    if (stops == 0) [[unlikely]] {
+      end = stops_.find_stop(begin);
+    }
     if (std::memcmp(end, "\":", 2) != 0) return false;
     stops &= stops - 1;
     key = {begin, end};
@@ -96,11 +99,11 @@ class ObjectScanner {
     return true;
   }
 
-  // The lowest bit of `stops`, if there is one, is the opening quote. A short member thus takes one vector load.
+  // The lowest bit of `stops`, if there is one, is the opening quote. A short member thus takes one load.
   [[gnu::always_inline]] bool scan_string(const char* window, uint64_t stops, std::string_view& value) {
     const char* const begin = next_ + 1;
     stops &= stops - 1;
-    const char* const stop = stops != 0 ? window + std::countr_zero(stops) : find_string_stop(begin);
+    const char* const stop = stops != 0 ? window + std::countr_zero(stops) : stops_.find_stop(begin);
     if (*stop == '"') [[likely]] {
       value = {begin, stop};
       next_ = stop + 1;
@@ -131,6 +134,7 @@ class ObjectScanner {
 
   const char* next_;
   const char* end_;
+  StringStopIndex::View stops_;
   TextArena& arena_;
 };
 

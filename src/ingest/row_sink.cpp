@@ -80,7 +80,7 @@ void RowSink::add_stream_row(Row& row, std::optional<int64_t> own_timestamp_ns) 
   route_row(stream_.service_hash, [&](RowBatchBuilder& builder) { builder.add_row(row, stream_fields_); });
 }
 
-void RowSink::add_encoded_row(EncodedRow row, uint64_t path_bytes) {
+void RowSink::add_encoded_row(EncodedRow& row, uint64_t path_bytes) {
   evidence_.add_timestamp(row.timestamp_ns);
   path_bytes_ += path_bytes;
   if (tenant_prefix_size_ > 0) row.service = write_service_key(row.service);

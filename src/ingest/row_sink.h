@@ -51,8 +51,9 @@ class RowSink {
   void start_stream(std::string_view service, std::span<const Field> fields);
   // Like add_row, but sets row.service, and row.fields follow those of the stream.
   void add_stream_row(Row& row, std::optional<int64_t> own_timestamp_ns);
-  // For a row with its own timestamp and no service label. `path_bytes` is the total size of its fields' paths.
-  void add_encoded_row(EncodedRow row, uint64_t path_bytes);
+  // Like add_row, for a row with its own timestamp and no service label. `path_bytes` is the total size of its fields'
+  // paths.
+  void add_encoded_row(EncodedRow& row, uint64_t path_bytes);
   // Call this for each row whose sender has declared its id unique.
   void count_identified_row() { ++identified_row_count_; }
   // `make_message` is called only for the warnings that are reported.

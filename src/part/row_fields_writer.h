@@ -7,21 +7,32 @@
 
 namespace wintrail::columnar {
 
-// Writes one shape, whose texts need not be padded.
+// Of the texts that are passed to a writer.
+enum class Padding : uint8_t { kAbsent, kPresent };
+
+// `destination` must be padded. Returns the end of the copy.
+template <Padding kPadding>
+[[gnu::always_inline]] inline char* append_text(char* destination, std::string_view text) {
+  return kPadding == Padding::kPresent ? append_short_text(destination, text) : copy_to_padded(destination, text);
+}
+
+// Writes one shape.
 class ShapeWriter {
  public:
   // `hash` is that of the keys before `output`.
   explicit ShapeWriter(char* output, uint64_t hash = 0) : output_(output), hash_(hash) {}
 
   // The key has the parent of the key before it.
+  template <Padding kPadding = Padding::kAbsent>
   [[gnu::always_inline]] void add_key(std::string_view leaf, uint32_t kind) {
     *output_++ = static_cast<char>(kind);
-    add_leaf(leaf, kind);
+    add_leaf<kPadding>(leaf, kind);
   }
+  template <Padding kPadding = Padding::kAbsent>
   [[gnu::always_inline]] void add_key(std::string_view parent, std::string_view leaf, uint32_t kind) {
     *output_++ = static_cast<char>(kind | kNewParentFlag);
-    add_text(parent);
-    add_leaf(leaf, kind);
+    add_text<kPadding>(parent);
+    add_leaf<kPadding>(leaf, kind);
   }
 
   char* get_end() const { return output_; }
@@ -29,11 +40,13 @@ class ShapeWriter {
   uint64_t get_hash() const { return hash_; }
 
  private:
+  template <Padding kPadding>
   [[gnu::always_inline]] void add_text(std::string_view text) {
-    output_ = copy_to_padded(store_varint(output_, text.size()), text);
+    output_ = append_text<kPadding>(store_varint(output_, text.size()), text);
   }
+  template <Padding kPadding>
   [[gnu::always_inline]] void add_leaf(std::string_view leaf, uint32_t kind) {
-    add_text(leaf);
+    add_text<kPadding>(leaf);
     hash_ = std::rotl(hash_, 7) + (leaf.size() << kKeyKindBits) + kind;
   }
 
@@ -41,20 +54,22 @@ class ShapeWriter {
   uint64_t hash_;
 };
 
-// Writes the record and the hex values of one row, whose values need not be padded.
+// Writes the record and the hex values of one row.
 struct ValueWriter {
   static_assert(kMaxHexFieldLength <= ShortTextWindow::kSize);
 
   // Returns kHexKindFlag or 0. The value is written to both outputs and one keeps it, which avoids an unpredictable
   // branch.
+  template <Padding kPadding = Padding::kAbsent>
   [[gnu::always_inline]] uint32_t add_value(std::string_view value) {
     const size_t size = value.size();
     char* const copy = store_record_length(record_end, size);
     if (size < kMinHexFieldLength || size > kMaxHexFieldLength) {
-      record_end = copy_to_padded(copy, value);
+      record_end = append_text<kPadding>(copy, value);
       return 0;
     }
-    const auto window = ShortTextWindow::load_unpadded(value);
+    const auto window =
+        kPadding == Padding::kPresent ? ShortTextWindow(value.begin()) : ShortTextWindow::load_unpadded(value);
     window.store_bytes(copy);
     *hex_end = static_cast<char>(size);
     window.store_bytes(hex_end + 1);
