@@ -82,6 +82,7 @@ ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions&
 ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOptions& options);
 ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionCommandOptions& options);
 ExitCode run_set_tiering(const ConnectionOptions& connection, const TieringCommandOptions& options);
+ExitCode run_resume_collection(const ConnectionOptions& connection, bool is_confirmed);
 // Prints the lines of `tenant` in the part files at `paths` as NDJSON.
 ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std::string& tenant);
 // Posts to /api/v1/admin/`operation`, and prints `confirmation` on success.

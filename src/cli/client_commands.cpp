@@ -220,6 +220,13 @@ void register_tiering_command(CLI::App& parent, const SharedConnection& connecti
     refuse_tenant(*connection, "set-tiering");
     return run_set_tiering(*connection, *options);
   });
+  CLI::App& resume =
+      add_client_command(parent, connection, "resume-collection", "Delete obsolete objects again after a give-up");
+  resume.add_flag("-y,--yes", options->is_confirmed, "State that every given-up disk has returned or is erased");
+  set_command_action(resume, [=] {
+    refuse_tenant(*connection, "resume-collection");
+    return run_resume_collection(*connection, options->is_confirmed);
+  });
 }
 
 void register_backup_commands(CLI::App& parent, const SharedConnection& connection) {

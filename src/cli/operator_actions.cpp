@@ -103,6 +103,22 @@ ExitCode run_set_tiering(const ConnectionOptions& connection, const TieringComma
                    fmt::format("Lines move to {} after {}.", preview.at("location").as_string().c_str(), age));
 }
 
+ExitCode run_resume_collection(const ConnectionOptions& connection, bool is_confirmed) {
+  const HttpRequest request{
+      .method = "POST", .path = "/api/v1/admin/resume-collection", .parameters = {{"dry_run", "true"}}};
+  const json::value preview = json::parse(send_one_request(connection, request, {.retry_timeout = 15s}));
+  if (!preview.at("collection_suspended").as_bool()) {
+    write_output("The deletion of obsolete objects is not suspended.\n");
+    return ExitCode::kSuccess;
+  }
+  write_output(
+      "This deletes the objects that have expired or were rewritten since the last give-up, irreversibly.\n"
+      "A given-up disk that returns later with another history can then be kept only with --allow-data-loss.\n");
+  if (!is_confirmed) require_confirmation("Has every given-up disk returned, or is it erased or destroyed?");
+  return run_admin(connection, "resume-collection", {{"lineage", preview.at("lineage").as_string().c_str()}},
+                   "Obsolete objects are deleted again.");
+}
+
 ExitCode run_conditional_admin(const ConnectionOptions& connection, const std::string& operation,
                                NameValuePairs parameters, const std::string& confirmation) {
   const Status status = capture_failure([&] {
@@ -127,6 +143,9 @@ ExitCode run_admin(const ConnectionOptions& connection, const std::string& opera
   if (const json::value* is_suspended = response.as_object().if_contains("expiry_suspended");
       is_suspended != nullptr && *is_suspended == true)
     write_output("No lines expire until you confirm the retention with `wintrail admin set-retention`.\n");
+  if (const json::value* is_suspended = response.as_object().if_contains("collection_suspended");
+      is_suspended != nullptr && *is_suspended == true)
+    write_output("No object is deleted until you run `wintrail admin resume-collection`.\n");
   return ExitCode::kSuccess;
 }
 

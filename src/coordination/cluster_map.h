@@ -131,6 +131,8 @@ struct ClusterMap {
   uint64_t quarantine_run_count = 0;
   // Only from format version 4 on.
   std::optional<TierSetting> tiering;
+  // The last give-up after which the operator has resumed the collection of objects. See is_collection_suspended.
+  GiveUpId collection_lineage_id;
 
   bool operator==(const ClusterMap&) const = default;
   // False while a node of the previous release may be a member.

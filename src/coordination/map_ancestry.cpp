@@ -50,6 +50,11 @@ void enter_lineage(ClusterMap& map, Lineage lineage) {
   map.is_expiry_suspended = true;
 }
 
+bool has_resumed_collection(const ClusterMap& map, GiveUpId id) {
+  const std::vector<GiveUpId> ids = get_lineage(map).kept_ids;
+  return std::find(std::ranges::find(ids, id), ids.end(), map.collection_lineage_id) != ids.end();
+}
+
 void raise_restore_count(ClusterMap& map, uint32_t count) {
   if (map.has_newest_format()) map.lineage = get_lineage(map);
   map.restore_count = std::max(map.restore_count, count);
@@ -86,6 +91,11 @@ ClusterMap merge_maps(ClusterMap map, ClusterMap other) {
                  get_lineage(map).get_id(), get_lineage(other).get_id());
   map.quarantine_run_count = other.quarantine_run_count =
       std::max(map.quarantine_run_count, other.quarantine_run_count);
+  if (get_lineage(map).has_kept(other.collection_lineage_id) && other.collection_lineage_id != GiveUpId() &&
+      !has_resumed_collection(map, other.collection_lineage_id)) {
+    map.collection_lineage_id = other.collection_lineage_id;
+  }
+  other.collection_lineage_id = map.collection_lineage_id;
   if (contains_nodes(map, other)) return map;
   const bool is_same_lineage = get_lineage(map) == get_lineage(other);
   if (is_same_lineage && lacks_replica(map, other) && other.shards.size() >= map.shards.size() &&

@@ -11,6 +11,16 @@ Lineage get_lineage(const ClusterMap& map);
 // Makes `map` one of `lineage`, which descends from its own.
 void enter_lineage(ClusterMap& map, Lineage lineage);
 
+// A given-up disk may return with another history, which the operator may keep, and which names the objects from before
+// the give-up. No node can tell that such a disk is gone, so nothing is deleted until the operator has said so.
+inline bool is_collection_suspended(const ClusterMap& map) {
+  return map.collection_lineage_id != get_lineage(map).get_id();
+}
+
+// True if the collection has been resumed after the give-up `id`, or after a later one. An object that a history
+// without that give-up names may then be gone.
+bool has_resumed_collection(const ClusterMap& map, GiveUpId id);
+
 // Raises ClusterMap::restore_count to `count`. Before format version 4, that can change the lineage.
 void raise_restore_count(ClusterMap& map, uint32_t count);
 

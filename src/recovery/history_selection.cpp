@@ -128,12 +128,24 @@ Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, con
   }
   const Result<GiveUpId> kept_id = choose_history(choices, consent);
   if (!kept_id) return kept_id.get_error();
+  for (const GiveUpId id : choices | std::views::keys) {
+    if (const Status status = check_rejected_collection(map, id, consent); !status && id != *kept_id)
+      return status.get_error();
+  }
   selection.is_chosen = choices.size() > 1;
   selection.has_rejected_history |= selection.is_chosen;
   for (const NodeId node : candidates) {
     if (find_history_id(get_starts(node)) != *kept_id) selection.rejected_nodes.insert(node);
   }
   return selection;
+}
+
+Status check_rejected_collection(const ClusterMap& map, GiveUpId rejected_id, const RestoreConsent& consent) {
+  if (consent.allows_data_loss || !has_resumed_collection(map, rejected_id)) return Ok{};
+  return make_error(ErrorCode::kConflict,
+                    "lineage {:016x} has been deleting objects since resume-collection, and the chosen history may "
+                    "name them; keep that lineage, or add --allow-data-loss",
+                    rejected_id);
 }
 
 std::string get_node_name(const ClusterMap& map, NodeId node) {

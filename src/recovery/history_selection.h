@@ -39,6 +39,10 @@ Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, con
                                  const RestoreConsent& consent);
 
 // A rolled-back map may not know the node.
+// Fails without the consent to a loss if a history of `map` that has the give-up `rejected_id` may have deleted objects
+// that the kept history names.
+Status check_rejected_collection(const ClusterMap& map, GiveUpId rejected_id, const RestoreConsent& consent);
+
 std::string get_node_name(const ClusterMap& map, NodeId node);
 
 }  // namespace wintrail

@@ -94,6 +94,11 @@ Task<Result<MapRestoreResult>> restore_cluster_map(NodeEnvironment environment, 
   const Result<Lineage> lineage = held.empty() ? Lineage() : select_lineage(held, consent, give_up_id);
   if (!lineage) co_return lineage.get_error();
   if (lineage->get_id() == give_up_id) {
+    for (const ClusterMap& map : maps) {
+      const GiveUpId id = map.collection_lineage_id;
+      if (const Status status = check_rejected_collection(map, id, consent); !status && !lineage->has_kept(id))
+        co_return status.get_error();
+    }
     if (const Status status = co_await prepare_format_raise(environment, consent, known_map); !status)
       co_return status.get_error();
     maps.push_back(make_chosen_map(maps, *lineage));

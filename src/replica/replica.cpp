@@ -128,7 +128,7 @@ Task<Status> Replica::serve_request(NodeId /*sender*/, VerifyObjectRequest reque
   return uploader_.serve_verify(std::move(request));
 }
 
-Task<Result<std::set<PartId>>> Replica::serve_request(NodeId sender, ListUnusedObjectsRequest request) {
+Task<Result<ListUnusedObjectsRequest::Reply>> Replica::serve_request(NodeId sender, ListUnusedObjectsRequest request) {
   return collector_.serve_list(sender, std::move(request));
 }
 
@@ -203,7 +203,8 @@ TierStatus Replica::get_tier_status() const {
                     .lost_object_count = core_.object_scrubber.get_lost_ids().size(),
                     .can_upload = uploader_.can_upload(),
                     .is_uploading = uploader_.is_uploading(),
-                    .problem = core_.object_scrubber.describe_loss()};
+                    .problem = core_.object_scrubber.describe_loss(),
+                    .has_failed_download = merger_.has_failed_download()};
   if (status.problem.empty()) status.problem = uploader_.get_problem();
   if (status.problem.empty()) status.problem = collector_.get_problem();
   const UploadPolicy policy(core_);
@@ -212,6 +213,10 @@ TierStatus Replica::get_tier_status() const {
     if (!part.remote_object) continue;
     ++status.remote_part_count;
     status.remote_byte_count += part.remote_object->byte_count;
+  }
+  if (status.problem.empty() && status.remote_part_count > 0) {
+    if (const std::string failure = context_->objects->describe_read_failure(); !failure.empty())
+      status.problem = "cannot read an object: " + failure;
   }
   return status;
 }

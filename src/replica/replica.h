@@ -35,7 +35,7 @@ class Replica {
   Task<Result<SharedBytes>> serve_request(NodeId sender, ReadMaskFileRequest request);
   Task<Status> serve_request(NodeId sender, VerifyDeletionRequest request);
   Task<Status> serve_request(NodeId sender, VerifyObjectRequest request);
-  Task<Result<std::set<PartId>>> serve_request(NodeId sender, ListUnusedObjectsRequest request);
+  Task<Result<ListUnusedObjectsRequest::Reply>> serve_request(NodeId sender, ListUnusedObjectsRequest request);
 
   Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows,
                                    std::optional<BlockNumber> last_selected_block);

@@ -21,6 +21,9 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
                        ReadCheckpointRequest, FenceLogRequest, ChangeRoutingRequest, ReadKeyFilterRequest,
                        ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest, VerifyObjectRequest,
                        ListUnusedObjectsRequest>();
+  serve_requests<ListObjectsRequest>(context_->network, [this](NodeId /*sender*/, ListObjectsRequest request) {
+    return list_objects(*context_, std::move(request.directory));
+  });
   serve_requests<ProbeLocationRequest>(context_->network, [this](NodeId /*sender*/, ProbeLocationRequest request) {
     return serve_location_probe(*context_, std::move(request));
   });
@@ -43,6 +46,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
   tasks_.spawn_task(send_ticks());
   tasks_.spawn_task(gossip_cluster_map(environment));
   tasks_.spawn_task(delete_files());
+  tasks_.spawn_task(test_failed_locations(*context_));
   if (options.scrub_bytes_per_second > 0) tasks_.spawn_task(scrub_parts(*context_, *registry_));
 }
 
@@ -118,6 +122,10 @@ Task<Result<typename Request::Reply>> ReplicaHost::serve_shard_request(NodeId se
       if (!retirement) co_return retirement.get_error();
       if (*retirement != EpochPosition()) co_return LogReport{.retirement = *retirement};
     }
+  }
+  if constexpr (std::is_same_v<Request, ListUnusedObjectsRequest>) {
+    if (const Status status = check_collection(*context_, request.lineage_id); !status) co_return status.get_error();
+    if (!replica && replica.get_error().code == ErrorCode::kNotReplica) co_return typename Request::Reply();
   }
   if (!replica) co_return replica.get_error();
   co_return co_await (*replica)->serve_request(sender, std::move(request));

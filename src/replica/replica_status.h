@@ -35,6 +35,8 @@ struct TierStatus {
   bool is_uploading = false;
   // It affects neither inserts nor queries of local parts.
   std::string problem;
+  // Its last download for a rewrite has failed, so the next replica should try too.
+  bool has_failed_download = false;
 };
 
 // Taken at one instant.

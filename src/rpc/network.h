@@ -72,6 +72,7 @@ enum class MessageType : uint8_t {
   kVerifyObject = 80,
   kListUnusedObjects = 81,
   kProbeLocation = 82,
+  kListObjects = 83,
 };
 
 inline constexpr Duration kMaxReplyDelay = 1s;

@@ -224,7 +224,9 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
       {{"epoch", environment.directory.get_map()->epoch.value},
        {"shards", std::move(shards)},
        {"lineage", fmt::format("{:016x}", get_lineage(*environment.directory.get_map()).get_id())},
-       {"expiry_suspended", environment.directory.get_map()->is_expiry_suspended}});
+       {"expiry_suspended", environment.directory.get_map()->is_expiry_suspended},
+       {"collection_suspended",
+        environment.directory.get_map()->tiering && is_collection_suspended(*environment.directory.get_map())}});
 }
 
 }  // namespace
@@ -241,6 +243,7 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, SelfRepair& r
       {{"GET"}, "/api/v1/admin/precondition", Right::kAdmin, std::bind_front(get_precondition, environment)});
   add_route("set-retention", std::bind_front(set_retention, environment));
   add_route("set-tiering", std::bind_front(set_tiering, environment));
+  add_route("resume-collection", std::bind_front(resume_object_collection, environment));
   add_route("add-shards", std::bind_front(grow_cluster, environment, std::ref(repair)));
   add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });
   add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; });

@@ -2,11 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "common/units.h"
 #include "common/utf8.h"
 #include "coordination/placement.h"
+#include "recovery/collection_consent.h"
 #include "replica/map_exchange.h"
 #include "replica/tier/location_probe.h"
 #include "server/parameters.h"
@@ -101,6 +103,23 @@ Task<HttpResponse> set_tiering(NodeEnvironment environment, HttpRequest request)
                                 {"location", setting.location},
                                 {"after_seconds", setting.min_age / 1s},
                                 {"needs_confirmation", needs_confirmation}});
+}
+
+Task<HttpResponse> resume_object_collection(NodeEnvironment environment, HttpRequest request) {
+  const bool is_dry_run = get_boolean_parameter(request, "dry_run");
+  if (is_dry_run) {
+    (co_await check_common_lineage(environment)).throw_if_error();
+  } else {
+    GiveUpId lineage_id;
+    if (!absl::SimpleHexAtoi(request.find_parameter("lineage").value_or(""), &lineage_id.value))
+      throw_failure(ErrorCode::kBadRequest, "lineage must be the hexadecimal id that a dry run returns");
+    (co_await resume_collection(environment, lineage_id)).throw_if_error();
+    spdlog::info("obsolete objects are deleted again, in lineage {:016x}", lineage_id);
+  }
+  const ClusterMap& map = *environment.directory.get_map();
+  co_return make_json_response({{"applied", !is_dry_run},
+                                {"lineage", fmt::format("{:016x}", get_lineage(map).get_id())},
+                                {"collection_suspended", is_collection_suspended(map)}});
 }
 
 }  // namespace wintrail

@@ -89,9 +89,29 @@ std::string ObjectClient::read_range(const ObjectAddress& address, uint64_t offs
   location.failure.reset();
   if (!bytes && bytes.get_error().code == ErrorCode::kObjectUnavailable) {
     location.failure = bytes.get_error().message;
+    location.failed_address = address;
     location.next_test_time = get_time_() + kTestInterval;
   }
   return std::move(*bytes);
+}
+
+std::string ObjectClient::describe_read_failure() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, location] : locations_) {
+    if (location.failure) return *location.failure;
+  }
+  return "";
+}
+
+void ObjectClient::repeat_failed_reads() {
+  std::vector<ObjectAddress> addresses;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [name, location] : locations_) {
+      if (location.failure) addresses.push_back(location.failed_address);
+    }
+  }
+  for (const ObjectAddress& address : addresses) (void)capture_failure([&] { read_range(address, 0, 1); });
 }
 
 std::string ObjectClient::retry_read(const ObjectAddress& address, uint64_t offset, uint64_t byte_count,

@@ -50,6 +50,10 @@ class ObjectClient {
   // except for one at a time that tests the location again.
   std::string read_range(const ObjectAddress& address, uint64_t offset, uint64_t byte_count,
                          const Verifier& is_intact = {});
+  // Why the last read from some location has failed. Empty if each has succeeded.
+  std::string describe_read_failure();
+  // Reads a byte of the object of each such read, unless another read is testing that location. Throws no Failure.
+  void repeat_failed_reads();
   void write_object(const ObjectAddress& address, uint64_t byte_count, const ChunkSource& source);
   // `may_be_partial`: its upload may have been interrupted. The caller must have checked the marker.
   void remove_object(const ObjectAddress& address, bool may_be_partial);
@@ -70,6 +74,7 @@ class ObjectClient {
     std::unique_ptr<ObjectStore> store;
     // Set while the last read has failed.
     std::optional<std::string> failure;
+    ObjectAddress failed_address;
     TimePoint next_test_time;
   };
 

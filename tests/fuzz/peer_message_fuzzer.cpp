@@ -37,7 +37,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest, NodeStatusRequest,
                  ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest,
                  ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest,
-                 ReadDeletionBoundRequest, VerifyObjectRequest, ListUnusedObjectsRequest, ProbeLocationRequest>(
-      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+                 ReadDeletionBoundRequest, VerifyObjectRequest, ListUnusedObjectsRequest, ListObjectsRequest,
+                 ProbeLocationRequest>(SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "common/checksum.h"
+#include "recovery/collection_consent.h"
 #include "replica/log/log_messages.h"
 
 namespace wintrail {
@@ -259,6 +260,13 @@ void CheckedCluster::check_visible_parts() {
 
 Task<Status> CheckedCluster::update_map(NodeId node, std::function<void(ClusterMap&)> change) {
   return run_on_node<Ok>(node, [change](NodeProcess& process) { return process.directory->update_map(change); });
+}
+
+Task<Status> CheckedCluster::resume_collection(NodeId node) {
+  print_trace("operator: runs resume-collection on node {}", node);
+  return run_on_node<Ok>(node, [](NodeProcess& process) {
+    return wintrail::resume_collection(process.get_environment(), get_lineage(*process.directory->get_map()).get_id());
+  });
 }
 
 Task<Status> CheckedCluster::restore_logs(NodeId node, RestoreConsent consent) {

@@ -57,6 +57,8 @@ class CheckedCluster : public SimulatedCluster {
   void check_visible_parts();
   Task<Status> update_map(NodeId node, std::function<void(ClusterMap&)> change);
   // Fails if any shard does.
+  // For the lineage of that node's map.
+  Task<Status> resume_collection(NodeId node);
   Task<Status> restore_logs(NodeId node, RestoreConsent consent = {});
 
   // Cuts the node's power and replaces its disk. An empty image wipes it.

@@ -475,6 +475,8 @@ Task<> FaultInjector::repair_as_operator() {
         if (std::exchange(map.is_expiry_suspended, false)) map.retention_version = get_next_retention_version(map);
       });
     }
+    if (!needs_restore && cluster_.get_options().tiering_age && is_collection_suspended(cluster_.get_newest_map()))
+      (void)co_await cluster_.resume_collection(draw_node());
     if (absent_node_ && failure_count > 3) {
       cluster_.print_trace("operator: starts a new machine as node {}", *absent_node_);
       cluster_.start_node(*std::exchange(absent_node_, {}));

@@ -14,16 +14,6 @@ constexpr int kMaxAttemptCount = 12;
 
 Task<> run_in_background(Task<Status> call) { (void)co_await call; }
 
-bool has_lost_object(CheckedCluster& cluster) {
-  for (ShardId shard; shard.value < cluster.get_options().get_max_shard_count(); shard = shard + 1) {
-    for (const NodeId node : cluster.get_nodes()) {
-      const auto status = cluster.get_replica_status(node, shard);
-      if (status && status->tier.lost_object_count > 0) return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 void ForkedHistories::run_round() {
@@ -65,6 +55,7 @@ void ForkedHistories::run_round() {
   restart_cluster(witness, random_.draw_bool(0.5) ? old_store : StoreImage());
   History second = create_history(witness);
   if (has_failed()) return;
+  if (cluster_.get_options().tiering_age && random_.draw_bool(0.5)) run_with_empty_disk(witness);
 
   cluster_.print_trace("fault: node {} returns with lineage {:016x}", witness, first.id);
   cluster_.count_event(is_incomparable ? "fault incomparable give-ups" : "fault successive give-ups");
@@ -88,12 +79,29 @@ void ForkedHistories::run_round() {
   }
   restore_logs(consent, std::nullopt);
   give_up_lost_parts();
-  // The rejected history may have collected an object that the kept one names. Only a later scrub may notice that.
-  const auto has_expected_loss = [&] { return is_incomparable && has_lost_object(cluster_); };
-  if (!wait_until_solved(cluster_, [&] { return has_expected_loss() ? std::nullopt : find_problem(second, first); }))
-    return;
-  if (has_expected_loss()) restore_logs({.allows_data_loss = true}, std::nullopt);
-  if (wait_until_solved(cluster_, [&] { return find_problem(second, first); })) check_positions(second, first);
+  if (!wait_until_solved(cluster_, [&] { return find_problem(second, first); })) return;
+  check_positions(second, first);
+  if (cluster_.get_options().tiering_age) check_resumed_collection(second, first);
+}
+
+// The collection of everything that has become obsolete in the round takes no line away.
+void ForkedHistories::check_resumed_collection(const History& kept, const History& rejected) {
+  if (const Status status = cluster_.run_call(cluster_.resume_collection(draw_node(std::nullopt))); !status)
+    return cluster_.get_checker().report_violation("P3: resume-collection fails: {}", status.get_error().message);
+  cluster_.count_event("resume collection after two give-ups");
+  cluster_.run_for(10s);
+  wait_until_solved(cluster_, [&] { return find_problem(kept, rejected); });
+}
+
+// Every node answers the collector meanwhile, although the given-up disk can still return.
+void ForkedHistories::run_with_empty_disk(NodeId node) {
+  cluster_.print_trace("fault: node {} runs with an empty disk", node);
+  cluster_.count_event("fault replace given-up disk");
+  const DiskImage image = cluster_.get_disk(node).take_image();
+  cluster_.replace_disk(node);
+  cluster_.start_node(node);
+  cluster_.run_for(20s);
+  cluster_.replace_disk(node, image);
 }
 
 NodeId ForkedHistories::draw_node(std::optional<NodeId> excluded_node) {
@@ -223,6 +231,7 @@ std::optional<std::string> ForkedHistories::find_problem(const History& kept, co
       const auto pieces = read_shard_pieces(cluster_, node, shard);
       if (!status || !status->accepts_inserts || !pieces)
         return fmt::format("shard {} does not work on node {}", shard, node);
+      if (status->tier.lost_object_count > 0) return status->tier.problem;
       if (status->routing.fence_version > map.get_routing_version())
         return fmt::format("shard {} has a routing that the map lacks", shard);
       stored_pieces.insert(pieces->begin(), pieces->end());

@@ -35,6 +35,8 @@ class ForkedHistories {
   void restart_cluster(std::optional<NodeId> absent_node, const StoreImage& store_image);
   History create_history(NodeId absent_node);
   void restore_logs(RestoreConsent consent, std::optional<NodeId> absent_node);
+  void run_with_empty_disk(NodeId node);
+  void check_resumed_collection(const History& kept, const History& rejected);
   void give_up_lost_parts();
   void inject_faults(std::optional<RestoreConsent> consent);
   void check_refusal(NodeId witness, const History& first, const History& second);

@@ -99,7 +99,7 @@ class SeededRun {
     for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
     if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_)) {
       cluster_.count_event("garbage check");
-      if (is_tiered()) check_object_collection();
+      if (is_tiered() && !injector_.get_absent_node()) check_object_collection();
     }
     if (!has_failed() && !injector_.get_absent_node() && random_.draw_bool(0.4))
       MachineOutage(cluster_, random_.draw_bits()).run_round();
@@ -141,6 +141,8 @@ class SeededRun {
       generators_.spawn_task(generate_routed_calls(random_.draw_element<Duration>({100ms, 400ms})));
     }
     generators_.spawn_task(follow_tail(draw_shard()));
+    denied_node_.reset();
+    if (bucket_random_.draw_bool(0.3)) denied_node_ = bucket_random_.draw_element(cluster_.get_nodes());
     if (is_tiered() && bucket_random_.draw_bool(0.6)) generators_.spawn_task(generate_bucket_faults());
     if (retry_random_.draw_bool(0.5)) generators_.spawn_task(row_search_client_.generate_searches());
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
@@ -206,6 +208,7 @@ class SeededRun {
       cluster_.print_trace("fault: the bucket refuses {}, loses {}, and damages {} of reads and {} of writes",
                            faults.refusal_probability, faults.lost_reply_probability, faults.damaged_read_probability,
                            faults.damaged_write_probability);
+      cluster_.get_bucket().faults.denied_node = denied_node_;
       co_await sleep_for(cluster_.get_clock(), bucket_random_.draw_duration(0s, 5s));
     }
   }
@@ -416,6 +419,8 @@ class SeededRun {
   SeededRandom deletion_random_;
   SeededRandom retry_random_;
   std::optional<NodeId> paused_uploader_;
+  // The bucket refuses it in this round.
+  std::optional<NodeId> denied_node_;
   SeededRandom bucket_random_{cluster_.get_options().seed + 1};
   LateRetryClient late_retry_client_{cluster_, routed_client_, retry_random_.draw_bits()};
   RowSearchClient row_search_client_{cluster_, retry_random_.draw_bits()};

@@ -1,9 +1,9 @@
 // Interleavings of uploads and collection. The ObjectChecker judges every commit and deletion besides.
 #include <gmock/gmock.h>
 
+#include "recovery/collection_consent.h"
 #include "replica/read/backup_source.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -266,38 +266,150 @@ TEST_F(Tier, OnlyTheOperatorGivesALostObjectUp) {
   expect_convergence();
 }
 
-// An expected failure; see the limits in docs/guarantees.md.
-TEST_F(Tier, KeptHistoryHasTheObjectThatTheRejectedOneRewrote) {
-  const auto give_up_node = [&](NodeId absent_node, NodeId node) {
+// Only A's first disk has the first give-up. The second history, which runs, has rewritten the first object.
+class ForkedTier : public Tier {
+ protected:
+  void give_up_node(NodeId absent_node, NodeId node) {
     cluster->roll_back_store({});
     cluster->run_for(15s);
     ASSERT_TRUE(cluster->run_call(cluster->restore_logs(node, {{absent_node}})));
     cluster->run_for(10s);
-  };
-  start_with_one_object(/*is_checked=*/false);
-  const DiskImage common_disk = cluster->get_disk(kNodeB).take_image();
-  cluster->kill_node(kNodeC);
-  give_up_node(kNodeC, kNodeA);
-  const GiveUpId first_id = get_lineage(cluster->get_newest_map()).get_id();
-  const DiskImage first_disk = cluster->get_disk(kNodeA).take_image();
-  cluster->replace_disk(kNodeA);
-  cluster->replace_disk(kNodeB, common_disk);
-  cluster->roll_back_store({});
-  for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
-  give_up_node(kNodeA, kNodeC);
-  // With an empty disk, A is a voter of the second history.
-  cluster->start_node(kNodeA);
-  expect_convergence();
-  delete_first_piece();
-  cluster->run_for(60s);
+  }
 
-  cluster->replace_disk(kNodeA, first_disk);
-  cluster->start_node(kNodeA);
-  cluster->run_for(15s);
+  void SetUp() override {
+    start_with_one_object(/*is_checked=*/false);
+    const DiskImage common_disk = cluster->get_disk(kNodeB).take_image();
+    cluster->kill_node(kNodeC);
+    give_up_node(kNodeC, kNodeA);
+    first_id = get_lineage(cluster->get_newest_map()).get_id();
+    first_disk = cluster->get_disk(kNodeA).take_image();
+    cluster->replace_disk(kNodeA);
+    cluster->replace_disk(kNodeB, common_disk);
+    cluster->roll_back_store({});
+    for (const NodeId node : {kNodeB, kNodeC}) cluster->start_node(node);
+    give_up_node(kNodeA, kNodeC);
+    EXPECT_THAT(cluster->run_call(cluster->resume_collection(kNodeB)).get_error().message, HasSubstr("not answer"));
+    // With an empty disk, A is a voter of the second history.
+    cluster->start_node(kNodeA);
+    expect_convergence();
+    delete_first_piece();
+    cluster->run_for(60s);
+  }
+
+  void return_first_disk() {
+    cluster->replace_disk(kNodeA, first_disk);
+    cluster->start_node(kNodeA);
+    cluster->run_for(15s);
+  }
+
+  GiveUpId first_id;
+  DiskImage first_disk;
+};
+
+TEST_F(ForkedTier, KeptHistoryHasTheObjectThatTheRejectedOneRewrote) {
+  EXPECT_THAT(get_pending_work(), HasSubstr("wintrail admin resume-collection"));
+  EXPECT_THAT(get_status(kNodeA).tier.problem, HasSubstr("wintrail admin resume-collection"));
+  return_first_disk();
+  EXPECT_THAT(cluster->run_call(cluster->resume_collection(kNodeB)).get_error().message, HasSubstr("another history"));
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.kept_lineages = {first_id}})));
+  cluster->run_for(5min);
+  EXPECT_TRUE(has_first_object());
+  // The rejected history's holders have repeated its deletion.
+  const std::vector expected_pieces(acknowledged_pieces[{}].begin(), acknowledged_pieces[{}].end());
+  EXPECT_EQ(*read_pieces(kNodeA), expected_pieces);
+  ASSERT_TRUE(cluster->run_call(cluster->resume_collection(kNodeB)));
+  wait_until([&] { return !has_first_object(); });
+  EXPECT_EQ(*read_pieces(kNodeA), expected_pieces);
+}
+
+TEST_F(ForkedTier, HistoryThatHasResumedTheCollectionIsRejectedOnlyWithConsent) {
+  const GiveUpId second_id = get_lineage(cluster->get_newest_map()).get_id();
+  const auto resume_first_lineage = [&](NodeProcess& process) {
+    return resume_collection(process.get_environment(), first_id);
+  };
+  EXPECT_FALSE(cluster->run_call(cluster->run_on_node<Ok>(kNodeB, resume_first_lineage)));
+  ASSERT_TRUE(cluster->run_call(cluster->resume_collection(kNodeB)));
+  wait_until([&] { return !has_first_object() && !get_status(kNodeA).has_pending_deletion; });
+  return_first_disk();
+  const Status refusal = cluster->run_call(cluster->restore_logs(kNodeB, {.kept_lineages = {first_id}}));
+  EXPECT_THAT(refusal.get_error().message, HasSubstr("--allow-data-loss"));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.kept_lineages = {second_id}})));
   cluster->run_for(60s);
-  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_first_object()), "has_first_object");
-  wait_until([&] { return get_status(kNodeA).tier.lost_object_count == 1; }, 2h);
+  EXPECT_EQ(*read_pieces(kNodeA), std::vector(acknowledged_pieces[{}].begin(), acknowledged_pieces[{}].end()));
+}
+
+TEST_F(Tier, ObjectStaysWhileANodeWithoutAReplicaIsDown) {
+  options.node_count = 4;
+  options.replica.retention = 60s;
+  start_with_one_object();
+  cluster->kill_node(kNodeD);
+  cluster->run_for(10min);
+  EXPECT_EQ(get_status(kNodeA).tier.problem, "");
+  cluster->run_for(1h);
+  EXPECT_THAT(get_status(kNodeA).tier.problem, HasSubstr("may still need it"));
+  EXPECT_TRUE(has_first_object());
+  heal_faults();
+  wait_until([&] { return !has_first_object() && get_status(kNodeA).tier.problem.empty(); });
+}
+
+TEST_F(Tier, PeersCompleteADeletionForAFirstReplicaWithBadCredentials) {
+  start_with_one_object();
+  cluster->get_bucket().faults.denied_node = kNodeA;
+  const PieceId piece = *acknowledged_pieces[{}].begin();
+  EXPECT_FALSE(cluster->run_call(cluster->delete_pieces(kNodeA, {}, {piece})));
+  EXPECT_THAT(get_status(kNodeA).tier.problem, HasSubstr("cannot read an object"));
+  ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeB, {}, {piece})));
+  acknowledged_pieces[{}].erase(piece);
+  cluster->run_for(2s);
+  wait_until([&] { return !get_status(kNodeA).has_pending_deletion; });
+  EXPECT_FALSE(has_first_object());
+  wait_until_tiered();
+  // No query reads an object meanwhile.
+  cluster->get_bucket().faults = {};
+  wait_until([&] { return get_status(kNodeA).tier.problem.empty(); }, 15s);
+  expect_convergence();
+}
+
+TEST_F(Tier, DeletionWaitsForNoUploadThatFailedAfterIt) {
+  options.replica.late_write_timeout = 1h;
+  start_with_one_object();
+  set_merges_paused(true);
+  delete_first_piece();
+  cluster->run_for(5s);
+  // The rewrite cannot download its source, while the uploads of a new part fail.
+  cluster->get_bucket().faults = {.damaged_read_probability = 1};
+  insert_pieces(kNodeA, 1);
+  set_merges_paused(false);
+  wait_until([&] { return get_status(kNodeA).tier.obsolete_object_count > 0; });
+  ASSERT_GT(get_status(kNodeA).masked_row_count, 0);
+  cluster->get_bucket().faults = {};
+  wait_until([&] { return !get_status(kNodeA).has_pending_deletion; });
+  EXPECT_GT(get_status(kNodeA).tier.obsolete_object_count, 0);
+}
+
+TEST_F(Tier, SourceWithAReadErrorStaysUntilItsStubArrives) {
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 1);
+  cluster->run_for(2s);
+  const std::string path = find_part_path(kNodeC, 1);
+  const PartId id = cluster->get_replica_status(kNodeC, {}, StatusDetail::kParts)->parts.at(0).id;
+  // Every read of the source fails, and no part file has room.
+  cluster->get_disk(kNodeC).set_fault_hook([&](FileOperation operation, const std::string& other_path) {
+    if (operation == FileOperation::kRead)
+      return other_path == path ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+    const bool is_new_part = other_path.ends_with(".tmp") && other_path.find("/log") == std::string::npos;
+    return is_new_part && operation == FileOperation::kAppend ? std::optional(ErrorCode::kDiskFull) : std::nullopt;
+  });
+  cluster->find_process(kNodeC)->host->report_suspect_part({}, id);
+  cluster->run_for(2s);
+  set_merges_paused(false);
+  wait_until_tiered();
+  cluster->run_for(60s);
+  EXPECT_TRUE(cluster->get_disk(kNodeC).find_contents(path));
+  cluster->get_disk(kNodeC).set_fault_hook({});
+  expect_convergence();
+  wait_until([&] { return !cluster->get_disk(kNodeC).find_contents(path); });
 }
 
 TEST_F(Tier, BackupHasTheWholePartsAndNamesNoObject) {

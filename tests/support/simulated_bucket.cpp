@@ -11,7 +11,7 @@ class SimulatedBucket::Connection final : public ObjectStore {
   std::string get_location() const override { return "simulated"; }
 
   ObjectSizes list_objects(const std::string& directory, Duration /*retry_timeout*/) override {
-    bucket_.admit_request();
+    bucket_.admit_request(node_);
     ObjectSizes sizes;
     for (const auto& [name, object] : bucket_.objects) {
       if (name.starts_with(directory + "/")) sizes[name] = object.bytes.size();
@@ -20,7 +20,7 @@ class SimulatedBucket::Connection final : public ObjectStore {
   }
 
   uint64_t get_object_size(const std::string& name, Duration /*retry_timeout*/) override {
-    return bucket_.get_bytes(name).size();
+    return bucket_.get_bytes(node_, name).size();
   }
 
   void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
@@ -35,7 +35,7 @@ class SimulatedBucket::Connection final : public ObjectStore {
       bucket_.flip_bits(bytes, 0b11);
     }
     bucket_.apply_change(
-        [&bucket = bucket_, name, bytes] { bucket.objects[name] = {bytes, bucket.clock_.get_time()}; });
+        node_, [&bucket = bucket_, name, bytes] { bucket.objects[name] = {bytes, bucket.clock_.get_time()}; });
   }
 
   bool create_object(const std::string& /*name*/, std::string_view /*bytes*/, Duration /*retry_timeout*/) override {
@@ -49,7 +49,7 @@ class SimulatedBucket::Connection final : public ObjectStore {
   std::string read_range(const std::string& name, uint64_t offset, uint64_t byte_count,
                          Duration /*stall_timeout*/) override {
     ++bucket_.read_count;
-    const std::string& stored = bucket_.get_bytes(name);
+    const std::string& stored = bucket_.get_bytes(node_, name);
     if (offset > stored.size() || byte_count > stored.size() - offset)
       throw_failure(ErrorCode::kCorrupt, "{} ends before {} bytes at offset {}", name, byte_count, offset);
     std::string bytes = stored.substr(offset, byte_count);
@@ -60,7 +60,7 @@ class SimulatedBucket::Connection final : public ObjectStore {
 
   void remove_object(const std::string& name) override {
     if (bucket_.on_deletion) bucket_.on_deletion(node_, name);
-    bucket_.apply_change([&bucket = bucket_, name] { bucket.objects.erase(name); });
+    bucket_.apply_change(node_, [&bucket = bucket_, name] { bucket.objects.erase(name); });
   }
 
  private:
@@ -72,19 +72,20 @@ std::unique_ptr<ObjectStore> SimulatedBucket::connect_node(NodeId node) {
   return std::make_unique<Connection>(*this, node);
 }
 
-void SimulatedBucket::admit_request() {
+void SimulatedBucket::admit_request(NodeId node) {
+  if (node == faults.denied_node) throw_failure(ErrorCode::kBadRequest, "the bucket denies access to node {}", node);
   if (draw_fault(faults.refusal_probability)) throw_failure(ErrorCode::kUnreachable, "the bucket refused the request");
 }
 
-void SimulatedBucket::apply_change(std::function<void()> change) {
-  admit_request();
+void SimulatedBucket::apply_change(NodeId node, std::function<void()> change) {
+  admit_request(node);
   if (!draw_fault(faults.lost_reply_probability)) return change();
   clock_.schedule_timer(clock_.get_time() + random_.draw_duration(0s, faults.max_effect_delay), std::move(change));
   throw_failure(ErrorCode::kTimeout, "the bucket did not reply");
 }
 
-const std::string& SimulatedBucket::get_bytes(const std::string& name) {
-  admit_request();
+const std::string& SimulatedBucket::get_bytes(NodeId node, const std::string& name) {
+  admit_request(node);
   if (!objects.contains(name)) throw_failure(ErrorCode::kNotFound, "{} is missing", name);
   return objects.at(name).bytes;
 }

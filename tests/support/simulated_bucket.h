@@ -20,6 +20,8 @@ struct BucketFaults {
   double damaged_read_probability = 0;
   // It succeeds, and stores other bytes, or none, as a wrong endpoint would.
   double damaged_write_probability = 0;
+  // Its credentials are bad, so all of its requests fail.
+  std::optional<NodeId> denied_node;
 };
 
 class SimulatedBucket {
@@ -50,9 +52,9 @@ class SimulatedBucket {
 
   // Seeds without faults draw nothing.
   bool draw_fault(double probability) { return probability > 0 && random_.draw_bool(probability); }
-  void admit_request();
-  void apply_change(std::function<void()> change);
-  const std::string& get_bytes(const std::string& name);
+  void admit_request(NodeId node);
+  void apply_change(NodeId node, std::function<void()> change);
+  const std::string& get_bytes(NodeId node, const std::string& name);
   // Applies `mask`, rotated at random, to a random byte.
   void flip_bits(std::string& bytes, uint8_t mask);
 

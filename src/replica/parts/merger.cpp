@@ -48,11 +48,12 @@ Task<> Merger::run_lane(Lane lane) {
     co_await context.tick.wait_for_notification(kNoDeadline);
     if (lane == kRemoteLane && !core_.log.get_state().deletion_log.is_pending()) {
       problems_[lane].clear();
+      has_failed_download_ = false;
       continue;
     }
     if (select_sources(lane).empty()) continue;
     if (core_.get_rank() > 0) co_await sleep_for(context.runtime, kTakeoverDelay);
-    while (!select_sources(lane).empty() && co_await check_merge_ownership()) {
+    while (!select_sources(lane).empty() && co_await check_merge_ownership(lane)) {
       auto sources = select_sources(lane);
       if (sources.empty()) break;
       busy_ranges_[lane] = {sources.front().part.blocks.first, sources.back().part.blocks.last};
@@ -150,6 +151,7 @@ Task<Result<VisiblePart>> Merger::download_source(VisiblePart source) {
   };
   Status status = co_await download_object(core_.context, stub.remote_object->address, summary.byte_count,
                                            summary.checksum, append_chunk);
+  has_failed_download_ = !status && status.get_error().code == ErrorCode::kObjectUnavailable;
   if (status)
     status = co_await run_work(runtime, WorkClass::kTransfer, [writer, summary] { writer->commit_file(summary); });
   if (!status) {
@@ -163,12 +165,12 @@ Task<Result<VisiblePart>> Merger::download_source(VisiblePart source) {
 }
 
 // Two replicas that merge at once waste work, and nothing else: only one result is valid in the log.
-Task<bool> Merger::check_merge_ownership() {
+Task<bool> Merger::check_merge_ownership(Lane lane) {
   const ReplicaSet replicas = core_.context.get_placement(core_.shard).replicas;
   for (const NodeId node : replicas) {
     if (node == core_.context.node) co_return true;
     const auto status = co_await call_node(core_.context.network, node, ReplicaStatusRequest{core_.shard});
-    if (status && status->can_merge) co_return false;
+    if (status && status->can_merge && (lane != kRemoteLane || !status->tier.has_failed_download)) co_return false;
   }
   co_return false;
 }

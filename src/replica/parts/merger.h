@@ -17,6 +17,9 @@ class Merger {
   // True if this replica has failed to obtain a mask or a masked part. The next one should then merge too; this one
   // continues, because every replica may lack that file.
   bool lacks_rewrite_input() const;
+  // True if the object storage has refused this replica's last download. The next one should then rewrite tiered parts
+  // too, because the cause may be this node's credentials.
+  bool has_failed_download() const { return has_failed_download_; }
   // Why the last rewrite or large merge failed. Empty if it succeeded.
   const std::string& get_rewrite_problem() const {
     return problems_[problems_[kRemoteLane].empty() ? kLargeLane : kRemoteLane];
@@ -33,7 +36,7 @@ class Merger {
   std::vector<std::span<const LoggedPart>> list_runs() const;
   std::vector<VisiblePart> select_sources(Lane lane) const;
   bool may_rewrite_remote_part(const LoggedPart& part) const;
-  Task<bool> check_merge_ownership();
+  Task<bool> check_merge_ownership(Lane lane);
   Task<Result<VisiblePart>> download_source(VisiblePart source);
   Task<Status> merge_sources(std::vector<VisiblePart> sources);
   Task<Status> commit_merge(Proposal proposal);
@@ -42,6 +45,7 @@ class Merger {
   Quorum& quorum_;
   std::array<BlockRange, kLaneCount> busy_ranges_;
   TimePoint retry_time_;
+  bool has_failed_download_ = false;
   std::array<std::string, kLaneCount> problems_;
   // Each halves a run whose result was too large.
   std::set<BlockNumber> boundaries_;

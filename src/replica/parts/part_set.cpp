@@ -28,7 +28,6 @@ void PartSet::on_entry_applied(const LogEntry& entry) {
     // A copy that has just become an abandoned part may have a mask.
     masks_changed_.notify_all();
   }
-  if (entry.type == EntryType::kCommitUpload) demote_quarantined_part(entry.part.remote_object->source_id);
   const bool has_part = entry.type == EntryType::kCreatePart || entry.type == EntryType::kMergeParts ||
                         entry.type == EntryType::kReplaceLostPart || entry.type == EntryType::kCommitUpload;
   if (has_part || entry.type == EntryType::kDropRange) erase_missing_parts(entry.part.blocks);
@@ -90,6 +89,7 @@ void PartSet::add_logged_part(const LoggedPart& part, std::shared_ptr<OwnedFile>
   if (const auto quarantined = quarantined_.extract(part.id); quarantined && quarantined.mapped().held.file != file) {
     quarantined.mapped().held.file->is_kept = false;
   }
+  if (part.remote_object) demote_quarantined_part(part.remote_object->source_id);
   // The caller's description may predate a mask.
   const LoggedPart& target = find_target_parts(log_.get_state(), part.blocks).front();
   logged_.emplace(part.blocks, HeldPart{target.id == part.id ? target : part, std::move(file)});

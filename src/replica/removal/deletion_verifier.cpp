@@ -49,7 +49,7 @@ Task<> DeletionVerifier::complete_deletions(Position position) {
   const Position rewrite_position = core_.log.get_position();
   const absl::Cleanup forget_failure = [this] { failed_node_.reset(); };
   while (core_.check_proposal() && generation == core_.log.get_generation() && core_.get_rank() == 0) {
-    if (!co_await verify_nodes(position) || !co_await verify_objects(rewrite_position)) {
+    if (!co_await verify_nodes(position) || !co_await verify_objects(position, rewrite_position)) {
       co_await core_.context.tick.wait_for_notification(kNoDeadline);
       continue;
     }
@@ -85,8 +85,8 @@ Task<Status> DeletionVerifier::verify_nodes(Position position) {
 }
 
 // Every logged object with a deleted row was obsolete at `rewrite_position`.
-Task<Status> DeletionVerifier::verify_objects(Position rewrite_position) {
-  const Status status = co_await collector_.verify_absence(rewrite_position);
+Task<Status> DeletionVerifier::verify_objects(Position position, Position rewrite_position) {
+  const Status status = co_await collector_.verify_absence(position, rewrite_position);
   if (status) co_return status;
   failed_node_ = core_.context.node;
   failure_ = status.get_error().message;

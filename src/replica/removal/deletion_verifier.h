@@ -50,7 +50,7 @@ class DeletionVerifier {
 
   Task<> complete_deletions(Position position);
   Task<Status> verify_nodes(Position position);
-  Task<Status> verify_objects(Position rewrite_position);
+  Task<Status> verify_objects(Position position, Position rewrite_position);
 
   ShardCore& core_;
   Quorum& quorum_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordination/placement.h"
+#include "replica/log/give_up.h"
 #include "replica/tier/object_work.h"
 #include "tier/object_client.h"
 
@@ -10,6 +12,10 @@ namespace {
 
 constexpr size_t kMaxBatchCount = 64;
 constexpr Duration kRetryDelay = 3s;
+// Each replica waits this much longer than the one before it, whose credentials may be bad.
+constexpr Duration kTakeoverDelay = 10s;
+// A shorter wait for a node is no problem of the shard: the status already shows that node.
+constexpr Duration kMaxUnreportedWait = 1h;
 constexpr Duration kListTimeout = 10s;
 constexpr Duration kListingInterval = 10s;
 
@@ -30,11 +36,22 @@ std::set<ObjectAddress> list_logged_objects(const ShardState& state) {
 
 }  // namespace
 
+Status check_collection(const NodeContext& context, GiveUpId lineage_id) {
+  const ClusterMap& map = *context.directory.get_map();
+  if (get_lineage(map).get_id() != lineage_id)
+    return make_error(ErrorCode::kLogDiverged, "its history is from another give-up");
+  if (!is_collection_suspended(map)) return context.directory.check_lineage();
+  return make_error(ErrorCode::kConflict,
+                    "a given-up disk may still need the obsolete objects; once each such disk has returned or is "
+                    "erased, run: wintrail admin resume-collection");
+}
+
 ObjectCollector::ObjectCollector(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
   tasks_.spawn_task(collect_objects());
 }
 
-Task<Result<std::set<PartId>>> ObjectCollector::serve_list(NodeId sender, ListUnusedObjectsRequest request) {
+Task<Result<ListUnusedObjectsRequest::Reply>> ObjectCollector::serve_list(NodeId sender,
+                                                                          ListUnusedObjectsRequest request) {
   Status status = Ok{};
   // An exchange with itself would count this machine's clock as a peer's.
   if (sender != core_.context.node) status = co_await core_.follower.catch_up_with(sender, request.log);
@@ -48,6 +65,7 @@ Task<Result<std::set<PartId>>> ObjectCollector::serve_list(NodeId sender, ListUn
   if (generation != core_.log.get_generation() || request.log.epoch != core_.log.get_epoch())
     co_return make_error(ErrorCode::kReplicaLost, "the log of shard {} was replaced", core_.shard);
   const ShardState& state = core_.log.get_state();
+  if (status = check_give_up_recorded(state, *core_.context.directory.get_map()); !status) co_return status.get_error();
   const auto is_missing = [this](const LoggedPart& part) { return core_.parts.is_missing(part); };
   std::set<PartId> ids;
   for (const ObsoleteObject& object : state.tier.obsolete_objects) {
@@ -56,58 +74,86 @@ Task<Result<std::set<PartId>>> ObjectCollector::serve_list(NodeId sender, ListUn
       ids.insert(object.id);
     }
   }
-  co_return ids;
+  co_return std::optional(std::move(ids));
 }
 
 Task<> ObjectCollector::collect_objects() {
+  NodeContext& context = core_.context;
   while (true) {
-    co_await core_.context.tick.wait_for_notification(kNoDeadline);
+    co_await context.tick.wait_for_notification(kNoDeadline);
     std::vector<ObsoleteObject> objects = list_due_objects();
     if (objects.empty()) {
+      wait_reason_.clear();
       problem_.clear();
       continue;
     }
-    if (co_await keep_unused_objects(objects) && !objects.empty()) {
+    const TimePoint report_time = obsolete_times_.at(objects.front().id) + kMaxUnreportedWait;
+    Status status = co_await keep_unused_objects(objects);
+    const bool is_deleting = status && !objects.empty();
+    if (is_deleting) {
       objects.resize(std::min(objects.size(), kMaxBatchCount));
-      const Status status = co_await delete_objects(std::move(objects));
-      const std::string problem = status ? "" : "cannot delete an obsolete object: " + status.get_error().message;
-      if (std::exchange(problem_, problem).empty() && !status) spdlog::warn("shard {}: {}", core_.shard, problem);
-      if (status) continue;
+      status = co_await delete_objects(std::move(objects));
     }
-    co_await sleep_for(core_.context.runtime, kRetryDelay);
+    wait_reason_ = status ? "" : fmt::format("cannot delete an obsolete object: {}", status.get_error().message);
+    const bool needs_operator =
+        is_deleting || is_collection_suspended(*context.directory.get_map()) || context.get_time() >= report_time;
+    set_problem(needs_operator ? wait_reason_ : "");
+    if (!is_deleting || !status) co_await sleep_for(context.runtime, kRetryDelay);
   }
 }
 
+void ObjectCollector::set_problem(std::string problem) {
+  if (problem_.empty() && !problem.empty()) spdlog::warn("shard {}: {}", core_.shard, problem);
+  problem_ = std::move(problem);
+}
+
 std::vector<ObsoleteObject> ObjectCollector::list_due_objects() {
-  const ShardState& state = core_.log.get_state();
-  std::vector<ObsoleteObject> objects;
-  if (state.tier.obsolete_objects.empty()) obsolete_times_.clear();
-  if (state.tier.obsolete_objects.empty() || core_.get_rank() > 0) return objects;
   const TimePoint now = core_.context.get_time();
-  for (const ObsoleteObject& object : state.tier.obsolete_objects) {
+  const std::map<PartId, TimePoint> known_times = std::exchange(obsolete_times_, {});
+  const size_t rank = core_.get_rank();
+  std::vector<ObsoleteObject> objects;
+  if (rank == core_.context.get_placement(core_.shard).replicas.size()) return objects;
+  for (const ObsoleteObject& object : core_.log.get_state().tier.obsolete_objects) {
+    const TimePoint time = obsolete_times_[object.id] =
+        known_times.contains(object.id) ? known_times.at(object.id) : now;
     // A write that arrives after the deletion leaves an object that no log names.
-    if (!object.is_uncommitted ||
-        now >= obsolete_times_.try_emplace(object.id, now).first->second + core_.context.options.late_write_timeout) {
-      objects.push_back(object);
-    }
+    const Duration write_timeout = object.is_uncommitted ? core_.context.options.late_write_timeout : 0s;
+    if (now >= time + write_timeout + (static_cast<int>(rank) * kTakeoverDelay)) objects.push_back(object);
   }
   return objects;
 }
 
+// Every node is asked, because a former replica, or one that a rollback has hidden, may hold a log that a restore
+// keeps.
 Task<Status> ObjectCollector::keep_unused_objects(std::vector<ObsoleteObject>& objects) {
   const ShardLog& log = core_.log;
+  const std::shared_ptr<const ClusterMap> map = core_.context.directory.get_map();
+  const GiveUpId lineage_id = get_lineage(*map).get_id();
+  if (const Status status = check_collection(core_.context, lineage_id); !status) co_return status;
   if (const Status status = core_.check_proposal(); !status) co_return status;
   const auto get_membership = [&] {
     return std::tuple(log.get_generation(), log.get_epoch(), list_logged_nodes(log.get_state()));
   };
   const auto membership = get_membership();
-  for (const NodeId node : std::get<ReplicaSet>(membership)) {
-    const ListUnusedObjectsRequest request{core_.shard, log.make_request_exchange(node)};
-    const auto ids = co_await call_node(core_.context.network, node, request, {.timeout = kListTimeout});
-    if (!ids) co_return ids.get_error();
-    std::erase_if(objects, [&](const ObsoleteObject& object) { return !ids->contains(object.id); });
+  const ReplicaSet& replicas = std::get<ReplicaSet>(membership);
+  ReplicaSet nodes = replicas;
+  std::ranges::copy_if(list_storage_nodes(*map), std::back_inserter(nodes),
+                       [&](NodeId node) { return !contains_node(replicas, node); });
+  std::ranges::partition(nodes, [this](NodeId node) { return node == failed_node_; });
+  for (const NodeId node : nodes) {
+    const ListUnusedObjectsRequest request{core_.shard, log.make_request_exchange(node), lineage_id};
+    auto reply = co_await call_node(core_.context.network, node, request, {.timeout = kListTimeout});
+    if (reply && !*reply && contains_node(replicas, node)) reply = make_error(ErrorCode::kNotReplica, "it has no log");
+    if (!reply) {
+      failed_node_ = node;
+      co_return make_error(reply.get_error().code, "{} may still need it: {}",
+                           node.value < map->nodes.size() ? map->nodes[node.value].name : "a replica",
+                           reply.get_error().message);
+    }
+    if (*reply) std::erase_if(objects, [&](const ObsoleteObject& object) { return !(*reply)->contains(object.id); });
     if (objects.empty()) break;
   }
+  failed_node_.reset();
   if (membership == get_membership()) co_return Ok{};
   co_return make_error(ErrorCode::kConflict, "the log or the replicas have changed");
 }
@@ -130,22 +176,35 @@ Task<Status> ObjectCollector::delete_objects(std::vector<ObsoleteObject> objects
     return deleted_ids;
   });
   if (!ids) co_return ids.get_error();
-  for (const PartId id : *ids) obsolete_times_.erase(id);
   (void)co_await quorum_.propose_entry(core_.log.get_state().head,
                                        {.type = EntryType::kConfirmObjectDeletion, .tier = {{.deleted_ids = *ids}}});
   co_return Ok{};
 }
 
-Task<Status> ObjectCollector::verify_absence(Position position) {
-  const std::vector<ObsoleteObject>& obsolete = core_.log.get_state().tier.obsolete_objects;
-  if (!obsolete.empty() && obsolete.front().position <= position) {
-    co_return make_error(ErrorCode::kConflict, "{} obsolete objects await their deletion{}{}", obsolete.size(),
-                         problem_.empty() ? "" : "; ", problem_);
+Task<Status> ObjectCollector::verify_absence(Position deletion_position, Position rewrite_position) {
+  // A pending upload's source has no deleted row. So the wait for a later upload's write delays no earlier deletion.
+  const auto count = std::ranges::count_if(core_.log.get_state().tier.obsolete_objects, [&](const auto& object) {
+    return object.position <= (object.is_uncommitted ? deletion_position : rewrite_position);
+  });
+  if (count > 0) {
+    co_return make_error(ErrorCode::kConflict, "{} obsolete objects await their deletion{}{}", count,
+                         wait_reason_.empty() ? "" : "; ", wait_reason_);
   }
   if (!listing_status_ && core_.context.get_time() < next_listing_time_) co_return listing_status_;
   listing_status_ = co_await check_listings();
   next_listing_time_ = core_.context.get_time() + kListingInterval;
   co_return listing_status_;
+}
+
+Task<Result<ListObjectsRequest::Reply>> ObjectCollector::list_directory(ObjectAddress directory) {
+  const auto sizes = co_await list_objects(core_.context, directory);
+  if (sizes) co_return sizes;
+  for (const NodeId peer : core_.log.list_peers()) {
+    auto peer_sizes = co_await call_node(core_.context.network, peer, ListObjectsRequest{directory},
+                                         {.timeout = kListTimeout, .is_bulk = true});
+    if (peer_sizes) co_return peer_sizes;
+  }
+  co_return sizes;
 }
 
 // An object that no log names may hold the deleted rows. It may also be the last copy of a history that was given up,
@@ -162,8 +221,7 @@ Task<Status> ObjectCollector::check_listings() {
   if (const ClusterMap& map = *context.directory.get_map(); map.tiering)
     directories.insert(get_shard_objects_address(map, map.tiering->location, core_.shard));
   for (const ObjectAddress& directory : directories) {
-    const auto sizes = co_await run_object_work(
-        context.runtime, [client = context.objects, directory] { return client->list_objects(directory); });
+    const auto sizes = co_await list_directory(directory);
     if (!sizes) co_return sizes.get_error();
     logged.merge(list_logged_objects(state));
     std::vector<std::string> names;

@@ -96,11 +96,7 @@ Task<bool> ObjectScrubber::compare_listing() {
   for (const LoggedPart& part : list_remote_parts(log_.get_state())) {
     const auto& [location, name] = part.remote_object->address;
     const ObjectAddress directory{location, name.substr(0, name.rfind('/'))};
-    if (!listings.contains(directory)) {
-      listings.emplace(directory, co_await run_object_work(context_.runtime, [client = context_.objects, directory] {
-                         return client->list_objects(directory);
-                       }));
-    }
+    if (!listings.contains(directory)) listings.emplace(directory, co_await list_objects(context_, directory));
     const Result<ObjectSizes>& sizes = listings.at(directory);
     if (!sizes) co_return false;
     if (!sizes->contains(name) || sizes->at(name) < part.remote_object->source_byte_count) report_suspect_object(part);

@@ -3,6 +3,11 @@
 #include "tier/object_client.h"
 
 namespace wintrail {
+namespace {
+
+constexpr Duration kLocationTestInterval = 5s;
+
+}  // namespace
 
 Task<Status> download_object(NodeContext& context, ObjectAddress address, uint64_t byte_count, uint64_t checksum,
                              ChunkConsumer consume) {
@@ -24,6 +29,21 @@ Task<Status> download_object(NodeContext& context, ObjectAddress address, uint64
   if (actual->get_value() == checksum) co_return Ok{};
   co_return make_error(ErrorCode::kCorrupt, "the object {}/{} has checksum {:016x}; expected {:016x}", address.location,
                        address.name, actual->get_value(), checksum);
+}
+
+Task<Result<ObjectSizes>> list_objects(NodeContext& context, ObjectAddress directory) {
+  return run_object_work(context.runtime, [client = context.objects, directory = std::move(directory)] {
+    return client->list_objects(directory);
+  });
+}
+
+Task<> test_failed_locations(NodeContext& context) {
+  while (true) {
+    co_await context.tick.wait_for_notification(kNoDeadline);
+    if (context.objects->describe_read_failure().empty()) continue;
+    (void)co_await run_object_work(context.runtime, [client = context.objects] { client->repeat_failed_reads(); });
+    co_await sleep_for(context.runtime, kLocationTestInterval);
+  }
 }
 
 ObjectAddress get_shard_objects_address(const ClusterMap& map, const std::string& location, ShardId shard) {

@@ -34,6 +34,11 @@ using ChunkConsumer = std::function<Task<Status>(SharedBytes chunk)>;
 Task<Status> download_object(NodeContext& context, ObjectAddress address, uint64_t byte_count, uint64_t checksum,
                              ChunkConsumer consume = {});
 
+Task<Result<std::map<std::string, uint64_t>>> list_objects(NodeContext& context, ObjectAddress directory);
+
+// Reads again from each location whose last read has failed, so that the status shows its recovery. Never returns.
+Task<> test_failed_locations(NodeContext& context);
+
 // The directory of the shard's new objects in `location`.
 ObjectAddress get_shard_objects_address(const ClusterMap& map, const std::string& location, ShardId shard);
 

@@ -1,6 +1,7 @@
 // The messages by which a shard's replicas agree on its objects.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "replica/log/log_messages.h"
@@ -17,13 +18,23 @@ struct VerifyObjectRequest {
 };
 
 // The reply names the objects that the receiver's fsynced log calls obsolete, and that it can never need again. It
-// fails unless that log is current, contains log.head and matches the store.
+// fails unless that log is current, contains log.head and matches the store. A node without a replica of the shard
+// sends no set. Every node refuses unless its map has the sender's lineage, and allows the collection.
 struct ListUnusedObjectsRequest {
   static constexpr MessageType kType = MessageType::kListUnusedObjects;
-  using Reply = std::set<PartId>;
+  using Reply = std::optional<std::set<PartId>>;
 
   ShardId shard;
   LogExchange log;
+  GiveUpId lineage_id;
+};
+
+// For a sender whose own listing has failed.
+struct ListObjectsRequest {
+  static constexpr MessageType kType = MessageType::kListObjects;
+  using Reply = std::map<std::string, uint64_t>;
+
+  ObjectAddress directory;
 };
 
 }  // namespace wintrail

@@ -19,9 +19,10 @@ constexpr Duration kConfirmTimeout = 10s;
 constexpr Duration kMinVerifyTimeout = 30s;
 // Half of the least --object-bandwidth.
 constexpr uint64_t kMinVerifiedBytesPerSecond = 500'000;
-// Each failed attempt adds an obsolete object to the state, and a bucket that takes no writes takes no deletions
-// either.
+// Each failed attempt adds an obsolete object to the state, where it stays while the collection waits. Beyond this
+// count, a replica waits kSlowRetryDelay longer after a failure.
 constexpr size_t kMaxUncollectedUploadCount = 64;
+constexpr Duration kSlowRetryDelay = 10min;
 // A sender's clock counts as wrong from this far ahead.
 constexpr Duration kMaxClockLead = 1h;
 
@@ -36,7 +37,12 @@ Task<Status> Uploader::serve_verify(VerifyObjectRequest request) {
   return download_object(core_.context, object.address, object.byte_count, object.checksum);
 }
 
-bool Uploader::can_upload() const { return core_.context.get_time() >= retry_time_ && select_source().has_value(); }
+bool Uploader::can_upload() const {
+  const auto failed_count =
+      std::ranges::count_if(core_.log.get_state().tier.obsolete_objects, &ObsoleteObject::is_uncommitted);
+  const bool is_slow = retry_delay_ > 0s && std::cmp_greater_equal(failed_count, kMaxUncollectedUploadCount);
+  return core_.context.get_time() >= retry_time_ + (is_slow ? kSlowRetryDelay : 0s) && select_source().has_value();
+}
 
 std::optional<VisiblePart> Uploader::select_source() const {
   const std::shared_ptr<const ClusterMap> map = core_.context.directory.get_map();
@@ -117,10 +123,6 @@ Task<Status> Uploader::begin_upload(PendingUpload upload) {
   const Status has_marker = co_await run_object_work(
       context.runtime, [client = context.objects, address = upload.address] { client->check_marker(address); });
   if (!has_marker) co_return has_marker;
-  const auto failed_count =
-      std::ranges::count_if(core_.log.get_state().tier.obsolete_objects, &ObsoleteObject::is_uncommitted);
-  if (std::cmp_greater_equal(failed_count, kMaxUncollectedUploadCount))
-    co_return make_error(ErrorCode::kOverloaded, "the objects of {} failed uploads await their deletion", failed_count);
   if (!co_await quorum_.propose_entry(core_.log.get_state().head,
                                       {.type = EntryType::kBeginUpload, .tier = {{upload}}}))
     co_return make_error(ErrorCode::kConflict, "BeginUpload was not appended");
