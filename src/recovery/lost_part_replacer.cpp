@@ -77,8 +77,22 @@ Task<Status> LostPartReplacer::check_other_holders(BlockRange blocks) {
   co_return Ok{};
 }
 
+// The object has a copy of the stub, and the operator may have repaired it since its last verification.
+Task<Status> LostPartReplacer::check_object_loss(LoggedPart lost) {
+  if (!lost.is_remote() || (lost.mask && !core_.masks.get_problem().empty())) co_return Ok{};
+  const Status status = co_await core_.object_scrubber.verify_object(lost);
+  if (!status) co_return status.get_error().code == ErrorCode::kObjectLost ? Status(Ok{}) : status;
+  // An operator's copy from a backup ends before the stub.
+  if (core_.parts.is_missing(lost)) {
+    const auto stub = co_await read_stored_stub(core_.context, lost);
+    if (!stub) co_return stub.get_error().code == ErrorCode::kObjectLost ? Status(Ok{}) : stub.get_error();
+  }
+  co_return make_error(ErrorCode::kConflict, "its object is intact");
+}
+
 Task<Status> LostPartReplacer::replace_part(LoggedPart lost) {
   NodeContext& context = core_.context;
+  if (const Status status = co_await check_object_loss(lost); !status) co_return status;
   if (const Status status = co_await check_other_holders(lost.blocks); !status) co_return status;
   const PartId id(context.runtime.draw_random());
   const auto built =

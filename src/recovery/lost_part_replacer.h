@@ -27,6 +27,7 @@ class LostPartReplacer {
   std::optional<LoggedPart> select_part() const;
   bool may_supply_blocks(BlockRange blocks) const;
   Task<Status> check_other_holders(BlockRange blocks);
+  Task<Status> check_object_loss(LoggedPart lost);
   Task<Status> replace_part(LoggedPart lost);
 
   ShardCore& core_;

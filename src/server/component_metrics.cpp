@@ -37,7 +37,7 @@ void add_metrics(MetricSet& metrics, const ReplicaStatus& replica, bool is_place
   add_gauge("upload_backlog_bytes", "Size of the parts that are due for their upload", replica.tier.backlog_byte_count);
   add_gauge("obsolete_objects", "Objects that await their deletion", replica.tier.obsolete_object_count);
   add_gauge("lost_objects", "Objects that are missing or damaged", replica.tier.lost_object_count);
-  add_gauge("tier_problem", "1 while an upload or a deletion fails, or an object is lost",
+  add_gauge("tier_problem", "1 while a read, an upload or a deletion fails, or an object is lost",
             !replica.tier.problem.empty());
 }
 

@@ -111,7 +111,7 @@ Task<HttpResponse> resume_object_collection(NodeEnvironment environment, HttpReq
     (co_await check_common_lineage(environment)).throw_if_error();
   } else {
     GiveUpId lineage_id;
-    if (!absl::SimpleHexAtoi(request.find_parameter("lineage").value_or(""), &lineage_id.value))
+    if (!absl::SimpleHexAtoi(std::string(request.find_parameter("lineage").value_or("")), &lineage_id.value))
       throw_failure(ErrorCode::kBadRequest, "lineage must be the hexadecimal id that a dry run returns");
     (co_await resume_collection(environment, lineage_id)).throw_if_error();
     spdlog::info("obsolete objects are deleted again, in lineage {:016x}", lineage_id);

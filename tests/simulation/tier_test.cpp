@@ -251,6 +251,39 @@ TEST_F(Tier, StubThatEveryReplicaHasLostIsReadFromItsObject) {
   expect_convergence();
 }
 
+TEST_F(Tier, IntactObjectIsNotGivenUpWhileItsStubsAndTheBucketAreAway) {
+  start_with_one_object(/*is_checked=*/false);
+  cluster->get_bucket().faults.refusal_probability = 1;
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->kill_node(node);
+    for (const std::string& path : list_part_paths(node)) cluster->get_disk(node).remove_path(path);
+  }
+  heal_faults();
+  cluster->run_for(30s);
+  EXPECT_THAT(get_status(kNodeA).problem, HasSubstr("the object storage at"));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.allows_data_loss = true})));
+  cluster->run_for(60s);
+  cluster->get_bucket().faults = {};
+  expect_convergence();
+  EXPECT_EQ(count_entries(EntryType::kReplaceLostPart), 0);
+}
+
+TEST_F(Tier, ObjectThatHasJustBeenRepairedIsNotGivenUp) {
+  start_with_one_object();
+  const auto object = cluster->get_bucket().objects.extract(first_object);
+  for (const NodeId node : cluster->get_nodes()) {
+    const PartId id = cluster->get_replica_status(node, {}, StatusDetail::kParts)->parts.at(0).id;
+    cluster->find_process(node)->host->report_suspect_part({}, id);
+  }
+  cluster->run_for(2s);
+  cluster->get_bucket().objects[first_object] = object.mapped();
+  ASSERT_EQ(get_status(kNodeC).tier.lost_object_count, 1);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB, {.allows_data_loss = true})));
+  cluster->run_for(60s);
+  EXPECT_EQ(count_entries(EntryType::kReplaceLostPart), 0);
+  expect_convergence();
+}
+
 TEST_F(Tier, OnlyTheOperatorGivesALostObjectUp) {
   // The checker's model has no such loss.
   start_with_one_object(/*is_checked=*/false);
@@ -292,7 +325,7 @@ class ForkedTier : public Tier {
     // With an empty disk, A is a voter of the second history.
     cluster->start_node(kNodeA);
     expect_convergence();
-    delete_first_piece();
+    delete_pieces(kNodeA, "", {*acknowledged_pieces[{}].begin()});
     cluster->run_for(60s);
   }
 
@@ -343,9 +376,9 @@ TEST_F(Tier, ObjectStaysWhileANodeWithoutAReplicaIsDown) {
   options.replica.retention = 60s;
   start_with_one_object();
   cluster->kill_node(kNodeD);
-  cluster->run_for(10min);
+  cluster->run_for(5min);
   EXPECT_EQ(get_status(kNodeA).tier.problem, "");
-  cluster->run_for(1h);
+  cluster->run_for(10min);
   EXPECT_THAT(get_status(kNodeA).tier.problem, HasSubstr("may still need it"));
   EXPECT_TRUE(has_first_object());
   heal_faults();

@@ -24,14 +24,8 @@ constexpr Duration kStageRequestTimeout = 5s;
 constexpr Duration kInsertSilence = 2s;
 constexpr Duration kPushErrorLifetime = 5s;
 
-// An object ends with a copy of its stub.
 Task<Result<std::shared_ptr<OwnedFile>>> download_stub(ShardCore& core, LoggedPart stub) {
-  const auto bytes = co_await run_object_work(core.context.runtime, [client = core.context.objects, stub] {
-    const RemoteObject& object = *stub.remote_object;
-    return SharedBytes(client->read_range(
-        object.address, object.byte_count - stub.summary.byte_count, stub.summary.byte_count,
-        [&](std::string_view candidate) { return compute_checksum(candidate) == stub.summary.checksum; }));
-  });
+  const auto bytes = co_await read_stored_stub(core.context, stub);
   if (!bytes) co_return bytes.get_error();
   co_return co_await core.directory.store_file(stub, *bytes, /*needed_bytes=*/0);
 }
@@ -221,7 +215,9 @@ Task<Status> PartFetcher::obtain_part(LoggedPart part, TransferPurpose purpose) 
   if (status || !core_.parts.is_missing(part) || status.get_error().code != ErrorCode::kDataUnavailable) {
     co_return status;
   }
-  co_return co_await recover_part(part, std::move(smaller_parts), purpose) ? Status(Ok{}) : status;
+  const Status recovery = co_await recover_part(part, std::move(smaller_parts), purpose);
+  if (recovery || recovery.get_error().message.empty()) co_return recovery ? recovery : status;
+  co_return make_error(ErrorCode::kDataUnavailable, "{}; {}", status.get_error().message, recovery.get_error().message);
 }
 
 // No reachable peer has the part.
@@ -243,10 +239,10 @@ Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> 
   }
   if (co_await reproduce_merge(part)) co_return Ok{};
   if (part.is_remote() && core_.parts.is_missing(part)) {
-    if (const auto file = co_await download_stub(core_, part)) {
-      install_part(part, *file);
-      co_return Ok{};
-    }
+    const auto file = co_await download_stub(core_, part);
+    if (!file) co_return make_error(ErrorCode::kDataUnavailable, "its object has a copy, but {}", file.get_error().message);
+    install_part(part, *file);
+    co_return Ok{};
   }
   co_return Error{ErrorCode::kDataUnavailable};
 }

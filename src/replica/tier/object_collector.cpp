@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "coordination/placement.h"
-#include "replica/log/give_up.h"
 #include "replica/tier/object_work.h"
+#include "shard_state/log_report.h"
 #include "tier/object_client.h"
 
 namespace wintrail {
@@ -15,7 +15,7 @@ constexpr Duration kRetryDelay = 3s;
 // Each replica waits this much longer than the one before it, whose credentials may be bad.
 constexpr Duration kTakeoverDelay = 10s;
 // A shorter wait for a node is no problem of the shard: the status already shows that node.
-constexpr Duration kMaxUnreportedWait = 1h;
+constexpr Duration kMaxUnreportedWait = 10min;
 constexpr Duration kListTimeout = 10s;
 constexpr Duration kListingInterval = 10s;
 
@@ -65,7 +65,9 @@ Task<Result<ListUnusedObjectsRequest::Reply>> ObjectCollector::serve_list(NodeId
   if (generation != core_.log.get_generation() || request.log.epoch != core_.log.get_epoch())
     co_return make_error(ErrorCode::kReplicaLost, "the log of shard {} was replaced", core_.shard);
   const ShardState& state = core_.log.get_state();
-  if (status = check_give_up_recorded(state, *core_.context.directory.get_map()); !status) co_return status.get_error();
+  // A log can outlive every map that records its give-up.
+  if (!get_lineage(*core_.context.directory.get_map()).descends_from(find_log_lineage(state.epoch_starts)))
+    co_return make_error(ErrorCode::kLogDiverged, "the cluster map lacks a give-up; run wintrail admin restore-log");
   const auto is_missing = [this](const LoggedPart& part) { return core_.parts.is_missing(part); };
   std::set<PartId> ids;
   for (const ObsoleteObject& object : state.tier.obsolete_objects) {

@@ -55,6 +55,23 @@ Task<Status> ObjectScrubber::read_object(RemoteObject object, ChunkConsumer cons
                          std::move(consume));
 }
 
+Task<Status> ObjectScrubber::verify_object(LoggedPart part) {
+  Status status = co_await read_object(*part.remote_object);
+  // Damage in transit differs from one read to the next, and so does the checksum in its message.
+  if (!status && status.get_error().code == ErrorCode::kCorrupt) {
+    const Error first_error = std::exchange(status, co_await read_object(*part.remote_object)).get_error();
+    if (!status && status.get_error().message == first_error.message)
+      status = Error{ErrorCode::kObjectLost, first_error.message};
+  }
+  if (status) {
+    lost_ids_.erase(part.id);
+  } else if (status.get_error().code == ErrorCode::kObjectLost && find_remote_part(part.id) != nullptr &&
+             lost_ids_.insert(part.id).second) {
+    spdlog::error("shard {}: {}", log_.get_shard(), status.get_error().message);
+  }
+  co_return status;
+}
+
 Task<> ObjectScrubber::verify_suspects() {
   TimePoint listing_time = context_.get_time() + kFirstListingDelay;
   for (TimePoint recheck_time;;) {
@@ -70,21 +87,9 @@ Task<> ObjectScrubber::verify_suspects() {
     for (const PartId id : std::exchange(suspect_ids_, {})) {
       const LoggedPart* const part = find_remote_part(id);
       if (part == nullptr) continue;
-      const RemoteObject object = *part->remote_object;
-      Status status = co_await read_object(object);
-      // Damage in transit differs from one read to the next, and so does the checksum in its message.
-      if (!status && status.get_error().code == ErrorCode::kCorrupt) {
-        const Error first_error = std::exchange(status, co_await read_object(object)).get_error();
-        if (!status && status.get_error().message == first_error.message)
-          status = Error{ErrorCode::kObjectLost, first_error.message};
-      }
-      if (status) {
-        lost_ids_.erase(id);
-      } else if (status.get_error().code != ErrorCode::kObjectLost) {
-        if (!lost_ids_.contains(id)) suspect_ids_.insert(id);
-      } else if (find_remote_part(id) != nullptr && lost_ids_.insert(id).second) {
-        spdlog::error("shard {}: {}", log_.get_shard(), status.get_error().message);
-      }
+      const Status status = co_await verify_object(*part);
+      if (!status && status.get_error().code != ErrorCode::kObjectLost && !lost_ids_.contains(id))
+        suspect_ids_.insert(id);
     }
     // Damaged objects are read for at most a tenth of the time.
     recheck_time = context_.get_time() + std::max(kRecheckInterval, 10 * (context_.get_time() - start_time));

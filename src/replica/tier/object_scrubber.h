@@ -15,6 +15,8 @@ class ObjectScrubber {
 
   // Verifies the object of a target part in the background. Does nothing for any other part.
   void report_suspect_object(const LoggedPart& part);
+  // Reads a target part's object now, and records the result. Fails with kObjectLost if it is missing or damaged.
+  Task<Status> verify_object(LoggedPart part);
   // The target parts whose objects were lost at their last verification.
   const std::set<PartId>& get_lost_ids() const { return lost_ids_; }
   // Empty if none is lost.

@@ -31,6 +31,15 @@ Task<Status> download_object(NodeContext& context, ObjectAddress address, uint64
                        address.name, actual->get_value(), checksum);
 }
 
+Task<Result<SharedBytes>> read_stored_stub(NodeContext& context, LoggedPart stub) {
+  return run_object_work(context.runtime, [client = context.objects, stub = std::move(stub)] {
+    const RemoteObject& object = *stub.remote_object;
+    return SharedBytes(client->read_range(
+        object.address, object.byte_count - stub.summary.byte_count, stub.summary.byte_count,
+        [&](std::string_view candidate) { return compute_checksum(candidate) == stub.summary.checksum; }));
+  });
+}
+
 Task<Result<ObjectSizes>> list_objects(NodeContext& context, ObjectAddress directory) {
   return run_object_work(context.runtime, [client = context.objects, directory = std::move(directory)] {
     return client->list_objects(directory);

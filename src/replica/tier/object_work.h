@@ -34,6 +34,9 @@ using ChunkConsumer = std::function<Task<Status>(SharedBytes chunk)>;
 Task<Status> download_object(NodeContext& context, ObjectAddress address, uint64_t byte_count, uint64_t checksum,
                              ChunkConsumer consume = {});
 
+// An object ends with a copy of its stub.
+Task<Result<SharedBytes>> read_stored_stub(NodeContext& context, LoggedPart stub);
+
 Task<Result<std::map<std::string, uint64_t>>> list_objects(NodeContext& context, ObjectAddress directory);
 
 // Reads again from each location whose last read has failed, so that the status shows its recovery. Never returns.
