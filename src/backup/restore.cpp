@@ -1,17 +1,21 @@
 #include "backup/restore.h"
 
+#include "backup/restored_tier.h"
 #include "common/encoding.h"
 #include "common/units.h"
+#include "coordination/map_ancestry.h"
 #include "coordination/placement.h"
 #include "replica/membership/replica_seeder.h"
 #include "shard_state/log_report.h"
 #include "shard_state/retention_policy.h"
+#include "tier/location.h"
 
 namespace wintrail {
 namespace {
 
 // The runs of restore-log that the old cluster may have had since the backup.
 constexpr uint64_t kReservedEpochCount = 100;
+constexpr Duration kDefaultTierAge = 6h;
 
 // Passes the positions that the old cluster has given out since the backup. It also advances by one for each
 // microsecond of the backup's age, which is faster than any log, so it passes those of earlier restores too.
@@ -39,6 +43,152 @@ void check_retention(const Manifest& manifest, Duration retention) {
                 format_duration(std::chrono::ceil<std::chrono::days>(Duration(now_ns - oldest_time_ns) + 24h)),
                 format_duration(retention));
 }
+
+// The backup's own location is no default: the new nodes may lack its credentials, or the operator may mean to leave
+// it.
+std::optional<TierSetting> select_tiering(const ClusterMap& map, const RestoreOptions& options) {
+  if (options.tier_location.empty()) return std::nullopt;
+  const Duration min_age = options.tier_age.value_or(map.tiering ? map.tiering->min_age : kDefaultTierAge);
+  check_tier_age(min_age);
+  return TierSetting{parse_tier_location(options.tier_location), min_age};
+}
+
+// Fills the directories of one node's replicas.
+class NodeSeeder {
+ public:
+  NodeSeeder(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
+             const std::string& data_directory, const TransferOptions& options)
+      : specification_(specification),
+        file_system_(file_system),
+        temporary_directory_(data_directory + "/restored_parts"),
+        options_(options),
+        repository_(open_object_store(specification.location), options.retry_timeout),
+        manifest_(repository_.read_manifest(specification.backup)),
+        tier_(specification, options.retry_timeout) {
+    tier_.check_location(data_directory);
+    const ClusterMap& map = specification.map;
+    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+      const ReplicaSet& nodes = map.shards[shard.value].replicas;
+      if (!contains_node(nodes, node)) continue;
+      const ReplicaSeeder seeder(file_system, data_directory, map.cluster_id, shard);
+      if (!seeder.has_log()) add_replica(shard, seeder, std::ranges::find(nodes, node) - nodes.begin());
+    }
+  }
+
+  TransferProgress seed_replicas() {
+    const std::vector<FileJob> jobs = list_jobs();
+    uint64_t expected_bytes = 0;
+    for (const FileJob& job : jobs) expected_bytes += job.stored.file.byte_count;
+    TransferPool pool(options_, expected_bytes);
+    if (specification_.map.tiering) file_system_.create_directories(temporary_directory_);
+    pool.run_jobs(0, jobs.size(), [&](size_t index) {
+      jobs[index].part_index ? restore_tiered_part(jobs[index], pool) : restore_local_file(jobs[index].stored, pool);
+    });
+    if (specification_.map.tiering) file_system_.remove_path(temporary_directory_);
+    for (const auto& [shard, replica] : replicas_) {
+      std::vector<LoggedPart> stubs;
+      std::ranges::copy_if(replica.parts, std::back_inserter(stubs), &LoggedPart::is_remote);
+      if (!replica.has_recorded_stubs) tier_.record_stubs(shard, stubs);
+      replica.seeder.write_log(make_restored_log(manifest_, specification_, shard, stubs));
+    }
+    return pool.get_progress();
+  }
+
+ private:
+  struct SeededReplica {
+    ReplicaSeeder seeder;
+    // Among the shard's replicas.
+    size_t rank = 0;
+    ShardState state;
+    // Those that are due, in block order. Each becomes its stub once that is known.
+    std::vector<LoggedPart> parts;
+    bool has_recorded_stubs = false;
+  };
+  struct FileJob {
+    StoredFile stored;
+    // In SeededReplica::parts. Empty for a file that stays local.
+    std::optional<size_t> part_index;
+  };
+
+  void add_replica(ShardId shard, const ReplicaSeeder& seeder, size_t rank) {
+    SeededReplica replica{seeder, rank, decode_value<ShardState>(manifest_.shards.at(shard.value).state)};
+    if (auto stubs = tier_.find_stubs(shard, replica.state)) {
+      replica.parts = std::move(*stubs);
+      replica.has_recorded_stubs = true;
+    } else {
+      std::ranges::copy_if(replica.state.parts, std::back_inserter(replica.parts),
+                           std::bind_front(&RestoredTier::is_due, &tier_));
+    }
+    replicas_.emplace(shard, std::move(replica));
+  }
+
+  // Each replica uploads a third of the parts first. It then takes the others from the end, and so finds most of them
+  // uploaded if its peers run too.
+  std::vector<FileJob> list_jobs() const {
+    std::map<std::pair<ShardId, PartId>, size_t> part_indexes;
+    for (const auto& [shard, replica] : replicas_) {
+      for (size_t index = 0; index < replica.parts.size(); ++index)
+        part_indexes[{shard, replica.parts[index].id}] = index;
+    }
+    std::vector<FileJob> jobs;
+    std::vector<FileJob> peer_jobs;
+    for (const StoredFile& stored : manifest_.list_files()) {
+      if (!replicas_.contains(stored.shard)) continue;
+      const auto index = part_indexes.find({stored.shard, stored.file.id});
+      if (index == part_indexes.end()) {
+        jobs.push_back({stored});
+        continue;
+      }
+      const size_t replica_count = specification_.map.shards[stored.shard.value].replicas.size();
+      (index->second % replica_count == replicas_.at(stored.shard).rank ? jobs : peer_jobs)
+          .push_back({stored, index->second});
+    }
+    std::ranges::reverse_copy(peer_jobs, std::back_inserter(jobs));
+    return jobs;
+  }
+
+  void download_file(const StoredFile& stored, TransferPool& pool, WritableFile& output) const {
+    repository_.read_file(stored, options_.retry_timeout, [&](std::string_view bytes) {
+      output.append_bytes(bytes);
+      pool.record_copied_bytes(bytes.size());
+    });
+  }
+
+  void restore_local_file(const StoredFile& stored, TransferPool& pool) const {
+    const ReplicaSeeder& seeder = replicas_.at(stored.shard).seeder;
+    if (seeder.has_file(stored.file)) return pool.record_reused_bytes(stored.file.byte_count);
+    seeder.write_file(stored.file, [&](WritableFile& output) { download_file(stored, pool, output); });
+  }
+
+  void restore_tiered_part(const FileJob& job, TransferPool& pool) {
+    const ShardId shard = job.stored.shard;
+    SeededReplica& replica = replicas_.at(shard);
+    LoggedPart& part = replica.parts[*job.part_index];
+    bool is_downloaded = false;
+    if (!part.is_remote()) {
+      const std::string path = fmt::format("{}/{}-{:016x}", temporary_directory_, shard, part.id);
+      part = tier_.upload_part(shard, replica.state, part, file_system_, path, [&](WritableFile& output) {
+        is_downloaded = true;
+        download_file(job.stored, pool, output);
+      });
+    }
+    if (!is_downloaded) pool.record_reused_bytes(job.stored.file.byte_count);
+    const ShardFile file{part.id, part.summary.byte_count, part.summary.checksum};
+    if (replica.seeder.has_file(file)) return;
+    // Otherwise the cluster has deleted the object since, or the bootstrap refuses its absence.
+    if (const std::optional<std::string> bytes = tier_.read_stub_file(part))
+      replica.seeder.write_file(file, [&](WritableFile& output) { output.append_bytes(*bytes); });
+  }
+
+  const RestoreSpecification& specification_;
+  FileSystem& file_system_;
+  std::string temporary_directory_;
+  const TransferOptions& options_;
+  BackupRepository repository_;
+  Manifest manifest_;
+  RestoredTier tier_;
+  std::map<ShardId, SeededReplica> replicas_;
+};
 
 }  // namespace
 
@@ -70,29 +220,36 @@ RestoreSpecification select_backup(const RestoreOptions& options) {
                   "backup {} was taken before its cluster had a retention; pass --restore-retention", entry.number);
   }
   const Position first_position = select_first_position(manifest, map.epoch);
-  return {repository.get_location(), entry, std::move(map), first_position};
+  map.tiering = select_tiering(map, options);
+  const Duration tier_time =
+      std::chrono::system_clock::now().time_since_epoch() - map.tiering.value_or(TierSetting()).min_age;
+  return {repository.get_location(), entry, std::move(map), first_position, tier_time.count()};
 }
 
 void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes) {
   ClusterMap& map = specification.map;
   map.cluster_id = cluster_id;
+  map.bootstrap_id = 0;
   map.epoch = Epoch((specification.first_position.value / kPositionsPerEpoch) + 1);
   map.first_position = specification.first_position;
   map.format_version = kClusterFormatVersion;
   map.are_merges_paused = map.is_rebalancing = false;
-  // The new nodes may lack its credentials, and the operator may mean to leave that location.
-  map.tiering.reset();
+  // No disk of the new cluster has been given up.
+  map.collection_lineage_id = get_lineage(map).get_id();
   map.nodes = std::move(nodes);
   place_shards(map, map.shards.size());
 }
 
-Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecification& specification, ShardId shard) {
+Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecification& specification, ShardId shard,
+                             std::span<const LoggedPart> stubs) {
   const ClusterMap& map = specification.map;
   const ShardImage& image = manifest.shards.at(shard.value);
   Checkpoint checkpoint{map.epoch, decode_value<ShardState>(image.state)};
   ShardState& state = checkpoint.state;
   state.replicas = map.shards.at(shard.value).replicas;
   state.previous_replicas.clear();
+  for (const LoggedPart& stub : stubs)
+    state.parts[find_target_parts(state, stub.blocks).data() - state.parts.data()] = stub;
   state.map_version = 0;
   // Otherwise a node of the old cluster that reaches the new store could take this log for its own, and append to it.
   state.head.hash.value ^= map.cluster_id.value;
@@ -108,37 +265,27 @@ Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecificatio
   return checkpoint;
 }
 
+std::vector<std::vector<LoggedPart>> read_restored_stubs(const Manifest& manifest,
+                                                         const RestoreSpecification& specification) {
+  const RestoredTier tier(specification, TransferOptions().retry_timeout);
+  tier.check_location("");
+  std::vector<std::vector<LoggedPart>> shard_stubs;
+  for (ShardId shard; shard.value < manifest.shards.size(); shard = shard + 1) {
+    auto stubs = tier.find_stubs(shard, decode_value<ShardState>(manifest.shards[shard.value].state));
+    if (!stubs) {
+      throw_failure(ErrorCode::kConflict,
+                    "no node has uploaded the parts of shard {}; run wintrail cluster restore-node for its nodes first",
+                    shard);
+    }
+    tier.check_presence(shard, *stubs);
+    shard_stubs.push_back(std::move(*stubs));
+  }
+  return shard_stubs;
+}
+
 TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
                            const std::string& data_directory, const TransferOptions& options) {
-  const BackupRepository repository(open_object_store(specification.location), options.retry_timeout);
-  const Manifest manifest = repository.read_manifest(specification.backup);
-  const ClusterMap& map = specification.map;
-  std::map<ShardId, ReplicaSeeder> seeders;
-  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    if (!contains_node(map.shards[shard.value].replicas, node)) continue;
-    const ReplicaSeeder seeder(file_system, data_directory, map.cluster_id, shard);
-    if (!seeder.has_log()) seeders.emplace(shard, seeder);
-  }
-  auto files = manifest.list_files();
-  std::erase_if(files, [&](const StoredFile& stored) { return !seeders.contains(stored.shard); });
-  uint64_t expected_bytes = 0;
-  for (const StoredFile& stored : files) expected_bytes += stored.file.byte_count;
-
-  TransferPool pool(options, expected_bytes);
-  pool.run_jobs(0, files.size(), [&](size_t index) {
-    const ShardFile& file = files[index].file;
-    const ReplicaSeeder& seeder = seeders.at(files[index].shard);
-    if (seeder.has_file(file)) return pool.record_reused_bytes(file.byte_count);
-    const auto download_file = [&](WritableFile& output) {
-      repository.read_file(files[index], options.retry_timeout, [&](std::string_view bytes) {
-        output.append_bytes(bytes);
-        pool.record_copied_bytes(bytes.size());
-      });
-    };
-    seeder.write_file(file, download_file);
-  });
-  for (const auto& [shard, seeder] : seeders) seeder.write_log(make_restored_log(manifest, specification, shard));
-  return pool.get_progress();
+  return NodeSeeder(specification, node, file_system, data_directory, options).seed_replicas();
 }
 
 }  // namespace wintrail

@@ -14,6 +14,10 @@ struct RestoreOptions {
   std::optional<uint32_t> backup_number;  // The newest by default.
   // Replaces the backup's retention. Required if that would expire lines at once.
   std::optional<Duration> retention;
+  // Where the new cluster keeps its older parts. Without it, every part goes to the disks.
+  std::string tier_location;
+  // By default that of the backup's cluster, or 6h.
+  std::optional<Duration> tier_age;
 };
 
 // What the nodes and the store of the new cluster must agree on.
@@ -23,6 +27,8 @@ struct RestoreSpecification {
   ClusterMap map;
   // Where every shard's log continues. It is 0 in the file of an earlier release.
   Position first_position;
+  // If the map has tiering, the parts from before this insert time are restored to objects.
+  int64_t tier_time_ns = 0;
 };
 
 // Checks that the backup is complete. The result still needs assign_restored_shards.
@@ -30,8 +36,12 @@ RestoreSpecification select_backup(const RestoreOptions& options);
 // Places the shards on the nodes of the new cluster. Every other setting stays as in the backup.
 void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes);
 
-// The log with which `shard` starts, in the store and on its replicas.
-Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecification& specification, ShardId shard);
+// The log with which `shard` starts, in the store and on its replicas. `stubs` replace the parts with their ids.
+Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecification& specification, ShardId shard,
+                             std::span<const LoggedPart> stubs = {});
+// Returns the stubs of each shard for make_restored_log. Throws unless the nodes have uploaded all of their objects.
+std::vector<std::vector<LoggedPart>> read_restored_stubs(const Manifest& manifest,
+                                                         const RestoreSpecification& specification);
 
 // Skips what an earlier call has written, and any replica that already has a log.
 TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,

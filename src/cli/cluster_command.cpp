@@ -44,6 +44,17 @@ void add_restore_options(CLI::App& command, RestoreOptions& options) {
   command.add_option_function<std::string>("--restore-retention", set_retention, "Replaces the backup's retention")
       ->type_name("DURATION")
       ->needs(location);
+  CLI::Option* tier_location =
+      command.add_option("--restore-tiering", options.tier_location, "Restore older lines to this object storage")
+          ->type_name("LOCATION")
+          ->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; })
+          ->needs(location);
+  const auto set_tier_age = [&options](const std::string& text) { options.tier_age = parse_duration(text); };
+  command
+      .add_option_function<std::string>("--restore-tiering-after", set_tier_age,
+                                        "Their age (default: the backup's, or 6h)")
+      ->type_name("DURATION")
+      ->needs(tier_location);
 }
 
 void add_set_option(CLI::App& command, std::vector<std::string>& assignments) {

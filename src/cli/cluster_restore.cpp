@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "backup/restored_tier.h"
 #include "cli/backup_actions.h"
 #include "cli/terminal.h"
 #include "common/encoding.h"
@@ -12,6 +13,7 @@
 #include "disk/posix_file_system.h"
 #include "server/identity_file.h"
 #include "server/toml.h"
+#include "tier/location.h"
 
 namespace wintrail {
 namespace {
@@ -19,6 +21,12 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kFileName = "restore";
+
+bool has_tiering(const ClusterMap& map, const RestoreOptions& options) {
+  return options.tier_location.empty() ||
+         (map.tiering && *map.tiering == TierSetting{parse_tier_location(options.tier_location),
+                                                     options.tier_age.value_or(map.tiering->min_age)});
+}
 
 }  // namespace
 
@@ -32,6 +40,7 @@ std::optional<RestoreSpecification> select_restore(const RestoreOptions& options
 
 void record_restore(const ClusterConfiguration& configuration, RestoreSpecification specification) {
   assign_restored_shards(specification, configuration.parse_cluster_id(), configuration.read_node_records());
+  RestoredTier(specification, TransferOptions().retry_timeout).write_marker();
   const std::string bytes = make_versioned_record(encode_value(specification));
   configuration.write_file(kFileName, bytes);
   for (const NodeRecord& node : specification.map.nodes) configuration.write_file(node.name + "/" + kFileName, bytes);
@@ -52,7 +61,7 @@ void check_same_restore(const ClusterConfiguration& configuration, const Restore
   const auto recorded = read_recorded_restore(configuration.get_directory());
   if (recorded && recorded->location == open_object_store(options.location)->get_location() &&
       options.backup_number.value_or(recorded->backup.number) == recorded->backup.number &&
-      (!options.retention || options.retention == recorded->map.retention)) {
+      (!options.retention || options.retention == recorded->map.retention) && has_tiering(recorded->map, options)) {
     return;
   }
   throw_failure(ErrorCode::kBadRequest, "a restore builds a new cluster, but {} belongs to an existing one",
@@ -101,6 +110,11 @@ void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const Clus
   const Manifest manifest =
       BackupRepository(open_object_store(specification.location)).read_manifest(specification.backup);
   ClusterMap& map = specification.map;
+  // The nodes have uploaded to the directory of the first bootstrap. Later uploads go to that of this one.
+  const uint64_t bootstrap_id = std::exchange(map.bootstrap_id, 0);
+  const std::vector<std::vector<LoggedPart>> stubs = read_restored_stubs(manifest, specification);
+  map.bootstrap_id = bootstrap_id;
+  RestoredTier(specification, TransferOptions().retry_timeout).write_marker();
   // Addresses may have been edited, and nodes added. A node keeps its index.
   map.nodes = configuration.read_node_records();
   loop.run_task(claim_store(store, map)).throw_if_error();
@@ -108,7 +122,7 @@ void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const Clus
     const LogStore log(store, shard);
     // An interrupted bootstrap may have created the log, and its replicas may have gone on.
     if (*loop.run_task(log.read_head(0s))) continue;
-    loop.run_task(log.replace_log(std::nullopt, make_restored_log(manifest, specification, shard),
+    loop.run_task(log.replace_log(std::nullopt, make_restored_log(manifest, specification, shard, stubs[shard.value]),
                                   {.incarnation = incarnation}))
         .throw_if_error();
   }

@@ -1,43 +1,23 @@
 #include "server/tiering_endpoint.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "common/units.h"
-#include "common/utf8.h"
 #include "coordination/placement.h"
 #include "recovery/collection_consent.h"
 #include "replica/map_exchange.h"
 #include "replica/tier/location_probe.h"
 #include "server/parameters.h"
 #include "server/responses.h"
+#include "tier/location.h"
 
 namespace wintrail {
 namespace {
 
-// Each tiered part's entry holds it.
-constexpr size_t kMaxLocationBytes = 512;
 // Below it, queries of the last hour may read objects.
 constexpr Duration kMinUnconfirmedAge = 2h;
-constexpr Duration kMaxAge = std::chrono::days(36'500);
 constexpr Duration kProbeTimeout = 2min;
-
-std::string parse_location(const HttpRequest& request) {
-  std::string location(request.find_parameter("location").value_or(""));
-  while (location.ends_with('/')) location.pop_back();
-  // A relative path would mean another directory on each node.
-  if ((!absl::StartsWithIgnoreCase(location, "s3://") && !absl::StartsWithIgnoreCase(location, "file:///")) ||
-      location.size() > kMaxLocationBytes || repair_utf8(location) != location ||
-      std::ranges::any_of(location, absl::ascii_iscntrl)) {
-    throw_failure(ErrorCode::kBadRequest,
-                  "location must be s3://BUCKET/PREFIX or file:///DIRECTORY, in at most {} bytes of printable UTF-8",
-                  kMaxLocationBytes);
-  }
-  std::transform(location.begin(), std::ranges::find(location, ':'), location.begin(), absl::ascii_tolower);
-  return location;
-}
 
 void check_setting(const ClusterMap& map, const TierSetting& setting) {
   if (!map.has_newest_format())
@@ -76,9 +56,9 @@ Task<Status> probe_location(NodeEnvironment environment, std::string location) {
 }  // namespace
 
 Task<HttpResponse> set_tiering(NodeEnvironment environment, HttpRequest request) {
-  const TierSetting setting{parse_location(request), parse_duration(request.find_parameter("after").value_or("6h"))};
-  if (setting.min_age < 1s || setting.min_age > kMaxAge)
-    throw_failure(ErrorCode::kBadRequest, "after must be from 1s to {}, such as 6h", format_duration(kMaxAge));
+  const TierSetting setting{parse_tier_location(request.find_parameter("location").value_or("")),
+                            parse_duration(request.find_parameter("after").value_or("6h"))};
+  check_tier_age(setting.min_age);
   const bool needs_confirmation = setting.min_age < kMinUnconfirmedAge;
   const bool is_dry_run = get_boolean_parameter(request, "dry_run");
   (co_await environment.directory.refresh_map()).throw_if_error();

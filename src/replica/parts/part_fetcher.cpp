@@ -240,7 +240,8 @@ Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> 
   if (co_await reproduce_merge(part)) co_return Ok{};
   if (part.is_remote() && core_.parts.is_missing(part)) {
     const auto file = co_await download_stub(core_, part);
-    if (!file) co_return make_error(ErrorCode::kDataUnavailable, "its object has a copy, but {}", file.get_error().message);
+    if (!file)
+      co_return make_error(ErrorCode::kDataUnavailable, "its object has a copy, but {}", file.get_error().message);
     install_part(part, *file);
     co_return Ok{};
   }

@@ -1,9 +1,8 @@
 #include "replica/tier/location_probe.h"
 
-#include <filesystem>
-
 #include "object_store/retry.h"
 #include "replica/tier/object_work.h"
+#include "tier/location.h"
 
 namespace wintrail {
 namespace {
@@ -14,20 +13,6 @@ constexpr std::string_view kProbeText = "probe";
 
 void write_probe(ObjectStore& store, const std::string& name) {
   store.write_object(name, kProbeText.size(), [] { return std::string(kProbeText); }, kRetryTimeout);
-}
-
-// A write would create a mistyped directory, and some servers a mistyped bucket.
-void check_root(ObjectStore& store, const std::string& directory, const std::string& data_directory) {
-  store.list_objects(directory, kRetryTimeout);
-  const std::string root = store.get_location();
-  if (!root.starts_with('/')) return;
-  std::error_code ignored_error;
-  if (!std::filesystem::is_directory(root, ignored_error))
-    throw_failure(ErrorCode::kNotFound, "{} is not a directory", root);
-  // An operator may erase a data directory, because its other replicas have everything in it.
-  const std::string data_path = std::filesystem::weakly_canonical(data_directory, ignored_error);
-  if ((root + "/").starts_with(data_path + "/"))
-    throw_failure(ErrorCode::kBadRequest, "it is inside the data directory {}", data_directory);
 }
 
 void check_operations(ObjectStore& store, const std::string& directory, const std::string& token_name,
@@ -59,7 +44,7 @@ Task<Status> serve_location_probe(NodeContext& context, ProbeLocationRequest req
                            const std::unique_ptr<ObjectStore> store = open_store(request.location);
                            const std::string token_name = format_object_name(directory, PartId(request.token_id));
                            if (request.step <= ProbeStep::kCheck) {
-                             check_root(*store, directory, data_directory);
+                             check_location_root(*store, directory, data_directory);
                              if (request.is_in_use) client->check_marker({request.location, directory});
                            }
                            if (request.step == ProbeStep::kWriteToken) return write_probe(*store, token_name);

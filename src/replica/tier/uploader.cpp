@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/tier/object_work.h"
+#include "replica/tier/stub_options.h"
 #include "replica/tier/upload_policy.h"
 #include "shard_state/tier_fold.h"
 #include "tier/object_builder.h"
@@ -23,8 +24,6 @@ constexpr uint64_t kMinVerifiedBytesPerSecond = 500'000;
 // count, a replica waits kSlowRetryDelay longer after a failure.
 constexpr size_t kMaxUncollectedUploadCount = 64;
 constexpr Duration kSlowRetryDelay = 10min;
-// A sender's clock counts as wrong from this far ahead.
-constexpr Duration kMaxClockLead = 1h;
 
 }  // namespace
 
@@ -129,15 +128,6 @@ Task<Status> Uploader::begin_upload(PendingUpload upload) {
   co_return co_await quorum_.confirm_blocks({}, context.get_time() + kConfirmTimeout);
 }
 
-// With this margin, neither a clock's error nor a replica's lag makes a writer read keys from the object.
-bool Uploader::is_in_key_window(const LoggedPart& part) const {
-  const ShardState& state = core_.log.get_state();
-  const ReplicaOptions& options = core_.context.options;
-  const int64_t time_ns = std::min(core_.log.get_time_bounds().min_time_ns, state.parts.back().max_insert_time_ns);
-  return part.blocks.last + (2 * options.deduplication_blocks) > state.blocks.last ||
-         part.max_insert_time_ns + (2 * options.deduplication_time.count()) >= time_ns;
-}
-
 Task<Result<LoggedPart>> Uploader::write_object(VisiblePart source, PendingUpload upload,
                                                 std::shared_ptr<PartFileWriter> writer) {
   NodeContext& context = core_.context;
@@ -146,7 +136,8 @@ Task<Result<LoggedPart>> Uploader::write_object(VisiblePart source, PendingUploa
   const absl::Cleanup cancel_write = [&] { *is_cancelled = true; };
   TaskGroup<Result<LoggedPart>> write(context.runtime);
   if (is_pending()) {
-    const StubOptions options{is_in_key_window(source.part), source.part.max_insert_time_ns + kMaxClockLead.count()};
+    const StubOptions options = select_stub_options(core_.log.get_state(), source.part, context.options,
+                                                    core_.log.get_time_bounds().min_time_ns);
     write.spawn_task(
         run_object_work(context.runtime, [=, &file_system = context.file_system, client = context.objects] {
           const auto input = source.make_input(file_system);

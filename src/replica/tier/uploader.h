@@ -34,7 +34,6 @@ class Uploader {
   Task<Result<LoggedPart>> write_object(VisiblePart source, PendingUpload upload,
                                         std::shared_ptr<PartFileWriter> writer);
   Task<Status> verify_at_peer(RemoteObject object);
-  bool is_in_key_window(const LoggedPart& part) const;
 
   ShardCore& core_;
   Quorum& quorum_;

@@ -1,0 +1,56 @@
+// Restores a backup's older parts as tiered ones, so that they never need room on the disks all at once. Blocks, and
+// throws Failure.
+//
+// The log of a restored shard must be equal on its three nodes and in the store, and a stub's description is known only
+// once its part has been read. So the descriptions are shared through the cluster's directory in the object storage:
+//
+//   restore/<shard>-<part id>   the stub of one part, once its object has been written and read back
+//   restore/<shard>             all stubs of the shard. No node uploads a part of a shard that has this record.
+//
+// A stub keeps its part's id, by which a mask refers to it. Two nodes that upload one part write the same bytes.
+#pragma once
+
+#include "backup/restore.h"
+#include "shard_state/shard_state.h"
+
+namespace wintrail {
+
+// Thread-safe. Without ClusterMap::tiering, it tiers no part and sends no request.
+class RestoredTier {
+ public:
+  // Passes the bytes of a part to the file.
+  using PartDownload = std::function<void(WritableFile& output)>;
+
+  RestoredTier(const RestoreSpecification& specification, Duration retry_timeout);
+
+  // For the machine that plans the restore. Every node then finds the marker, which shows that it has the same
+  // location.
+  void write_marker() const;
+  void check_location(const std::string& data_directory) const;
+
+  bool is_due(const LoggedPart& part) const;
+  // Returns the stub of `part`, which is in `state`. Unless some node has uploaded the part, it is downloaded to
+  // `temporary_path`, uploaded, and removed.
+  LoggedPart upload_part(ShardId shard, const ShardState& state, const LoggedPart& part, FileSystem& file_system,
+                         const std::string& temporary_path, const PartDownload& download_part) const;
+  // Returns std::nullopt if the object is gone, which the running cluster may have deleted.
+  std::optional<std::string> read_stub_file(const LoggedPart& stub) const;
+
+  // Returns the stubs of the due parts of `state`, or std::nullopt if no node has finished the shard.
+  std::optional<std::vector<LoggedPart>> find_stubs(ShardId shard, const ShardState& state) const;
+  void record_stubs(ShardId shard, const std::vector<LoggedPart>& stubs) const;
+  void check_presence(ShardId shard, const std::vector<LoggedPart>& stubs) const;
+
+ private:
+  std::optional<std::vector<LoggedPart>> read_record(const std::string& name) const;
+  void write_record(const std::string& name, const std::vector<LoggedPart>& stubs) const;
+  void verify_object(const RemoteObject& object) const;
+
+  std::string location_;
+  std::string cluster_directory_;
+  int64_t tier_time_ns_ = INT64_MIN;
+  Duration retry_timeout_;
+  std::unique_ptr<ObjectStore> store_;
+};
+
+}  // namespace wintrail
