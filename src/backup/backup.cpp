@@ -18,6 +18,8 @@ namespace {
 constexpr uint64_t kMaxChunkBytes = uint64_t{1} << 20;
 // Each job requests a chunk this often even at a low bandwidth, which keeps its progress visible.
 constexpr uint64_t kMinChunksPerSecond = 8;
+// The round trips to object storage limit each to about 20 MB/s.
+constexpr uint32_t kRemoteFilesPerShard = 4;
 
 HttpRequest make_request(std::string method, std::string_view name,
                          std::initializer_list<std::pair<const char*, uint64_t>> parameters = {}) {
@@ -195,15 +197,27 @@ class BackupRun {
     HttpRequest release = make_request("POST", "release", {{"lease", lease.id}});
     const absl::Cleanup release_lease = [&] { std::ignore = capture_failure([&] { client(release); }); };
     const std::jthread renewer([&](const std::stop_token& stop) { renew_lease(source, lease, stop); });
-    for (const ShardFile& file : lease.image.files) {
-      if (finished_files.contains(file.id)) continue;
-      const Status status = capture_failure([&] { store_file(locate_file(shard, file), client, lease.id); });
+    std::mutex mutex;
+    const auto copy_file = [&](const ShardFile& file, const NodeClient& file_client) {
+      const Status status = capture_failure([&] { store_file(locate_file(shard, file), file_client, lease.id); });
+      const std::scoped_lock lock(mutex);
       if (!status && status.get_error().code == ErrorCode::kCorrupt) {
-        release.parameters.emplace_back("suspect_file", fmt::to_string(file.id.value));
+        if (release.parameters.size() == 1)
+          release.parameters.emplace_back("suspect_file", fmt::to_string(file.id.value));
         throw Failure({ErrorCode::kUnreachable, status.get_error().message});
       }
       status.throw_if_error();
       finished_files.insert(file.id);
+    };
+    std::vector<ShardFile> remote_files;
+    for (const ShardFile& file : lease.image.files) {
+      if (finished_files.contains(file.id)) continue;
+      lease.remote_ids.contains(file.id) ? remote_files.push_back(file) : copy_file(file, client);
+    }
+    if (!remote_files.empty()) {
+      TransferPool({.concurrency = kRemoteFilesPerShard}, 0).run_jobs(0, remote_files.size(), [&](size_t index) {
+        copy_file(remote_files[index], connect_to_source(source));
+      });
     }
     return lease.image;
   }

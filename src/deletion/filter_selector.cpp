@@ -113,7 +113,14 @@ Task<Result<RowMask>> select_rows(std::shared_ptr<FilterScan> filter, std::share
 }  // namespace
 
 RowSelector make_filter_selector(Runtime& runtime, FileSystem& file_system, const DeleteLinesRequest& request) {
-  return std::bind_front(select_rows, std::make_shared<FilterScan>(runtime, file_system, request));
+  const auto make_filter = [&runtime, &file_system, request] {
+    return std::make_shared<FilterScan>(runtime, file_system, request);
+  };
+  // A FilterScan runs one slice at a time.
+  return [make_filter, local_filter = make_filter()](std::shared_ptr<const Snapshot> snapshot,
+                                                     const VisiblePart& visible, BlockRange blocks) {
+    return select_rows(visible.part.is_remote() ? make_filter() : local_filter, std::move(snapshot), visible, blocks);
+  };
 }
 
 }  // namespace wintrail

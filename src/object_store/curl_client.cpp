@@ -21,6 +21,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr long kConnectTimeoutSeconds = 10;
 constexpr long kBufferBytes = 512 << 10;
+// Hundreds of ranges may be in flight.
+constexpr long kRangeBufferBytes = 64 << 10;
 constexpr size_t kMaxErrorBytes = 16 << 10;
 // These come with a status below 500, but mean throttling, contention or damage in transit.
 constexpr auto kTransientCodes = std::to_array<std::string_view>(
@@ -202,7 +204,7 @@ std::string CurlClient::perform_request(const char* method, const std::string& u
   curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
   curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, Exchange::check_progress);
   curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &exchange);
-  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kBufferBytes);
+  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, exchange.byte_count ? kRangeBufferBytes : kBufferBytes);
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
   curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, Exchange::receive_header_line);
   curl_easy_setopt(handle, CURLOPT_HEADERDATA, &exchange);

@@ -1,6 +1,7 @@
 // A shard at one position, as a backup stores it. These structs are part of the manifest's format.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct ShardImage {
 struct BackupLease {
   uint64_t id = 0;
   ShardImage image;
+  // The files that the node reads from object storage.
+  std::set<PartId> remote_ids;
 };
 
 }  // namespace wintrail

@@ -37,7 +37,6 @@ enum class WorkClass : uint8_t {
   kLargeMerge,
 };
 inline constexpr size_t kWorkClassCount = static_cast<size_t>(WorkClass::kLargeMerge) + 1;
-inline constexpr size_t kRemoteReadThreadCount = 64;
 
 // Where a work item queues.
 struct WorkTag {

@@ -59,9 +59,10 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kDeferredHandshake:
       return {"tls-deferred", WorkPriority::kBackground, core_count / 2};
     case WorkClass::kRemoteRead:
-      return make_blocking_policy("remote-read", WorkPriority::kBackground, kRemoteReadThreadCount);
+      // An id lookup over 30 days takes 3,300 round trips on each shard. ComputePermits bounds their use of the cores.
+      return make_blocking_policy("remote-read", WorkPriority::kBackground, 512);
     case WorkClass::kObjectTransfer:
-      return make_blocking_policy("object-transfer", WorkPriority::kBackground, 16);
+      return make_blocking_policy("object-transfer", WorkPriority::kBackground, 32);
     case WorkClass::kLargeMerge:
       return {"large-merge", WorkPriority::kBackground, (core_count + 1) / 2};
   }

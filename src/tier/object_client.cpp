@@ -84,7 +84,9 @@ std::string ObjectClient::read_range(const ObjectAddress& address, uint64_t offs
                                      const Verifier& is_intact) {
   Location& location = open_location(address.location);
   const int max_attempt_count = admit_read(location) ? 1 : kMaxAttemptCount;
+  awaited_byte_count_ += byte_count;
   auto bytes = capture_failure([&] { return retry_read(address, offset, byte_count, is_intact, max_attempt_count); });
+  awaited_byte_count_ -= byte_count;
   const std::scoped_lock lock(mutex_);
   location.failure.reset();
   if (!bytes && bytes.get_error().code == ErrorCode::kObjectUnavailable) {

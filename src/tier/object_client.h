@@ -66,6 +66,8 @@ class ObjectClient {
 
   // For a shutdown.
   void cancel_requests();
+  // Of the running calls of read_range.
+  uint64_t get_awaited_byte_count() const { return awaited_byte_count_; }
   ExtentCache& get_cache() { return cache_; }
   const ObjectStatistics& get_statistics() const { return statistics_; }
 
@@ -90,6 +92,7 @@ class ObjectClient {
   std::function<TimePoint()> get_time_;
   ExtentCache cache_;
   ObjectStatistics statistics_;
+  std::atomic<uint64_t> awaited_byte_count_ = 0;
   std::atomic<bool> is_cancelled_ = false;
   std::mutex mutex_;
   std::map<std::string, Location> locations_;

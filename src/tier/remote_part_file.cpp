@@ -12,8 +12,9 @@ namespace {
 
 using IndexRange = ExtentCache::IndexRange;
 
-// A request reads ahead by at most this much. All threads of kRemoteRead may hold as much at once.
+// A request reads ahead by at most this much, and not at all while the node's requests await kMaxAwaitedBytes.
 constexpr uint64_t kMaxReadAheadBytes = uint64_t{2} << 20;
+constexpr uint64_t kMaxAwaitedBytes = uint64_t{128} << 20;
 constexpr size_t kMaxReadAheadCount = 64;
 
 uint64_t get_end(FileRange range) { return range.offset + range.byte_count; }
@@ -148,7 +149,6 @@ class RemotePartFile final : public ReadableFile {
   SharedBytes load_extent(size_t index, uint64_t end_offset) const {
     RemoteReadScope* const scope = RemoteReadScope::find_current();
     if (scope == nullptr) throw_failure(ErrorCode::kNeedsRemoteRead, "part {:016x} is in object storage", id_);
-    scope->has_waited = true;
     check_format(index < extents_.size(), "no extent contains an offset");
     IndexRange window{index - std::min(index, kMaxReadAheadCount),
                       std::min(index + kMaxReadAheadCount, extents_.size())};
@@ -164,7 +164,8 @@ class RemotePartFile final : public ReadableFile {
                      get_start(index + 1) - get_start(index) <= kMaxIdBucketBytes,
                  "the extent table is malformed");
     // Lookups in the id table are scattered, and an object from a backup ends before it.
-    const uint64_t max_bytes = get_start(index) < get_size() ? kMaxReadAheadBytes : 0;
+    const bool reads_ahead = get_start(index) < get_size() && client_->get_awaited_byte_count() < kMaxAwaitedBytes;
+    const uint64_t max_bytes = reads_ahead ? kMaxReadAheadBytes : 0;
     while (window.first < index && get_start(index + 1) - get_start(window.first) > max_bytes) ++window.first;
     while (window.end > index + 1 &&
            (get_start(window.end) - get_start(index) > max_bytes || get_start(window.end) > get_size())) {
@@ -172,7 +173,7 @@ class RemotePartFile final : public ReadableFile {
     }
     IndexRange needed{index, index + 1};
     while (needed.end < window.end && get_start(needed.end) < end_offset) ++needed.end;
-    return client_->get_cache().load_extent(id_, needed, window, [&](IndexRange range) {
+    const auto fetch_extents = [&](IndexRange range) {
       const uint64_t start = get_start(range.first);
       std::vector<SharedBytes> extents;
       client_->read_range(object_.address, start, get_start(range.end) - start, [&](std::string_view bytes) {
@@ -187,7 +188,9 @@ class RemotePartFile final : public ReadableFile {
         return true;
       });
       return extents;
-    });
+    };
+    return scope->wait_for_storage(
+        [&] { return client_->get_cache().load_extent(id_, needed, window, fetch_extents); });
   }
 
   // Returns where the id table has the byte at `offset` of the part, with the bytes that follow it in both.

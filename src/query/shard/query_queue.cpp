@@ -5,6 +5,7 @@
 
 #include "common/checksum.h"
 #include "common/units.h"
+#include "runtime/cpu.h"
 #include "tier/remote_read_scope.h"
 
 namespace wintrail {
@@ -30,6 +31,10 @@ uint64_t hash_request_shape(const ShardQueryRequest& request) {
 uint64_t draw_query_rank(Runtime& runtime, size_t shard_count) {
   return (runtime.draw_random() % kRanksPerShard + 1) * shard_count;
 }
+
+// A holder may wait for the disk, so a small machine gets more permits than cores.
+QueryQueue::QueryQueue(Runtime& runtime)
+    : runtime_(runtime), remote_permits_(std::make_shared<ComputePermits>(std::max<size_t>(count_usable_cores(), 4))) {}
 
 QueryQueue::Entry::Entry(QueryQueue& queue, const ShardQueryRequest& request, TimePoint deadline,
                          uint64_t& progress_count)
@@ -129,10 +134,11 @@ Task<Status> QueryQueue::Entry::run_remote_slice(SliceFunction function) {
   const WorkTag tag(WorkClass::kRemoteRead, tenant_hash_ + rank_);
   while (true) {
     const uint64_t finished_count = queue_.finished_slice_counts_[tag.work_class];
-    const auto cpu_time = co_await run_cancellable_work(runtime, tag, runtime.get_time() + kProgressPeriod, [function] {
-      const RemoteReadScope scope;
-      return function(kMaxSliceLength);
-    });
+    const auto cpu_time = co_await run_cancellable_work(runtime, tag, runtime.get_time() + kProgressPeriod,
+                                                        [function, permits = queue_.remote_permits_] {
+                                                          const RemoteReadScope scope(permits.get());
+                                                          return function(kMaxSliceLength);
+                                                        });
     if (cpu_time) ++queue_.finished_slice_counts_[tag.work_class];
     if (queue_.finished_slice_counts_[tag.work_class] > finished_count) ++progress_count_;
     if (!cpu_time) continue;

@@ -16,6 +16,8 @@
 
 namespace wintrail {
 
+class ComputePermits;
+
 class QueryQueue {
  public:
   // A request runs as WorkClass::kLongQuery from this cost on.
@@ -27,6 +29,9 @@ class QueryQueue {
   // A cheap request is refused after kMaxStartDelay if this many slices have finished instead of its first.
   static constexpr Duration kMaxStartDelay = 1s;
   static constexpr uint64_t kMaxOvertakingSliceCount = 32;
+
+  // Of one shard request, once it reads objects.
+  static constexpr uint64_t kMaxRemoteSliceCount = 64;
 
   // Runs on a worker thread for about `length`, and returns the CPU time that it took.
   using SliceFunction = std::function<Duration(Duration length)>;
@@ -62,7 +67,7 @@ class QueryQueue {
     bool is_parked_ = false;
   };
 
-  explicit QueryQueue(Runtime& runtime) : runtime_(runtime) {}
+  explicit QueryQueue(Runtime& runtime);
 
   // Of all slices so far.
   Duration get_cpu_time() const { return cpu_time_; }
@@ -71,6 +76,7 @@ class QueryQueue {
  private:
   Runtime& runtime_;
   CostHistory history_;
+  std::shared_ptr<ComputePermits> remote_permits_;
   // By rank, which identifies a query.
   absl::flat_hash_map<uint64_t, size_t> parked_request_counts_;
   absl::flat_hash_map<WorkClass, uint64_t> finished_slice_counts_;

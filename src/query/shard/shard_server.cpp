@@ -272,7 +272,7 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
     wait_count += outcome.has_waited ? 1 : 0;
     const uint64_t target_count = std::max<uint64_t>(
         std::min<uint64_t>(entry.get_cpu_time() / kCpuTimePerParallelSlice, context_.options.max_parallel_slices),
-        std::min(wait_count, kRemoteReadThreadCount));
+        std::min(wait_count, QueryQueue::kMaxRemoteSliceCount));
     do {
       start_slice(/*is_alone=*/target_count <= 1);
     } while (running_count < target_count);

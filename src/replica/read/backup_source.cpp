@@ -67,6 +67,7 @@ Task<Result<BackupLease>> BackupSource::create_lease(ShardId shard) {
     PinnedFile& pinned = lease.files[file.id];
     pinned.file = core.parts.find_file(pinned.stub ? pinned.stub->id : file.id);
     pinned.byte_count = file.byte_count;
+    if (pinned.stub) reply.remote_ids.insert(file.id);
     if (!pinned.file) {
       co_return make_error(ErrorCode::kReplicaBehind, "node {} lacks file {:016x} of shard {}", context_.node, file.id,
                            shard);

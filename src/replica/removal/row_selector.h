@@ -10,6 +10,7 @@
 namespace wintrail {
 
 // Yields the part's mask with the rows of `blocks` added that are to be deleted. The part is one of the snapshot's.
+// Calls for tiered parts may overlap.
 using RowSelector = std::function<Task<Result<RowMask>>(std::shared_ptr<const Snapshot> snapshot,
                                                         const VisiblePart& part, BlockRange blocks)>;
 
