@@ -99,7 +99,7 @@ std::optional<std::vector<LoggedPart>> RestoredTier::find_stubs(ShardId shard, c
   std::vector<LoggedPart> parts;
   std::ranges::copy_if(state.parts, std::back_inserter(parts), std::bind_front(&RestoredTier::is_due, this));
   if (parts.empty()) return parts;
-  auto stubs = read_record(fmt::to_string(shard));
+  auto stubs = read_record(fmt::to_string(shard.value));
   const auto is_stub_of = [](const LoggedPart& stub, const LoggedPart& part) {
     return stub.is_remote() && describe_source_part(stub) == part;
   };
@@ -110,7 +110,7 @@ std::optional<std::vector<LoggedPart>> RestoredTier::find_stubs(ShardId shard, c
 }
 
 void RestoredTier::record_stubs(ShardId shard, const std::vector<LoggedPart>& stubs) const {
-  write_record(fmt::to_string(shard), stubs);
+  write_record(fmt::to_string(shard.value), stubs);
 }
 
 void RestoredTier::check_presence(ShardId shard, const std::vector<LoggedPart>& stubs) const {

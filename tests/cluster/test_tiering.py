@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import wait_until
-from operated_cluster import NODES, OperatedCluster
+from operated_cluster import COORDINATORS, NODES, OperatedCluster
 from s3_proxy import run_s3_proxy
 from s3_server import ACCESS_KEY, SECRET_KEY, run_s3_server
 
@@ -214,3 +214,51 @@ def test_deletion_backup_repair_restore_and_retention_with_a_directory(tmp_path)
             cluster.run_command("admin", "set-retention", "1s", "--yes")
             wait_until(lambda: list_objects() == restored_objects, "only the first cluster's objects have expired")
             assert read_answers(restored) == expected_answers
+
+
+def test_restore_to_objects_and_their_collection_after_a_give_up(tmp_path):
+    def list_objects():
+        return set((tmp_path / "objects").glob("*/[0-9]*/*"))
+
+    def list_deletions():
+        return restored.send_request("GET", "/api/v1/admin/deletions").parse_json()["deletions"]
+
+    location, backup = f"file://{tmp_path}/objects", tmp_path / "backup"
+    with OperatedCluster(tmp_path / "data", DIRECTORY_BASE_PORT, OPTIONS, NODE_FLAGS) as cluster:
+        insert_old_lines(cluster, 4)
+        # The backup has a part with a mask.
+        cluster.run_command("admin", "merges", "pause")
+        cluster.run_command("admin", "delete", f'{{}} |= "{make_trace_id(1, 5)}"', "--yes")
+        cluster.run_command("admin", "backup", backup)
+        expected_answers = read_answers(cluster)
+    options = ["--restore-from", backup, "--restore-tiering", location, "--restore-tiering-after", "1s"]
+    refusal = cluster.run_command("cluster", "up", "--data-dir", tmp_path / "refused", *options, expected_exit_code=2)
+    assert b"is not a directory" in refusal.stderr
+    (tmp_path / "objects").mkdir()
+
+    with OperatedCluster(tmp_path / "restored", RESTORED_BASE_PORT, options, NODE_FLAGS) as restored:
+        assert restored.get_status()["tiering"] == {"location": location, "after_seconds": 1}
+        assert read_answers(restored) == expected_answers
+        wait_until(lambda: list_deletions()[0]["state"] == "complete", "the backup's deletion completes")
+        tier_all_parts(restored, location)
+        # The nodes have uploaded only the rewritten part.
+        written_bytes = sum(restored.read_metric("wintrail_object_written_bytes_total", name) for name in NODES)
+        assert written_bytes in [path.stat().st_size for path in list_objects()] and len(list_objects()) >= 3
+
+        restored.kill_processes(*COORDINATORS, *NODES)
+        restored.erase_disks(*COORDINATORS)
+        restored.start_processes(*COORDINATORS, "node-0", "node-1")
+        wait_until(lambda: b"resume-collection" in restored.run_command(
+            "admin", "restore-log", "--give-up", "node-2", expected_exit_code=None).stdout, "the log is restored")
+        refusal = restored.run_command("admin", "resume-collection", "--yes", expected_exit_code=1)
+        assert b"node-2 does not answer" in refusal.stderr
+        restored.start_processes("node-2")
+        restored.wait_until_settled()
+        objects = list_objects()
+        restored.run_command("admin", "delete", f'{{}} |= "{make_trace_id(2, 700)}"', "--yes")
+        wait_until(lambda: "resume-collection" in "".join(restored.get_status()["problems"]), "the status names it")
+        assert objects <= list_objects()
+        restored.run_command("admin", "resume-collection", expected_exit_code=2)
+        restored.run_command("admin", "resume-collection", "--yes")
+        wait_until(lambda: all(deletion["state"] == "complete" for deletion in list_deletions()), "it completes")
+        assert len(objects - list_objects()) == 1

@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <numeric>
 
+#include "replica/tier/object_work.h"
+
 namespace wintrail {
 namespace {
 
@@ -140,7 +142,7 @@ void Scenario::delete_pieces(NodeId node, const std::string& tenant, const std::
   ASSERT_TRUE(cluster->run_call(cluster->run_on_node<uint64_t>(node, [&](NodeProcess& process) {
     return process.host->mask_rows({}, {pieces.begin()->value, tenant, INT64_MIN, INT64_MAX},
                                    [&](const auto& /*snapshot*/, const VisiblePart& part, BlockRange /*blocks*/) {
-                                     return run_work(process.runtime, WorkClass::kLongQuery, [&, part] {
+                                     return run_part_reads(process.runtime, WorkClass::kLongQuery, [&, part] {
                                        RowMask mask = part.mask ? *part.mask : RowMask();
                                        add_piece_rows(mask, part.make_input(*process.file_system), pieces);
                                        return mask;

@@ -325,7 +325,7 @@ class ForkedTier : public Tier {
     // With an empty disk, A is a voter of the second history.
     cluster->start_node(kNodeA);
     expect_convergence();
-    delete_pieces(kNodeA, "", {*acknowledged_pieces[{}].begin()});
+    delete_pieces(kNodeA, "red", {*acknowledged_pieces[{}].begin()});
     cluster->run_for(60s);
   }
 
