@@ -144,7 +144,12 @@ CurlClient::~CurlClient() {
 
 std::string CurlClient::send_request(const char* method, const std::string& url, CurlRequest request) {
   const S3Credentials credentials = credentials_.get_credentials();
-  return perform_request(method, url, std::move(request), &credentials);
+  absl::Cleanup count_failure = [this, is_write = request.body.has_value()] {
+    failed_write_count_ += is_write ? 1 : 0;
+  };
+  std::string tag = perform_request(method, url, std::move(request), &credentials);
+  std::move(count_failure).Cancel();
+  return tag;
 }
 
 std::string CurlClient::send_form(const std::string& url, const std::string& form) {

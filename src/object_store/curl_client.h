@@ -37,6 +37,8 @@ class CurlClient {
   // Returns the response's ETag, if it has one. Throws Failure as an ObjectStore does.
   std::string send_request(const char* method, const std::string& url, CurlRequest request);
   void limit_send_rate(uint64_t bytes_per_second) { send_bytes_per_second_ = bytes_per_second; }
+  // Of the calls of send_request with a body.
+  uint64_t get_failed_write_count() const { return failed_write_count_; }
   void cancel_requests() { is_cancelled_ = true; }
 
  private:
@@ -52,6 +54,7 @@ class CurlClient {
   // Of each request; 0 for no limit.
   uint64_t send_bytes_per_second_ = 0;
   std::atomic<bool> is_cancelled_ = false;
+  std::atomic<uint64_t> failed_write_count_ = 0;
   std::mutex mutex_;
   // Each keeps its connection open. The last is used first, so that its connection is the likeliest to be alive.
   std::vector<void*> idle_handles_;

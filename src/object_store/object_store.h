@@ -47,6 +47,9 @@ class ObjectStore {
   virtual void remove_object(const std::string& name) = 0;
   // Removes the bytes that interrupted writes of `name` have left. The object itself stays.
   virtual void abort_writes(const std::string& /*name*/) {}
+  // Counts the requests of writes that have failed. Each may still take effect, even after its repetition has
+  // succeeded.
+  virtual uint64_t get_failed_write_count() const { return 0; }
   // Bounds the speed of each later write. Call it before the store is shared.
   virtual void limit_write_rate(uint64_t /*bytes_per_second*/) {}
   // Makes running and later requests fail with kCancelled within a few seconds, where the store can.

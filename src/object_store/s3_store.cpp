@@ -127,6 +127,7 @@ class S3Store final : public ObjectStore {
     }
   }
 
+  uint64_t get_failed_write_count() const override { return client_.get_failed_write_count(); }
   void limit_write_rate(uint64_t bytes_per_second) override { client_.limit_send_rate(bytes_per_second); }
   void cancel_requests() override { client_.cancel_requests(); }
 

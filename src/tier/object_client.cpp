@@ -146,7 +146,8 @@ std::string ObjectClient::retry_read(const ObjectAddress& address, uint64_t offs
   }
 }
 
-void ObjectClient::write_object(const ObjectAddress& address, uint64_t byte_count, const ChunkSource& source) {
+bool ObjectClient::write_object(const ObjectAddress& address, uint64_t byte_count, const ChunkSource& source) {
+  bool has_failed_request = false;
   Status source_status = Ok{};
   const Status status = send_request(ObjectOperation::kWrite, address.location, [&](ObjectStore& store) {
     const ChunkSource observed_source = [&] {
@@ -154,11 +155,14 @@ void ObjectClient::write_object(const ObjectAddress& address, uint64_t byte_coun
       if (!chunk) source_status = chunk.get_error();
       return std::move(*chunk);
     };
+    const uint64_t failed_count = store.get_failed_write_count();
     store.write_object(address.name, byte_count, observed_source, kWriteRetryTimeout);
+    has_failed_request = store.get_failed_write_count() != failed_count;
   });
   source_status.throw_if_error();
   get_value(address.location, status);
   statistics_.written_bytes += byte_count;
+  return has_failed_request;
 }
 
 void ObjectClient::remove_object(const ObjectAddress& address, bool may_be_partial) {

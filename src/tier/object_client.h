@@ -54,7 +54,8 @@ class ObjectClient {
   std::string describe_read_failure();
   // Reads a byte of the object of each such read, unless another read is testing that location. Throws no Failure.
   void repeat_failed_reads();
-  void write_object(const ObjectAddress& address, uint64_t byte_count, const ChunkSource& source);
+  // Returns true if a request has failed on the way, and so may write the object again later.
+  bool write_object(const ObjectAddress& address, uint64_t byte_count, const ChunkSource& source);
   // `may_be_partial`: its upload may have been interrupted. The caller must have checked the marker.
   void remove_object(const ObjectAddress& address, bool may_be_partial);
   // The name of `directory` has no final slash.

@@ -69,6 +69,12 @@ def tier_all_parts(cluster, location):
                "every part is tiered")
 
 
+def has_only_read_problems(status):
+    replicas = [replica for shard in status["shards"] for replica in shard["replicas"]]
+    return (all(replica["state"] == "active" and replica["pending_parts"] == 0 for replica in replicas)
+            and status["problems"] and all("cannot read an object" in problem for problem in status["problems"]))
+
+
 def write_credentials(path, secret_key):
     path.write_text(f"[default]\naws_access_key_id = {ACCESS_KEY}\naws_secret_access_key = {secret_key}\n")
 
@@ -151,11 +157,13 @@ def test_frozen_bucket_fails_only_the_queries_that_need_it(cluster, proxy):
         cluster.kill_processes("node-1")
         cluster.erase_disks("node-1/shards")
         cluster.run_cluster_command("start", "node-1")
-        cluster.wait_until_settled()
+        wait_until(lambda: has_only_read_problems(cluster.get_status()), "node-1 is rebuilt")
         cluster.insert_lines(1)
         cluster.check_lines()
     finally:
         proxy.is_running.set()
+    # No query tests the storage meanwhile.
+    cluster.wait_until_settled()
     wait_until(lambda: query_old_lines(cluster).status == 200, "old lines are readable again")
 
 

@@ -420,6 +420,19 @@ TEST_F(Tier, DeletionWaitsForNoUploadThatFailedAfterIt) {
   EXPECT_GT(get_status(kNodeA).tier.obsolete_object_count, 0);
 }
 
+TEST_F(Tier, ObjectOfARepeatedWriteOutlastsTheFirstRequest) {
+  options.replica.late_write_timeout = 30s;
+  start_cluster();
+  cluster->get_bucket().faults.first_write_delay = 20s;
+  insert_pieces(kNodeA, 1);
+  wait_until_tiered();
+  cluster->get_bucket().faults = {};
+  delete_first_piece();
+  cluster->run_for(25s);
+  wait_until([&] { return !get_status(kNodeA).has_pending_deletion; });
+  EXPECT_TRUE(list_objects().empty());
+}
+
 TEST_F(Tier, SourceWithAReadErrorStaysUntilItsStubArrives) {
   start_cluster();
   set_merges_paused(true);

@@ -34,9 +34,17 @@ class SimulatedBucket::Connection final : public ObjectStore {
       // Two adjacent bits, so that a read that flips one cannot return the intended bytes.
       bucket_.flip_bits(bytes, 0b11);
     }
-    bucket_.apply_change(
-        node_, [&bucket = bucket_, name, bytes] { bucket.objects[name] = {bytes, bucket.clock_.get_time()}; });
+    const auto store_object = [&bucket = bucket_, name, bytes] {
+      bucket.objects[name] = {bytes, bucket.clock_.get_time()};
+    };
+    if (const std::optional<Duration> delay = bucket_.faults.first_write_delay) {
+      ++failed_write_count_;
+      bucket_.clock_.schedule_timer(bucket_.clock_.get_time() + *delay, store_object);
+    }
+    bucket_.apply_change(node_, store_object);
   }
+
+  uint64_t get_failed_write_count() const override { return failed_write_count_; }
 
   bool create_object(const std::string& /*name*/, std::string_view /*bytes*/, Duration /*retry_timeout*/) override {
     throw_failure(ErrorCode::kUnsupported, "the bucket has no conditional writes");
@@ -66,6 +74,7 @@ class SimulatedBucket::Connection final : public ObjectStore {
  private:
   SimulatedBucket& bucket_;
   NodeId node_;
+  uint64_t failed_write_count_ = 0;
 };
 
 std::unique_ptr<ObjectStore> SimulatedBucket::connect_node(NodeId node) {

@@ -22,6 +22,8 @@ struct BucketFaults {
   double damaged_write_probability = 0;
   // Its credentials are bad, so all of its requests fail.
   std::optional<NodeId> denied_node;
+  // The first request of each write fails, and takes effect this much later. Its repetition succeeds.
+  std::optional<Duration> first_write_delay;
 };
 
 class SimulatedBucket {
