@@ -1,12 +1,13 @@
 #!/usr/bin/python3
-"""Measures the figures of docs/tiering.md on one local shard, against SeaweedFS behind a proxy.
+"""Measures the figures of docs/tiering.md on one local shard, against SeaweedFS behind a relay.
 
-The shard has as many parts as a busy one collects in 30 days, but small ones, so the latencies of cold queries show the
-round trips and not the bytes. The second phase compares a load's p99 latencies with and without old queries that wait
-for a frozen bucket.
+By default the shard has as many parts as a busy one collects in 30 days, but small ones, so the latencies of cold queries
+show the round trips and not the bytes. The last phase compares a load's p99 latencies with and without old queries that
+wait for a frozen bucket.
 """
 
 import argparse
+import hashlib
 import itertools
 import json
 import random
@@ -18,9 +19,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from delaying_relay import run_relay
 from local_cluster import WINTRAIL
-from operated_cluster import OperatedCluster
-from s3_proxy import run_s3_proxy
+from operated_cluster import NODES, OperatedCluster
 from s3_server import run_s3_server
 
 DAY_SECONDS = 86400
@@ -28,10 +29,13 @@ END_TIME = int(time.time()) // 3600 * 3600 - DAY_SECONDS
 START_TIME = END_TIME - 30 * DAY_SECONDS
 LINES_PER_PART = 1500
 OLD_QUERY_CLIENT_COUNT = 100
+# The first replica then works as one of nine nodes does for a lookup in 60 shards.
+CONCURRENT_LOOKUP_COUNT = 7
+PHASES = ["queries", "backup", "deletion", "isolation"]
 
 
 def make_id(part_index, line):
-    return random.Random(part_index * LINES_PER_PART + line).randbytes(16).hex()
+    return hashlib.md5(f"{part_index} {line}".encode()).hexdigest()
 
 
 def fill_cluster(cluster, part_count):
@@ -49,7 +53,28 @@ def fill_cluster(cluster, part_count):
     print(f"{cluster.read_metric('wintrail_replica_remote_parts'):.0f} tiered parts", flush=True)
 
 
-def measure_cold_queries(cluster, proxy):
+def count_reads(cluster):
+    series = 'wintrail_object_requests_total{operation="read"}'
+    return [int(cluster.read_metric(series, name)) for name in NODES]
+
+
+def measure_call(cluster, name, function, *arguments, **options):
+    start_counts, start_time = count_reads(cluster), time.monotonic()
+    function(*arguments, **options)
+    seconds = time.monotonic() - start_time
+    counts = [count - start_count for count, start_count in zip(count_reads(cluster), start_counts)]
+    print(f"{name}: {seconds:.2f} s, GETs by node {counts}", flush=True)
+
+
+def send_queries(cluster, parameter_sets):
+    def send_query(parameters):
+        cluster.send_request("GET", "/api/v1/query", **parameters).require_success()
+
+    with ThreadPoolExecutor(len(parameter_sets)) as executor:
+        list(executor.map(send_query, parameter_sets))
+
+
+def measure_cold_queries(cluster):
     week = {"start": END_TIME - 7 * DAY_SECONDS, "end": END_TIME}
     cases = {
         "newest lines of a week-old range": lambda run: {
@@ -58,12 +83,20 @@ def measure_cold_queries(cluster, proxy):
             "query": f'sum(count_over_time({{service="service-{run}"}}[1h]))', "step": "1h", **week},
         "id over 30 days": lambda run: {"query": f'{{}} |= "{make_id(run, 7)}"', "start": START_TIME, "end": END_TIME},
     }
-    proxy.get_delay_seconds = 0.1
     for (name, make_parameters), run in itertools.product(cases.items(), range(3)):
-        proxy.request_counts.clear()
-        start_time = time.monotonic()
-        cluster.send_request("GET", "/api/v1/query", **make_parameters(run)).require_success()
-        print(f"{name}: {time.monotonic() - start_time:.2f} s, {proxy.request_counts['GET']} GETs", flush=True)
+        measure_call(cluster, name, send_queries, cluster, [make_parameters(run)])
+    for run in range(1, 4):
+        lookups = [cases["id over 30 days"](run * CONCURRENT_LOOKUP_COUNT + index)
+                   for index in range(CONCURRENT_LOOKUP_COUNT)]
+        measure_call(cluster, f"{len(lookups)} such ids at once", send_queries, cluster, lookups)
+
+
+def measure_deletions(cluster):
+    for run in range(3):
+        # No index serves this filter, so the scan reads every part of the day.
+        query = f'{{}} |~ "(?i){make_id(run, 9)[:12].upper()}"'
+        measure_call(cluster, "deletion from one day's parts", cluster.run_command, "admin", "delete", query, "--yes",
+                     "--start", START_TIME, "--end", START_TIME + DAY_SECONDS)
 
 
 def measure_load(cluster, report_path, arguments, has_old_queries):
@@ -86,9 +119,9 @@ def measure_load(cluster, report_path, arguments, has_old_queries):
     return json.loads(report_path.read_text())["latencies"]
 
 
-def measure_isolation(cluster, proxy, report_path, arguments):
+def measure_isolation(cluster, relay, report_path, arguments):
     latencies = {}
-    proxy.is_running.clear()
+    relay.freeze_requests()
     # The order alternates, because the cluster grows.
     for has_old_queries in [False, True, True, False] * arguments.rounds:
         for name, summary in measure_load(cluster, report_path, arguments, has_old_queries).items():
@@ -105,20 +138,29 @@ def main():
     parser.add_argument("--rate", default="20000")
     parser.add_argument("--duration", default="15s")
     parser.add_argument("--rounds", type=int, default=2, help="of four runs each")
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, run_s3_server(Path(directory)) as server:
-        with run_s3_proxy(server.url) as proxy:
+        with run_relay(server.url) as relay:
             flags = ["--part-interval", "10ms", "--max-part-size", "1", "--object-cache", "0", "--scrub-bandwidth", "0"]
             cluster = OperatedCluster(Path(directory, "data"), 19560, ["--shards", 1, "--shards-per-group", 1], flags)
-            cluster.environment |= server.environment | {"AWS_ENDPOINT_URL_S3": proxy.url}
+            cluster.environment |= server.environment | {"AWS_ENDPOINT_URL_S3": relay.url}
             with cluster:
                 fill_cluster(cluster, arguments.parts)
-                measure_cold_queries(cluster, proxy)
+                relay.get_delay_seconds.value = 0.1
+                if "queries" in arguments.phases:
+                    measure_cold_queries(cluster)
+                if "backup" in arguments.phases:
+                    measure_call(cluster, "backup", cluster.run_command, "admin", "backup", Path(directory, "backup"))
+                if "deletion" in arguments.phases:
+                    measure_deletions(cluster)
+                if "isolation" not in arguments.phases:
+                    return
                 # The load gets ordinary seals and merges.
                 cluster.run_cluster_command("down")
                 cluster.start_all("--", *flags[4:])
                 cluster.wait_until_healthy()
-                measure_isolation(cluster, proxy, Path(directory, "report.json"), arguments)
+                measure_isolation(cluster, relay, Path(directory, "report.json"), arguments)
 
 
 if __name__ == "__main__":
