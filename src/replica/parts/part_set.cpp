@@ -83,7 +83,16 @@ void PartSet::add_unlogged_part(PartId id, FoundFile file, std::optional<Positio
 }
 
 void PartSet::add_logged_part(const LoggedPart& part, std::shared_ptr<OwnedFile> file) {
-  if (part.blocks.first < log_.get_state().blocks.first || !remove_older_version(part)) return;
+  if (part.blocks.first < log_.get_state().blocks.first) return;
+  if (!remove_older_version(part)) {
+    // A full copy that arrives after its stub also outlives an unconfirmed commit.
+    const std::optional<RemoteObject>& object = logged_.at(part.blocks).part.remote_object;
+    if (object && object->source_id == part.id && !find_file(part.id)) {
+      file->is_kept = true;
+      unlogged_[part.id] = {{std::move(file), part.summary.byte_count}, log_.get_position()};
+    }
+    return;
+  }
   file->is_kept = true;
   discard_unlogged_part(part.id);
   if (const auto quarantined = quarantined_.extract(part.id); quarantined && quarantined.mapped().held.file != file) {
