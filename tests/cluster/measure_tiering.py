@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Measures the figures of docs/tiering.md on one local shard, against SeaweedFS behind a relay.
 
-By default the shard has as many parts as a busy one collects in 30 days, but small ones, so the latencies of cold queries
-show the round trips and not the bytes. The last phase compares a load's p99 latencies with and without old queries that
-wait for a frozen bucket.
+By default the shard has as many parts as a busy one collects in 30 days, but small ones, so the latencies of cold
+queries show the round trips and not the bytes. The last phase compares a load's p99 latencies with and without old
+queries that wait for a frozen bucket.
 """
 
 import argparse
