@@ -12,7 +12,8 @@ namespace {
 
 // An inserted part lives for seconds, and queries for a service's newest lines decode one granule of each. So its
 // granules are small and cheaply compressed.
-constexpr PartWriter::Options kBuildOptions{Effort::kLow, 1024};
+// A query of a small service decodes a whole granule of each unmerged part. See journal/steady-mix.md.
+constexpr PartWriter::Options kBuildOptions{Effort::kLow, 512};
 
 size_t count_bytes(std::span<const SharedBytes> batches) {
   size_t byte_count = 0;
@@ -375,6 +376,7 @@ BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::option
   for (size_t segment = 0; segment < SortedRows::kSegmentCount; ++segment) {
     rows.visit_services(segment,
                         [&](std::string_view service, std::span<const SortedRows::Entry> entries, bool is_interleaved) {
+                          if (entries.size() >= kBuildOptions.min_granule_rows) writer.end_granule();
                           writer.begin_service(service, is_interleaved);
                           run_kernel<write_rows>(entries, prefetcher, shapes, writer);
                         });

@@ -90,6 +90,17 @@ bool ScannedPart::is_filter_in_index(const ColumnFilter& filter, const GranuleMa
                              [&](const ColumnFilter& operand) { return is_filter_in_index(operand, match); });
 }
 
+std::unique_ptr<OpenGranule::ArenaBlock>& OpenGranule::get_spare_block() {
+  thread_local std::unique_ptr<ArenaBlock> block;
+  return block;
+}
+
+OpenGranule::OpenGranule(Slice& slice)
+    : slice_(slice),
+      first_block_(get_spare_block() ? std::move(get_spare_block()) : std::make_unique_for_overwrite<ArenaBlock>()) {}
+
+OpenGranule::~OpenGranule() { get_spare_block() = std::move(first_block_); }
+
 void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRange rows) {
   reader_ = nullptr;
   charge_.reset();

@@ -1,6 +1,7 @@
 // The granule that a scan is at: its reader, the memory for what is computed from its columns, and the cost so far.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <memory_resource>
 #include <span>
@@ -87,7 +88,10 @@ WINTRAIL_KERNEL void transform_entries(RowRange range, Output* __restrict output
 // For one thread. All results are valid until the next granule is opened.
 class OpenGranule {
  public:
-  explicit OpenGranule(Slice& slice) : slice_(slice) {}
+  explicit OpenGranule(Slice& slice);
+  OpenGranule(const OpenGranule&) = delete;
+  OpenGranule& operator=(const OpenGranule&) = delete;
+  ~OpenGranule();
 
   // Reads nothing. The arguments must outlive the calls that follow. The scan needs no row outside `rows`.
   void open(const ScannedPart& part, const GranuleMatch& match, RowRange rows);
@@ -229,7 +233,10 @@ class OpenGranule {
   }
 
  private:
-  static constexpr size_t kFirstArenaBytes = size_t{64} << 10;
+  // The allocator would take a lock for a block of this size, for each granule.
+  using ArenaBlock = std::array<std::byte, size_t{256} << 10>;
+
+  static std::unique_ptr<ArenaBlock>& get_spare_block();
 
   void begin_row_read();
 
@@ -247,7 +254,8 @@ class OpenGranule {
   std::optional<std::pair<ColumnSource, uint32_t>> number_key_;
   std::optional<NumberColumn> number_column_;
   AliasFields alias_fields_;
-  std::pmr::monotonic_buffer_resource arena_{kFirstArenaBytes};
+  std::unique_ptr<ArenaBlock> first_block_;
+  std::pmr::monotonic_buffer_resource arena_{first_block_->data(), first_block_->size()};
 
   // Since the first row was read. The costs are values of Slice::remaining_ns.
   std::optional<TimePoint> first_row_time_;
