@@ -84,6 +84,7 @@ class ColumnProvider {
  public:
   virtual ~ColumnProvider() = default;
 
+  virtual std::span<const int64_t> read_timestamps() = 0;
   virtual std::span<const uint8_t> read_level_indexes() = 0;
   virtual std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name) = 0;
   virtual std::optional<Column> read_column(const ColumnKey& key) = 0;

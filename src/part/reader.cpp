@@ -280,6 +280,10 @@ void GranuleReader::open_columns(ColumnProvider& columns, std::shared_ptr<const 
   state_->columns = &columns;
 }
 
+ColumnProvider& GranuleReader::exchange_columns(ColumnProvider& columns) {
+  return *std::exchange(state_->columns, &columns);
+}
+
 void GranuleReader::open_file_granule(const PartInput& file, std::shared_ptr<const Granule> granule) {
   // A reader that is reused must not keep the buffers of an exceptionally large row.
   if (state_->granule != nullptr && state_->granule->location->weight > 4 * kFullGranuleWeight) *state_ = {};
@@ -293,7 +297,7 @@ void GranuleReader::open_file_granule(const PartInput& file, std::shared_ptr<con
 const Granule& GranuleReader::get_granule() const { return *state_->granule; }
 GranuleDecoder& GranuleReader::get_decoder() { return state_->decoder; }
 
-std::span<const int64_t> GranuleReader::read_timestamps() { return state_->decoder.read_timestamps(); }
+std::span<const int64_t> GranuleReader::read_timestamps() { return state_->columns->read_timestamps(); }
 std::span<const uint8_t> GranuleReader::read_level_indexes() { return state_->columns->read_level_indexes(); }
 std::span<const uint32_t> GranuleReader::read_block_indexes() { return state_->decoder.read_block_indexes(); }
 

@@ -191,6 +191,8 @@ class GranuleReader {
   // Serves the methods of `columns`, which must outlive the calls that follow, for the rows that `granule` describes.
   // Every other read throws RowsUnavailable.
   void open_columns(ColumnProvider& columns, std::shared_ptr<const Granule> granule);
+  // Until the next granule is opened, `columns` serves those methods. Returns what has served them so far.
+  ColumnProvider& exchange_columns(ColumnProvider& columns);
   // Also closes the granule.
   void free_buffers();
 

@@ -183,16 +183,7 @@ std::optional<MatchColumn> ColumnReader::match_column(const ColumnKey& key, std:
     return MatchColumn{EntryKind::kRecord, matches_};
   }
   const std::optional<Column> column = read_column(key);
-  if (!column) return std::nullopt;
-  value_matches_.resize(column->values.size());
-  std::ranges::transform(column->values, value_matches_.begin(), [&](std::string_view text) {
-    return text == value ? ValueMatch::kEqual : ValueMatch::kDifferent;
-  });
-  value_matches_[kAbsentCode] = ValueMatch::kAbsent;
-  matches_.resize(column->codes.size());
-  std::ranges::transform(column->codes, matches_.begin(),
-                         [matches = value_matches_.data()](uint32_t code) { return matches[code]; });
-  return MatchColumn{column->entry_kind, matches_};
+  return column ? std::optional(matcher_.match_value(*column, value)) : std::nullopt;
 }
 
 std::optional<NumberColumn> ColumnReader::read_number_column(const ColumnKey& key) {

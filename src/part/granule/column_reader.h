@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "part/column.h"
+#include "part/granule/column_matcher.h"
 #include "part/granule/granule_decoder.h"
 #include "part/structure/parsed_templates.h"
 #include "part/structure/pattern_column.h"
@@ -16,6 +17,7 @@ class ColumnReader final : public ColumnProvider {
   // `decoder` has just opened a granule, and must outlive the calls that follow.
   void open_granule(GranuleDecoder& decoder);
 
+  std::span<const int64_t> read_timestamps() override { return decoder_->read_timestamps(); }
   std::span<const uint8_t> read_level_indexes() override { return decoder_->read_level_indexes(); }
   std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name) override;
   std::optional<Column> read_column(const ColumnKey& key) override;
@@ -69,7 +71,7 @@ class ColumnReader final : public ColumnProvider {
   std::deque<KeyState> states_;
   size_t state_count_ = 0;
   Buffer<ValueMatch> matches_;
-  Buffer<ValueMatch> value_matches_;
+  ColumnMatcher matcher_;
   Buffer<double> value_numbers_;
   Buffer<uint32_t> record_row_counts_;
   Buffer<uint32_t> template_row_counts_;

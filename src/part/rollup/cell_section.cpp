@@ -79,17 +79,21 @@ RollupCells::RollupCells(const PartInput& file, const RollupEntry& entry) {
   byte_count_input_ = input;
 }
 
-std::span<const uint64_t> RollupCells::read_byte_counts() {
-  if (byte_counts_.size() == get_cell_count()) return byte_counts_;
+size_t RollupCells::estimate_memory_bytes() const {
+  return bytes_.size() + levels.bytes.size() + services.bytes.size() + (8 * (levels.size() + services.size())) +
+         (12 * get_cell_count());
+}
+
+Buffer<uint64_t> RollupCells::read_byte_counts() const {
   const Buffer<uint32_t> low_halves(get_cell_count());
   const Buffer<uint32_t> high_halves(get_cell_count());
   ByteReader input = byte_count_input_;
   read_integers(input, low_halves);
   read_integers(input, high_halves);
-  byte_counts_.resize(get_cell_count());
-  std::ranges::transform(low_halves, high_halves, byte_counts_.begin(),
+  Buffer<uint64_t> byte_counts(get_cell_count());
+  std::ranges::transform(low_halves, high_halves, byte_counts.begin(),
                          [](uint32_t low, uint64_t high) { return (high << 32) | low; });
-  return byte_counts_;
+  return byte_counts;
 }
 
 }  // namespace wintrail::columnar

@@ -76,7 +76,8 @@ struct RollupCells {
   RollupCells(const PartInput& file, const RollupEntry& entry);
 
   size_t get_cell_count() const { return row_counts.size(); }
-  std::span<const uint64_t> read_byte_counts();
+  Buffer<uint64_t> read_byte_counts() const;
+  size_t estimate_memory_bytes() const;
 
   // By class.
   StringList levels;
@@ -92,7 +93,6 @@ struct RollupCells {
  private:
   ByteBuffer bytes_;
   ByteReader byte_count_input_;
-  Buffer<uint64_t> byte_counts_;
 };
 
 }  // namespace wintrail::columnar

@@ -69,6 +69,7 @@ class SourceRollup {
   }
 
   RollupCells cells;
+  Buffer<uint64_t> byte_counts = cells.read_byte_counts();
   RollupFragments fragments;
   RollupAggregates aggregates;
 
@@ -148,7 +149,7 @@ class RollupMerger {
   void add_cells(SourceCursor& source) {
     RollupCells& cells = source.rollup->cells;
     CellWriter& output = writer_.get_cells();
-    const std::span<const uint64_t> byte_counts = cells.read_byte_counts();
+    const std::span<const uint64_t> byte_counts = source.rollup->byte_counts;
     uint64_t row_count = 0;
     for (uint32_t index = cells.cell_offsets[source.service]; index < cells.cell_offsets[source.service + 1]; ++index) {
       CellWriter::Cell& cell = output.get_cell(find_cell(source, index));

@@ -18,8 +18,6 @@ class CountCache {
  public:
   // A hash of the query and its labels, the part, the granule, and the first row of the runs that were read.
   using Key = std::tuple<BatchKey, PartId, uint32_t, uint32_t>;
-  // In place of the first row. The value is then an array of the timestamps of the granule's rows of accepted levels.
-  static constexpr uint32_t kAcceptedTimestamps = UINT32_MAX;
 
   // Larger values are from queries with many series, which would evict many others.
   static constexpr size_t kMaxGranuleValueBytes = 512;

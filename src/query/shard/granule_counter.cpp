@@ -23,7 +23,7 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
       slice_(slice),
       query_hash_(query_hash),
       writer_(writer),
-      index_counter_(scan, scanner_, grouper_, writer, query_hash),
+      index_counter_(scan, scanner_, grouper_, writer),
       rollup_counter_(scan, scanner_, grouper_, writer, rollup_query),
       label_lister_(scanner_, writer.get_table(), get_max_label_name_count(slice.context)) {}
 

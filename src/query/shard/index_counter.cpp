@@ -1,8 +1,6 @@
 #include "query/shard/index_counter.h"
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 
 #include "part/service_key.h"
 
@@ -39,8 +37,7 @@ TimeRange get_slot_range(int64_t time_slot, const PartSummary& part) {
 
 }  // namespace
 
-IndexCounter::IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
-                           std::optional<BatchKey> query_hash)
+IndexCounter::IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer)
     : scan_(scan),
       plan_(scanner.get_plan()),
       scanner_(scanner),
@@ -49,10 +46,8 @@ IndexCounter::IndexCounter(const CountScan& scan, GranuleScanner& scanner, Serie
       grouper_(grouper),
       writer_(writer) {
   // The start of a window cuts a run of nearly every service, and cuts the same runs again as the window slides.
-  if (!groups_by_level_ && !plan_.level_filters.empty() && !plan_.services &&
-      WindowBuckets(scan).find_bucket(scan.time_range.min_ns).max_ns == scan.time_range.max_ns) {
-    timestamp_cache_hash_ = query_hash;
-  }
+  caches_timestamps_ = !groups_by_level_ && !plan_.level_filters.empty() && !plan_.services &&
+                       WindowBuckets(scan).find_bucket(scan.time_range.min_ns).max_ns == scan.time_range.max_ns;
 }
 
 bool IndexCounter::is_count_in_index(const ScannedPart& part, const GranuleMatch* match) const {
@@ -104,7 +99,7 @@ bool IndexCounter::count_from_histogram(const ScannedPart& part) {
 }
 
 void IndexCounter::count_open_granule() {
-  if (timestamp_cache_hash_ && count_from_accepted_timestamps()) return;
+  if (caches_timestamps_ && count_from_accepted_timestamps()) return;
   for (const ServiceRun* run : scanner_.get_runs()) count_run(*run);
 }
 
@@ -156,15 +151,33 @@ uint32_t IndexCounter::count_accepted_rows(const ServiceRun& run) const {
   return count;
 }
 
-std::string IndexCounter::read_accepted_timestamps() {
+const columnar::Buffer<int64_t>* IndexCounter::load_accepted_timestamps() {
+  using Timestamps = columnar::Buffer<int64_t>;
+  const Granule& granule = granule_.get_index();
+  if (granule.levels.size() > 64) return nullptr;
+  uint64_t level_bits = 0;
+  for (size_t level = 0; level < granule.levels.size(); ++level)
+    level_bits |= uint64_t{scanner_.accepts_level(level)} << level;
+  DecodedCache& cache = granule_.get_part().reader->decoded;
+  const DecodedCache::Key key{DecodedCache::Kind::kAcceptedTimestamps, granule.index, 0, level_bits};
+  if (const auto* cached = cache.find_value<Timestamps>(key)) return cached;
+
+  uint32_t accepted_count = 0;
+  for (const ServiceRun& run : granule.runs) accepted_count += count_accepted_rows(run);
+  if (accepted_count > kMaxCachedTimestampCount || !cache.has_room()) return nullptr;
   const std::span<const int64_t> timestamps = granule_.read_timestamps();
   const std::span<const uint8_t> levels = granule_.get_reader().read_level_indexes();
-  std::string accepted;
+  int64_t* const first = granule_.allocate_array<int64_t>(levels.size() + 1).data();
+  int64_t* end = first;
   for (size_t row = 0; row < levels.size(); ++row) {
-    if (scanner_.accepts_level(levels[row]))
-      accepted.append(reinterpret_cast<const char*>(&timestamps[row]), sizeof(int64_t));
+    *end = timestamps[row];
+    end += (level_bits >> levels[row]) & 1;
   }
-  return accepted;
+  if (end - first != accepted_count)
+    throw_failure(ErrorCode::kCorrupt, "the levels of granule {} disagree with the index", granule.index);
+  const auto accepted = std::make_shared<Timestamps>();
+  accepted->append({first, end});
+  return cache.insert_value(key, accepted, accepted_count * sizeof(int64_t));
 }
 
 bool IndexCounter::count_from_accepted_timestamps() {
@@ -173,24 +186,12 @@ bool IndexCounter::count_from_accepted_timestamps() {
     return !writer_.enter_only_bucket(run->min_timestamp_ns, run->max_timestamp_ns);
   };
   if (std::ranges::none_of(scanner_.get_runs(), is_cut)) return false;
-  const Granule& granule = granule_.get_index();
-  uint32_t accepted_count = 0;
-  for (const ServiceRun& run : granule.runs) accepted_count += count_accepted_rows(run);
-  if (accepted_count > kMaxCachedTimestampCount) return false;
-  CountCache& cache = slice_.context.caches->counts;
-  const CountCache::Key key{*timestamp_cache_hash_, granule_.get_part().logged.id, granule.index,
-                            CountCache::kAcceptedTimestamps};
-  std::optional<std::string> cached = cache.find_value(key);
-  if (!cached) cache.insert_value(key, cached.emplace(read_accepted_timestamps()));
-  if (cached->size() != accepted_count * sizeof(int64_t)) {
-    throw_failure(ErrorCode::kCorrupt, "the levels of granule {} disagree with the index", granule.index);
-  }
-  std::array<int64_t, kMaxCachedTimestampCount> timestamps;
-  std::memcpy(timestamps.data(), cached->data(), cached->size());
-  slice_.add_cost(kCacheHitCostNs + accepted_count);
+  const columnar::Buffer<int64_t>* const timestamps = load_accepted_timestamps();
+  if (timestamps == nullptr) return false;
+  slice_.add_cost(kCacheHitCostNs + timestamps->size());
 
-  std::span<const int64_t> remaining(timestamps);
-  const ServiceRun* next_run = granule.runs.data();
+  std::span<const int64_t> remaining = *timestamps;
+  const ServiceRun* next_run = granule_.get_index().runs.data();
   for (const ServiceRun* run : scanner_.get_runs()) {
     for (; next_run != run; ++next_run) remaining = remaining.subspan(count_accepted_rows(*next_run));
     const std::span times = remaining.first(count_accepted_rows(*run));

@@ -9,9 +9,8 @@ namespace wintrail {
 
 class IndexCounter {
  public:
-  // The arguments must outlive the counter. `query_hash` is set if the count cache applies.
-  IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
-               std::optional<BatchKey> query_hash);
+  // The arguments must outlive the counter.
+  IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer);
 
   // Nothing here tells the blocks of a part apart.
   void set_block_selection(bool selects_blocks) { selects_blocks_ = selects_blocks; }
@@ -28,10 +27,11 @@ class IndexCounter {
   bool count_open_granule_bytes();
 
  private:
-  // Counts the open granule from its cached CountCache::kAcceptedTimestamps and returns true, if that is worthwhile.
+  // Counts the open granule from the cached timestamps of its accepted levels and returns true, if that is worthwhile.
   bool count_from_accepted_timestamps();
   uint32_t count_accepted_rows(const ServiceRun& run) const;
-  std::string read_accepted_timestamps();
+  // Returns null if they are too many.
+  const columnar::Buffer<int64_t>* load_accepted_timestamps();
   void count_run(const ServiceRun& run);
   void count_levels(const ServiceRun& run, RowRange rows);
   void enter_run(const ServiceRun& run);
@@ -50,7 +50,7 @@ class IndexCounter {
   // The service of the writer's groups, while it has this generation.
   std::string service_;
   std::optional<uint32_t> service_generation_;
-  std::optional<BatchKey> timestamp_cache_hash_;  // Set if accepted timestamps are cached.
+  bool caches_timestamps_ = false;
 };
 
 }  // namespace wintrail

@@ -1,6 +1,7 @@
 #include "query/shard/open_granule.h"
 
 #include "part/service_alias.h"
+#include "query/shard/cached_columns.h"
 
 namespace wintrail {
 namespace {
@@ -15,10 +16,14 @@ constexpr uint64_t kLineCostNs = 150;
 constexpr Duration kMaxRowReadTime = 4ms;
 constexpr int64_t kClockReadPeriodNs = 8000;
 
+struct ThreadReader : GranuleReader {
+  CachedColumns cached_columns;
+};
+
 // Their buffers are worth keeping from one slice to the next.
 struct ThreadReaders {
-  std::unique_ptr<GranuleReader> current = std::make_unique<GranuleReader>();
-  std::unique_ptr<GranuleReader> kept = std::make_unique<GranuleReader>();
+  std::unique_ptr<ThreadReader> current = std::make_unique<ThreadReader>();
+  std::unique_ptr<ThreadReader> kept = std::make_unique<ThreadReader>();
   GranuleReader service_labels;
 };
 
@@ -142,6 +147,8 @@ GranuleReader& OpenGranule::get_reader() {
   charge_.emplace(slice_.context, get_index(), *readers.current);
   if (charge_->is_large()) slice_.context.check_cancellation();
   readers.current->open_granule(*part_->reader, match_->granule);
+  if (is_unmerged(part_->logged) && !charge_->is_large())
+    readers.current->cached_columns.attach_reader(*readers.current, get_index(), part_->reader->decoded);
   return *(reader_ = readers.current.get());
 }
 

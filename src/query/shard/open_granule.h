@@ -36,7 +36,7 @@ struct ScannedPart {
   const LoggedPart& logged;
   // Deleted rows, or null. Indexes, summaries and caches include them; only GranuleScanner::select_rows does not.
   const RowMask* mask;
-  std::shared_ptr<const PartReader> reader;
+  std::shared_ptr<const CachingPartReader> reader;
 };
 
 struct RowRange {

@@ -9,10 +9,11 @@ constexpr uint64_t kMinLargePartBytes = uint64_t{4} << 20;
 
 }  // namespace
 
-std::shared_ptr<const PartReader> OpenParts::open_part(const VisiblePart& visible) {
+std::shared_ptr<const CachingPartReader> OpenParts::open_part(const VisiblePart& visible) {
   if (visible.part.is_remote()) {
     const auto open_stub = [stubs = stubs_, path = visible.file->path] { return stubs.open_file(path); };
-    return std::make_shared<const PartReader>(remote_cache_, visible.part.id, visible.make_input(open_stub));
+    return std::make_shared<const CachingPartReader>(remote_cache_, visible.part.id, visible.make_input(open_stub),
+                                                     nullptr);
   }
   // Destroyed after the lock is released.
   Entry replaced;
@@ -24,9 +25,13 @@ std::shared_ptr<const PartReader> OpenParts::open_part(const VisiblePart& visibl
     return found->second.reader;
   }
   const auto open_file = [files = files_, path = visible.file->path] { return files.open_file(path); };
-  auto reader = std::make_shared<const PartReader>(cache_, visible.part.id, visible.make_input(open_file));
   const bool is_large = visible.part.summary.byte_count >= kMinLargePartBytes;
-  if (found != entries_.end() || (entries_.size() < capacity_ && (!is_large || large_count_ < large_capacity_))) {
+  const bool is_kept =
+      found != entries_.end() || (entries_.size() < capacity_ && (!is_large || large_count_ < large_capacity_));
+  const DecodedCache::Budget& budget = is_unmerged(visible.part) ? unmerged_budget_ : merged_budget_;
+  auto reader = std::make_shared<const CachingPartReader>(cache_, visible.part.id, visible.make_input(open_file),
+                                                          is_kept ? budget : nullptr);
+  if (is_kept) {
     replaced = std::exchange(entries_[visible.part.id], {visible.file, reader, true, is_large});
     if (is_large && !replaced.is_large) ++large_count_;
   }

@@ -309,11 +309,10 @@ uint32_t RollupCounter::find_group(uint32_t tuple) {
 }
 
 void RollupCounter::add_counts(const Service& service) {
-  const auto byte_counts = scan_.counts_bytes ? cells_->read_byte_counts() : std::span<const uint64_t>();
   for (uint32_t index = service.first_count; index < service.end_count; ++index) {
     const TupleCount count = counts_[index];
     writer_.set_bucket(classify_slot(count.slot).bucket);
-    writer_.add_count(find_group(count.tuple), scan_.counts_bytes ? byte_counts[count.cell] : count.row_count);
+    writer_.add_count(find_group(count.tuple), scan_.counts_bytes ? byte_counts_[count.cell] : count.row_count);
     slice_.statistics.matched_line_count += count.row_count;
   }
 }
@@ -425,7 +424,8 @@ std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, 
   slice_.current_part = part.logged.id;
   tuples_.reset();
   aggregates_.reset();
-  cells_.emplace(part.reader->get_file(), entry);
+  cells_ = load_rollup_cells(part.reader, entry);
+  if (scan_.counts_bytes) byte_counts_ = cells_->read_byte_counts();
   list_services(part, candidates.matches);
   if (searches) {
     std::vector<uint32_t> indexes(services_.size());

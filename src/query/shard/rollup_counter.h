@@ -109,7 +109,8 @@ class RollupCounter {
   std::array<KnownSlot, 256> known_slots_;
   std::vector<SelectedRun> runs_;
   std::vector<Service> services_;
-  std::optional<columnar::RollupCells> cells_;
+  std::shared_ptr<const columnar::RollupCells> cells_;
+  columnar::Buffer<uint64_t> byte_counts_;  // By cell, if the scan counts bytes.
   std::optional<columnar::RollupAggregates> aggregates_;
   FragmentFilter::CellMatches cell_matches_;  // Empty without line filters.
   bool are_levels_in_index_ = false;

@@ -25,6 +25,15 @@ const RollupEntry* find_rollup(const RollupDirectory& directory, uint32_t segmen
   return next != directory.rollups.end() && lists_service(*next, segment_index, service_key) ? &*next : nullptr;
 }
 
+std::shared_ptr<const RollupCells> load_rollup_cells(const std::shared_ptr<const CachingPartReader>& part,
+                                                     const RollupEntry& entry) {
+  const DecodedCache::Key key{DecodedCache::Kind::kRollupCells, 0, 0, entry.offset};
+  if (const auto* cached = part->decoded.find_value<RollupCells>(key)) return {part, cached};
+  auto cells = std::make_shared<const RollupCells>(part->get_file(), entry);
+  if (part->decoded.has_room()) part->decoded.insert_value(key, cells, cells->estimate_memory_bytes());
+  return cells;
+}
+
 uint32_t find_rollup_service(const RollupCells& cells, std::string_view service_key, uint32_t hint) {
   const uint32_t count = cells.services.size();
   for (uint32_t service = hint; service < std::min(hint + 2, count); ++service) {

@@ -1,14 +1,17 @@
 // Relates the runs of candidate granules to the rollups of their part.
 #pragma once
 
-#include "part/reader.h"
 #include "part/rollup/cell_section.h"
+#include "query/shard/open_parts.h"
 
 namespace wintrail {
 
 // Returns the rollup that lists `service_key` in the time segment, or null.
 const columnar::RollupEntry* find_rollup(const columnar::RollupDirectory& directory, uint32_t segment_index,
                                          std::string_view service_key);
+
+std::shared_ptr<const columnar::RollupCells> load_rollup_cells(const std::shared_ptr<const CachingPartReader>& part,
+                                                               const columnar::RollupEntry& entry);
 
 // Returns the index of `service_key`, which the rollup must list. It is found fastest at or just after `hint`.
 uint32_t find_rollup_service(const columnar::RollupCells& cells, std::string_view service_key, uint32_t hint);

@@ -17,10 +17,12 @@ constexpr uint64_t kEntryOverheadBytes = 96;
 
 }  // namespace
 
-RollupPruner::PossibleCells RollupPruner::search_rollup(Slice& slice, const PartInput& file,
+RollupPruner::PossibleCells RollupPruner::search_rollup(Slice& slice, const ScannedPart& part,
                                                         const RollupEntry& entry) const {
   slice.add_cost(FragmentFilter::estimate_cost_ns(entry));
-  const RollupCells cells(file, entry);
+  const PartInput& file = part.reader->get_file();
+  const std::shared_ptr<const RollupCells> loaded_cells = load_rollup_cells(part.reader, entry);
+  const RollupCells& cells = *loaded_cells;
   const FragmentFilter::CellMatches matches =
       filter_.count_cell_rows(file, entry, cells, list_indexes(cells.services.size()), slice.context.is_cancelled);
   PossibleCells possible{.hints = matches.hints, .byte_count = kEntryOverheadBytes + cells.levels.bytes.size()};
@@ -55,8 +57,8 @@ std::shared_ptr<const RollupPruner::PossibleCells> RollupPruner::load_cells(Gran
   if (known->possible) return known->possible;
   known->scan_cost_ns += kSearchRowCostNs * row_count;
   if (scanner.get_plan().services && known->scan_cost_ns < FragmentFilter::estimate_cost_ns(entry)) return nullptr;
-  known->possible = std::make_shared<const PossibleCells>(
-      search_rollup(scanner.get_granule().get_slice(), part.reader->get_file(), entry));
+  known->possible =
+      std::make_shared<const PossibleCells>(search_rollup(scanner.get_granule().get_slice(), part, entry));
   lock.lock();
   byte_count_ += known->possible->byte_count;
   return known->possible;

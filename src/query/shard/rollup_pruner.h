@@ -40,7 +40,7 @@ class RollupPruner {
 
   std::shared_ptr<const PossibleCells> load_cells(GranuleScanner& scanner, const ScannedPart& part,
                                                   const columnar::RollupEntry& entry, uint64_t row_count);
-  PossibleCells search_rollup(Slice& slice, const PartInput& file, const columnar::RollupEntry& entry) const;
+  PossibleCells search_rollup(Slice& slice, const ScannedPart& part, const columnar::RollupEntry& entry) const;
 
   const FragmentFilter filter_;
   std::mutex mutex_;

@@ -29,6 +29,7 @@ class TupleColumns final : public ColumnProvider {
   // The names that find_columns was asked for and did not have. Results are invalid unless there are none.
   std::span<const KeyName> get_missing_names() const { return missing_names_; }
 
+  std::span<const int64_t> read_timestamps() override { throw RowsUnavailable(); }
   std::span<const uint8_t> read_level_indexes() override { return level_indexes_; }
   std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name) override;
   std::optional<Column> read_column(const ColumnKey& key) override;

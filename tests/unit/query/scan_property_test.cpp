@@ -441,10 +441,11 @@ void check_seed(uint64_t seed, bool has_edge_cases = false, bool has_deletions =
   ScanGenerator generator(seed, has_edge_cases, has_word_searches);
   generator.has_name_conflicts = has_name_conflicts;
   SeededRandom& random = generator.random;
-  TestShard shard(random.draw_bool(0.2)
-                      ? QueryOptions{.count_cache_bytes = 0}
-                      // A small cache holds the timestamps of only the rows at a window's ends.
-                      : QueryOptions{.count_cache_bytes = random.draw_element<uint64_t>({200'000, 48 << 20})});
+  // A small count cache holds the timestamps of only the rows at a window's ends. A small index cache fills up with
+  // some of a granule's columns.
+  TestShard shard(
+      {.index_cache_bytes = seed % 4 == 1 ? uint64_t{100'000} : 64 << 20,
+       .count_cache_bytes = random.draw_bool(0.2) ? 0 : random.draw_element<uint64_t>({200'000, 48 << 20})});
   const auto draw_tenant = [&] { return random.draw_bool(0.15) ? "other" : ""; };
   std::vector<CountScan> repeated_scans(3);
   std::ranges::generate(repeated_scans, [&] { return generator.draw_count_scan(); });
