@@ -14,6 +14,7 @@ build:
 deb: build
 	@cpack --config build/release/CPackConfig.cmake
 
+# With KEEP=1, its cluster runs on for docs/tutorial.md.
 demo: build
 	@tools/demo
 
