@@ -1,5 +1,6 @@
 #include "rules/alert_template.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
 #include <cmath>
@@ -20,6 +21,16 @@ constexpr std::string_view kPrologue =
     "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}";
 // An alert is copied to two nodes and sent at each evaluation.
 constexpr size_t kMaxTextBytes = size_t{64} << 10;
+
+// Each expansion converts a query's result anew.
+constexpr size_t kMaxQuerySeriesCount = 1000;
+
+// Of the expansion that runs on this thread.
+thread_local const AlertTemplateData* current_data = nullptr;
+
+Value convert_labels(const LabelSet& labels) {
+  return make_template_map({.members = {labels.begin(), labels.end()}, .default_value = std::string()});
+}
 
 Value call_common_function(const Call& call, std::string_view name, std::vector<Value> arguments) {
   return get_template_function(name).evaluate({arguments, call.line});
@@ -107,8 +118,49 @@ Value make_arguments_map(const Call& call) {
 // Relative to the external URL, like Prometheus's.
 Value make_search_link(const Call& call) { return "/ui/?" + format_query_string({{"query", call.get_text(0)}}); }
 
-// The line of a call has the evaluation time as its timestamp, and the external URL as its text.
+Value get_query_result(const Call& call) {
+  TemplateQueries* const queries = current_data->queries;
+  if (queries == nullptr) throw_failure(ErrorCode::kUnsupported, "no query can run here");
+  const auto result = queries->results.find(call.get_text(0));
+  if (result == queries->results.end()) {
+    if (queries->results.size() + queries->missing_queries.size() < TemplateQueries::kMaxCount)
+      queries->missing_queries.insert(call.get_text(0));
+    throw_failure(ErrorCode::kLimitExceeded, "the rule's templates run more than {} queries",
+                  TemplateQueries::kMaxCount);
+  }
+  if (result->second->size() > kMaxQuerySeriesCount) {
+    throw_failure(ErrorCode::kLimitExceeded, "a template's query returned more than {} series", kMaxQuerySeriesCount);
+  }
+  std::vector<Value> samples;
+  for (const auto& [labels, value] : *result->second) {
+    samples.emplace_back(make_template_map({.members = {{"Labels", convert_labels(labels)}, {"Value", value}}}));
+  }
+  return make_template_list(std::move(samples));
+}
+
+Value get_sample_label(const Value& sample, const std::string& name) {
+  return get_element(get_element(sample, "Labels"), name);
+}
+
+Value sort_by_label(const Call& call) {
+  const auto* list = std::get_if<TemplateListPointer>(&call.arguments[1]);
+  if (list == nullptr)
+    throw_failure(ErrorCode::kBadRequest, "expected a query's result, found {}", get_type_name(call.arguments[1]));
+  std::multimap<std::string, Value> samples;
+  for (const Value& sample : (*list)->elements)
+    samples.emplace(convert_to_text(get_sample_label(sample, call.get_text(0))), sample);
+  std::vector<Value> sorted;
+  for (auto& [label, sample] : samples) sorted.push_back(std::move(sample));
+  return make_template_list(std::move(sorted));
+}
+
+// `query` is first, so that labels can do without it.
 constexpr TemplateFunction kFunctions[] = {
+    {"query", 1, 1, get_query_result},
+    {"first", 1, 1, [](const Call& call) { return get_element(call.arguments[0], int64_t{0}); }},
+    {"value", 1, 1, [](const Call& call) { return get_element(call.arguments[0], "Value"); }},
+    {"label", 2, 2, [](const Call& call) { return get_sample_label(call.arguments[1], call.get_text(0)); }},
+    {"sortByLabel", 2, 2, sort_by_label},
     {"humanize", 1, 1, [](const Call& call) -> Value { return format_with_prefix(get_number(call), 1000, true); }},
     {"humanize1024", 1, 1, [](const Call& call) -> Value { return format_with_prefix(get_number(call), 1024, false); }},
     {"humanizePercentage", 1, 1,
@@ -117,7 +169,7 @@ constexpr TemplateFunction kFunctions[] = {
     {"humanizeTimestamp", 1, 1, humanize_timestamp},
     {"toTime", 1, 1, convert_to_time},
     {"parseDuration", 1, 1, parse_seconds},
-    {"now", 0, 0, [](const Call& call) -> Value { return convert_to_seconds(Duration(call.line.get_timestamp_ns())); }},
+    {"now", 0, 0, [](const Call&) -> Value { return convert_to_seconds(Duration(current_data->time_ns)); }},
     {"toUpper", 1, 1, [](const Call& call) { return get_template_function("upper").evaluate(call); }},
     {"toLower", 1, 1, [](const Call& call) { return get_template_function("lower").evaluate(call); }},
     {"urlQueryEscape", 1, 1, [](const Call& call) { return get_template_function("urlquery").evaluate(call); }},
@@ -131,29 +183,27 @@ constexpr TemplateFunction kFunctions[] = {
     {"args", 0, TemplateFunction::kUnlimited, make_arguments_map},
     {"graphLink", 1, 1, make_search_link},
     {"tableLink", 1, 1, make_search_link},
-    {"externalURL", 0, 0, [](const Call& call) -> Value { return std::string(call.line.get_message()); }},
-    {"pathPrefix", 0, 0, [](const Call& call) -> Value { return parse_base_url(call.line.get_message()).path_prefix; }},
+    {"externalURL", 0, 0, [](const Call&) -> Value { return std::string(current_data->external_url); }},
+    {"pathPrefix", 0, 0, [](const Call&) -> Value { return parse_base_url(current_data->external_url).path_prefix; }},
 };
-
-Value convert_labels(const LabelSet& labels) {
-  return make_template_map({.members = {labels.begin(), labels.end()}, .default_value = std::string()});
-}
 
 }  // namespace
 
-AlertTemplate::AlertTemplate(std::string_view source) {
+AlertTemplate::AlertTemplate(std::string_view source, bool is_label) {
   if (source.find("{{") == std::string_view::npos) {
     constant_text_ = source;
     return;
   }
-  syntax_ = std::make_shared<const TemplateSyntax>(
-      parse_template(std::string(kPrologue).append(source), /*has_root_value=*/true, kFunctions));
+  syntax_ = std::make_shared<const TemplateSyntax>(parse_template(
+      std::string(kPrologue).append(source), /*has_root_value=*/true, std::span(kFunctions).subspan(is_label ? 1 : 0)));
 }
 
 std::string AlertTemplate::expand_text(const AlertTemplateData& data) const {
   if (!syntax_) return constant_text_;
   LogLine line;
-  line.load_row({.timestamp_ns = data.time_ns, .message = data.external_url}, logql::Dialect::kLoki);
+  line.load_row({.timestamp_ns = data.time_ns}, logql::Dialect::kLoki);
+  current_data = &data;
+  const absl::Cleanup clear_data = [] { current_data = nullptr; };
   const Value root = make_template_map({.members = {{"Labels", convert_labels(data.labels)},
                                                     {"ExternalLabels", convert_labels(data.external_labels)},
                                                     {"ExternalURL", std::string(data.external_url)},

@@ -13,6 +13,8 @@
 namespace wintrail {
 
 using LabelSet = std::map<std::string, std::string>;
+// A query's result at one time.
+using InstantVector = std::vector<std::pair<LabelSet, double>>;
 
 inline constexpr Duration kDefaultRuleInterval = 1min;
 // Lines reach the log up to 2.5 s late when a machine fails, and a window without them could resolve an alert.

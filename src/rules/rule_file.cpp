@@ -100,8 +100,8 @@ class RuleFileParser {
   static void add_templates(const Member* parent, AlertTemplates& templates) {
     if (parent == nullptr) return;
     for (const Member& member : parent->value->members) {
-      templates[member.key] =
-          run_at_member(member, [&] { return std::make_shared<const AlertTemplate>(member.value->text); });
+      templates[member.key] = run_at_member(
+          member, [&] { return std::make_shared<const AlertTemplate>(member.value->text, parent->key == "labels"); });
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include "query/gateway/shard_client.h"
 #include "query/series_key.h"
+#include "rules/alert_template.h"
 
 namespace wintrail {
 namespace {
@@ -9,6 +10,10 @@ namespace {
 using Outcome = RuleStateRequest::Outcome;
 
 constexpr size_t kMaxConcurrentQueryCount = 8;
+constexpr size_t kMaxSlowQueryCount = 4;
+constexpr Duration kSlowQueryTime = 2s;
+// Nodes that load a rule at once learn of each other meanwhile. Otherwise each of them would evaluate it.
+constexpr Duration kStartDelay = 500ms;
 constexpr Duration kMaxAwaitTime = 1s;
 // The nodes' cluster times differ by less.
 constexpr Duration kClockTolerance = 500ms;
@@ -42,7 +47,8 @@ bool has_notifications(const RuleState& state) {
 
 }  // namespace
 
-TenantEvaluation::TenantEvaluation(Runtime& runtime) : query_permits(runtime, kMaxConcurrentQueryCount) {}
+TenantEvaluation::TenantEvaluation(Runtime& runtime)
+    : query_permits(runtime, kMaxConcurrentQueryCount), slow_query_permits(runtime, kMaxSlowQueryCount) {}
 
 RuleRunner::RuleRunner(const RunnerEnvironment& environment, TenantEvaluation& tenant, RulePointer rule)
     : environment_(environment),
@@ -82,6 +88,8 @@ Task<RuleStateRequest::Reply> RuleRunner::serve_state(RuleStateRequest request) 
 
 Task<> RuleRunner::run_rounds() {
   co_await peers_.wait_for_first_poll();
+  is_holder_ = true;
+  co_await sleep_for(runtime_, kStartDelay);
   while (true) {
     const RulePointer rule = rule_;
     const int64_t now_ns = peers_.get_cluster_time_ns();
@@ -123,7 +131,7 @@ Task<> RuleRunner::run_round(RulePointer rule, std::vector<NodeId> holders) {
     while (!(state = co_await evaluation.wait_for_result(runtime_.get_time() + kResendPeriod))) {
       co_await deliver_alerts(rule, holders);
     }
-    state_ = std::make_shared<const RuleState>(std::move(*state));
+    if (get_progress(*state) >= get_progress(*state_)) state_ = std::make_shared<const RuleState>(std::move(*state));
   }
   co_await deliver_alerts(rule, holders);
 }
@@ -212,42 +220,70 @@ Task<Result<RuleRunner::Replay>> RuleRunner::query_history(RulePointer rule, int
 
 Task<Result<RuleRunner::Replay>> RuleRunner::query_replay(RulePointer rule, int64_t first_time_ns,
                                                           int64_t last_time_ns) {
-  const RuleGroupSettings& group = rule->definition.group;
-  const Semaphore::Permit permit = co_await tenant_.query_permits.acquire_permit();
-  while (true) {
-    Result<MetricResult> result =
-        co_await environment_.run_query({.query = rule->definition.query,
-                                         .start_ns = first_time_ns - group.query_offset.count(),
-                                         .end_ns = last_time_ns - group.query_offset.count(),
-                                         .step = group.interval,
-                                         .uses_service_alias = true,
-                                         .dialect = logql::Dialect::kLoki},
-                                        {.tenant = group.tenant});
-    if (result) co_return Replay{first_time_ns, std::move(result->series)};
-    // A past time that fails, or a range that exceeds a limit, must not block the present.
-    if (!is_final_error(result.get_error()) || std::exchange(first_time_ns, last_time_ns) == last_time_ns) {
-      co_return result.get_error();
-    }
+  const Semaphore::Permit permit =
+      co_await (is_slow_ ? tenant_.slow_query_permits : tenant_.query_permits).acquire_permit();
+  const TimePoint start_time = runtime_.get_time();
+  Result<MetricResult> result = co_await run_query(*rule, rule->definition.query, first_time_ns, last_time_ns);
+  // A past time that fails, or a range that exceeds a limit, must not block the present.
+  if (!result && is_final_error(result.get_error()) && std::exchange(first_time_ns, last_time_ns) < last_time_ns) {
+    result = co_await run_query(*rule, rule->definition.query, last_time_ns, last_time_ns);
   }
+  is_slow_ = runtime_.get_time() - start_time > kSlowQueryTime;
+  if (!result) co_return result.get_error();
+  co_return Replay{first_time_ns, std::move(result->series)};
+}
+
+Task<Result<MetricResult>> RuleRunner::run_query(const Rule& rule, std::string query, int64_t first_time_ns,
+                                                 int64_t last_time_ns) const {
+  const RuleGroupSettings& group = rule.definition.group;
+  return environment_.run_query({.query = std::move(query),
+                                 .start_ns = first_time_ns - group.query_offset.count(),
+                                 .end_ns = last_time_ns - group.query_offset.count(),
+                                 .step = group.interval,
+                                 .uses_service_alias = true,
+                                 .dialect = logql::Dialect::kLoki},
+                                {.tenant = group.tenant});
 }
 
 // Yields the status of the last evaluation time.
 Task<Status> RuleRunner::replay_alerts(RulePointer rule, Replay replay, int64_t last_time_ns, RuleState& state) {
-  const auto fold_results = [rule, context = environment_.context, replay = std::move(replay), last_time_ns,
-                             state]() mutable {
-    Status status = Ok{};
-    int64_t time_ns = replay.first_time_ns;
-    for (const InstantVector& result : split_by_time(replay.series, count_times(*rule, time_ns, last_time_ns))) {
-      status = advance_alerts(*rule, *context, time_ns, result, state);
-      time_ns += rule->definition.group.interval.count();
+  const auto shared_replay = std::make_shared<const Replay>(std::move(replay));
+  const auto queries = std::make_shared<TemplateQueries>();
+  const TimePoint query_deadline = runtime_.get_time() + rule->definition.group.interval / 4;
+  while (true) {
+    auto [next, status] = *co_await run_work(
+        runtime_, WorkClass::kGatewayQuery,
+        [rule, context = environment_.context, shared_replay, last_time_ns, state, queries]() mutable {
+          Status last_status = Ok{};
+          int64_t time_ns = shared_replay->first_time_ns;
+          for (const InstantVector& result :
+               split_by_time(shared_replay->series, count_times(*rule, time_ns, last_time_ns))) {
+            last_status = advance_alerts(*rule, *context, time_ns, result, state, queries.get());
+            time_ns += rule->definition.group.interval.count();
+          }
+          // These ended before the rule was loaded.
+          if (state.evaluated_ns == 0) state.resolved_alerts.clear();
+          return std::pair(std::move(state), last_status);
+        });
+    if (queries->missing_queries.empty()) {
+      state = std::move(next);
+      co_return status;
     }
-    // These ended before the rule was loaded.
-    if (state.evaluated_ns == 0) state.resolved_alerts.clear();
-    return std::pair(std::move(state), status);
-  };
-  Status status = Ok{};
-  std::tie(state, status) = *co_await run_work(runtime_, WorkClass::kGatewayQuery, fold_results);
-  co_return status;
+    for (const std::string& query : std::exchange(queries->missing_queries, {})) {
+      queries->results.emplace(query, co_await run_template_query(rule, query, last_time_ns, query_deadline));
+    }
+  }
+}
+
+// An annotation must not delay its alert beyond `deadline`.
+Task<Result<InstantVector>> RuleRunner::run_template_query(RulePointer rule, std::string query, int64_t time_ns,
+                                                           TimePoint deadline) const {
+  TaskGroup<Result<MetricResult>> call(runtime_);
+  if (runtime_.get_time() < deadline) call.spawn_task(run_query(*rule, std::move(query), time_ns, time_ns));
+  const std::optional<Result<MetricResult>> result = co_await call.wait_for_result(deadline);
+  if (!result) co_return Error{ErrorCode::kTimeout, "the rule's templates have used a quarter of its interval"};
+  if (!*result) co_return result->get_error();
+  co_return std::move(split_by_time((*result)->series, 1).front());
 }
 
 // Each evaluation time is a request of its own, because Prometheus refuses all of a request that repeats a sample with

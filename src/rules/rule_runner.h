@@ -28,6 +28,8 @@ struct TenantEvaluation {
   explicit TenantEvaluation(Runtime& runtime);
 
   Semaphore query_permits;
+  // Rules whose last query was slow queue apart, so that they cannot delay the others.
+  Semaphore slow_query_permits;
   RuleCounters counters;
 };
 
@@ -72,6 +74,10 @@ class RuleRunner {
   Task<RuleState> evaluate_rule(RulePointer rule, RuleState state, int64_t time_ns);
   Task<Result<Replay>> query_history(RulePointer rule, int64_t time_ns);
   Task<Result<Replay>> query_replay(RulePointer rule, int64_t first_time_ns, int64_t last_time_ns);
+  Task<Result<MetricResult>> run_query(const Rule& rule, std::string query, int64_t first_time_ns,
+                                       int64_t last_time_ns) const;
+  Task<Result<InstantVector>> run_template_query(RulePointer rule, std::string query, int64_t time_ns,
+                                                 TimePoint deadline) const;
   Task<Status> replay_alerts(RulePointer rule, Replay replay, int64_t last_time_ns, RuleState& state);
   Task<Status> replay_recording(RulePointer rule, Replay replay, int64_t last_time_ns, RuleState& state);
   Task<> deliver_alerts(RulePointer rule, std::vector<NodeId> holders);
@@ -86,6 +92,7 @@ class RuleRunner {
   // The evaluation time of the last round.
   int64_t finished_ns_ = 0;
   bool has_evaluated_in_last_round_ = false;
+  bool is_slow_ = false;
   Signal changed_;
   TaskScope tasks_;
 };

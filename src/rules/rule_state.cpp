@@ -33,10 +33,11 @@ Status check_result(const Rule& rule, size_t series_count, size_t distinct_count
   return Ok{};
 }
 
-Alerts make_pending_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result) {
+Alerts make_pending_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result,
+                           TemplateQueries* queries) {
   Alerts alerts;
   for (const auto& [series_labels, value] : result) {
-    const AlertTemplateData data{series_labels, value, time_ns, context.external_labels, context.external_url};
+    const AlertTemplateData data{series_labels, value, time_ns, context.external_labels, context.external_url, queries};
     LabelSet labels = series_labels;
     for (const auto& [name, text] : rule.label_templates) set_label(labels, name, text->expand_text(data));
     labels.erase("__name__");
@@ -65,9 +66,9 @@ int64_t get_first_restore_time_ns(const Rule& rule, int64_t time_ns, bool includ
 }
 
 Status advance_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result,
-                      RuleState& state) {
+                      RuleState& state, TemplateQueries* queries) {
   const RuleDefinition& definition = rule.definition;
-  Alerts alerts = make_pending_alerts(rule, context, time_ns, result);
+  Alerts alerts = make_pending_alerts(rule, context, time_ns, result, queries);
   if (Status status = check_result(rule, result.size(), alerts.size()); !status) return status;
   for (auto& [labels, previous] : state.active_alerts) {
     if (const auto present = alerts.find(labels); present != alerts.end()) {

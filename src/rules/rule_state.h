@@ -56,14 +56,13 @@ inline RuleProgress get_progress(const RuleState& state) {
   return {state.evaluated_ns, state.attempt_ns, state.is_complete};
 }
 
+struct TemplateQueries;
+
 // What all of a node's rules share.
 struct RuleContext {
   LabelSet external_labels;
   std::string external_url;
 };
-
-// A query's result at one time.
-using InstantVector = std::vector<std::pair<LabelSet, double>>;
 
 // How long Alertmanager keeps a firing alert that is not sent again. As in Prometheus.
 inline Duration get_alert_validity(const Rule& rule) {
@@ -81,7 +80,7 @@ int64_t get_first_restore_time_ns(const Rule& rule, int64_t time_ns, bool includ
 
 // These fold in the result at `time_ns`. An error leaves `state` unchanged.
 Status advance_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result,
-                      RuleState& state);
+                      RuleState& state, TemplateQueries* queries = nullptr);
 // Yields the samples to write, with staleness markers.
 Result<InstantVector> advance_recorded_series(const Rule& rule, const RuleContext& context, const InstantVector& result,
                                               RuleState& state);

@@ -102,6 +102,7 @@ TEST(RuleFile, NamesTheLineAndCauseOfAnError) {
   check_rule("expr: vector(1)\n    annotations:\n      a: '{{ $valu }}'", "7: a: undefined variable '$valu'");
   check_rule("expr: 'vector(1)", "6: found unexpected end of stream while scanning a quoted scalar of line 5");
   check_rule("expr: \xff", "5: invalid leading UTF-8 octet");
+  check_rule("expr: vector(1)\n    labels: {a: '{{ query \"1\" }}'}", "6: a: the template function or keyword 'query'");
   check_rule("expr: *missing", "5: the anchor &missing is not defined");
   EXPECT_THAT(get_error("groups:\n- name: a\n- name: a"), StartsWith("3: the group name \"a\" is repeated"));
   EXPECT_THAT(get_error("groups:\n- name: a\n  interval: 10ms"), StartsWith("3: interval must be at least 1s"));
@@ -119,8 +120,12 @@ TEST(RuleFile, RefusesAliasesThatExpandWithoutBound) {
 }
 
 std::string expand_text(std::string_view source, double value = 0) {
-  return AlertTemplate(source).expand_text(
-      {{{"pod", "api-7"}, {"host", "db.example.com:5432"}}, value, 1'500'000'000, {{"site", "a"}}, "http://logs/x"});
+  return AlertTemplate(source, /*is_label=*/false)
+      .expand_text({{{"pod", "api-7"}, {"host", "db.example.com:5432"}},
+                    value,
+                    1'500'000'000,
+                    {{"site", "a"}},
+                    "http://logs/x"});
 }
 
 TEST(AlertTemplate, HasPrometheusData) {

@@ -43,18 +43,21 @@ class RulerTest : public testing::Test {
   }
 
   // Freezes the evaluator as it sends a resolution, lets the alert fire again, and resumes the evaluator.
-  Duration measure_gap_after_frozen_resolution(Duration freeze_time) {
+  Duration measure_gap_after_frozen_resolution(bool is_standby) {
     rulers_.start_all_nodes(make_file("{alert: A, expr: vector(1)}"));
     set_condition(true);
     run_for(30s);
+    const size_t first_holder = rulers_.get_evaluator();
+    if (is_standby) rulers_.query_faults[first_holder] = QueryFault::kFails;
     set_condition(false);
     std::optional<size_t> frozen_node;
     rulers_.on_alerts_connecting = [&](size_t node, const std::string&) {
-      if (frozen_node || !changes_.rbegin()->second->empty()) return;
+      if (frozen_node || (node == first_holder) == is_standby) return;
+      rulers_.query_faults[first_holder] = QueryFault::kNone;
       rulers_.freeze_node(frozen_node.emplace(node));
       set_condition(true);
     };
-    run_for(freeze_time);
+    run_for(35s);
     EXPECT_TRUE(is_firing());
     rulers_.resume_node(frozen_node.value());
     return measure_gap(20s);
@@ -67,8 +70,15 @@ class RulerTest : public testing::Test {
 TEST_F(RulerTest, DividesTheRulesAndEvaluatesEachOnce) {
   std::string rules;
   for (int index = 0; index < 200; ++index) rules += fmt::format("{{alert: A{}, expr: vector(1)}},", index);
-  rulers_.start_all_nodes(make_file(rules));
+  rulers_.start_all_nodes(make_file("{alert: A0, expr: vector(1)}"));
   run_for(30s);
+  rulers_.queries.clear();
+  for (size_t node = 0; node < 4; ++node) {
+    rulers_.set_rules(node, make_file(rules));
+    run_for(20ms);
+  }
+  run_for(10s);
+  EXPECT_LE(rulers_.queries.size(), 400);
   rulers_.queries.clear();
   run_for(100s);
   EXPECT_EQ(rulers_.queries.size(), 2000);
@@ -173,12 +183,17 @@ TEST_F(RulerTest, DeliversAnAlertThatEndedWhileEveryAlertmanagerWasDown) {
 }
 
 TEST_F(RulerTest, DropsAResolutionThatAFreezeHasMadeObsolete) {
-  EXPECT_EQ(measure_gap_after_frozen_resolution(35s), 0s);
+  EXPECT_EQ(measure_gap_after_frozen_resolution(/*is_standby=*/false), 0s);
 }
 
 TEST_F(RulerTest, CorrectsAtOnceAResolutionThatAFreezeHasDelayedAfterItsLastCheck) {
   rulers_.checks_deadline_before_sending = false;
-  EXPECT_LT(measure_gap_after_frozen_resolution(35s), 100ms);
+  EXPECT_LT(measure_gap_after_frozen_resolution(/*is_standby=*/false), 100ms);
+}
+
+TEST_F(RulerTest, CorrectsSuchAResolutionAsAStandbyToo) {
+  rulers_.checks_deadline_before_sending = false;
+  EXPECT_LT(measure_gap_after_frozen_resolution(/*is_standby=*/true), 100ms);
 }
 
 TEST_F(RulerTest, RunsTheUnionOfTheNodesFilesDuringARollout) {
@@ -212,6 +227,36 @@ TEST_F(RulerTest, KeepsAnAlertFiringWhileItsGroupIsRenamedAndLetsThatOfARemovedR
   for (size_t node = 0; node < 4; ++node) rulers_.set_rules(node, "");
   run_for(241s);
   EXPECT_FALSE(is_firing());
+}
+
+TEST_F(RulerTest, ExpandsAnnotationsWithQueriesAndFiresIfOneFails) {
+  rulers_.get_result = [](const std::string& query, int64_t) -> Result<InstantVector> {
+    if (query == "vector(1)") return InstantVector{{{}, 1}};
+    if (query == "pods") return InstantVector{{{{"a", "1"}, {"pod", "y"}}, 2000}, {{{"a", "2"}, {"pod", "x"}}, 3}};
+    if (query == "y") return InstantVector{{{}, 7}};
+    return Error{ErrorCode::kNotEnoughReplicas, "shard 1 is unavailable"};
+  };
+  rulers_.start_all_nodes(make_file(R"({alert: A, expr: vector(1), annotations: {
+    list: '{{ range query "pods" | sortByLabel "pod" }}{{ .Labels.pod }}={{ .Value | humanize }} {{ end }}',
+    nested: '{{ query "pods" | first | label "pod" | query | first | value }}',
+    failed: '{{ query "z" }}'}})"));
+  run_for(1s);
+  EXPECT_TRUE(is_firing());
+  EXPECT_EQ(
+      get_state().active_alerts.begin()->second.annotations,
+      (LabelSet{
+          {"list", "x=3 y=2k "}, {"nested", "7"}, {"failed", "<error expanding template: shard 1 is unavailable>"}}));
+}
+
+TEST_F(RulerTest, SlowRulesDoNotDelayTheOthers) {
+  std::string rules = "{alert: A, expr: vector(1)},";
+  for (int index = 0; index < 200; ++index) rules += fmt::format("{{alert: S{}, expr: vector(2)}},", index);
+  rulers_.slow_query = "vector(2)";
+  rulers_.start_all_nodes(make_file(rules));
+  run_for(10min);
+  set_condition(true);
+  run_for(11s);
+  EXPECT_TRUE(is_firing());
 }
 
 TEST_F(RulerTest, SendsNoMessageBeforeFormatVersionFour) {

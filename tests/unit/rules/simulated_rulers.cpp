@@ -137,7 +137,7 @@ Task<Result<MetricResult>> SimulatedRulers::run_query(size_t index, MetricReques
   queries.push_back(request);
   Runtime& runtime = *nodes_[index].runtime;
   const int64_t start_ns = get_time_ns();
-  co_await sleep_for(runtime, random_.draw_duration(1ms, 100ms));
+  co_await sleep_for(runtime, request.query == slow_query ? 30s : random_.draw_duration(1ms, 100ms));
   while (query_faults[index] == QueryFault::kHangs) co_await sleep_for(runtime, 100ms);
   if (query_faults[index] == QueryFault::kFails)
     co_return Error{ErrorCode::kNotEnoughReplicas, "shard 1 is unavailable"};

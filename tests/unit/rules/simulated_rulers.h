@@ -50,6 +50,7 @@ class SimulatedRulers {
   // The result of a query at a past time. Lines of the future do not exist yet.
   std::function<Result<InstantVector>(const std::string& query, int64_t time_ns)> get_result;
   std::vector<QueryFault> query_faults;  // For each node.
+  std::string slow_query;                // It takes 30 s.
   std::vector<MetricRequest> queries;
   std::array<ModelAlertmanager, 2> alertmanagers;
   // By series and timestamp in milliseconds.
