@@ -12,7 +12,7 @@ const WINDOW_OR_STRING = new RegExp(`\\[\\s*(\\d[\\w.]*)\\s*\\]|${STRING}`, "g")
 const OPERAND = `\\s*(?:any_field\\s*\\(\\s*(?:${STRING})[\\s\\w,]*\\)|${STRING})`;
 const LINE_FILTER_OR_STRING = new RegExp(`(\\|[=~])(${OPERAND}(?:\\s*or${OPERAND})*)|${STRING}`, "g");
 const LABEL_STAGE_OR_STRING = new RegExp(
-  `(\\|\\s*(?:json|logfmt|regexp|pattern|unpack|label_format|drop|keep)\\b)|${STRING}`, "gi");
+  `(\\|\\s*(?:json|logfmt|regexp|pattern|unpack|label_format|signature|drop|keep)\\b)|${STRING}`, "gi");
 // After the labels of such a stage, != and !~ would be read as a matcher of the last one.
 const PROJECTION_STAGE = /\|\s*(?:drop|keep)\s/i;
 const METACHARACTER = /[\\^$.*+?()[\]{}|]/g;
@@ -61,6 +61,14 @@ function normalizeLogQuery(query) {
     if (token === ")" && --depth === 0) return normalizeLogQuery(text.slice(1, index) + text.slice(index + 1));
   }
   return text;
+}
+
+/**
+ * @param {string} query A log query.
+ * @param {string} stages
+ */
+export function appendStages(query, stages) {
+  return `${normalizeLogQuery(query)} ${stages}`;
 }
 
 /**

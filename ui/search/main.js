@@ -10,7 +10,7 @@ import { bindKeys } from "./keyboard.js";
 import { togglePause } from "./live_tail.js";
 import { Search } from "./search.js";
 import { bindForm, readTextInputs, showFormState } from "./search_form.js";
-import { formatUrl, readState, transformRange } from "./search_state.js";
+import { formatUrl, readState, transformRange, VIEWS } from "./search_state.js";
 
 const LIVE_RANGE = "5m";
 
@@ -25,7 +25,10 @@ function loadSearch() {
   showFormState(state, search.range);
   updateHeaderLinks();
   getElement("live").setAttribute("aria-pressed", String(state.isLive));
-  getElement("order").hidden = state.isLive;
+  getElement("order").hidden = state.isLive || state.view !== "lines";
+  getElement("wrap").hidden = state.view !== "lines";
+  getElement("compare").hidden = state.view !== "changes";
+  for (const view of VIEWS) getElement(`view-${view}`).setAttribute("aria-pressed", String(view === state.view));
   setChildren(getElement("order"), state.isForward ? "Oldest first" : "Newest first");
   setChildren(getElement("time-zone"), getTimeZoneName());
   search.showResults();
@@ -89,6 +92,8 @@ function bindControls() {
   /** @type {{id?: string, key?: string, action: () => void}[]} */
   const controls = [
     { id: "live", key: "l", action: toggleLiveTail },
+    ...VIEWS.map((view, index) =>
+      ({ id: `view-${view}`, key: String(index + 1), action: () => navigateTo({ view, isLive: false }) })),
     { id: "pause", key: "p", action: togglePause },
     { id: "wrap", key: "w", action: toggleWrapping },
     { id: "earlier", key: "[", action: () => changeRange(-1, 1) },
@@ -106,6 +111,8 @@ function bindControls() {
   for (const { id, action } of controls) if (id) getElement(id).addEventListener("click", action);
   bindKeys(Object.fromEntries(controls.flatMap(({ key, action }) => (key ? [[key, action]] : []))));
   bindForm(navigateTo);
+  const offsetSelect = getTypedElement("compare", HTMLSelectElement);
+  offsetSelect.addEventListener("change", () => navigateTo({ comparedOffset: offsetSelect.value }));
   getElement("tenant").addEventListener("input", discardPreviousTenant);
   addEventListener("popstate", loadSearch);
   watchFirstClockCorrection(loadSearch);

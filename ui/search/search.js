@@ -15,6 +15,7 @@ import { followLines } from "./live_tail.js";
 import { fetchLines, resolveField } from "./log_line.js";
 import { addFieldFilter, addFilter, isLogQuery, makeHighlightPattern } from "./logql.js";
 import { showMetricChart } from "./metric_chart.js";
+import { showChanges, showPatterns } from "./pattern_views.js";
 import { completeQuery, isPlainText, transformLogQuery } from "./query_input.js";
 import { CLOCK_SKEW_ALLOWANCE_MS, resolveRange } from "./search_state.js";
 import { clearChart } from "./time_chart.js";
@@ -34,6 +35,7 @@ import { clearChart } from "./time_chart.js";
 const LIVE_REFRESH_INTERVAL_MS = 5000;
 // Lines that are on their way to the node are seldom older than this.
 const RECENT_RANGE_MS = 10_000;
+const SHOW_VIEW = { lines: showLinePages, patterns: showPatterns, changes: showChanges };
 
 /** @param {number[]} shards */
 function describeMissingShards(shards) {
@@ -129,7 +131,7 @@ export class Search {
   /** @param {string[]} columns */
   showColumns(columns) {
     this.state.columns = this.rowOptions.columns = columns;
-    for (const row of getElement("lines").children) updateLineRow(row, this.rowOptions);
+    for (const row of getElement("lines").querySelectorAll(":scope > .line")) updateLineRow(row, this.rowOptions);
     showColumnHeadings(this);
   }
 
@@ -219,13 +221,15 @@ export class Search {
   }
 
   async #showLogResults() {
-    if (typeof this.state.range === "string" && !this.state.isLive) await this.#pinRange();
+    const { range, isLive, view } = this.state;
+    // A comparison keeps the exact length of the range, which must not exceed its offset.
+    if (typeof range === "string" && !isLive && view !== "changes") await this.#pinRange();
     // The lines are requested first, because a browser opens only six connections to a node.
-    const firstPage = this.state.isLive ? followLines(this) : showLinePages(this);
-    const panels = Promise.all([this.#showVolume(), this.#refreshPanel((range) => showFields(this, range))]);
+    const firstPage = isLive ? followLines(this) : SHOW_VIEW[view](this);
+    const panels = Promise.all([this.#showVolume(), this.#refreshPanel((shown) => showFields(this, shown))]);
     const emptyTitle = isPlainText(this.state.query) ? "No line has this text" : "No matching lines";
     const page = await firstPage;
-    if (page?.lines.length === 0) showEmptyState(this, `${emptyTitle} in this time range`, page);
+    if (page && page.lines.length === 0) showEmptyState(this, `${emptyTitle} in this time range`, page);
     await panels;
   }
 

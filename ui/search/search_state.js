@@ -7,6 +7,7 @@ import { getRangeParameters, parseDuration, parseTime, parseTimeRange } from "..
 /** @import { TimeRange } from "../common/time.js" */
 
 const DEFAULT_SINCE = "1h";
+export const VIEWS = /** @type {const} */ (["lines", "patterns", "changes"]);
 /** How far a search without an end reads beyond the clock, as the node does. A sender's clock may be ahead. */
 export const CLOCK_SKEW_ALLOWANCE_MS = 5000;
 
@@ -15,6 +16,8 @@ export const CLOCK_SKEW_ALLOWANCE_MS = 5000;
  * @property {string} query
  * @property {string} tenant Empty for the default one.
  * @property {string | TimeRange} range A string is a duration before now.
+ * @property {typeof VIEWS[number]} view Of a log query. Only its lines can be live.
+ * @property {string} comparedOffset How much earlier the period is that changes are against. Empty for the default.
  * @property {boolean} isLive
  * @property {boolean} isForward
  * @property {boolean} allowsPartial
@@ -47,11 +50,20 @@ export function readState() {
     if (!truePattern.test(text)) problems.push(`The link's invalid parameter ${name}=${text} is ignored`);
     return truePattern.test(text);
   };
+  const viewName = parameters.get("view") || "lines";
+  const view = VIEWS.find((name) => name === viewName.toLowerCase());
+  if (!view) problems.push(`The link's invalid parameter view=${viewName} is ignored`);
+  const offset = parameters.get("compare") ?? "";
+  const isValidOffset = parseDuration(offset) > 0;
+  if (offset && !isValidOffset) problems.push(`The link's invalid parameter compare=${offset} is ignored`);
+  const isLive = parseFlag("live");
   const state = {
     query: parameters.get("query")?.trim() ?? "",
     tenant: getTenant(),
     range: range ?? DEFAULT_SINCE,
-    isLive: parseFlag("live"),
+    view: isLive ? "lines" : view ?? "lines",
+    comparedOffset: isValidOffset ? offset.toLowerCase() : "",
+    isLive,
     isForward: parseFlag("direction", /^forward$/i, /^(backward|)$/i),
     allowsPartial: parseFlag("partial"),
     columns: parameters.getAll("column"),
@@ -65,6 +77,8 @@ export function formatUrl(state) {
     query: state.query || undefined,
     tenant: state.tenant || undefined,
     ...(typeof state.range === "string" ? { since: state.range } : getRangeParameters(state.range)),
+    view: state.view !== "lines" && !state.isLive && state.view,
+    compare: state.comparedOffset || undefined,
     direction: state.isForward && "forward",
     live: state.isLive,
     partial: state.allowsPartial,
