@@ -87,7 +87,7 @@ class ReportWriter {
     add_line('\n' + styler_.format_text(fmt::format("Field values that set the recent lines{} apart",
                                                     service.empty() ? "" : " of " + service),
                                         Style::kBold));
-    add_fields(body.at("fields"), "now", "before");
+    add_fields(body.at("fields"), /*is_of_change=*/false);
     return std::move(text_);
   }
 
@@ -122,31 +122,35 @@ class ReportWriter {
   void add_change(const json::value& change, size_t number) {
     const std::string kind = get_text(change.at("change"));
     const std::string level = get_text(change.at("level"));
+    const std::string pattern =
+        change.at("level").is_null() ? "(all lines)" : get_text(change.at("pattern"), kRemainderText);
+    const std::string end = change.at("until").is_null() ? "" : " until " + format_time(change.at("until"));
     const std::string source = get_text(change.at("service"), "several services") + (level.empty() ? "" : ", " + level);
     add_line(fmt::format("\n{:>2}. {} {}", number, styler_.format_text(fmt::format("{:<7}", kind), Style::kBold),
-                         styler_.format_text(get_text(change.at("pattern"), kRemainderText), get_level_style(level))));
+                         styler_.format_text(pattern, get_level_style(level))));
     const std::vector<double> before = resample_counts(change.at("baseline_counts"), kChartWidth / 2);
     const std::vector<double> after = resample_counts(change.at("counts"), kChartWidth);
     const double max_mean = std::max(find_max_mean(before), find_max_mean(after));
     const std::string expected =
         kind == "new" ? ""
                       : fmt::format(" instead of about {}",
-                                    format_count(std::llround(change.at("expected_count_since").to_number<double>())));
-    add_line(fmt::format("    {} {}  {}: {} lines{} since {}",
-                         styler_.format_text(format_chart(before, max_mean), Style::kDim),
-                         styler_.format_text(format_chart(after, max_mean), Style::kCyan), styler_.format_text(source),
-                         format_count(get_count(change.at("count_since"))), expected, format_time(change.at("since"))));
-    add_fields(change.at("fields"), "of these lines", "of the others");
+                                    format_count(std::llround(change.at("expected_count").to_number<double>())));
+    add_line(fmt::format(
+        "    {} {}  {}: {} lines{} since {}", styler_.format_text(format_chart(before, max_mean), Style::kDim),
+        styler_.format_text(format_chart(after, max_mean), Style::kCyan), styler_.format_text(source),
+        format_count(get_count(change.at("changed_count"))), expected, format_time(change.at("since")) + end));
+    add_fields(change.at("fields"), /*is_of_change=*/true);
     add_filter(change, 4);
   }
 
-  void add_fields(const json::value& fields, std::string_view share_name, std::string_view reference_name) {
+  void add_fields(const json::value& fields, bool is_of_change) {
     for (const json::value& field : fields.as_array()) {
       add_line(fmt::format(
           "    {}: {} {}, {} {}",
           styler_.format_text(get_text(field.at("name")) + '=' + json::serialize(field.at("value")), Style::kGreen),
-          format_share(field.at("share").to_number<double>()), share_name,
-          format_share(field.at("reference_share").to_number<double>()), reference_name));
+          format_share(field.at("share").to_number<double>()),
+          is_of_change ? "of these lines" : "since " + format_time(field.at("since")),
+          format_share(field.at("reference_share").to_number<double>()), is_of_change ? "of the others" : "before"));
     }
   }
 

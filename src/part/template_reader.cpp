@@ -22,6 +22,14 @@ std::optional<std::string_view> TemplateReader::find_template_text(uint32_t temp
 }
 
 bool TemplateReader::has_row_lines(uint32_t row) const { return messages_.lines.has_row_lines(row); }
+
+std::vector<uint32_t> TemplateReader::list_rows_with_lines(std::span<const uint32_t> rows) const {
+  std::vector<uint32_t> selected;
+  if (messages_.lines.empty()) return selected;
+  std::ranges::copy_if(rows, std::back_inserter(selected), [&](uint32_t row) { return has_row_lines(row); });
+  return selected;
+}
+
 const StringList& TemplateReader::read_line_dictionary() { return decoder_.read_line_dictionary().get_dictionary(); }
 std::span<const uint32_t> TemplateReader::read_row_lines(uint32_t row) {
   return decoder_.read_lines().get_row_lines(row);

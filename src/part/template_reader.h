@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "part/codec/string_list.h"
 #include "part/reader.h"
@@ -29,6 +30,7 @@ class TemplateReader {
   std::optional<std::string_view> find_template_text(uint32_t template_index) const;
 
   bool has_row_lines(uint32_t row) const;
+  std::vector<uint32_t> list_rows_with_lines(std::span<const uint32_t> rows) const;
   // Each entry starts with a line feed.
   const columnar::StringList& read_line_dictionary();
   // For a row that has lines: their indexes into that dictionary.

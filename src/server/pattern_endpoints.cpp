@@ -101,8 +101,11 @@ Task<HttpResponse> serve_pattern_list(ScanSequence& scans, const QueryParameters
 std::string format_fields(std::span<const FieldDifference> fields) {
   std::string text = "[";
   for (const FieldDifference& field : fields) {
-    text += json::serialize(json::object{
-        {"name", field.name}, {"value", field.value}, {"filter", field.filter}, {"count", field.line_count}});
+    text += json::serialize(json::object{{"name", field.name},
+                                         {"value", field.value},
+                                         {"filter", field.filter},
+                                         {"since", format_rfc3339(field.start_ns)},
+                                         {"count", field.line_count}});
     text.pop_back();
     text += fmt::format(R"(,"share":{:.4f},"reference_share":{:.4f}}},)", field.share, field.reference_share);
   }
@@ -115,22 +118,26 @@ std::string format_change(const PatternComparison& comparison, const PatternChan
   const PatternSeries& series = change.series;
   json::object object{
       {"change", kKindNames[static_cast<size_t>(change.kind)]}, {"pattern", nullptr}, {"filter", nullptr}};
+  const bool has_all_lines = series.pattern_index == PatternSeries::kAllLines;
   if (series.pattern_index != PatternSeries::kRemainder) {
-    object["pattern"] = format_pattern(comparison.counts.patterns[series.pattern_index]);
+    object["pattern"] = has_all_lines ? "<_>" : format_pattern(comparison.counts.patterns[series.pattern_index]);
     object["filter"] = format_series_filter(comparison.counts, series, logql::Dialect::kNative);
   }
   object["service"] = series.service.empty() ? json::value() : json::value(series.service);
-  object["level"] = series.level;
+  object["level"] = has_all_lines ? json::value() : json::value(series.level);
   object["count"] = sum_counts(series.counts);
   object["baseline_count"] = sum_counts(series.baseline_counts);
   object["since"] = format_rfc3339(comparison.grid.get_step_start_ns(change.first_step));
-  object["count_since"] = change.changed_count;
+  object["until"] = change.end_step == series.counts.size()
+                        ? json::value()
+                        : json::value(format_rfc3339(comparison.grid.get_step_start_ns(change.end_step)));
+  object["changed_count"] = change.changed_count;
   object["counts"] = make_array(series.counts);
   object["baseline_counts"] = make_array(series.baseline_counts);
   std::string text = json::serialize(object);
   text.pop_back();
-  return text + fmt::format(R"(,"expected_count_since":{:.1f},"fields":{}}})", change.expected_count,
-                            format_fields(change.fields));
+  return text +
+         fmt::format(R"(,"expected_count":{:.1f},"fields":{}}})", change.expected_count, format_fields(change.fields));
 }
 
 Task<HttpResponse> serve_comparison(ScanSequence& scans, const QueryParameters& parameters, ComparisonRequest request) {

@@ -162,15 +162,17 @@ def test_an_incident_is_ranked_with_the_values_that_explain_it(tenant):
     assert "1. new     pool exhausted after <_> ms" in report and 'version="1.5": 100% of these lines' in report
 
 
-def test_a_value_in_the_message_is_reported_when_no_pattern_has_changed(tenant):
+def test_a_value_in_the_message_is_reported_but_not_renamed_hosts(tenant):
     recent = make_traffic(10, START)
-    for line in recent[::3]:
-        line["message"] = line["message"].replace('"status": 200', '"status": 503')
+    for line in recent:
+        if line["timestamp"] >= (END - 120) * SECOND_NS:
+            line["message"] = line["message"].replace('"status": 200', '"status": 503')
+            line["host"] += "-restarted"
     tenant.insert_lines(make_traffic(9, START - 3600) + recent)
     answer = tenant.get_json(query="{}", compare="1h")
     [field] = answer["fields"]
     assert (answer["changes"], field["name"], field["value"], field["reference_share"]) == ([], "status", "503", 0)
-    assert tenant.count_lines("{} " + field["filter"]) == field["count"]
+    assert tenant.count_lines("{} " + field["filter"]) == field["count"] and field["share"] > 0.9
 
 
 @pytest.mark.parametrize("parameters, problem", [

@@ -23,10 +23,11 @@ import { transformLogQuery } from "./query_input.js";
  * @property {string | null} pattern Null for the remainder.
  * @property {string | null} filter
  * @property {string | null} service
- * @property {string} level
+ * @property {string | null} level Null if all lines of the service have changed.
  * @property {string} since
- * @property {number} count_since
- * @property {number} expected_count_since
+ * @property {string | null} until
+ * @property {number} changed_count
+ * @property {number} expected_count
  * @property {number[]} counts
  * @property {number[]} baseline_counts
  * @property {FieldDifference[]} fields
@@ -149,21 +150,23 @@ function makeFieldList(fields, [shareName, referenceName], onClick) {
  * @param {TimeRange} baselineRange
  */
 function makeChangeCells(search, change, baselineRange) {
-  const { pattern, filter, level, counts, baseline_counts: baselineCounts } = change;
+  const { pattern, filter, counts, baseline_counts: baselineCounts } = change;
+  const level = change.level ?? "";
+  const times = [change.since, change.until].flatMap((time) => (time ? [formatShortTime(Date.parse(time))] : []));
   const maxCount = Math.max(...counts, ...baselineCounts);
   const range = change.change === "stopped" ? baselineRange : search.range;
-  const expected = change.change === "new" ? "" : ` instead of about ${formatCount(change.expected_count_since)}`;
+  const expected = change.change === "new" ? "" : ` instead of about ${formatCount(change.expected_count)}`;
   return [
     makeElement("span", { class: "badge change", "data-change": change.change }, change.change),
     makeSparkline(baselineCounts, "debug", maxCount),
     makeSparkline(counts, level, maxCount),
     makeElement("div", {},
       pattern === null || filter === null ? REMAINDER_LABEL
-        : makePatternButton(pattern, () => openLines(search, filter, range)),
+        : makePatternButton(change.level === null ? "All lines" : pattern, () => openLines(search, filter, range)),
       makeElement("div", { class: "change-summary" },
         makeElement("span", { class: "service" }, escapeText(change.service ?? "Several services")), " ",
         makeLevelLabel(level),
-        ` ${formatQuantity(change.count_since, "line")}${expected} since ${formatShortTime(Date.parse(change.since))}`),
+        ` ${formatQuantity(change.changed_count, "line")}${expected} since ${times.join(" until ")}`),
       makeFieldList(change.fields, ["of these lines", "of the others"],
         (field) => openLines(search, `${filter} ${field.filter}`, range))),
   ];

@@ -20,6 +20,8 @@ constexpr size_t kMaxSampledLineBytes = size_t{64} << 10;
 constexpr size_t kMaxFieldCount = 16;
 // A field with more values is an id or a measurement.
 constexpr uint64_t kMaxValueCount = 2000;
+// A difference from an earlier period may start at any of about this many steps.
+constexpr uint32_t kStepCount = 15;
 constexpr size_t kMaxValueBytes = 200;
 constexpr size_t kMaxDifferencesPerField = 2;
 constexpr size_t kMaxDifferenceCount = 5;
@@ -93,26 +95,53 @@ std::vector<CandidateField> select_fields(const LogResult& sample, logql::Dialec
   return selected;
 }
 
+// The lines with a value, from each step on.
+using SuffixCounts = std::vector<uint64_t>;
+
 struct ValueCounts {
-  std::map<std::string_view, uint64_t> counts;
-  uint64_t total = 0;
+  std::map<std::string_view, SuffixCounts> counts;
+  SuffixCounts totals;
+
+  uint64_t get_count(std::string_view value, uint32_t step = 0) const {
+    const auto entry = counts.find(value);
+    return entry == counts.end() ? 0 : entry->second[step];
+  }
 };
 
 // Returns std::nullopt if the field has too many values, whether or not a shard has stopped for that.
-std::optional<ValueCounts> read_value_counts(const CountMerger& merger) {
+std::optional<ValueCounts> read_value_counts(const CountMerger& merger, uint32_t step_count) {
   if (merger.is_truncated()) return std::nullopt;
-  ValueCounts values;
+  ValueCounts values{.totals = SuffixCounts(step_count)};
   uint64_t series_count = 0;
   merger.visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
     if (++series_count >= kMaxValueCount) return;
     visit_key_labels(key, [&](std::string_view, std::string_view value) {
+      SuffixCounts& counts = values.counts.try_emplace(value, step_count).first->second;
       for (const BucketEntry& entry : entries) {
-        values.counts[value] += entry.count;
-        values.total += entry.count;
+        for (uint32_t step = 0; step < step_count && step <= entry.bucket; ++step) {
+          counts[step] += entry.count;
+          values.totals[step] += entry.count;
+        }
       }
     });
   });
   return series_count < kMaxValueCount ? std::optional(std::move(values)) : std::nullopt;
+}
+
+// True if new values have replaced about as many of several old ones, as when pods restart under other names.
+bool has_renamed_values(const ValueCounts& values, const ValueCounts& reference) {
+  constexpr size_t kMinInstanceCount = 3;
+  constexpr double kMinExpectedCount = 5;
+  if (reference.counts.size() < kMinInstanceCount) return false;
+  const auto last_step = static_cast<uint32_t>(values.totals.size() - std::min<size_t>(values.totals.size(), 2));
+  const double scale = static_cast<double>(values.totals[last_step]) / static_cast<double>(reference.totals[0]);
+  const auto vanished_count = std::ranges::count_if(reference.counts, [&](const auto& entry) {
+    return values.get_count(entry.first, last_step) == 0 &&
+           scale * static_cast<double>(entry.second[0]) >= kMinExpectedCount;
+  });
+  const auto new_count =
+      std::ranges::count_if(values.counts, [&](const auto& entry) { return !reference.counts.contains(entry.first); });
+  return new_count > 0 && 2 * vanished_count > new_count && 2 * new_count > vanished_count;
 }
 
 // A subset is interesting where a value dominates it. Among all lines, a rare value that has multiplied is too, and so
@@ -135,29 +164,53 @@ void keep_surest_differences(std::vector<FieldDifference>& differences, size_t m
   differences.resize(std::min(differences.size(), max_count));
 }
 
-std::vector<FieldDifference> compare_values(const CandidateField& field, ValueCounts values, ValueCounts reference,
-                                            bool is_subset) {
-  if (is_subset) {
-    for (const auto& [value, count] : values.counts) reference.counts[value] -= count;
-    reference.total -= values.total;
-  }
-  if (values.total == 0 || reference.total == 0) return {};
-  for (const auto& [value, count] : reference.counts) values.counts.try_emplace(value, 0);
-  std::vector<FieldDifference> differences;
-  const auto total = static_cast<double>(values.total);
-  const auto reference_total = static_cast<double>(reference.total);
-  for (const auto& [value, line_count] : values.counts) {
+// What the scans of all fields share.
+struct ComparisonShape {
+  bool is_subset = false;
+  int64_t start_ns = 0;
+  Duration step{};
+  uint32_t step_count = 1;
+};
+
+// Returns the surest notable difference from any step on, without its texts.
+std::optional<FieldDifference> compare_value(std::string_view value, const ValueCounts& values,
+                                             const ValueCounts& reference, const ComparisonShape& shape) {
+  const auto reference_count =
+      static_cast<double>(reference.get_count(value) - (shape.is_subset ? values.get_count(value) : 0));
+  const auto reference_total = static_cast<double>(reference.totals[0] - (shape.is_subset ? values.totals[0] : 0));
+  std::optional<FieldDifference> best;
+  // A sender's last batch can dominate the last step.
+  for (uint32_t step = 0; reference_total > 0 && (step == 0 || step + 1 < shape.step_count) && values.totals[step] > 0;
+       ++step) {
+    const uint64_t line_count = values.get_count(value, step);
     const auto count = static_cast<double>(line_count);
-    const auto reference_count = static_cast<double>(reference.counts[value]);
-    FieldDifference difference{.line_count = line_count,
-                               .share = count / total,
-                               .reference_share = reference_count / reference_total,
-                               .evidence = compute_share_evidence(count, total, reference_count, reference_total)};
-    if (value.size() > kMaxValueBytes || !is_notable_difference(difference, is_subset)) continue;
-    difference.name = field.name;
-    difference.value = value;
-    difference.filter = fmt::format("{}| {}={}", field.parsers, field.name, quote_logql_string(value));
-    differences.push_back(std::move(difference));
+    const auto total = static_cast<double>(values.totals[step]);
+    const FieldDifference difference{.line_count = line_count,
+                                     .share = count / total,
+                                     .reference_share = reference_count / reference_total,
+                                     .evidence = compute_share_evidence(count, total, reference_count, reference_total),
+                                     .start_ns = shape.start_ns + (step * shape.step.count())};
+    if (is_notable_difference(difference, shape.is_subset) && (!best || difference.evidence > best->evidence))
+      best = difference;
+  }
+  return best;
+}
+
+std::vector<FieldDifference> compare_values(const CandidateField& field, ValueCounts values,
+                                            const ValueCounts& reference, const ComparisonShape& shape) {
+  if (values.totals[0] == 0 || reference.totals[0] == 0) return {};
+  const bool ignores_renamed_values = !shape.is_subset && has_renamed_values(values, reference);
+  for (const auto& [value, counts] : reference.counts) values.counts.try_emplace(value, shape.step_count);
+  std::vector<FieldDifference> differences;
+  for (const auto& [value, counts] : values.counts) {
+    std::optional<FieldDifference> difference = compare_value(value, values, reference, shape);
+    if (!difference || value.size() > kMaxValueBytes) continue;
+    if (ignores_renamed_values && (difference->reference_share == 0 || difference->share < difference->reference_share))
+      continue;
+    difference->name = field.name;
+    difference->value = value;
+    difference->filter = fmt::format("{}| {}={}", field.parsers, field.name, quote_logql_string(value));
+    differences.push_back(*std::move(difference));
   }
   // A value that has vanished is usually one that a new value has replaced.
   const auto has_risen = [](const FieldDifference& difference) {
@@ -182,25 +235,30 @@ Task<std::vector<FieldDifference>> find_field_differences(ScanSequence& scans, F
       scans.get_runtime(), work_bytes,
       [sample = std::move(sample), dialect = scans.get_dialect()] { return select_fields(sample, dialect); });
   if (fields.empty()) co_return {};
+  const TimeRange range = comparison.lines.time_range;
+  const Duration step = comparison.is_subset ? Duration::max() : StepGrid::select_step(range, kStepCount);
+  const ComparisonShape shape{comparison.is_subset, range.min_ns, step,
+                              static_cast<uint32_t>(((range.max_ns - range.min_ns) / step.count()) + 1)};
   std::vector<CountScan> field_scans;
   for (const CandidateField& field : fields) {
-    for (const LineSelection* selection : {&comparison.lines, &comparison.reference}) {
-      field_scans.push_back({.query = selection->query + field.parsers,
-                             .time_range = selection->time_range,
-                             .step = Duration::max(),
-                             .range = Duration::max(),
+    for (const auto& [selection, length] :
+         {std::pair(comparison.lines, step), {comparison.reference, Duration::max()}}) {
+      field_scans.push_back({.query = selection.query + field.parsers,
+                             .time_range = selection.time_range,
+                             .step = length,
+                             .range = length,
                              .labels = {.names = {field.name}},
                              .sufficient_series_count = kMaxValueCount});
     }
   }
   co_return *co_await scans.count_series(
-      std::move(field_scans), [fields = std::move(fields), is_subset = comparison.is_subset](MergedCounts& merged) {
+      std::move(field_scans), [fields = std::move(fields), shape](MergedCounts& merged) {
         std::vector<FieldDifference> differences;
         for (size_t index = 0; index < fields.size(); ++index) {
-          std::optional<ValueCounts> values = read_value_counts(merged.scans[2 * index]);
-          std::optional<ValueCounts> reference = read_value_counts(merged.scans[(2 * index) + 1]);
+          std::optional<ValueCounts> values = read_value_counts(merged.scans[2 * index], shape.step_count);
+          const std::optional<ValueCounts> reference = read_value_counts(merged.scans[(2 * index) + 1], 1);
           if (!values || !reference) continue;
-          std::ranges::move(compare_values(fields[index], *std::move(values), *std::move(reference), is_subset),
+          std::ranges::move(compare_values(fields[index], *std::move(values), *reference, shape),
                             std::back_inserter(differences));
         }
         keep_surest_differences(differences, kMaxDifferenceCount);

@@ -15,6 +15,7 @@ struct FieldDifference {
   double share = 0;
   double reference_share = 0;
   double evidence = 0;
+  int64_t start_ns = 0;  // Of the lines that `line_count` and `share` describe.
 };
 
 struct PatternChange {
@@ -23,18 +24,19 @@ struct PatternChange {
   Kind kind = Kind::kNew;
   // Its service is empty if it has the lines of all services.
   PatternSeries series;
-  // The change affects the steps from this one on, which have `changed_count` lines instead of `expected_count`.
+  // The steps from first_step up to end_step have `changed_count` lines instead of `expected_count`.
   uint32_t first_step = 0;
+  uint32_t end_step = 0;
   uint64_t changed_count = 0;
   double expected_count = 0;
-  double score = 0;
+  double evidence = 0;  // See change_statistics.h.
   std::vector<FieldDifference> fields;
 };
 
-// `counts` has baseline counts. Returns the changes by descending score.
+// `counts` has baseline counts. Returns the changes by rank.
 std::vector<PatternChange> find_pattern_changes(const PatternCounts& counts, const StepGrid& grid);
 
-// Return the stages that pass the lines of `service`, unless it is empty, and those of `series`, which has a pattern.
+// Return the stages that pass the lines of `service`, unless it is empty, and those of `series`, which is no remainder.
 std::string format_service_filter(std::string_view service, logql::Dialect dialect);
 std::string format_series_filter(const PatternCounts& counts, const PatternSeries& series, logql::Dialect dialect);
 

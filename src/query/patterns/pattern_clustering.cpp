@@ -84,7 +84,7 @@ class SignatureClusterer {
       skeleton += delimiters;
       if (word.empty()) return;
       skeleton += 'w';
-      const auto [entry, is_new] = ids_.try_emplace(word, words_.size());
+      const auto [entry, is_new] = ids_.try_emplace(absl::string_view(word.data(), word.size()), words_.size());
       if (is_new) words_.push_back(word);
       word_ids_.push_back(entry->second);
       charge_.add_bytes((2 * sizeof(uint32_t)) + (is_new ? kWordBytes : 0));
@@ -112,26 +112,38 @@ class SignatureClusterer {
     return positions;
   }
 
-  // Returns the pattern of `member` with `positions` as variables, and counts its other distinctive words.
-  std::string make_pattern(uint32_t member, std::span<const Position> positions, size_t& constant_count) const {
-    const std::string_view signature = signatures_[member].signature;
+  struct Candidate {
     std::string pattern;
+    // Its distinctive words, and those of them that follow its first variable.
+    size_t constant_count = 0;
+    size_t later_constant_count = 0;
+  };
+
+  // Returns the pattern of `member` with `positions` as variables.
+  Candidate make_candidate(uint32_t member, std::span<const Position> positions) const {
+    const std::string_view signature = signatures_[member].signature;
+    Candidate candidate;
     uint32_t index = 0;
+    size_t variable_count = 0;
     visit_words(signature, [&](std::string_view delimiters, std::string_view word) {
-      const bool is_variable = !positions.empty() && positions.front().index == index;
-      pattern.append(delimiters).append(is_variable ? kAnyWordMark : word);
-      positions = positions.subspan(is_variable ? 1 : 0);
-      constant_count += !is_variable && is_distinctive_word(word, {word.end(), signature.end()}) ? 1 : 0;
+      const bool is_variable = variable_count < positions.size() && positions[variable_count].index == index;
+      candidate.pattern.append(delimiters).append(is_variable ? kAnyWordMark : word);
+      variable_count += is_variable ? 1 : 0;
       ++index;
+      if (is_variable || !is_distinctive_word(word, {word.end(), signature.end()})) return;
+      ++candidate.constant_count;
+      candidate.later_constant_count += variable_count > 0 ? 1 : 0;
     });
-    return pattern;
+    return candidate;
   }
 
-  static bool are_variables(std::span<const Position> positions, uint32_t min_word_count, size_t constant_count) {
-    if (min_word_count >= kManyWordCount) return constant_count >= positions.size();
+  static bool are_variables(std::span<const Position> positions, uint32_t min_word_count, const Candidate& candidate) {
+    if (min_word_count >= kManyWordCount) return candidate.constant_count >= positions.size();
+    // Adjacent words that differ after a common prefix are different statements in one log format.
     const auto are_adjacent = [](const Position& left, const Position& right) { return left.index + 1 == right.index; };
-    return min_word_count >= kMinVariableWordCount && constant_count > positions.size() &&
-           std::ranges::adjacent_find(positions, are_adjacent) == positions.end();
+    const bool has_adjacent_words = std::ranges::adjacent_find(positions, are_adjacent) != positions.end();
+    return min_word_count >= kMinVariableWordCount &&
+           (has_adjacent_words ? candidate.later_constant_count : candidate.constant_count) > positions.size();
   }
 
   // True if nearly all words at `position` recur in both periods, and one has changed unlike the others. A pattern
@@ -161,18 +173,16 @@ class SignatureClusterer {
 
   void divide_group(std::span<uint32_t> members) {
     const std::vector<Position> positions = list_varying_positions(members);
-    size_t constant_count = 0;
-    std::string pattern = make_pattern(members[0], positions, constant_count);
+    Candidate candidate = make_candidate(members[0], positions);
     auto split = std::ranges::min_element(positions, {}, [](const Position& position) {
       return std::pair(!position.has_exception, position.word_count);
     });
-    if (split != positions.end() && !split->has_exception &&
-        are_variables(positions, split->word_count, constant_count))
+    if (split != positions.end() && !split->has_exception && are_variables(positions, split->word_count, candidate))
       split = std::ranges::find_if(positions, [&](const Position& other) { return has_changed_word(members, other); });
     if (split == positions.end()) {
       for (const uint32_t member : members) result_.pattern_indexes[member] = result_.patterns.size();
-      charge_.add_bytes(sizeof pattern + pattern.size());
-      result_.patterns.push_back(std::move(pattern));
+      charge_.add_bytes(sizeof(std::string) + candidate.pattern.size());
+      result_.patterns.push_back(std::move(candidate.pattern));
       return;
     }
     const auto get_word = [&](uint32_t member) { return get_word_id(member, split->index); };
@@ -188,7 +198,7 @@ class SignatureClusterer {
   MemoryCharge& charge_;
   const CancellationFlag& is_cancelled_;
   PatternSet result_;
-  absl::flat_hash_map<std::string_view, uint32_t> ids_;
+  absl::flat_hash_map<absl::string_view, uint32_t> ids_;
   std::vector<std::string_view> words_;
   // The words of all signatures, and where those of each start.
   std::vector<uint32_t> word_ids_;

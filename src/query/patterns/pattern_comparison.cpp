@@ -46,9 +46,13 @@ TimeRange limit_time_range(const PatternComparison& comparison, std::string_view
                                                           ? grid.get_step_start_ns(last_step + 1) - 1
                                                           : grid.get_time_range().max_ns};
   const double fraction = kMaxFieldLineCount / static_cast<double>(std::max({line_count, baseline_count, uint64_t{1}}));
-  if (fraction < 1)
-    range.min_ns = range.max_ns - static_cast<int64_t>(fraction * grid.get_length_ns(first_step, last_step + 1));
-  return range;
+  if (fraction >= 1) return range;
+  const Duration length(static_cast<int64_t>(fraction * grid.get_length_ns(first_step, last_step + 1)));
+  // Rollups answer for whole minutes.
+  const auto end = std::chrono::floor<std::chrono::minutes>(Duration(range.max_ns) - 1min + 1ns) + 1min;
+  const Duration start = end - std::chrono::ceil<std::chrono::minutes>(length);
+  if (start.count() >= range.min_ns) return {start.count(), Duration(end).count() - 1};
+  return {range.max_ns - length.count(), range.max_ns};
 }
 
 // Compares the lines of `change` with the other lines of its service at the same time. That time ends with the last
@@ -56,12 +60,12 @@ TimeRange limit_time_range(const PatternComparison& comparison, std::string_view
 Task<> explain_change(ScanSequence& scans, const ComparisonRequest& request, const PatternComparison& comparison,
                       PatternChange& change) {
   const PatternSeries& series = change.series;
-  if (series.pattern_index == PatternSeries::kRemainder) co_return;
+  if (series.pattern_index >= PatternSeries::kAllLines) co_return;
   const bool has_stopped = change.kind == PatternChange::Kind::kStopped;
   const std::vector<uint64_t>& counts = has_stopped ? series.baseline_counts : series.counts;
   const uint32_t first_step = has_stopped ? 0 : change.first_step;
-  const uint64_t max_count = std::ranges::max(std::span(counts).subspan(first_step));
-  uint32_t last_step = counts.size() - 1;
+  const uint64_t max_count = std::ranges::max(std::span(counts).first(change.end_step).subspan(first_step));
+  uint32_t last_step = change.end_step - 1;
   while (2 * counts[last_step] < max_count) --last_step;
   const TimeRange range = shift_time_range(limit_time_range(comparison, series.service, first_step, last_step),
                                            has_stopped ? request.offset : 0s);
@@ -91,13 +95,12 @@ Task<PatternComparison> compare_patterns(ScanSequence& scans, ComparisonRequest 
   for (PatternChange& change :
        std::span(comparison.changes).first(std::min(comparison.changes.size(), kExplainedChangeCount)))
     co_await explain_change(scans, request, comparison, change);
-  uint32_t first_step = 0;
-  if (!comparison.changes.empty()) {
-    const PatternChange& first = comparison.changes[0];
-    first_step = first.first_step;
-    if (first.kind != PatternChange::Kind::kStopped) comparison.field_service = first.series.service;
+  uint32_t last_step = grid.get_step_count() - 1;
+  if (!comparison.changes.empty() && comparison.changes[0].kind != PatternChange::Kind::kStopped) {
+    comparison.field_service = comparison.changes[0].series.service;
+    last_step = comparison.changes[0].end_step - 1;
   }
-  const TimeRange range = limit_time_range(comparison, comparison.field_service, first_step, grid.get_step_count() - 1);
+  const TimeRange range = limit_time_range(comparison, comparison.field_service, 0, last_step);
   const std::string service_filter = format_service_filter(comparison.field_service, scans.get_dialect());
   const std::string query = request.query + service_filter;
   comparison.fields = co_await find_field_differences(

@@ -1,7 +1,6 @@
 #include "query/patterns/pattern_counts.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <charconv>
 #include <numeric>
@@ -22,6 +21,11 @@ constexpr uint64_t kMaxKeyBytes = uint64_t{32} << 20;
 constexpr uint64_t kSamplingFactor = 8;
 constexpr uint64_t kMaxSamplingInterval = uint64_t{1} << 30;
 constexpr uint64_t kMapEntryBytes = 64;
+
+// The hash of std::string_view is several times slower.
+struct TextHash {
+  size_t operator()(std::string_view text) const { return absl::HashOf(absl::string_view(text.data(), text.size())); }
+};
 
 // Where the buckets of one scan belong.
 struct ScanRole {
@@ -74,7 +78,7 @@ uint64_t sum_entries(std::span<const BucketEntry> entries) {
 // The patterns, and the index of the pattern of each value of kSignatureLabel. The keys refer to MergedCounts.
 struct Classification {
   std::vector<std::string> patterns;
-  absl::flat_hash_map<std::string_view, uint32_t> indexes;
+  absl::flat_hash_map<std::string_view, uint32_t, TextHash> indexes;
 };
 
 // Calls visit(signature, line count, scan role) for each series, after the checks that depend only on the lines.
@@ -94,7 +98,7 @@ void visit_signatures(const MergedCounts& merged, std::span<const ScanRole> role
 
 std::vector<SignatureCount> sum_by_signature(const MergedCounts& merged, std::span<const ScanRole> roles,
                                              MemoryCharge& charge) {
-  absl::flat_hash_map<std::string_view, uint32_t> indexes;
+  absl::flat_hash_map<std::string_view, uint32_t, TextHash> indexes;
   std::vector<SignatureCount> signatures;
   visit_signatures(merged, roles, [&](std::string_view signature, uint64_t line_count, ScanRole role) {
     const auto [entry, is_new] = indexes.try_emplace(signature, signatures.size());
@@ -151,13 +155,14 @@ PatternCounts sum_by_pattern(const MergedCounts& merged, std::span<const ScanRol
   const uint32_t baseline_step_count = roles.back().is_baseline ? step_count : 0;
   PatternCounts result{.patterns = std::move(classes.patterns), .memory = merged.memory};
   for (const std::string& pattern : result.patterns) result.memory->add_bytes(sizeof pattern + pattern.size());
-  absl::flat_hash_map<std::tuple<uint32_t, std::string_view, std::string_view>, size_t> indexes;
+  absl::flat_hash_map<std::tuple<uint32_t, absl::string_view, absl::string_view>, size_t> indexes;
   for (size_t index = 0; index < roles.size(); ++index) {
     merged.scans[index].visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
       const SeriesLabels labels(key);
       const uint32_t pattern_index = classes.indexes.at(labels.signature);
-      const auto [entry, is_new] =
-          indexes.try_emplace({pattern_index, labels.level, labels.service}, result.series.size());
+      const auto [entry, is_new] = indexes.try_emplace(
+          {pattern_index, {labels.level.data(), labels.level.size()}, {labels.service.data(), labels.service.size()}},
+          result.series.size());
       if (is_new) {
         result.memory->add_bytes(kMapEntryBytes + sizeof(PatternSeries) + labels.level.size() + labels.service.size() +
                                  (sizeof(uint64_t) * (step_count + baseline_step_count)));

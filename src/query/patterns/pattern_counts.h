@@ -23,6 +23,8 @@ struct PatternCountRequest {
 // The lines of one pattern, level and perhaps service.
 struct PatternSeries {
   static constexpr uint32_t kRemainder = UINT32_MAX;
+  // Only in a PatternChange: the lines of all patterns and levels.
+  static constexpr uint32_t kAllLines = UINT32_MAX - 1;
 
   uint32_t pattern_index = kRemainder;
   std::string level;

@@ -17,8 +17,6 @@ constexpr size_t kNotFound = std::string_view::npos;
 constexpr size_t kMaxSignatureBytes = 400;
 // Quoted text in quoted text, as in a JSON line that a container runtime has wrapped in JSON.
 constexpr int kMaxQuoteDepth = 2;
-// Wider gaps align columns, so their size depends on the variables around them.
-constexpr size_t kMaxConstantSpaceCount = 2;
 
 // Merges the mark with the previous one if only the separators of a list or a time are between them.
 void append_variable_mark(std::string& output) {
@@ -56,7 +54,7 @@ class TextScanner {
         mask_until(text_.size());
       } else if (is_delimiter(text_[offset_])) {
         scan_delimiter();
-      } else {
+      } else if (!scan_plain_words()) {
         scan_word();
       }
     }
@@ -74,7 +72,14 @@ class TextScanner {
   bool has_word_byte(size_t offset) const { return !is_delimiter(get_byte(offset)); }
   size_t skip_spaces(size_t offset) const { return std::min(text_.find_first_not_of(' ', offset), text_.size()); }
 
-  void copy_until(size_t end) { output_.append(text_.substr(offset_, end - offset_)), offset_ = end; }
+  void copy_until(size_t end) {
+    if (end == offset_ + 1) {
+      output_.push_back(text_[offset_]);
+    } else if (end > offset_) {
+      output_.append(&text_[offset_], end - offset_);
+    }
+    offset_ = end;
+  }
 
   // With omits_data_pairs_, one mark replaces all that lies between two pieces of constant text.
   void mask_until(size_t end) {
@@ -166,6 +171,19 @@ class TextScanner {
     }
   }
 
+  // A shortcut for most of a sentence. Returns false if it has scanned nothing.
+  bool scan_plain_words() {
+    if (omits_data_pairs_ || text_[offset_] < 'a' || text_[offset_] > 'z') return false;
+    const size_t end = offset_ + measure_plain_prefix(text_.substr(offset_, kMaxSignatureBytes - output_.size()));
+    if (end == offset_) return false;
+    size_t word_start = end - 1;
+    while (word_start > offset_ && !is_delimiter(text_[word_start - 1])) --word_start;
+    previous_word_ = {text_.substr(word_start, end - word_start)};
+    ++line_.statement_word_count;
+    copy_until(end);
+    return true;
+  }
+
   void scan_word() {
     const Word word = read_word(text_.substr(offset_));
     size_t end = offset_ + word.text.size();
@@ -209,12 +227,17 @@ class TextScanner {
     }
   }
 
-  size_t find_bare_value_end(size_t offset) const {
-    while (has_word_byte(offset) || get_byte(offset) == '|' || get_byte(offset) == '=' ||
-           (get_byte(offset) == ':' && has_word_byte(offset + 1))) {
-      ++offset;
+  // Brackets within a value, as in /users/{id}, belong to it. One at its start begins a nested structure.
+  size_t find_bare_value_end(size_t start) const {
+    size_t depth = 0;
+    for (size_t offset = start;; ++offset) {
+      const char byte = get_byte(offset);
+      if (!is_delimiter(byte) || byte == '|' || byte == '=' || (byte == ':' && has_word_byte(offset + 1))) continue;
+      const bool is_opening = offset > start && (byte == '{' || byte == '[' || byte == '(');
+      const bool is_closing = depth > 0 && (byte == '}' || byte == ']' || byte == ')');
+      if (!is_opening && !is_closing) return offset;
+      depth = is_opening ? depth + 1 : depth - 1;
     }
-    return offset;
   }
 
   bool is_constant_value(KeyRole role, std::string_view value, bool is_quoted) {

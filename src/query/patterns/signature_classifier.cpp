@@ -9,6 +9,11 @@ namespace {
 // Of a dictionary's slots, offsets and tags.
 constexpr uint64_t kCacheEntryBytes = 64;
 
+WINTRAIL_KERNEL void intern_texts(columnar::StringDictionary& dictionary, std::span<const std::string_view> texts,
+                                  uint32_t* indexes) {
+  dictionary.intern_all(texts.size(), [texts](size_t index) { return columnar::TaggedText{texts[index]}; }, indexes);
+}
+
 }  // namespace
 
 std::string_view SignatureClassifier::get_label_value(std::string_view signature) {
@@ -37,20 +42,35 @@ void SignatureClassifier::trim_cache() {
   signatures_.clear();
 }
 
-SignatureClassifier::TemplateClass SignatureClassifier::add_template(std::string_view text) {
-  compute_signature(text, signature_);
-  scanned_byte_count_ += text.size();
-  return template_classes_.emplace_back(intern_signature(), signature_.has_exception, signature_.depends_on_variables);
+void SignatureClassifier::classify_templates(std::span<const std::string_view> texts, TemplateClass* classes) {
+  trim_cache();
+  indexes_.resize(texts.size());
+  columnar::run_kernel<intern_texts>(templates_, texts, indexes_.data());
+  add_templates();
+  for (size_t index = 0; index < texts.size(); ++index) classes[index] = template_classes_[indexes_[index]];
+}
+
+// Extends template_classes_ to the size of templates_.
+void SignatureClassifier::add_templates() {
+  const size_t first = template_classes_.size();
+  new_signatures_.clear();
+  for (size_t index = first; index < templates_.size(); ++index) {
+    const std::string_view text = templates_.get_strings()[index];
+    compute_signature(text, signature_);
+    scanned_byte_count_ += text.size();
+    template_classes_.push_back({0, signature_.has_exception, signature_.depends_on_variables});
+    signature_.text.reserve(signature_.text.size() + columnar::kPaddingBytes);
+    new_signatures_.push_back(signature_.text);
+  }
+  std::vector<uint32_t> ids(new_signatures_.size());
+  signatures_.intern_strings(new_signatures_, ids.data());
+  for (size_t index = 0; index < ids.size(); ++index) template_classes_[first + index].signature_id = ids[index];
 }
 
 uint32_t SignatureClassifier::classify_lines(uint32_t signature_id, std::string_view exception,
                                              bool is_exception_last) {
   signature_.text = get_signature(signature_id);
   append_further_lines(signature_.text, exception, is_exception_last);
-  return intern_signature();
-}
-
-uint32_t SignatureClassifier::intern_signature() {
   signature_.text.reserve(signature_.text.size() + columnar::kPaddingBytes);
   return signatures_.intern(signature_.text);
 }

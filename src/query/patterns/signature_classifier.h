@@ -16,7 +16,7 @@ inline constexpr std::string_view kSignatureLabel = "signature";
 // For one thread at a time.
 class SignatureClassifier {
  public:
-  // trim_cache keeps the cache within this, and so it grows to this plus one granule's templates.
+  // The cache grows to this plus one granule's templates.
   static constexpr uint64_t kMaxCacheBytes = uint64_t{2} << 20;
 
   // What the messages of one template have in common.
@@ -31,28 +31,24 @@ class SignatureClassifier {
   // Returns the signature itself, or if the stage has patterns, the number of the first that matches, from 1, or else
   // the empty text. The result is valid until the next call.
   std::string_view get_label_value(std::string_view signature);
+  bool has_patterns() const { return !stage_.patterns.empty(); }
   bool is_sampling() const { return stage_.sampling_interval > 1; }
   bool is_sampled(uint64_t signature_hash, int64_t timestamp_ns) const;
   // The same on every node.
   static uint64_t hash_signature(std::string_view signature);
 
-  // Invalidates all ids if the cache is full.
-  void trim_cache();
-  // `text` must be padded.
-  TemplateClass classify_template(std::string_view text) {
-    const uint32_t index = templates_.intern(text);
-    return index < template_classes_.size() ? template_classes_[index] : add_template(text);
-  }
+  // Sets the class of each of `texts`, which are padded. It may invalidate the ids of earlier calls.
+  void classify_templates(std::span<const std::string_view> texts, TemplateClass* classes);
   // Returns the id of a first line's signature after append_further_lines.
   uint32_t classify_lines(uint32_t signature_id, std::string_view exception, bool is_exception_last);
   size_t get_signature_count() const { return signatures_.size(); }
   std::string_view get_signature(uint32_t signature_id) const { return signatures_.get_strings()[signature_id]; }
-  // The total size of the templates that classify_template has not found in the cache.
+  // The total size of the templates that classify_templates has not found in the cache.
   uint64_t get_scanned_byte_count() const { return scanned_byte_count_; }
 
  private:
-  TemplateClass add_template(std::string_view text);
-  uint32_t intern_signature();
+  void trim_cache();
+  void add_templates();
 
   logql::SignatureStage stage_;
   Signature signature_;
@@ -61,6 +57,9 @@ class SignatureClassifier {
   std::vector<TemplateClass> template_classes_;
   columnar::StringDictionary signatures_;
   uint64_t scanned_byte_count_ = 0;
+  // Buffers that calls reuse.
+  std::vector<uint32_t> indexes_;
+  columnar::StringList new_signatures_;
 };
 
 LineStage make_signature_stage(const logql::SignatureStage& stage);

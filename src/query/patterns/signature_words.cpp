@@ -47,6 +47,25 @@ bool has_run(std::string_view text, ByteTrait trait, size_t min_length) {
 
 constexpr std::array<uint8_t, 256> kByteTraits = list_byte_traits();
 
+// A word at a time costs two mispredicted branches for each.
+WINTRAIL_KERNEL size_t measure_plain_window(std::string_view text) {
+  static_assert(columnar::TextWindow::kSize <= kMaxConstantWordBytes && kMaxConstantSpaceCount == 2);
+  const auto window = columnar::TextWindow::load_unpadded(text);
+  const uint64_t spaces = window.match_byte(' ');
+  const uint64_t word_bytes =
+      window.match_range('a', 'z') | window.match_range('-', '.') | window.match_byte('_') | window.match_byte('?');
+  const uint64_t delimiters = spaces | window.match_range('(', ')') | window.match_byte(',') |
+                              window.match_range(':', ';') | window.match_byte('[') | window.match_byte(']');
+  const uint64_t others = ~(word_bytes | delimiters) | (spaces & (spaces >> 1) & (spaces >> 2)) |
+                          columnar::find_runs_of_eight(window.match_range('a', 'f'));
+  const uint64_t plain = (others - 1) & ~others & columnar::make_low_mask(text.size());
+  return std::bit_width(word_bytes & ((delimiters & plain) >> 1));
+}
+
+size_t measure_plain_prefix(std::string_view text) {
+  return columnar::run_kernel<measure_plain_window>(text.substr(0, columnar::TextWindow::kSize));
+}
+
 bool has_variable_text(Word word) {
   if ((word.traits & (kDigit | kPlaceholder)) != 0) return true;
   return word.text.size() >= columnar::kMinHexValueLength &&

@@ -7,6 +7,9 @@
 
 namespace wintrail::signatures {
 
+// Wider gaps align columns, so their size depends on the variables around them.
+inline constexpr size_t kMaxConstantSpaceCount = 2;
+
 enum ByteTrait : uint8_t {
   kDelimiter = 1,
   kDigit = 2,
@@ -35,6 +38,10 @@ inline Word read_word(std::string_view text) {
   for (; size < text.size() && !is_delimiter(text[size]); ++size) traits |= get_traits(text[size]);
   return {text.substr(0, size), traits};
 }
+
+// Returns the size of a prefix of `text` that no rule changes. It is 0 or ends with a word, and has only lower-case
+// words that are not variable and are followed by no `=`, and delimiters that start nothing.
+size_t measure_plain_prefix(std::string_view text);
 
 // True for a word with a digit or a long hex run, and for a very long word.
 bool has_variable_text(Word word);

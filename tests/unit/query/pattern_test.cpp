@@ -34,6 +34,7 @@ TEST(Signature, MasksWhatLooksVariable) {
       {R"({"log":"{\"id\":\"x\",\"msg\":\"hi there\"}\n","stream":"stdout"})",
        R"({"log":"<_>,\"msg\":\"hi there\"<_>",<_>)"},
       {R"(ts=5 level=warn msg="slow query" table=users result=OK)", R"(<_> level=warn msg="slow query" <_> result=OK)"},
+      {"msg=done route=/a/{id}/b f=g(x) t=5", "msg=done <_>"},
       {"user=bob has left", "<_> has left"},
       {"type=com.aws.AmazonS3Exception at 5", "type=com.aws.AmazonS3Exception at <_>"},
       {"Traceback:\n  File \"a.py\"\nValueError: bad 5", "Traceback:<_>ValueError<_>"},
@@ -285,7 +286,7 @@ TEST(PatternCounts, PartitionTheLinesWhicheverReplicasAnswer) {
 }
 
 // Each series has independent lines, which arrive in bursts of `burst_size`.
-PatternCounts draw_steady_counts(SeededRandom& random, const StepGrid& grid, uint64_t burst_size, double growth) {
+PatternCounts draw_steady_counts(SeededRandom& random, const StepGrid& grid, uint64_t burst_size) {
   PatternCounts counts;
   for (uint32_t index = 0; index < 200; ++index) {
     PatternSeries& series = counts.series.emplace_back(index, index % 10 == 0 ? "error" : "info", "api");
@@ -294,7 +295,7 @@ PatternCounts draw_steady_counts(SeededRandom& random, const StepGrid& grid, uin
       series.counts.push_back(0);
       series.baseline_counts.push_back(0);
       for (int trial = 0; trial < 100; ++trial) {
-        series.counts.back() += random.draw_bool(growth * probability) ? burst_size : 0;
+        series.counts.back() += random.draw_bool(probability) ? burst_size : 0;
         series.baseline_counts.back() += random.draw_bool(probability) ? burst_size : 0;
       }
     }
@@ -302,15 +303,52 @@ PatternCounts draw_steady_counts(SeededRandom& random, const StepGrid& grid, uin
   return counts;
 }
 
-TEST(PatternChanges, AreRareOnSteadyBurstyAndUniformlyGrowingTraffic) {
-  const StepGrid grid({0, Duration(15min).count() - 1}, 30s);
-  for (const auto& [burst_size, growth] : {std::pair(1, 1.0), std::pair(50, 1.0), std::pair(1, 3.0)}) {
+const StepGrid kGrid({0, Duration(15min).count() - 1}, 30s);
+
+TEST(PatternChanges, AreRareOnSteadyAndOnBurstyTraffic) {
+  for (const uint64_t burst_size : {1, 50}) {
     SeededRandom random(1);
     size_t change_count = 0;
     for (int run = 0; run < 20; ++run)
-      change_count += find_pattern_changes(draw_steady_counts(random, grid, burst_size, growth), grid).size();
-    EXPECT_LE(change_count, 4) << burst_size << ' ' << growth;
+      change_count += find_pattern_changes(draw_steady_counts(random, kGrid, burst_size), kGrid).size();
+    EXPECT_LE(change_count, 4) << burst_size;
   }
+}
+
+TEST(PatternChanges, AreOneIfAllPatternsOfAServiceRiseOrStop) {
+  for (const auto& [factor, kind] : {std::pair(4, PatternChange::Kind::kGrown), {0, PatternChange::Kind::kStopped}}) {
+    SeededRandom random(2);
+    PatternCounts counts = draw_steady_counts(random, kGrid, 1);
+    for (int repetition = 0; repetition <= factor; ++repetition) {
+      const PatternCounts added = draw_steady_counts(random, kGrid, 1);
+      for (size_t index = 0; index < counts.series.size(); ++index) {
+        for (size_t step = 20; step < kGrid.get_step_count(); ++step) {
+          uint64_t& count = counts.series[index].counts[step];
+          count = repetition == 0 ? 0 : count + added.series[index].counts[step];
+        }
+      }
+    }
+    const std::vector<PatternChange> changes = find_pattern_changes(counts, kGrid);
+    ASSERT_EQ(changes.size(), 1);
+    EXPECT_EQ(
+        std::tuple(changes[0].kind, changes[0].series.pattern_index, changes[0].series.service, changes[0].first_step),
+        std::tuple(kind, PatternSeries::kAllLines, "api", 20));
+  }
+}
+
+TEST(PatternChanges, RankAFewNewErrorsAboveFrequentSymptomsAndFindABurstThatHasEnded) {
+  SeededRandom random(3);
+  PatternCounts counts = draw_steady_counts(random, kGrid, 1);
+  counts.series.resize(40);
+  for (size_t step = 20; step < kGrid.get_step_count(); ++step) counts.series[0].counts[step] *= 1000;
+  counts.series[1].counts[7] *= 10;
+  PatternSeries& errors =
+      counts.series.emplace_back(200, "error", "api", std::vector<uint64_t>(30), std::vector<uint64_t>(30));
+  errors.counts[20] = 5;
+  std::vector<std::tuple<uint32_t, uint32_t, uint32_t>> found;
+  for (const PatternChange& change : find_pattern_changes(counts, kGrid))
+    found.emplace_back(change.series.pattern_index, change.first_step, change.end_step);
+  EXPECT_EQ(found, (decltype(found){{200, 20, 30}, {0, 20, 30}, {1, 7, 8}}));
 }
 
 }  // namespace
