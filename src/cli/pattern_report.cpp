@@ -53,6 +53,15 @@ Style get_level_style(std::string_view level) {
   return level == "error" || level == "fatal" ? Style::kRed : level == "warn" ? Style::kYellow : Style::kPlain;
 }
 
+std::string format_services(const json::value& change) {
+  if (!change.at("service").is_null()) return get_text(change.at("service"));
+  std::string text;
+  const json::array& services = change.at("services").as_array();
+  for (const json::value& service : services) text += (text.empty() ? "" : ", ") + get_text(service);
+  const uint64_t other_count = get_count(change.at("service_count")) - services.size();
+  return text.empty() ? "several services" : other_count == 0 ? text : fmt::format("{} and {} more", text, other_count);
+}
+
 class ReportWriter {
  public:
   ReportWriter(const TextStyler& styler, bool shows_filters) : styler_(styler), shows_filters_(shows_filters) {}
@@ -125,7 +134,7 @@ class ReportWriter {
     const std::string pattern =
         change.at("level").is_null() ? "(all lines)" : get_text(change.at("pattern"), kRemainderText);
     const std::string end = change.at("until").is_null() ? "" : " until " + format_time(change.at("until"));
-    const std::string source = get_text(change.at("service"), "several services") + (level.empty() ? "" : ", " + level);
+    const std::string source = format_services(change) + (level.empty() ? "" : ", " + level);
     add_line(fmt::format("\n{:>2}. {} {}", number, styler_.format_text(fmt::format("{:<7}", kind), Style::kBold),
                          styler_.format_text(pattern, get_level_style(level))));
     const std::vector<double> before = resample_counts(change.at("baseline_counts"), kChartWidth / 2);

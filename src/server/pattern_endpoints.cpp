@@ -18,6 +18,7 @@ namespace json = boost::json;
 
 constexpr uint32_t kDefaultPatternLimit = 100;
 constexpr uint32_t kDefaultChangeLimit = 20;
+constexpr size_t kMaxListedServiceCount = 5;
 constexpr uint32_t kDefaultStepCount = 60;
 constexpr uint32_t kDefaultLokiStepCount = 250;
 // Logs Drilldown reads only this many elements.
@@ -124,6 +125,12 @@ std::string format_change(const PatternComparison& comparison, const PatternChan
     object["filter"] = format_series_filter(comparison.counts, series, logql::Dialect::kNative);
   }
   object["service"] = series.service.empty() ? json::value() : json::value(series.service);
+  if (series.service.empty()) {
+    const std::span services =
+        std::span(change.services).first(std::min(change.services.size(), kMaxListedServiceCount));
+    object["services"] = json::array(services.begin(), services.end());
+    object["service_count"] = change.services.size();
+  }
   object["level"] = has_all_lines ? json::value() : json::value(series.level);
   object["count"] = sum_counts(series.counts);
   object["baseline_count"] = sum_counts(series.baseline_counts);

@@ -1,4 +1,4 @@
-"""Regenerates docs/images/search.png and cluster.png, from a local cluster with a synthetic incident."""
+"""Regenerates docs/images/search.png, changes.png and cluster.png, from a local cluster with a synthetic incident."""
 
 import json
 import random
@@ -49,6 +49,10 @@ def capture_screenshots(cluster, browser):
     browser.click_element('.line[data-level="error"] ~ .line ~ .line ~ .line[data-level="error"] summary')
     browser.find_element(".line-details")
     browser.driver.save_screenshot(str(ROOT / "docs/images/search.png"))
+
+    browser.open_page(origin, view="changes", since="15m", compare="30m")
+    browser.find_element('#search-page[aria-busy="false"] .change')
+    browser.driver.save_screenshot(str(ROOT / "docs/images/changes.png"))
 
     cluster.kill_processes("node-4")
     browser.open_page(origin, "/ui/cluster.html")

@@ -23,6 +23,8 @@ import { transformLogQuery } from "./query_input.js";
  * @property {string | null} pattern Null for the remainder.
  * @property {string | null} filter
  * @property {string | null} service
+ * @property {string[]} [services] Without a service: the first of those that have changed.
+ * @property {number} [service_count]
  * @property {string | null} level Null if all lines of the service have changed.
  * @property {string} since
  * @property {string | null} until
@@ -144,6 +146,12 @@ function makeFieldList(fields, [shareName, referenceName], onClick) {
     ` ${formatShare(field.share)} ${shareName}, ${formatShare(field.reference_share)} ${referenceName}`)));
 }
 
+/** @param {Change} change */
+function formatServices({ service, services = [], service_count: count = 0 }) {
+  const others = count > services.length ? ` and ${formatCount(count - services.length)} more` : "";
+  return service ?? (services.join(", ") + others || "Several services");
+}
+
 /**
  * @param {Search} search
  * @param {Change} change
@@ -164,7 +172,7 @@ function makeChangeCells(search, change, baselineRange) {
       pattern === null || filter === null ? REMAINDER_LABEL
         : makePatternButton(change.level === null ? "All lines" : pattern, () => openLines(search, filter, range)),
       makeElement("div", { class: "change-summary" },
-        makeElement("span", { class: "service" }, escapeText(change.service ?? "Several services")), " ",
+        makeElement("span", { class: "service" }, escapeText(formatServices(change))), " ",
         makeLevelLabel(level),
         ` ${formatQuantity(change.changed_count, "line")}${expected} since ${times.join(" until ")}`),
       makeFieldList(change.fields, ["of these lines", "of the others"],

@@ -231,7 +231,26 @@ class ChangeFinder {
         best = {has_stopped ? Kind::kStopped : Kind::kGrown, {}, first, end, line_count, expected_count, evidence};
       }
     }
+    if (best && best->kind == Kind::kGrown) widen_growth(series, trend, dispersion, *best);
     return best;
+  }
+
+  // The evidence is greatest around the peak, but users need to know when the growth began, and whether it continues.
+  void widen_growth(const PatternSeries& series, double trend, double dispersion, PatternChange& change) const {
+    const double baseline_count = sum_counts(series.baseline_counts);
+    const auto has_grown = [&](uint32_t first, uint32_t end) {
+      const double count = sum_counts(std::span(series.counts).subspan(first, end - first));
+      const double ratio = trend * (step_bounds_[end] - step_bounds_[first]);
+      return count >= kMinGrowthFactor * ratio * baseline_count &&
+             compute_ratio_evidence(count, baseline_count, ratio) >= dispersion * 2 * kBoundEvidence;
+    };
+    const auto step_count = static_cast<uint32_t>(series.counts.size());
+    while (change.first_step > 0 && has_grown(change.first_step - 1, change.first_step)) --change.first_step;
+    while (change.end_step < step_count && has_grown(change.end_step, change.end_step + 1)) ++change.end_step;
+    if (change.end_step + 1 >= step_count || has_grown(change.end_step, step_count)) change.end_step = step_count;
+    change.changed_count =
+        std::reduce(series.counts.begin() + change.first_step, series.counts.begin() + change.end_step);
+    change.expected_count = baseline_count * get_fraction(change.first_step, change.end_step);
   }
 
   std::optional<PatternChange> find_change(const PatternSeries& series, const TestFamily& family) {
@@ -268,9 +287,16 @@ class ChangeFinder {
     }
     if (group.size() > 1 && (service_changes.empty() || service_changes.size() >= kMinWidespreadServiceCount)) {
       if (std::optional<PatternChange> change = find_change(total, pattern_families_[family])) {
-        std::erase_if(service_changes, [&](const PatternChange& other) {
+        const auto is_alike = [&](const PatternChange& other) {
           return (other.kind == Kind::kStopped) == (change->kind == Kind::kStopped);
+        };
+        std::ranges::sort(service_changes, {}, [](const PatternChange& other) {
+          return std::pair(-other.evidence, std::string_view(other.series.service));
         });
+        for (const PatternChange& other : service_changes) {
+          if (is_alike(other)) change->services.push_back(other.series.service);
+        }
+        std::erase_if(service_changes, is_alike);
         // The trend of a service with much traffic would otherwise return as a change of all.
         if (change->kind != Kind::kGrown || !has_growing_service(group, *change)) changes.push_back(*std::move(change));
       }

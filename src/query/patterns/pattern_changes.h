@@ -30,6 +30,8 @@ struct PatternChange {
   uint64_t changed_count = 0;
   double expected_count = 0;
   double evidence = 0;  // See change_statistics.h.
+  // For a series of all services: those that show the change by themselves, by descending evidence.
+  std::vector<std::string> services;
   std::vector<FieldDifference> fields;
 };
 

@@ -340,7 +340,8 @@ TEST(PatternChanges, RankAFewNewErrorsAboveFrequentSymptomsAndFindABurstThatHasE
   SeededRandom random(3);
   PatternCounts counts = draw_steady_counts(random, kGrid, 1);
   counts.series.resize(40);
-  for (size_t step = 20; step < kGrid.get_step_count(); ++step) counts.series[0].counts[step] *= 1000;
+  for (size_t step = 20; step < kGrid.get_step_count(); ++step)
+    counts.series[0].counts[step] *= step == 24 ? 100'000 : 10;
   counts.series[1].counts[7] *= 10;
   PatternSeries& errors =
       counts.series.emplace_back(200, "error", "api", std::vector<uint64_t>(30), std::vector<uint64_t>(30));
