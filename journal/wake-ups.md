@@ -26,3 +26,16 @@ if the loop will wake within 2 ms anyway.
 The gain needs several shards on a node. With one replica on each node there are no bursts, and nothing changes.
 
 The commit "Experiment: delay the wake-ups of workers and of the event loop" has the variants, except the huge pages.
+
+## Cheaper waits
+
+With 200 shards a node, a shard request of an id lookup took 280 µs, nearly all of it in cache misses and in the allocator. One wait for a `TaskGroup` allocated three coroutine frames, a deque, a vector and a list node.
+Now a `Signal` is awaited without a frame, a scope lists its tasks intrusively, a group's task has one wrapper instead of two, and a message is encoded into a reserved string.
+
+600 shards on 6 nodes took ten id lookups a second, with the three variants side by side, three times. The figures are milliseconds of CPU time for a lookup, above an assumed 0.65 cores for the inserts.
+
+| Before | With the cheaper waits | And with larger thread caches in jemalloc |
+|---|---|---|
+| 72, 70, 78 | 63, 66, 78 | 57, 67, 66 |
+
+In the main job's mix, neither gain was larger than the noise of 3%.

@@ -212,6 +212,7 @@ std::string encode_value(const T& value) {
 template <class T>
 ByteSegments encode_segments(const T& value) {
   std::string output;
+  output.reserve(255);  // Most messages fit.
   encoding::OmittedRanges omitted;
   encoding::append_value(output, value, &omitted);
   const SharedBytes copied(std::move(output));

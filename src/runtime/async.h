@@ -3,8 +3,10 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -24,9 +26,10 @@ class Future {
     std::coroutine_handle<> waiter;
   };
 
+ public:
   class Awaiter {
    public:
-    Awaiter(std::shared_ptr<State> state, TimePoint deadline) : state_(std::move(state)), deadline_(deadline) {}
+    Awaiter(const Future& future, TimePoint deadline) : state_(future.state_), deadline_(deadline) {}
     Awaiter(const Awaiter&) = delete;
     Awaiter& operator=(const Awaiter&) = delete;
     ~Awaiter() {
@@ -48,7 +51,6 @@ class Future {
     std::optional<TimerId> timer_;
   };
 
- public:
   explicit Future(Runtime& runtime) : state_(std::make_shared<State>(runtime)) {}
 
   // Only the first value counts.
@@ -62,7 +64,7 @@ class Future {
   bool has_waiter() const { return static_cast<bool>(state_->waiter); }
 
   // Awaiting the result yields the value, or std::nullopt at `deadline`.
-  Awaiter wait_until(TimePoint deadline) const { return Awaiter(state_, deadline); }
+  Awaiter wait_until(TimePoint deadline) const { return Awaiter(*this, deadline); }
 
  private:
   static void resume_waiter(State& state) {
@@ -111,27 +113,36 @@ Task<std::optional<ResultOf<Function>>> run_cancellable_work(Runtime& runtime, W
 // A condition variable.
 class Signal {
  public:
+  // Not a Task, which would cost each wait a frame.
+  struct [[nodiscard]] Awaiter : Future<Ok>::Awaiter {
+    using Future<Ok>::Awaiter::Awaiter;
+    bool await_resume() { return Future<Ok>::Awaiter::await_resume().has_value(); }
+  };
+
   explicit Signal(Runtime& runtime) : runtime_(runtime) {}
 
   void notify_all() {
     for (const Future<Ok>& waiter : waiters_) waiter.set_value({});
-    waiters_.clear();
+    waiters_.erase(waiters_.begin(), waiters_.end());  // clear() would release the capacity.
   }
 
-  // Yields false if `deadline` passed before the next notification.
-  Task<bool> wait_for_notification(TimePoint deadline) {
+  // Await the result at once. It yields false if `deadline` passed before the next notification.
+  Awaiter wait_for_notification(TimePoint deadline) {
     if (waiters_.size() == waiters_.capacity()) {
-      std::erase_if(waiters_, [](const Future<Ok>& waiter) { return !waiter.has_waiter(); });
+      const auto ended =
+          std::ranges::remove_if(waiters_, [](const Future<Ok>& waiter) { return !waiter.has_waiter(); });
+      waiters_.erase(ended.begin(), ended.end());
     }
-    const Future<Ok> notified = waiters_.emplace_back(runtime_);
-    co_return (co_await notified.wait_until(deadline)).has_value();
+    return {waiters_.emplace_back(runtime_), deadline};
   }
+  // A wait without a deadline needs no clock reading.
+  bool has_passed(TimePoint deadline) const { return deadline != kNoDeadline && runtime_.get_time() >= deadline; }
 
   // Yields the last value of `is_satisfied`: true as soon as it holds, or false at `deadline`.
   template <class Predicate>
   Task<bool> wait_until(TimePoint deadline, Predicate is_satisfied) {
     while (!is_satisfied()) {
-      if (runtime_.get_time() >= deadline) co_return false;
+      if (has_passed(deadline)) co_return false;
       co_await wait_for_notification(deadline);
     }
     co_return true;
@@ -139,7 +150,7 @@ class Signal {
 
  private:
   Runtime& runtime_;
-  std::vector<Future<Ok>> waiters_;
+  absl::InlinedVector<Future<Ok>, 1> waiters_;
 };
 
 // Runs tasks concurrently and yields their results in completion order. Destruction cancels the unfinished ones.
@@ -148,14 +159,16 @@ class TaskGroup {
  public:
   explicit TaskGroup(Runtime& runtime) : completed_(runtime) {}
 
-  void spawn_task(Task<T> task) { scope_.spawn_task(collect_result(std::move(task))); }
+  void spawn_task(Task<T> task) { collect_result(scope_, *this, std::move(task)); }
   // True if every result has been taken.
   bool empty() const { return results_.empty() && scope_.get_task_count() == 0; }
 
   // Yields std::nullopt at `deadline`, or at once if the group is empty.
   Task<std::optional<T>> wait_for_result(TimePoint deadline = kNoDeadline) {
-    if (empty() || !co_await completed_.wait_until(deadline, [this] { return !results_.empty(); })) {
-      co_return std::nullopt;
+    if (empty()) co_return std::nullopt;
+    while (results_.empty()) {
+      if (completed_.has_passed(deadline)) co_return std::nullopt;
+      co_await completed_.wait_for_notification(deadline);
     }
     std::optional<T> result(std::move(results_.front()));
     results_.pop_front();
@@ -163,12 +176,12 @@ class TaskGroup {
   }
 
  private:
-  Task<> collect_result(Task<T> task) {
-    results_.push_back(co_await task);
-    completed_.notify_all();
+  static TaskScope::RootTask collect_result(TaskScope& /*scope*/, TaskGroup& group, Task<T> task) {
+    group.results_.push_back(co_await task);
+    group.completed_.notify_all();
   }
 
-  std::deque<T> results_;
+  std::list<T> results_;  // An empty deque would allocate, and most groups have one result.
   Signal completed_;
   TaskScope scope_;
 };

@@ -9,7 +9,6 @@
 
 #include <coroutine>
 #include <exception>
-#include <list>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -97,6 +96,32 @@ class [[nodiscard]] Task {
 // is destroyed. A coroutine must not destroy or cancel the scope that it runs in.
 class TaskScope {
  public:
+  // An eager coroutine whose first parameter is its scope, which lists it for as long as its frame exists.
+  struct RootTask {
+    struct promise_type {
+      explicit promise_type(TaskScope& owner, const auto&... /*other_parameters*/)
+          : scope(owner), older(std::exchange(owner.newest_, this)) {
+        if (older != nullptr) older->newer = this;
+        ++scope.task_count_;
+      }
+      ~promise_type() {
+        if (older != nullptr) older->newer = newer;
+        (newer != nullptr ? newer->older : scope.newest_) = older;
+        --scope.task_count_;
+      }
+
+      RootTask get_return_object() { return {}; }
+      std::suspend_never initial_suspend() noexcept { return {}; }
+      std::suspend_never final_suspend() noexcept { return {}; }
+      void return_void() {}
+      void unhandled_exception() { std::terminate(); }
+
+      TaskScope& scope;
+      promise_type* older;
+      promise_type* newer = nullptr;
+    };
+  };
+
   TaskScope() = default;
   TaskScope(const TaskScope&) = delete;
   TaskScope& operator=(const TaskScope&) = delete;
@@ -105,13 +130,11 @@ class TaskScope {
   // Runs `task` until its first suspension before returning. An exception that escapes it stops the process.
   void spawn_task(Task<> task);
   void cancel_tasks();
-  size_t get_task_count() const { return frames_.size(); }
+  size_t get_task_count() const { return task_count_; }
 
  private:
-  struct RootTask;
-  static RootTask run_root_task(TaskScope& scope, Task<> task);
-
-  std::list<std::coroutine_handle<>> frames_;
+  RootTask::promise_type* newest_ = nullptr;
+  size_t task_count_ = 0;
 };
 
 }  // namespace wintrail

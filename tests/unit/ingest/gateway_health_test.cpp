@@ -118,7 +118,8 @@ TEST_F(GatewayHealthTest, IsolationNeedsTheLossOfBothTheStoreAndAllOtherMachines
   runtime.run_for(5s);
   EXPECT_FALSE(health->check_health());
   store.set_quorum(true);
-  ASSERT_TRUE(runtime.run_task(directory.get_change_signal().wait_for_notification(runtime.get_time() + 5s)));
+  ASSERT_TRUE(runtime.run_task(directory.get_change_signal().wait_until(
+      runtime.get_time() + 5s, [check_count = 0]() mutable { return check_count++ > 0; })));
   EXPECT_TRUE(health->check_health());
 }
 
