@@ -2,17 +2,15 @@
 
 #include "flow_control/link_window.h"
 #include "flow_control/machine_health.h"
-#include "flow_control/retry_budget.h"
 
 namespace wintrail {
 
 // The overload control that a node's inserts and queries share. See "Overload" in docs/architecture.md.
 struct FlowControl {
   FlowControl(NodeId node, Runtime& runtime, Network& network, ClusterMapSource get_map)
-      : health(node, runtime, network, std::move(get_map)), retries(runtime), link(runtime, network, health) {}
+      : health(node, runtime, network, std::move(get_map)), link(runtime, network, health) {}
 
   MachineHealth health;
-  RetryBudget retries;
   LinkWindow link;
 };
 

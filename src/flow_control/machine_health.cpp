@@ -81,10 +81,22 @@ bool MachineHealth::is_this_node_late() const {
   return own_delay_seconds_.get_value(runtime_.get_time()) > convert_to_seconds(kMaxOwnDelay);
 }
 
+bool MachineHealth::is_prompt(ShardId shard, NodeId node) {
+  const Machine& machine = get_machine(node);
+  const TimePoint now = runtime_.get_time();
+  return !is_this_node_late() && !is_refusing(shard, node, ReplicaUse::kQuery, now) && !machine.score.is_suspect(now) &&
+         !(machine.has_missed_last_reply && machine.score.has_recent_sample(now));
+}
+
 void MachineHealth::record_refusal(ShardId shard, NodeId node, ReplicaUse use) {
   const TimePoint now = runtime_.get_time();
   std::erase_if(refusal_end_times_, [now](const auto& entry) { return entry.second <= now; });
   refusal_end_times_[{shard, node, use}] = now + kRefusalTime;
+}
+
+bool MachineHealth::is_refusing(ShardId shard, NodeId node, ReplicaUse use, TimePoint now) const {
+  const auto refusal = refusal_end_times_.find({shard, node, use});
+  return refusal != refusal_end_times_.end() && refusal->second > now;
 }
 
 void MachineHealth::record_writer(ShardId shard, NodeId writer) {
@@ -141,14 +153,17 @@ RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use, bool 
     replicas.insert(replicas.end(), placement.retiring_replicas.begin(), placement.retiring_replicas.end());
   const TimePoint now = runtime_.get_time();
   const auto designation = is_query ? designations_.end() : designations_.find(shard);
+  // Beside a silent replica every commit needs both others, so another writer could not bypass a demoted machine.
+  const bool ignores_demotions = !is_query && !std::ranges::all_of(placement.replicas, [&](NodeId node) {
+    return check_responsiveness(node, now);
+  });
   absl::InlinedVector<std::tuple<std::array<bool, 5>, size_t, NodeId>, 4> ranks;
   for (const NodeId node : replicas) {
     const bool is_silent = !check_responsiveness(node, now);
-    const auto refusal = refusal_end_times_.find({shard, node, use});
-    const bool refuses = (refusal != refusal_end_times_.end() && refusal->second > now) ||
+    const bool refuses = is_refusing(shard, node, use, now) ||
                          (is_query && !placement.retiring_replicas.empty() && node == placement.incoming_replica);
     const Machine& machine = get_machine(node);
-    const bool is_slow = machine.score.is_demoted(now) || machine.recovery_end_time > now;
+    const bool is_slow = (machine.score.is_demoted(now) && !ignores_demotions) || machine.recovery_end_time > now;
     // An urgent query has no time to wait for the score, and is cheap to move.
     const bool may_be_frozen =
         is_query && is_urgent && machine.has_missed_last_reply && machine.score.has_recent_sample(now);

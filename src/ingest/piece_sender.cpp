@@ -17,6 +17,7 @@ constexpr Duration kMinResendAge = 150ms;
 constexpr Duration kSilenceGracePeriod = 80ms;
 constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 200ms;
+constexpr Duration kFailingShardRetryPeriod = 50ms;
 // Writers notice a lost quorum at about the same time as the gateway. Their refusals make the outcome certain.
 constexpr Duration kNoQuorumGracePeriod = 500ms;
 // A silence or a demotion reaches new pieces within this long, which is about a flush period, and an error at once.
@@ -69,7 +70,6 @@ class PieceSender::Delivery final : public AttemptObserver {
     for (const OutgoingPiece& piece : batch_.pieces) byte_count += piece.rows.size();
     deadline_ = start_time_ + sender.request_timeout_ + get_transfer_allowance(byte_count);
     overdue_time_ = deadline_ - kOverdueTime;
-    flow_control_.retries.record_first_attempts(states_.size());
   }
 
   // Frees the rows. Later outcomes are ignored.
@@ -176,8 +176,7 @@ class PieceSender::Delivery final : public AttemptObserver {
     std::optional<Error> last_error;
     // kNoDeadline during an attempt.
     TimePoint next_attempt_time = kNoDeadline;
-    // When the last attempt failed. kNoDeadline if it may still be in progress at its replica.
-    TimePoint refusal_time = kNoDeadline;
+    TimePoint error_time;
     uint32_t attempt_count = 1;
     bool may_be_stored = false;
     // A pause may have failed the first attempt, so its writer gets the next one too if it is responsive by then.
@@ -204,14 +203,6 @@ class PieceSender::Delivery final : public AttemptObserver {
     return sender_.environment_.network.is_responsive(retry.tried_nodes.back());
   }
 
-  // True if the next attempt repeats work in a way that could feed an overload.
-  bool needs_retry_budget(const Retry& retry, bool is_resent) {
-    // The first attempt was refused at once, or its node has failed.
-    if (retry.attempt_count == 1 && (!is_resent || !is_last_node_responsive(retry))) return false;
-    // An outage spends the budget, which must not hold back the refused pieces once the shard works again.
-    return sender_.outcomes_.get_success_time(retry.shard) <= retry.refusal_time;
-  }
-
   void start_attempt(const std::shared_ptr<Delivery>& self, uint32_t piece_index, std::optional<NodeId> node,
                      bool is_resent, TimePoint now) {
     // A give-up can remove a shard from the map during the delivery.
@@ -231,12 +222,17 @@ class PieceSender::Delivery final : public AttemptObserver {
 
   void start_retry(const std::shared_ptr<Delivery>& self, uint32_t piece_index, Retry& retry, TimePoint now) {
     const bool is_resent = now - start_time_ >= kMinResendAge;
-    if (needs_retry_budget(retry, is_resent) && !flow_control_.retries.take_insert_retry()) {
-      retry.next_attempt_time = now + kMaxBackoff;
-      return;
-    }
     RankedReplicas replicas = flow_control_.health.rank_replicas(retry.shard, ReplicaUse::kInsert);
     if (replicas.empty()) return start_attempt(self, piece_index, std::nullopt, is_resent, now);
+    // While every replica fails, a few of the shard's pieces find the end of that as well as all of them would.
+    if (retry.attempt_count >= replicas.size() && sender_.outcomes_.get_success_time(retry.shard) <= retry.error_time) {
+      TimePoint& shard_retry_time = sender_.next_retry_times_[retry.shard];
+      if (now < shard_retry_time) {
+        retry.next_attempt_time = shard_retry_time;
+        return;
+      }
+      shard_retry_time = now + kFailingShardRetryPeriod;
+    }
     if (std::exchange(retry.may_return_to_writer, false) && is_last_node_responsive(retry))
       replicas = {retry.tried_nodes.back()};
     const auto* node = std::ranges::find_if(
@@ -258,7 +254,7 @@ class PieceSender::Delivery final : public AttemptObserver {
     if (std::ranges::count(kUnavailableReplicaCodes, error.code) > 0) {
       flow_control_.health.record_refusal(retry.shard, retry.tried_nodes.back(), ReplicaUse::kInsert);
     }
-    retry.refusal_time = error.is_outcome_unknown ? kNoDeadline : runtime_.get_time();
+    retry.error_time = runtime_.get_time();
     retry.may_be_stored |= error.is_outcome_unknown;
     if (is_stale_routing(error) && !final_error_) {
       final_error_ = std::make_unique<Error>(error);

@@ -65,6 +65,7 @@ class PieceSender {
   ShardOutages outages_;
   TimePoint next_slow_report_time_;
   std::vector<ShardRoute> routes_;  // Indexed by shard.
+  std::map<ShardId, TimePoint> next_retry_times_;
   PieceOutbox outbox_;
 };
 

@@ -73,6 +73,7 @@ void ModeledRuntime::run_callbacks() {
   }
   const Duration cost = std::exchange(charged_time_, 0s);
   cpu_time_ += cost;
+  loop_cpu_time_ += cost;
   const TimePoint now = clock_.get_time();
   const Duration duration =
       machine_.is_frozen ? kWorkerQuantum : scale_duration(cost, machine_.get_slowdown(WorkPriority::kInsert));

@@ -53,6 +53,8 @@ class ModeledRuntime : public Runtime {
   bool cancel_work(WorkId work) override { return scheduler_.remove_item(work).has_value(); }
   bool has_spare_time() override;
   Duration get_busy_time() const override { return get_time() - wake_up_time_; }
+  // That of the event loop, whichever thread asks. Work items are charged by the cost model instead.
+  Duration get_thread_cpu_time() const override { return loop_cpu_time_; }
 
   // Adds to the cost of the callback or work item that is running.
   void charge_cpu_time(Duration cost) { charged_time_ += cost; }
@@ -82,6 +84,7 @@ class ModeledRuntime : public Runtime {
   TimePoint wake_up_time_;
   Duration charged_time_{};
   Duration cpu_time_{};
+  Duration loop_cpu_time_{};  // A part of cpu_time_.
   // When the event loop's recent time awake falls back to half of the elapsed time.
   TimePoint half_load_time_;
   uint64_t unsealed_bytes_ = 0;

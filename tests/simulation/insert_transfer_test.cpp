@@ -179,7 +179,7 @@ TEST_F(InsertTransfer, RetryOfAnOldBatchNeitherWaitsForACloneNorDelaysItsMessage
   EXPECT_GT(get_status(kNodeC).pending_part_count, 50);
 }
 
-TEST_F(InsertTransfer, OutageThatSpendsTheRetryBudgetDelaysNoPieceAfterItsEnd) {
+TEST_F(InsertTransfer, OutageDelaysNoPieceAfterItsEnd) {
   start_cluster();
   start_load(kNodeD, {}, 5ms);
   cluster->run_for(3s);

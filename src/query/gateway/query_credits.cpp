@@ -8,17 +8,14 @@
 namespace wintrail {
 namespace {
 
-// A backlog is both this long and this old. A burst that arrives at once is none.
-constexpr size_t kMinBacklogLength = 16;
+// A burst that arrives at once is no backlog of its shape.
 constexpr Duration kMinBacklogAge = 100ms;
-// Inserts alone can keep the event loop busy, and pacing would then sustain its own backlog. So it outlasts a short
-// trial only with more waiters than ordinary traffic brings within kMaxWaitTime.
-constexpr size_t kMinFloodWaiterCount = QueryCredits::kMaxWaiterCount / 2;
-constexpr Duration kTrialTime = 1s;
-// The pause for each credit of a paced query. It rises while the event loop is busy, and falls while it is not.
-constexpr Duration kMinCreditPause = 50us;
-constexpr Duration kMaxCreditPause = 10ms;
-constexpr Duration kMaxQueryPause = 1s;
+// About what a shard request costs the gateway's event loop, and the time for which a credit is guaranteed.
+constexpr Duration kCreditTime = QueryCredits::kMaxHoldTime / int64_t{QueryCredits::kCreditCount};
+// The debt of a burst that takes all credits.
+constexpr Duration kMaxBurstDebt = QueryCredits::kMaxHoldTime;
+// Each repayment visits all debts.
+constexpr Duration kMinRepaymentPeriod = 10ms;
 
 }  // namespace
 
@@ -26,14 +23,18 @@ QueryCredits::Holder::~Holder() {
   if (expiry_timer_) credits_.runtime_.cancel_timer(*expiry_timer_);
   if (queue_entry_) credits_.update_holder(*this, /*is_waiting=*/false, 0);
   release_credits(held_count_);
+  if (--credits_.query_counts_[sender_hash_] == 0) credits_.query_counts_.erase(sender_hash_);
 }
 
 Task<Status> QueryCredits::Holder::acquire_credits(size_t request_count) {
-  if (credits_.waiter_count_ >= kMaxWaiterCount && credits_.has_backlog(*this)) {
+  requested_count_ = request_count;
+  is_excess_ = credits_.charge_sender(*this);
+  // The other queries of its shape do not queue behind it.
+  if (is_excess_) shape_ = ~shape_;
+  if (credits_.waiter_count_ >= kMaxWaiterCount && credits_.has_shape_backlog(*this)) {
     co_return make_error(ErrorCode::kOverloaded, "the node is overloaded: {} queries are waiting to start",
                          credits_.waiter_count_);
   }
-  requested_count_ = request_count;
   arrival_time_ = credits_.runtime_.get_time();
   credits_.update_holder(*this, /*is_waiting=*/true, 0);
   credits_.serve_waiters();
@@ -49,11 +50,16 @@ void QueryCredits::Holder::release_credits(size_t credit_count) {
   credits_.serve_waiters();
 }
 
-QueryCredits::~QueryCredits() {
-  if (pacing_timer_) runtime_.cancel_timer(*pacing_timer_);
+void QueryCredits::Holder::schedule_expiry() {
+  Runtime& runtime = credits_.runtime_;
+  expiry_timer_ = runtime.schedule_timer(runtime.get_time() + kMaxHoldTime, [this, &runtime] {
+    // Without spare time, a late reply may be waiting for an event loop instead of a worker.
+    if (is_excess_ && held_count_ > 0 && !runtime.has_spare_time()) return schedule_expiry();
+    release_credits(held_count_);
+  });
 }
 
-bool QueryCredits::has_backlog(const Holder& holder) const {
+bool QueryCredits::has_shape_backlog(const Holder& holder) const {
   const auto tenant = tenants_.find(holder.tenant_hash_);
   if (tenant == tenants_.end()) return false;
   const std::map<uint64_t, Shape>& shapes = tenant->second.shapes;
@@ -63,69 +69,49 @@ bool QueryCredits::has_backlog(const Holder& holder) const {
   return waiters.size() >= kMinBacklogLength && waiters.front()->arrival_time_ + kMinBacklogAge <= runtime_.get_time();
 }
 
-void QueryCredits::update_paced_senders() {
+void QueryCredits::repay_debts() {
   const TimePoint now = runtime_.get_time();
-  std::erase_if(pacing_end_times_, [now](const auto& entry) { return entry.second <= now; });
-  if (pacing_end_times_.empty()) {
-    if (runtime_.has_spare_time()) return;
-    credit_pause_ = kMaxCreditPause;
-  }
-  const bool is_flood = waiter_count_ >= kMinFloodWaiterCount;
-  if (!is_flood && (waiter_count_ < kMinBacklogLength || now < next_trial_time_)) return;
-  next_trial_time_ = now + kMaxWaitTime;
-  std::map<uint64_t, size_t> waiter_counts;
-  for (const auto& [tenant_hash, tenant] : tenants_) {
-    for (const auto& [shape_hash, shape] : tenant.shapes) {
-      if (!shape.waiters.empty()) waiter_counts[shape.waiters.front()->sender_hash_] += shape.waiters.size();
-    }
-  }
-  // The waiters' age does not count, because the queries of a flood's first moments can occupy the replicas for
-  // seconds.
-  for (const auto& [sender_hash, waiter_count] : waiter_counts) {
-    // Other hosts queue behind a flood too, but less.
-    if (waiter_count >= std::max(kMinBacklogLength, waiter_count_ / waiter_counts.size()))
-      pacing_end_times_[sender_hash] = now + (is_flood ? kMaxWaitTime : kTrialTime);
-  }
+  if (now < repayment_time_ + kMinRepaymentPeriod) return;
+  const Duration elapsed_time = now - std::exchange(repayment_time_, now);
+  const Duration cpu_time = runtime_.get_thread_cpu_time();
+  const Duration used_cpu_time = cpu_time - std::exchange(repayment_cpu_time_, cpu_time);
+  if (debts_.empty()) return;
+  // A loop that competes for its core has less time to share than has passed.
+  const Duration share = (runtime_.has_spare_time() ? elapsed_time : used_cpu_time) / std::ssize(debts_);
+  absl::erase_if(debts_, [share](auto& entry) { return (entry.second -= share) <= 0s; });
 }
 
-void QueryCredits::pause_paced_senders(size_t credit_count) {
-  credit_pause_ =
-      std::clamp(credit_pause_ * (runtime_.has_spare_time() ? 9 : 13) / 10, kMinCreditPause, kMaxCreditPause);
-  const Duration pause = std::min(credit_pause_ * static_cast<int64_t>(credit_count), kMaxQueryPause);
-  pacing_timer_ = runtime_.schedule_timer(runtime_.get_time() + pause, [this] {
-    pacing_timer_.reset();
-    serve_waiters();
-  });
+bool QueryCredits::charge_sender(const Holder& holder) {
+  repay_debts();
+  Duration& debt = debts_[holder.sender_hash_];
+  const bool is_excess = debt > kMaxBurstDebt;
+  // Refused queries count too, so all of a flood is excess. The limit ends that soon after the flood.
+  debt = std::min(debt, 2 * kMaxBurstDebt) + (kCreditTime * static_cast<int64_t>(holder.requested_count_));
+  return is_excess;
 }
 
+// The last query may overdraw the credits, so that one of many shards can start.
 QueryCredits::Holder* QueryCredits::select_waiter() const {
-  std::tuple best(SIZE_MAX, SIZE_MAX, SIZE_MAX, kNoDeadline);
+  if (held_count_ - excess_held_count_ >= kCreditCount) return nullptr;
+  const bool may_start_excess = held_count_ < kCreditCount && (excess_held_count_ == 0 || runtime_.has_spare_time());
+  std::tuple best(true, SIZE_MAX, SIZE_MAX, kNoDeadline);
   Holder* selected = nullptr;
   for (const auto& [tenant_hash, tenant] : tenants_) {
     for (const auto& [shape_hash, shape] : tenant.shapes) {
       if (shape.waiters.empty()) continue;
       Holder* const holder = shape.waiters.front();
-      const bool is_paced = pacing_end_times_.contains(holder->sender_hash_);
-      if (is_paced && pacing_timer_) continue;
-      // Paced shapes mostly hold nothing, so only their queues tell which of them floods.
-      const std::tuple candidate(tenant.held_count, shape.held_count, is_paced ? shape.waiters.size() : 0,
-                                 holder->arrival_time_);
+      if (holder->is_excess_ && !may_start_excess) continue;
+      const std::tuple candidate(holder->is_excess_, tenant.held_count, shape.held_count, holder->arrival_time_);
       if (candidate < best) std::tie(best, selected) = std::pair(candidate, holder);
     }
   }
   return selected;
 }
 
-// The last query may overdraw the credits, so that one of many shards can start.
 void QueryCredits::serve_waiters() {
-  if (waiter_count_ > 0 && held_count_ < kCreditCount) update_paced_senders();
-  while (waiter_count_ > 0 && held_count_ < kCreditCount) {
-    Holder* const holder = select_waiter();
-    if (holder == nullptr) return;
-    if (pacing_end_times_.contains(holder->sender_hash_)) pause_paced_senders(holder->requested_count_);
+  while (Holder* const holder = waiter_count_ > 0 ? select_waiter() : nullptr) {
     update_holder(*holder, /*is_waiting=*/false, holder->requested_count_);
-    holder->expiry_timer_ = runtime_.schedule_timer(runtime_.get_time() + kMaxHoldTime,
-                                                    [holder] { holder->release_credits(holder->held_count_); });
+    holder->schedule_expiry();
     holder->granted_.set_value({});
   }
 }
@@ -135,6 +121,7 @@ void QueryCredits::update_holder(Holder& holder, bool is_waiting, size_t held_co
   Shape& shape = tenant.shapes[holder.shape_];
   for (size_t* total : {&held_count_, &tenant.held_count, &shape.held_count})
     *total = *total + held_count - holder.held_count_;
+  if (holder.is_excess_) excess_held_count_ = excess_held_count_ + held_count - holder.held_count_;
   holder.held_count_ = held_count;
   if (holder.queue_entry_) {
     shape.waiters.erase(*holder.queue_entry_);

@@ -2,10 +2,14 @@
 //
 // A shard request costs the event loop and the link, which no thread priority protects. So it holds one credit until
 // its reply, and queries start more slowly as soon as those delay the replies. A request that takes long is waiting for
-// a replica's CPU, and returns its credit early. That would let a flood take the CPU from inserts, so a client host
-// that has a backlog while the event loop is busy is also paced, to what leaves the loop spare time. See
-// journal/query-credits.md.
+// a replica's CPU, and returns its credit early.
+//
+// That alone would let a flood take the CPU from inserts. So each arriving query is charged to its client host, and the
+// hosts share the event loop's time. A query beyond its host's share is excess, and gets only the loop's spare time.
+// Arrivals decide this and waiters do not, so no backlog can sustain itself. See journal/query-credits.md.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <list>
 #include <map>
@@ -22,6 +26,7 @@ class QueryCredits {
   // Beyond this many waiters, shapes that have a backlog are refused at once. A client opens another connection for
   // each query that is due while its others wait, and the handshakes would cost more than the queries.
   static constexpr size_t kMaxWaiterCount = 512;
+  static constexpr size_t kMinBacklogLength = 16;
 
   // The credits of one query. Must not outlive the QueryCredits.
   class Holder {
@@ -32,7 +37,9 @@ class QueryCredits {
           tenant_hash_(tenant_hash),
           sender_hash_(tenant_hash + host_hash),
           shape_(shape + host_hash),
-          granted_(credits.runtime_) {}
+          granted_(credits.runtime_) {
+      ++credits_.query_counts_[sender_hash_];
+    }
     Holder(const Holder&) = delete;
     Holder& operator=(const Holder&) = delete;
     ~Holder();
@@ -42,14 +49,19 @@ class QueryCredits {
     Task<Status> acquire_credits(size_t request_count);
     // Releases no more than it holds.
     void release_credits(size_t credit_count);
+    // True if its host has as many of the tenant's queries waiting or running as make a backlog.
+    bool is_host_busy() const { return credits_.query_counts_.at(sender_hash_) >= kMinBacklogLength; }
 
    private:
     friend class QueryCredits;
 
+    void schedule_expiry();
+
     QueryCredits& credits_;
     const uint64_t tenant_hash_;
     const uint64_t sender_hash_;
-    const uint64_t shape_;
+    uint64_t shape_;
+    bool is_excess_ = false;
     size_t requested_count_ = 0;
     size_t held_count_ = 0;
     TimePoint arrival_time_;
@@ -61,7 +73,8 @@ class QueryCredits {
   explicit QueryCredits(Runtime& runtime) : runtime_(runtime) {}
   QueryCredits(const QueryCredits&) = delete;
   QueryCredits& operator=(const QueryCredits&) = delete;
-  ~QueryCredits();
+
+  bool has_backlog() const { return waiter_count_ >= kMinBacklogLength; }
 
  private:
   struct Shape {
@@ -73,10 +86,11 @@ class QueryCredits {
     std::map<uint64_t, Shape> shapes;  // Those that hold credits or wait.
   };
 
-  bool has_backlog(const Holder& holder) const;
-  void update_paced_senders();
-  void pause_paced_senders(size_t credit_count);
-  // Null if every waiter is paused.
+  bool has_shape_backlog(const Holder& holder) const;
+  void repay_debts();
+  // Returns true if the query is excess.
+  bool charge_sender(const Holder& holder);
+  // Null if no waiter may start.
   Holder* select_waiter() const;
   void serve_waiters();
   // Sets whether `holder` waits, and how many credits it holds.
@@ -84,12 +98,13 @@ class QueryCredits {
 
   Runtime& runtime_;
   size_t held_count_ = 0;
+  size_t excess_held_count_ = 0;  // A part of held_count_.
   size_t waiter_count_ = 0;
-  std::map<uint64_t, TimePoint> pacing_end_times_;  // By Holder::sender_hash_.
-  TimePoint next_trial_time_;
-  Duration credit_pause_{};
-  // No paced sender starts a query until it fires.
-  std::optional<TimerId> pacing_timer_;
+  absl::flat_hash_map<uint64_t, size_t> query_counts_;  // By Holder::sender_hash_.
+  // By Holder::sender_hash_: the event loop's time that its queries have asked for beyond its share.
+  absl::flat_hash_map<uint64_t, Duration> debts_;
+  TimePoint repayment_time_;
+  Duration repayment_cpu_time_{};       // Of the event loop, at repayment_time_.
   std::map<uint64_t, Tenant> tenants_;  // Those that hold credits or wait.
 };
 

@@ -211,7 +211,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
                                hash_request_shape(request_));
   // Later rounds do not queue, because refusing one would waste the earlier ones.
   if (rank_ == 0) {
-    rank_ = draw_query_rank(context_.runtime, requests.size());
+    rank_ = draw_query_rank(context_.runtime, requests.size(), credits.is_host_busy());
     if (const Status status = co_await credits.acquire_credits(kCreditsPerQuery + requests.size()); !status)
       co_return status.get_error();
   }

@@ -17,6 +17,10 @@ constexpr Duration kSnapshotTimeout = 500ms;
 constexpr Duration kRetryPeriod = 4s;
 constexpr Duration kPartialRetryPeriod = 200ms;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMinOverloadBackoff = 250ms;
+constexpr Duration kMaxOverloadBackoff = 4s;
+// Hedges that help end at once. If this many are in progress, the other replicas are slow too.
+constexpr size_t kMaxHedgeCount = 12;
 // A longer reply would hold up inserts and cheap queries on the connection that they share.
 constexpr uint32_t kMaxInteractiveLineCount = 2048;
 // A longer reply needs link credit, for this many bytes a line.
@@ -54,6 +58,7 @@ bool is_final_error(const Error& error) {
 
 struct ShardClient::Attempt {
   NodeId node;
+  bool is_hedge = false;
   std::unique_ptr<ProgressMonitor::Watch> watch;
   std::optional<Result<ShardQueryReply>> result;
   TaskScope tasks;
@@ -65,13 +70,9 @@ Duration ShardClient::get_hedge_delay(NodeId node, bool is_urgent) {
          std::min(2 * context_.flow_control.health.get_expected_round_trip(node), ProgressMonitor::kMaxProbeInterval);
 }
 
-bool ShardClient::take_hedge_credit(TimePoint request_time) {
-  // The transport reports a frozen node by itself, but not a replica that is stuck.
-  if (!context_.flow_control.retries.take_query_retry() &&
-      context_.runtime.get_time() < request_time + ProgressMonitor::kStallTimeout)
-    return false;
-  ++context_.statistics.hedged_request_count;
-  return true;
+bool ShardClient::may_repeat_request(ShardId shard, NodeId node) {
+  return hedge_count_ < kMaxHedgeCount && !context_.credits.has_backlog() &&
+         context_.flow_control.health.is_prompt(shard, node);
 }
 
 Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request, const ReadOptions& options,
@@ -93,12 +94,11 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
                            byte_count);
     }
   }
-  context_.flow_control.retries.record_first_attempts(1);
   const bool is_urgent =
       request.count_scans.empty() && !is_bulk_request(request) && shard_count <= kMaxUrgentShardCount;
   const TimePoint retry_deadline =
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
-  while (true) {
+  for (Duration backoff = kMinOverloadBackoff;;) {
     std::vector<Error> errors;
     request.timeout = deadline - context_.runtime.get_time();
     if (auto result = co_await race_replicas(request, is_urgent, first_state, errors)) {
@@ -125,9 +125,8 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     const bool may_retry = is_overloaded ? is_continuation : context_.runtime.get_time() < retry_deadline;
     if (is_future_position || !may_retry) co_return combine_errors(request.shard, errors);
     // The query's time limit ends the retries of a continuation.
-    do {
-      co_await sleep_for(context_.runtime, kRetryDelay);
-    } while (is_overloaded && !context_.flow_control.retries.take_query_retry());
+    co_await sleep_for(context_.runtime, is_overloaded ? backoff : kRetryDelay);
+    if (is_overloaded) backoff = std::min(2 * backoff, kMaxOverloadBackoff);
   }
 }
 
@@ -174,7 +173,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       }
       if (error.code == ErrorCode::kOverloaded) {
         const bool is_late = context_.runtime.get_time() > start_time + (context_.options.timeout / 2);
-        if (!untried.empty() && (is_late || !context_.flow_control.retries.take_query_retry())) untried.clear();
+        if (!untried.empty() && (is_late || !may_repeat_request(request.shard, untried.front()))) untried.clear();
       }
       attempt = attempts.erase(attempt);
     }
@@ -189,10 +188,13 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       if (std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0) co_return std::nullopt;
       co_return unleased_reply;
     }
+    // The transport reports a frozen node by itself, but not a replica that is stuck.
+    const bool may_be_stuck = context_.runtime.get_time() >= start_time + ProgressMonitor::kStallTimeout;
     if (!untried.empty() &&
         std::ranges::count(attempts, ProgressMonitor::State::kSlow, get_state) == std::ssize(attempts) &&
-        (attempts.empty() || take_hedge_credit(start_time))) {
+        (attempts.empty() || may_be_stuck || may_repeat_request(request.shard, untried.front()))) {
       Attempt& attempt = attempts.emplace_back();
+      attempt.is_hedge = attempts.size() > 1;
       attempt.node = untried.front();
       untried.pop_front();
       request.request_id = context_.runtime.draw_random();
@@ -209,6 +211,10 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
 Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed) {
   const TimePoint start = context_.runtime.get_time();
   const bool is_bulk = is_bulk_request(request);
+  const size_t hedge_count = attempt.is_hedge ? 1 : 0;
+  context_.statistics.hedged_request_count += hedge_count;
+  hedge_count_ += hedge_count;
+  const absl::Cleanup end_hedge = [this, hedge_count] { hedge_count_ -= hedge_count; };
   attempt.result =
       co_await call_node(context_.network, attempt.node, request,
                          {.timeout = context_.options.timeout + 1s, .is_bulk = is_bulk, .cancels_handler = true});

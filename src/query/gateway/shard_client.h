@@ -2,9 +2,7 @@
 //
 // A request goes to the best replica of MachineHealth. When it takes longer than a cheap query should, the client asks
 // that replica for its progress. If the replica does not say, has no snapshot yet, has stalled or has lost its
-// rank, the request also goes to the next one. If it is scanning, the query is merely expensive, and is left alone. The
-// RetryBudget pays for hedges, and for every attempt after a refusal for overload, so that overload cannot multiply
-// itself.
+// rank, the request also goes to the next one. If it is scanning, the query is merely expensive, and is left alone.
 #pragma once
 
 #include <functional>
@@ -44,8 +42,8 @@ class ShardClient {
   struct Attempt;
 
   Duration get_hedge_delay(NodeId node, bool is_urgent);
-  // Returns false if the request must wait for its earlier attempts.
-  bool take_hedge_credit(TimePoint request_time);
+  // False in a general overload, which a hedge or an attempt after a refusal at `node` would only multiply.
+  bool may_repeat_request(ShardId shard, NodeId node);
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
   Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, bool is_urgent,
                                                              std::optional<SnapshotState> first_state,
@@ -57,6 +55,7 @@ class ShardClient {
   ClusterMapSource get_map_;
   ProgressMonitor monitor_;
   RequestOutcomes outcomes_;
+  size_t hedge_count_ = 0;  // In progress.
   TaskScope tasks_;
 };
 

@@ -19,6 +19,7 @@ constexpr int kSliceGrowthFactor = 3;
 constexpr Duration kProgressPeriod = QueryQueue::kMaxStartDelay;
 constexpr uint64_t kRanksPerShard = 1 << 20;
 constexpr int kRankBits = 48;
+constexpr uint64_t kBusyHostRank = uint64_t{1} << (kRankBits - 1);
 
 }  // namespace
 
@@ -28,8 +29,8 @@ uint64_t hash_request_shape(const ShardQueryRequest& request) {
   return hash;
 }
 
-uint64_t draw_query_rank(Runtime& runtime, size_t shard_count) {
-  return (runtime.draw_random() % kRanksPerShard + 1) * shard_count;
+uint64_t draw_query_rank(Runtime& runtime, size_t shard_count, bool is_host_busy) {
+  return ((runtime.draw_random() % kRanksPerShard + 1) * shard_count) + (is_host_busy ? kBusyHostRank : 0);
 }
 
 // A holder may wait for the disk, so a small machine gets more permits than cores.
@@ -58,7 +59,7 @@ WorkTag QueryQueue::Entry::select_tag() const {
     const bool is_known = queue_.history_.has_answers(shape_, now);
     const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * (is_known ? predicted : cost) / kMinSliceLength)) +
                            (is_known && cpu_time_ == 0s ? 1 : 0);
-    return {WorkClass::kQuery, tenant_hash_, (level << kRankBits) + rank_};
+    return {WorkClass::kQuery, tenant_hash_ + (rank_ >= kBusyHostRank ? 1 : 0), (level << kRankBits) + rank_};
   }
   // A flow of their own, oldest first, or a slight overload would starve the worst ranks for as long as it lasts.
   if (is_parked_)

@@ -87,6 +87,7 @@ class QueryQueue {
 uint64_t hash_request_shape(const ShardQueryRequest& request);
 
 // Returns ShardQueryRequest::rank. Under overload, a query's chance to run is inversely proportional to `shard_count`.
-uint64_t draw_query_rank(Runtime& runtime, size_t shard_count);
+// The cheap queries of busy client hosts together get as much CPU time as the tenant's other cheap queries.
+uint64_t draw_query_rank(Runtime& runtime, size_t shard_count, bool is_host_busy);
 
 }  // namespace wintrail

@@ -36,6 +36,25 @@ TEST_F(Health, SlowMachineLosesItsWritersAndReadersAndADistantOneDoesNot) {
   EXPECT_EQ(select_node(), 0);
 }
 
+TEST_F(Health, SlowMachineKeepsItsWritersWhileEachCommitNeedsIt) {
+  round_trips[0] = 80ms;
+  run_calls(1100ms);
+  endpoints[2].reset();
+  EXPECT_FALSE(runtime.run_task(endpoints.back()->send_request(NodeId(2), MessageType::kPing, {}, {})));
+  EXPECT_EQ(select_node(ReplicaUse::kInsert), 0);
+  EXPECT_EQ(select_node(ReplicaUse::kQuery), 1);
+}
+
+TEST_F(Health, MachineIsNotPromptAfterAMissedReplyOrWhileThisNodeIsLate) {
+  health.record_missed_reply(NodeId(0));
+  EXPECT_FALSE(health.is_prompt(ShardId(0), NodeId(0)));
+  EXPECT_TRUE(health.is_prompt(ShardId(0), NodeId(2)));
+  run_calls(1s);
+  EXPECT_TRUE(health.is_prompt(ShardId(0), NodeId(0)));
+  health.record_own_delay(1s);
+  EXPECT_FALSE(health.is_prompt(ShardId(0), NodeId(2)));
+}
+
 TEST_F(Health, SlowCommitsDemoteAMachine) {
   for (int second = 0; second < 5; ++second) {
     health.record_round_trip(NodeId(0), 1ms);

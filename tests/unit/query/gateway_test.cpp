@@ -421,12 +421,15 @@ TEST_F(OverloadTest, OvertakenRequestDoesNotCountEverythingAgain) {
   EXPECT_LT(node.context.statistics.scanned_row_count - old_row_count, kRowCount);
 }
 
-TEST_F(OverloadTest, HedgesHaveABudget) {
-  for (const uint32_t index : {0, 1}) cluster.get_node(index).refusal = ErrorCode::kReplicaBehind;
-  start_queries(service_query, 500);
+TEST_F(OverloadTest, FewQueriesAreHedgedWhileEveryMachineAnswersLate) {
+  cluster.get_network().set_interceptor([](const NetworkMessage& message) { return message.is_reply ? 300ms : 0ms; });
+  for (int step = 0; step < 100; ++step) {
+    start_queries(service_query, 5);
+    cluster.clock.run_for(20ms);
+  }
   EXPECT_EQ(count_answers(), 500);
-  EXPECT_THAT(cluster.get_gateway_statistics().hedged_request_count,
-              testing::AllOf(testing::Gt(150), testing::Le(200)));
+  cluster.get_network().set_interceptor({});
+  EXPECT_LE(cluster.get_gateway_statistics().hedged_request_count, 200);
 }
 
 TEST_F(OverloadTest, ScansThatWaitForCpuFailNoCheapQuery) {
@@ -483,7 +486,7 @@ TEST(LimitTest, LaterPageOutwaitsAnOverload) {
   EXPECT_TRUE(cluster.run_query(query->read_page()));
 }
 
-TEST(LimitTest, LaterPagesRetryWithinTheBudget) {
+TEST(LimitTest, LaterPagesRetryWithABackoff) {
   constexpr uint64_t kQueryCount = 20;
   TestCluster cluster(1, {.page_bytes = 100'000});
   cluster.insert_rows(std::vector<TestRow>(300, {0, "api", "info", std::string(5'000, 'x')}));
@@ -496,7 +499,6 @@ TEST(LimitTest, LaterPagesRetryWithinTheBudget) {
   TaskGroup<Result<std::vector<ResultLine>>> pages(cluster.clock);
   for (const auto& query : queries) pages.spawn_task(query->read_page());
   cluster.clock.run_for(20s);
-  // The budget allows 80 retries and a tenth of the first attempts at once, and as many every 10 s.
   EXPECT_THAT(cluster.get_gateway_statistics().failover_count,
               testing::AllOf(testing::Gt(kQueryCount), testing::Lt(300)));
 }

@@ -10,8 +10,10 @@ namespace {
 class SaturableRuntime : public SimulatedRuntime {
  public:
   bool has_spare_time() override { return !is_saturated; }
+  Duration get_thread_cpu_time() const override { return get_time().time_since_epoch() / slowdown; }
 
   bool is_saturated = false;
+  int slowdown = 1;  // Of a saturated event loop, by other threads on its core.
 };
 
 class QueryCreditsTest : public testing::Test {
@@ -84,24 +86,23 @@ TEST_F(QueryCreditsTest, ASaturatedEventLoopThrottlesEveryShapeOfTheFloodingHost
   for (int step = 0; step < 1000; ++step) {
     start_queries(flood, 40);
     start_queries(cheap, 10);
-    start_queries(other_host, 10);
+    start_queries(other_host, 4);
     runtime.run_for(10ms);
   }
-  EXPECT_LT(cheap.start_delays.size(), 2000);
-  EXPECT_EQ(other_host.start_delays.size(), 10'000);
+  EXPECT_LT(cheap.start_delays.size(), 1000);
+  EXPECT_EQ(other_host.start_delays.size(), 4000);
 }
 
-TEST_F(QueryCreditsTest, PacingEndsWithTheSaturationAlthoughTheHostKeepsSending) {
+TEST_F(QueryCreditsTest, ThrottlingEndsWithTheFloodAlthoughTheLoopStaysSaturated) {
   runtime.is_saturated = true;
   for (int step = 0; step < 1500; ++step) {
-    if (step == 500) runtime.is_saturated = false;
-    if (step == 1200) cheap.start_delays = cheap.refusal_delays = {};
+    if (step == 900) cheap.start_delays = cheap.refusal_delays = {};
     start_queries(flood, step < 500 ? 40 : 0);
     start_queries(cheap, 5);
     runtime.run_for(10ms);
   }
   EXPECT_THAT(cheap.refusal_delays, testing::IsEmpty());
-  EXPECT_THAT(cheap.start_delays, testing::AllOf(testing::SizeIs(1500), testing::Each(0s)));
+  EXPECT_THAT(cheap.start_delays, testing::AllOf(testing::SizeIs(3000), testing::Each(0s)));
 }
 
 TEST_F(QueryCreditsTest, ASaturatedEventLoopDelaysNoQueryWithoutABacklog) {
@@ -124,6 +125,42 @@ TEST_F(QueryCreditsTest, ASaturatedEventLoopRefusesNoOrdinaryQueryAfterAStall) {
   }
   EXPECT_THAT(cheap.refusal_delays, testing::IsEmpty());
   EXPECT_THAT(cheap.start_delays, testing::Each(testing::Lt(1500ms)));
+}
+
+TEST_F(QueryCreditsTest, ALongBacklogOnASaturatedEventLoopDelaysNoLaterQuery) {
+  runtime.is_saturated = true;
+  start_queries(flood, 400);
+  runtime.run_for(200ms);
+  for (int step = 0; step < 500; ++step) {
+    start_queries(cheap, 5);
+    runtime.run_for(10ms);
+  }
+  EXPECT_THAT(cheap.start_delays, testing::AllOf(testing::SizeIs(2500), testing::Each(0s)));
+}
+
+TEST_F(QueryCreditsTest, AHostsShareShrinksWithTheCpuTimeOfTheEventLoop) {
+  runtime.is_saturated = true;
+  runtime.slowdown = 6;
+  cheap.run_time = 100ms;
+  for (int step = 0; step < 500; ++step) {
+    start_queries(cheap, 5);
+    runtime.run_for(10ms);
+  }
+  EXPECT_THAT(cheap.start_delays.size(), testing::AllOf(testing::Ge(50), testing::Lt(150)));
+}
+
+TEST_F(QueryCreditsTest, ManyFloodingHostsShareOneEventLoop) {
+  runtime.is_saturated = true;
+  std::vector<QueryKind> hosts(10, flood);
+  for (size_t index = 0; index < hosts.size(); ++index) hosts[index].host_hash = 1000 * (index + 1);
+  for (int step = 0; step < 500; ++step) {
+    for (QueryKind& host : hosts) start_queries(host, 1);
+    start_queries(cheap, step % 5 == 0 ? 1 : 0);
+    runtime.run_for(20ms);
+  }
+  for (const QueryKind& host : hosts) EXPECT_LT(host.start_delays.size(), 20);
+  EXPECT_EQ(cheap.start_delays.size(), 100);
+  scope.cancel_tasks();
 }
 
 TEST_F(QueryCreditsTest, AFloodOfNewShapesDoesNotDelayAnotherTenant) {

@@ -54,12 +54,14 @@ class QueryQueueTest : public testing::Test {
     std::function<std::string()> make_query;
     std::vector<Duration> answer_times;
     std::vector<Duration> refusal_times;
+    bool is_host_busy = false;
   };
 
   Task<> run_query(Duration cost, QueryKind& kind, std::string tenant) {
     const TimePoint start = runtime.get_time();
-    const ShardQueryRequest request{
-        .log_scan = LogScan{.query = kind.make_query()}, .rank = draw_query_rank(runtime, 1), .tenant = tenant};
+    const ShardQueryRequest request{.log_scan = LogScan{.query = kind.make_query()},
+                                    .rank = draw_query_rank(runtime, 1, kind.is_host_busy),
+                                    .tenant = tenant};
     QueryQueue::Entry entry(queue, request, start + 30s, progress_counts.emplace_back());
     while (entry.get_cpu_time() < cost) {
       const Duration remaining = cost - entry.get_cpu_time();
@@ -148,6 +150,18 @@ TEST_F(QueryQueueTest, AFloodOfCheapQueriesKeepsItsGoodputAndIsRefusedInTime) {
   }
   EXPECT_GT(cheap.answer_times.size(), 900);
   EXPECT_LE(std::ranges::max(cheap.refusal_times), QueryQueue::kMaxStartDelay);
+}
+
+TEST_F(QueryQueueTest, ABusyHostsFloodOfEquallyCheapQueriesFailsNoOtherHost) {
+  cheap.make_query = expensive.make_query = [] { return "{}"; };
+  expensive.is_host_busy = true;
+  for (int step = 0; step < 300; ++step) {
+    start_queries(30, 1ms, expensive);
+    start_queries(1, 1ms, cheap);
+    runtime.run_for(10ms);
+  }
+  EXPECT_FALSE(expensive.refusal_times.empty());
+  EXPECT_EQ(cheap.answer_times.size(), 300);
 }
 
 TEST_F(QueryQueueTest, OneTenantsScansCannotStarveAnotherTenant) {

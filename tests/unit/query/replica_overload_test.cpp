@@ -18,7 +18,7 @@ class ReplicaOverloadTest : public testing::Test {
   TaskGroup<Result<LogResult>> clients{cluster.clock};
 };
 
-TEST_F(ReplicaOverloadTest, RefusalsCauseRetriesOnlyWithinTheBudget) {
+TEST_F(ReplicaOverloadTest, RefusalsCauseFewRetries) {
   for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
     cluster.get_node(index).refusal = ErrorCode::kOverloaded;
   }
