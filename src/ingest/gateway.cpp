@@ -220,7 +220,7 @@ IngestGateway::IngestGateway(NodeEnvironment environment, IngestOptions options)
 IngestGateway::~IngestGateway() = default;
 
 Task<Result<InsertResult>> IngestGateway::insert_batch(InsertRequest request) {
-  health_.record_insert();
+  health_.record_insert(pipeline_->is_short_of_cpu());
   return pipeline_->insert_batch(std::move(request));
 }
 

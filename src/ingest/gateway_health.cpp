@@ -30,6 +30,11 @@ GatewayHealth::GatewayHealth(NodeEnvironment environment) : environment_(environ
   tasks_.spawn_task(sample_delays());
 }
 
+void GatewayHealth::record_insert(bool is_saturated) {
+  has_new_insert_ = true;
+  if (is_saturated) saturation_end_time_ = environment_.runtime.get_time() + kCommonSlownessPeriod;
+}
+
 Status GatewayHealth::check_health() const {
   // Neither a store without a quorum nor a lost site counts by itself, or every node would be unready at once.
   if (is_isolated_ && !environment_.directory.has_quorum()) {
@@ -44,8 +49,10 @@ std::optional<TimePoint> GatewayHealth::get_demotion_start_time() const {
 }
 
 Task<Result<GatewayHealthReply>> GatewayHealth::serve_request() const {
+  // An overloaded gateway whose admission keeps its event loop prompt can take no further client.
+  const bool is_saturated = environment_.runtime.get_time() < saturation_end_time_;
   co_return GatewayHealthReply{has_clients() ? std::optional(mean_delay_) : std::nullopt,
-                               get_demotion_start_time().has_value()};
+                               is_saturated || get_demotion_start_time()};
 }
 
 Task<> GatewayHealth::sample_delays() {
@@ -100,7 +107,7 @@ Task<> GatewayHealth::compare_with_peers(bool is_slow) {
     if (!reply) {
       const ErrorCode code = reply.get_error().code;
       silent_count += code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable ? 1 : 0;
-    } else if (reply->is_demoted) {
+    } else if (reply->is_overloaded) {
       ++slow_count;
     } else if (reply->mean_delay) {
       ++(HealthScore::is_slow_latency(own_delay, *reply->mean_delay, kMaxDelay / 2) ? fast_count : slow_count);

@@ -11,7 +11,8 @@ namespace wintrail {
 struct GatewayHealthReply {
   // How long the event loop keeps work waiting. Absent if no client has inserted there recently.
   std::optional<Duration> mean_delay;
-  bool is_demoted = false;
+  // It is demoted, or has recently had no capacity for its own clients.
+  bool is_overloaded = false;
 };
 
 struct GatewayHealthRequest {
@@ -23,7 +24,8 @@ class GatewayHealth {
  public:
   explicit GatewayHealth(NodeEnvironment environment);
 
-  void record_insert() { has_new_insert_ = true; }
+  // `is_saturated` is true while inserts wait for this node's credit, whatever their flow.
+  void record_insert(bool is_saturated);
   // Fails while this node is demoted, or cut off from the cluster.
   Status check_health() const;
   // The start of the current demotion, if there is one.
@@ -35,7 +37,7 @@ class GatewayHealth {
   Task<> sample_delays();
   // Some nodes of other machines, gateway-only ones first.
   std::vector<NodeId> select_peers() const;
-  // Demotes this node if it `is_slow` and nearly all other gateways are much faster.
+  // Demotes this node if it `is_slow` and nearly all other gateways are much faster, with capacity to spare.
   Task<> compare_with_peers(bool is_slow);
 
   NodeEnvironment environment_;
@@ -44,6 +46,7 @@ class GatewayHealth {
   TimePoint demotion_start_time_;
   bool has_new_insert_ = false;
   TimePoint client_end_time_;
+  TimePoint saturation_end_time_;
   // No peer has answered the last comparison, and the store has had no quorum since.
   bool is_isolated_ = false;
   TaskScope comparison_;

@@ -341,14 +341,13 @@ void WriterClient::hand_over_overdue_writers() {
     late_times_[health.get_machine_index(call.message.writer)] = now;
     if (!is_this_node_late && now >= get_writer(call.message.writer).overload_end_time)
       health.examine_node(call.message.writer);
-    if (!call.message.is_resent && health.is_demoted(call.message.writer)) demoted_writer = call.message.writer;
+    // If the standby is slow too, a third attempt would only add to the load.
+    if (call.message.is_resent || !can_bypass_writer(call)) continue;
+    if (health.is_demoted(call.message.writer)) demoted_writer = call.message.writer;
     const bool is_doubtful = is_this_node_late || now < get_writer(call.message.writer).overload_end_time ||
                              has_progress_since(call, due_start_time - kOverdueDelay);
     const Duration delay = kOverdueDelay + (is_doubtful ? kDoubtAllowance : 0s);
-    // If the standby is slow too, a third attempt would only add to the load.
-    if (call.service_start_time <= due_start_time - delay && !call.message.is_resent && can_bypass_writer(call)) {
-      overdue_writer = call.message.writer;
-    }
+    if (call.service_start_time <= due_start_time - delay) overdue_writer = call.message.writer;
   }
   if (!overdue_writer || late_times_.size() > health.get_max_demoted_count() ||
       !health.demote_machine(*overdue_writer)) {

@@ -118,9 +118,9 @@ class WriterClient {
   void finish_transfer(Call& call, const ReadRowsRequest& request);
   void reduce_credit(const Call& call);
   Task<> monitor_calls();
-  // True if every shard that `call` waits for has been acknowledged by that writer since `start_time`.
   // False if a shard of the call has lost a replica. Each commit then needs both others, whichever of them writes.
   bool can_bypass_writer(const Call& call) const;
+  // True if every shard that `call` waits for has been acknowledged by that writer since `start_time`.
   bool has_progress_since(const Call& call, TimePoint start_time) const;
   void hand_over_overdue_writers();
 

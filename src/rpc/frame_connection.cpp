@@ -26,6 +26,11 @@ Duration get_time_to_next_tick(const PeerContext& context) {
   return remaining < period / 4 ? remaining + period : remaining;
 }
 
+// Compression saves traffic between sites, which is not worth the inserts that its CPU time would displace.
+bool has_decode_backlog(EventLoop& loop) {
+  return !loop.has_spare_time() && loop.get_work_statistics()[static_cast<size_t>(WorkClass::kDecode)].queued_count > 0;
+}
+
 }  // namespace
 
 Error PeerContext::make_too_large_error(size_t message_bytes) const {
@@ -36,7 +41,7 @@ Error PeerContext::make_too_large_error(size_t message_bytes) const {
 bool PeerContext::should_compress(NodeId peer, MessageType type, size_t byte_count) const {
   return options.codec_between_sites != PayloadCodec::kNone && is_worth_compressing(type, byte_count) &&
          options.get_required_version() >= kMinCompressingVersion &&
-         options.find_site(peer) != options.find_site(options.node);
+         options.find_site(peer) != options.find_site(options.node) && !has_decode_backlog(loop);
 }
 
 Error make_timeout_error(NodeId node, Duration timeout) {

@@ -39,7 +39,7 @@ class GatewayHealthTest : public testing::Test {
 
   void serve_clients(Duration duration, Duration busy_time) {
     runtime.busy_time = busy_time;
-    health->record_insert();
+    health->record_insert(/*is_saturated=*/false);
     runtime.run_for(duration);
   }
 
@@ -99,12 +99,25 @@ TEST_F(GatewayHealthTest, StaysUnlessClientsUseTwoOtherGateways) {
 }
 
 TEST_F(GatewayHealthTest, AtMostAFifthOfTheGatewaysAreDemoted) {
-  replies[0] = replies[1] = {.is_demoted = true};
+  replies[0] = replies[1] = {.is_overloaded = true};
   serve_clients(5s, 800ms);
   EXPECT_TRUE(health->check_health());
   replies[1] = replies[2];
   serve_clients(1s, 800ms);
   EXPECT_FALSE(health->check_health());
+}
+
+TEST_F(GatewayHealthTest, PromptGatewayReportsThatItsInsertsHaveRecentlyWaited) {
+  const auto fetch_reply = [this] {
+    return *runtime.run_task(call_node(*peers[0], NodeId(0), GatewayHealthRequest{}));
+  };
+  EXPECT_FALSE(fetch_reply().is_overloaded);
+  health->record_insert(/*is_saturated=*/true);
+  serve_clients(2s, 0s);
+  EXPECT_TRUE(fetch_reply().is_overloaded);
+  EXPECT_TRUE(health->check_health());
+  serve_clients(4s, 0s);
+  EXPECT_FALSE(fetch_reply().is_overloaded);
 }
 
 TEST_F(GatewayHealthTest, IsolationNeedsTheLossOfBothTheStoreAndAllOtherMachines) {

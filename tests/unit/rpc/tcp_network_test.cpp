@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <latch>
 #include <list>
 #include <thread>
 
+#include "rpc/frame_connection.h"
 #include "rpc/payload_compression.h"
 #include "rpc/peer_frame.h"
 #include "support/loopback_support.h"
@@ -121,6 +123,23 @@ TEST_P(TcpNetworkTest, CompressesRowsOnlyBetweenSitesOfTheNewestFormat) {
   version = kPeerProtocolVersion;
   server_site = "a";
   EXPECT_GT(measure_ratio(std::string(3000, 'a')), 1);
+}
+
+TEST(PayloadCompression, YieldsToInsertsThatWaitForACore) {
+  EventLoop loop({.thread_count = 1, .is_always_busy = true});
+  const PeerContext context{loop,
+                            {.node = kClient,
+                             .get_required_version = [] { return kPeerProtocolVersion; },
+                             .find_site = [](NodeId node) { return std::string(node == kServer ? "b" : "a"); }}};
+  const auto should_compress = [&] { return context.should_compress(kServer, MessageType::kInsertPieces, 30'000); };
+  std::latch may_finish(1);
+  loop.submit_work(WorkClass::kDecode, [&] { may_finish.wait(); }, [] {});
+  EXPECT_TRUE(should_compress());
+  loop.submit_work(WorkClass::kDecode, [] {}, [&] { loop.stop_loop(); });
+  EXPECT_FALSE(should_compress());
+  may_finish.count_down();
+  loop.run_loop();
+  EXPECT_TRUE(should_compress());
 }
 
 TEST(PayloadCompression, RefusesADamagedPayloadAndOneThatExceedsTheLimit) {
