@@ -185,6 +185,7 @@ Task<Status> RuleDestinations::send_request(Destination& destination, HttpReques
 
 std::vector<DestinationStatistics> RuleDestinations::get_statistics() const {
   std::vector<DestinationStatistics> statistics;
+  statistics.reserve(alertmanagers_.size() + 1);
   for (const Destination& alertmanager : alertmanagers_) statistics.push_back(alertmanager.statistics);
   if (remote_write_) statistics.push_back(remote_write_->statistics);
   return statistics;

@@ -80,7 +80,8 @@ class RuleFileParser {
 
  private:
   void count_bytes(size_t line, size_t byte_count) {
-    if ((expanded_bytes_ += byte_count) <= kMaxExpandedBytes) return;
+    expanded_bytes_ += byte_count;
+    if (expanded_bytes_ <= kMaxExpandedBytes) return;
     throw_at_yaml_line(line, fmt::format("the rules of this file take more than {} bytes", kMaxExpandedBytes));
   }
 

@@ -55,6 +55,7 @@ std::vector<NodeId> RulePeers::list_candidates(uint64_t rule_key) const {
   }
   std::ranges::sort(ranks);
   std::vector<NodeId> nodes;
+  nodes.reserve(ranks.size());
   for (const auto& [rank, node] : ranks) nodes.push_back(node);
   return nodes;
 }

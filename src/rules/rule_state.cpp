@@ -37,11 +37,13 @@ Alerts make_pending_alerts(const Rule& rule, const RuleContext& context, int64_t
                            TemplateQueries* queries) {
   Alerts alerts;
   for (const auto& [series_labels, value] : result) {
-    const AlertTemplateData data{series_labels, value, time_ns, context.external_labels, context.external_url, queries};
+    AlertTemplateData data{series_labels, value, time_ns, context.external_labels, context.external_url_for_labels,
+                           queries};
     LabelSet labels = series_labels;
     for (const auto& [name, text] : rule.label_templates) set_label(labels, name, text->expand_text(data));
     labels.erase("__name__");
     labels["alertname"] = rule.definition.name;
+    data.external_url = context.external_url;
     Alert alert{.value = value, .active_ns = time_ns};
     for (const auto& [name, text] : rule.annotation_templates) alert.annotations[name] = text->expand_text(data);
     alerts.emplace(std::move(labels), std::move(alert));

@@ -62,6 +62,8 @@ struct TemplateQueries;
 struct RuleContext {
   LabelSet external_labels;
   std::string external_url;
+  // Empty if that is the node's own, with which a takeover would change an alert's labels and so resolve it.
+  std::string external_url_for_labels;
 };
 
 // How long Alertmanager keeps a firing alert that is not sent again. As in Prometheus.

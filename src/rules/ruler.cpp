@@ -8,8 +8,9 @@ namespace wintrail {
 namespace {
 
 RuleContext make_rule_context(const RulerOptions& options) {
-  RuleContext context{.external_url = options.external_url};
+  RuleContext context{.external_url = options.external_url.empty() ? options.node_url : options.external_url};
   while (context.external_url.ends_with('/')) context.external_url.pop_back();
+  if (!options.external_url.empty()) context.external_url_for_labels = context.external_url;
   for (const std::string& text : options.external_labels) {
     const size_t separator = text.find('=');
     const std::string name = text.substr(0, separator);
@@ -68,6 +69,7 @@ Ruler::Ruler(NodeId node, Runtime& runtime, Network& network, RulePeers::MapSour
 void Ruler::set_rules(const RuleSet& rules) {
   file_errors_ = rules.errors;
   std::vector<uint64_t> keys;
+  keys.reserve(rules.rules.size());
   for (const RulePointer& rule : rules.rules) keys.push_back(rule->key);
   peers_.set_rule_keys(std::move(keys));
   std::map<uint64_t, std::shared_ptr<RuleRunner>> previous_runners = std::exchange(runners_, {});

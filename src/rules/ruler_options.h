@@ -12,6 +12,7 @@ struct RulerOptions {
   std::string remote_write_url;
   std::vector<std::string> external_labels;  // NAME=VALUE
   std::string external_url;
+  std::string node_url;  // Its default.
 };
 
 // Throws Failure(kBadRequest).

@@ -122,7 +122,8 @@ class TreeParser {
   }
 
   void count_copied_bytes(size_t line, size_t byte_count) {
-    if ((merged_bytes_ += byte_count) <= kMaxMergedBytes) return;
+    merged_bytes_ += byte_count;
+    if (merged_bytes_ <= kMaxMergedBytes) return;
     throw_at_yaml_line(line, fmt::format("aliases and merges add more than {} bytes", kMaxMergedBytes));
   }
 

@@ -58,7 +58,7 @@ NodeOptions complete_node_options(NodeOptions options) {
   std::error_code error;
   check_option(options.rules.directory.empty() || std::filesystem::is_directory(options.rules.directory, error),
                fmt::format("--rules-dir {} is not a directory", options.rules.directory));
-  if (options.rules.external_url.empty()) options.rules.external_url = record.url;
+  options.rules.node_url = record.url;
   options.client_tls.advertised_hosts = {extract_host(record.url)};
   options.peer_tls.advertised_hosts = {extract_host(record.peer_address)};
   options.data_directory = std::filesystem::absolute(options.data_directory).lexically_normal();

@@ -248,6 +248,16 @@ TEST_F(RulerTest, ExpandsAnnotationsWithQueriesAndFiresIfOneFails) {
           {"list", "x=3 y=2k "}, {"nested", "7"}, {"failed", "<error expanding template: shard 1 is unavailable>"}}));
 }
 
+TEST_F(RulerTest, KeepsTheNodesOwnUrlOutOfLabels) {
+  rulers_.start_all_nodes(make_file(
+      "{alert: A, expr: vector(1), labels: {a: '{{ $externalURL }}'}, annotations: {a: '{{ $externalURL }}'}}"));
+  set_condition(true);
+  run_for(20s);
+  EXPECT_TRUE(is_firing());
+  EXPECT_EQ(get_state().active_alerts.begin()->second.annotations.at("a"),
+            fmt::format("http://node-{}", rulers_.get_evaluator()));
+}
+
 TEST_F(RulerTest, SlowRulesDoNotDelayTheOthers) {
   std::string rules = "{alert: A, expr: vector(1)},";
   for (int index = 0; index < 200; ++index) rules += fmt::format("{{alert: S{}, expr: vector(2)}},", index);
@@ -298,6 +308,7 @@ TEST_F(SharedMachineRulerTest, PlacesTheHoldersOnDistinctMachines) {
   run_for(20s);
   for (const RuleListing::Entry& entry : rulers_.list_rules(0).entries) {
     std::vector<uint32_t> machines;
+    machines.reserve(entry.holders.size());
     for (const NodeId node : entry.holders) machines.push_back(node.value / 4);
     EXPECT_THAT(machines, testing::ElementsAre(0, 1, 2));
   }

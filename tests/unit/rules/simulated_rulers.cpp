@@ -96,7 +96,8 @@ void SimulatedRulers::start_node(size_t index) {
       id, *node.runtime, *node.network, [this] { return map; }, *node.client,
       std::bind_front(&SimulatedRulers::run_query, this, index),
       RulerOptions{.alertmanager_urls = {"http://alertmanager0", "http://alertmanager1"},
-                   .remote_write_url = "http://prometheus/write"});
+                   .remote_write_url = "http://prometheus/write",
+                   .node_url = "http://" + map->nodes[index].name});
   node.ruler->set_rules(node.rules);
 }
 
