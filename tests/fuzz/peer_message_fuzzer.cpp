@@ -7,6 +7,7 @@
 #include "replica/removal/deletion_verifier.h"
 #include "replica/routing/routing_messages.h"
 #include "replica/tier/location_probe.h"
+#include "rules/rule_messages.h"
 #include "server/contact_survey.h"
 #include "server/node_status.h"
 
@@ -31,13 +32,14 @@ void check_requests(const SharedBytes& bytes) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
-  check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                 ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
-                 AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, GatewayHealthRequest, ClusterMapRequest,
-                 ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest, NodeStatusRequest,
-                 ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest,
-                 ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest,
-                 ReadDeletionBoundRequest, VerifyObjectRequest, ListUnusedObjectsRequest, ListObjectsRequest,
-                 ProbeLocationRequest>(SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+  check_requests<RuleCatalogRequest, RuleStateRequest, RuleListRequest, SyncLogRequest, ConfirmRequest,
+                 StagePartRequest, FetchPartRequest, ReadKeysRequest, ReadCheckpointRequest, FenceLogRequest,
+                 ReplicaStatusRequest, InsertPiecesRequest, AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest,
+                 GatewayHealthRequest, ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest,
+                 SnapshotLeaseRequest, NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest,
+                 VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest,
+                 ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest,
+                 VerifyObjectRequest, ListUnusedObjectsRequest, ListObjectsRequest, ProbeLocationRequest>(
+      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }
