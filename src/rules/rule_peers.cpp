@@ -90,10 +90,11 @@ void RulePeers::report_request(NodeId sender) {
   if (!rule_keys_.empty() && !peers_[sender].is_responsive) start_poll(sender);
 }
 
-Task<Result<RuleStateRequest::Reply>> RulePeers::request_state(NodeId node, RuleStateRequest request) {
+Task<Result<RuleStateRequest::Reply>> RulePeers::request_state(NodeId node, RuleStateRequest request, bool is_bulk) {
   while (true) {
     const TimePoint start_time = runtime_.get_time();
-    Result<RuleStateRequest::Reply> reply = co_await call_node(network_, node, request, {.timeout = kCallTimeout});
+    Result<RuleStateRequest::Reply> reply =
+        co_await call_node(network_, node, request, {.timeout = kCallTimeout, .is_bulk = is_bulk});
     if (runtime_.get_time() - start_time > kCallTimeout + kFreezeThreshold) continue;
     if (!reply) start_poll(node);
     co_return reply;

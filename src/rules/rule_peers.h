@@ -37,7 +37,7 @@ class RulePeers {
   void report_request(NodeId sender);
 
   // Repeats a call during which this process was frozen, because its outcome says nothing about the present.
-  Task<Result<RuleStateRequest::Reply>> request_state(NodeId node, RuleStateRequest request);
+  Task<Result<RuleStateRequest::Reply>> request_state(NodeId node, RuleStateRequest request, bool is_bulk);
 
  private:
   struct Peer {

@@ -12,6 +12,8 @@ using Outcome = RuleStateRequest::Outcome;
 constexpr size_t kMaxConcurrentQueryCount = 8;
 constexpr size_t kMaxSlowQueryCount = 4;
 constexpr Duration kSlowQueryTime = 2s;
+// From this many on, work and messages are large enough to delay those of inserts.
+constexpr size_t kLargeAlertCount = 1000;
 // Nodes that load a rule at once learn of each other meanwhile. Otherwise each of them would evaluate it.
 constexpr Duration kStartDelay = 500ms;
 constexpr Duration kMaxAwaitTime = 1s;
@@ -24,20 +26,18 @@ constexpr Duration kResendPeriod = 1min;
 // How long a resolution may take to leave after every holder has confirmed that it is the latest.
 constexpr Duration kConfirmationValidity = 1s;
 
-std::vector<InstantVector> split_by_time(const std::vector<Series>& all_series, size_t time_count) {
-  std::vector<InstantVector> results(time_count);
+// Returns a range query's result at one of its points. A long replay has no memory for all of them at once.
+InstantVector select_point(const std::vector<Series>& all_series, uint32_t point_index) {
+  InstantVector result;
   for (const Series& series : all_series) {
-    LabelSet labels;
+    const auto sample = std::ranges::lower_bound(series.samples, point_index, {}, &Sample::point_index);
+    if (sample == series.samples.end() || sample->point_index != point_index) continue;
+    LabelSet& labels = result.emplace_back(LabelSet(), sample->value).first;
     visit_key_labels(series.key, [&](std::string_view name, std::string_view value) {
       if (!value.empty()) labels.emplace(name, value);
     });
-    for (const Sample& sample : series.samples) results.at(sample.point_index).emplace_back(labels, sample.value);
   }
-  return results;
-}
-
-size_t count_times(const Rule& rule, int64_t first_time_ns, int64_t last_time_ns) {
-  return ((last_time_ns - first_time_ns) / rule.definition.group.interval.count()) + 1;
+  return result;
 }
 
 bool has_notifications(const RuleState& state) {
@@ -136,12 +136,18 @@ Task<> RuleRunner::run_round(RulePointer rule, std::vector<NodeId> holders) {
   co_await deliver_alerts(rule, holders);
 }
 
+Task<Result<RuleStateRequest::Reply>> RuleRunner::request_state(NodeId node, std::optional<int64_t> awaited_time_ns) {
+  const size_t entry_count =
+      state_->active_alerts.size() + state_->resolved_alerts.size() + state_->recorded_series.size();
+  return peers_.request_state(node, {rule_->key, get_progress(*state_), awaited_time_ns},
+                              /*is_bulk=*/entry_count > kLargeAlertCount);
+}
+
 // Yields true if `node` has completed the present evaluation.
 Task<bool> RuleRunner::follow_holder(NodeId node) {
   const int64_t time_ns = peers_.get_cluster_time_ns();
   while (true) {
-    Result<RuleStateRequest::Reply> reply =
-        co_await peers_.request_state(node, {rule_->key, get_progress(*state_), time_ns});
+    Result<RuleStateRequest::Reply> reply = co_await request_state(node, time_ns);
     if (!reply) co_return false;
     adopt_state(std::move(reply->state));
     if (reply->outcome != Outcome::kInProgress) co_return reply->outcome == Outcome::kComplete;
@@ -152,7 +158,7 @@ Task<bool> RuleRunner::follow_holder(NodeId node) {
 Task<bool> RuleRunner::pull_states(std::vector<NodeId> nodes) {
   TaskGroup<Result<RuleStateRequest::Reply>> calls(runtime_);
   for (const NodeId node : nodes) {
-    if (node != environment_.node) calls.spawn_task(peers_.request_state(node, {rule_->key, get_progress(*state_)}));
+    if (node != environment_.node) calls.spawn_task(request_state(node, std::nullopt));
   }
   bool have_all_answered = true;
   while (std::optional<Result<RuleStateRequest::Reply>> reply = co_await calls.wait_for_result()) {
@@ -188,7 +194,8 @@ Task<RuleState> RuleRunner::evaluate_rule(RulePointer rule, RuleState state, int
   Status status = Ok{};
   if (replay) {
     if (checkpoint_ns > 0) {
-      tenant_.counters.replayed_time_count += count_times(*rule, replay->first_time_ns, time_ns) - 1;
+      tenant_.counters.replayed_time_count +=
+          (time_ns - replay->first_time_ns) / rule->definition.group.interval.count();
       tenant_.counters.skipped_time_count +=
           (replay->first_time_ns - checkpoint_ns - 1) / rule->definition.group.interval.count();
     }
@@ -247,18 +254,22 @@ Task<Result<MetricResult>> RuleRunner::run_query(const Rule& rule, std::string q
 
 // Yields the status of the last evaluation time.
 Task<Status> RuleRunner::replay_alerts(RulePointer rule, Replay replay, int64_t last_time_ns, RuleState& state) {
+  size_t sample_count = 0;
+  for (const Series& series : replay.series) sample_count += series.samples.size();
+  const WorkClass work_class =
+      sample_count > kLargeAlertCount ? WorkClass::kLongGatewayQuery : WorkClass::kGatewayQuery;
   const auto shared_replay = std::make_shared<const Replay>(std::move(replay));
   const auto queries = std::make_shared<TemplateQueries>();
   const TimePoint query_deadline = runtime_.get_time() + rule->definition.group.interval / 4;
   while (true) {
     auto [next, status] = *co_await run_work(
-        runtime_, WorkClass::kGatewayQuery,
+        runtime_, work_class,
         [rule, context = environment_.context, shared_replay, last_time_ns, state, queries]() mutable {
           Status last_status = Ok{};
           int64_t time_ns = shared_replay->first_time_ns;
-          for (const InstantVector& result :
-               split_by_time(shared_replay->series, count_times(*rule, time_ns, last_time_ns))) {
-            last_status = advance_alerts(*rule, *context, time_ns, result, state, queries.get());
+          for (uint32_t index = 0; time_ns <= last_time_ns; ++index) {
+            last_status = advance_alerts(*rule, *context, time_ns, select_point(shared_replay->series, index), state,
+                                         queries.get());
             time_ns += rule->definition.group.interval.count();
           }
           // These ended before the rule was loaded.
@@ -283,7 +294,7 @@ Task<Result<InstantVector>> RuleRunner::run_template_query(RulePointer rule, std
   const std::optional<Result<MetricResult>> result = co_await call.wait_for_result(deadline);
   if (!result) co_return Error{ErrorCode::kTimeout, "the rule's templates have used a quarter of its interval"};
   if (!*result) co_return result->get_error();
-  co_return std::move(split_by_time((*result)->series, 1).front());
+  co_return select_point((*result)->series, 0);
 }
 
 // Each evaluation time is a request of its own, because Prometheus refuses all of a request that repeats a sample with
@@ -292,11 +303,12 @@ Task<Status> RuleRunner::replay_recording(RulePointer rule, Replay replay, int64
   const RuleGroupSettings& group = rule->definition.group;
   int64_t time_ns = replay.first_time_ns;
   Status status = Ok{};
-  for (const InstantVector& result : split_by_time(replay.series, count_times(*rule, time_ns, last_time_ns))) {
+  for (uint32_t index = 0; time_ns <= last_time_ns; ++index) {
     // Until the first write succeeds, there is no checkpoint from which to repeat it.
     if (state.evaluated_ns == 0) state.evaluated_ns = time_ns - group.interval.count();
     RuleState next = state;
-    const Result<InstantVector> samples = advance_recorded_series(*rule, *environment_.context, result, next);
+    const Result<InstantVector> samples =
+        advance_recorded_series(*rule, *environment_.context, select_point(replay.series, index), next);
     status = samples ? Status(Ok{}) : samples.get_error();
     if (samples && !samples->empty()) {
       status = co_await environment_.destinations.write_samples(

@@ -66,6 +66,7 @@ class RuleRunner {
 
   Task<> run_rounds();
   Task<> run_round(RulePointer rule, std::vector<NodeId> holders);
+  Task<Result<RuleStateRequest::Reply>> request_state(NodeId node, std::optional<int64_t> awaited_time_ns);
   Task<bool> follow_holder(NodeId node);
   Task<bool> pull_states(std::vector<NodeId> nodes);
   void adopt_state(std::optional<RuleState> state);

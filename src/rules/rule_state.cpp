@@ -1,5 +1,6 @@
 #include "rules/rule_state.h"
 
+#include <algorithm>
 #include <bit>
 #include <set>
 
@@ -10,6 +11,8 @@ namespace {
 
 // Prometheus's staleness marker, a particular NaN.
 constexpr uint64_t kStaleValueBits = 0x7ff0000000000002;
+// Of the labels and annotations of a rule's present alerts, and of its resolved ones. Each evaluation sends them all.
+constexpr size_t kMaxAlertBytes = size_t{16} << 20;
 constexpr const char* kTenantLabel = "wintrail_tenant";
 
 // As in Prometheus, an empty value removes the label.
@@ -33,9 +36,31 @@ Status check_result(const Rule& rule, size_t series_count, size_t distinct_count
   return Ok{};
 }
 
-Alerts make_pending_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result,
-                           TemplateQueries* queries) {
+size_t count_alert_bytes(const LabelSet& labels, const Alert& alert) {
+  size_t byte_count = sizeof alert;
+  for (const LabelSet* texts : {&labels, &alert.annotations}) {
+    for (const auto& [name, text] : *texts) byte_count += name.size() + text.size();
+  }
+  return byte_count;
+}
+
+// Keeps the newest. The others expire in Alertmanager.
+void limit_resolved_alerts(Alerts& alerts) {
+  std::map<int64_t, size_t> bytes_by_time;
+  size_t byte_count = 0;
+  for (const auto& [labels, alert] : alerts) bytes_by_time[alert.resolved_ns] += count_alert_bytes(labels, alert);
+  const auto first_excess = std::find_if(bytes_by_time.rbegin(), bytes_by_time.rend(), [&](const auto& entry) {
+    byte_count += entry.second;
+    return byte_count > kMaxAlertBytes;
+  });
+  if (first_excess == bytes_by_time.rend()) return;
+  std::erase_if(alerts, [&](const auto& entry) { return entry.second.resolved_ns <= first_excess->first; });
+}
+
+Result<Alerts> make_pending_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns,
+                                   const InstantVector& result, TemplateQueries* queries) {
   Alerts alerts;
+  size_t byte_count = 0;
   for (const auto& [series_labels, value] : result) {
     AlertTemplateData data{series_labels, value, time_ns, context.external_labels, context.external_url_for_labels,
                            queries};
@@ -46,8 +71,15 @@ Alerts make_pending_alerts(const Rule& rule, const RuleContext& context, int64_t
     data.external_url = context.external_url;
     Alert alert{.value = value, .active_ns = time_ns};
     for (const auto& [name, text] : rule.annotation_templates) alert.annotations[name] = text->expand_text(data);
+    byte_count += count_alert_bytes(labels, alert);
+    if (byte_count > kMaxAlertBytes) {
+      return make_error(ErrorCode::kLimitExceeded,
+                        "the labels and annotations of {} alerts exceed the limit of {} bytes", result.size(),
+                        kMaxAlertBytes);
+    }
     alerts.emplace(std::move(labels), std::move(alert));
   }
+  if (const Status status = check_result(rule, result.size(), alerts.size()); !status) return status.get_error();
   return alerts;
 }
 
@@ -70,8 +102,9 @@ int64_t get_first_restore_time_ns(const Rule& rule, int64_t time_ns, bool includ
 Status advance_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result,
                       RuleState& state, TemplateQueries* queries) {
   const RuleDefinition& definition = rule.definition;
-  Alerts alerts = make_pending_alerts(rule, context, time_ns, result, queries);
-  if (Status status = check_result(rule, result.size(), alerts.size()); !status) return status;
+  Result<Alerts> pending_alerts = make_pending_alerts(rule, context, time_ns, result, queries);
+  if (!pending_alerts) return pending_alerts.get_error();
+  Alerts& alerts = *pending_alerts;
   for (auto& [labels, previous] : state.active_alerts) {
     if (const auto present = alerts.find(labels); present != alerts.end()) {
       present->second.active_ns = previous.active_ns;
@@ -96,6 +129,7 @@ Status advance_alerts(const Rule& rule, const RuleContext& context, int64_t time
     if (!alert.delivered_ns) return Duration(time_ns - alert.resolved_ns) > get_replay_limit(rule);
     return Duration(time_ns - std::max(alert.resolved_ns, *alert.delivered_ns)) > get_alert_validity(rule);
   });
+  limit_resolved_alerts(state.resolved_alerts);
   return Ok{};
 }
 

@@ -185,6 +185,21 @@ TEST(RuleState, ChangesNoAlertForAResultAboveTheLimitOrWithCollidingLabels) {
   EXPECT_THAT(state.active_alerts, testing::ElementsAre(testing::Key(LabelSet{{"a", "1"}, {"alertname", "A"}})));
 }
 
+TEST(RuleState, BoundsTheBytesOfPresentAndOfResolvedAlerts) {
+  const RulePointer rule = parse_text("groups: [{name: g, rules: [{alert: A, expr: '1'}]}]")[0];
+  const auto make_series = [](int index) {
+    return std::pair(LabelSet{{"a", std::to_string(index) + std::string(1 << 20, 'x')}}, 1.0);
+  };
+  RuleState state;
+  InstantVector all_series;
+  for (int index = 1; index <= 20; ++index) {
+    ASSERT_TRUE(advance_alerts(*rule, {}, index, {all_series.emplace_back(make_series(index))}, state));
+  }
+  EXPECT_EQ(state.resolved_alerts.size(), 15);
+  for (const auto& [labels, alert] : state.resolved_alerts) EXPECT_GT(alert.resolved_ns, 5);
+  EXPECT_THAT(advance_alerts(*rule, {}, 21, all_series, state).get_error().message, HasSubstr("exceed the limit"));
+}
+
 TEST(RuleState, LetsNoTenantPoseAsAnother) {
   constexpr std::string_view kText = "groups: [{name: g, rules: [{alert: A, expr: '1'}]}]";
   const RuleContext context{.external_labels = {{"site", "a"}, {"pod", "none"}}};
