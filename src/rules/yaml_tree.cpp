@@ -20,6 +20,10 @@ constexpr size_t kMaxMergedBytes = size_t{64} << 20;
 
 const char* cast_to_text(const yaml_char_t* text) { return reinterpret_cast<const char*>(text); }
 
+void check_depth(size_t line, int depth) {
+  if (depth > kMaxDepth) throw_at_yaml_line(line, fmt::format("the YAML nests deeper than {} levels", kMaxDepth));
+}
+
 class TreeParser {
  public:
   explicit TreeParser(std::string_view text) : text_(text) {
@@ -59,8 +63,7 @@ class TreeParser {
   // The present event starts the node.
   YamlPointer parse_node(int depth) {
     YamlNode node{.line = event_.start_mark.line + 1};
-    if (depth > kMaxDepth)
-      throw_at_yaml_line(node.line, fmt::format("the YAML nests deeper than {} levels", kMaxDepth));
+    check_depth(node.line, depth);
     if (event_.type == YAML_ALIAS_EVENT) {
       const std::string name = cast_to_text(event_.data.alias.anchor);
       if (!anchors_.contains(name)) throw_at_yaml_line(node.line, fmt::format("the anchor &{} is not defined", name));
@@ -84,6 +87,10 @@ class TreeParser {
     } else {
       parse_members(node, depth);
     }
+    for (const YamlPointer& element : node.elements) node.height = std::max(node.height, element->height + 1);
+    for (const YamlNode::Member& member : node.members) node.height = std::max(node.height, member.value->height + 1);
+    // A chain of aliases would otherwise overflow the stack in the destructors.
+    check_depth(node.line, node.height);
     YamlPointer pointer = std::make_shared<const YamlNode>(std::move(node));
     if (!anchor.empty()) anchors_[anchor] = pointer;
     return pointer;

@@ -22,6 +22,7 @@ struct YamlNode {
 
   Kind kind = Kind::kNull;
   size_t line = 0;  // Starts at 1.
+  int height = 0;   // The levels below it, through aliases too.
   std::string text;
   std::vector<YamlPointer> elements;
   std::vector<Member> members;  // With distinct keys, and with those of `<<` merged in.

@@ -117,6 +117,9 @@ TEST(RuleFile, RefusesAliasesThatExpandWithoutBound) {
       "groups:\n- name: g\n  rules:\n  - &r {alert: A, expr: '1', labels: {a: " + std::string(100'000, 'x') + "}}\n";
   for (int index = 0; index < 10'000; ++index) text += "  - *r\n";
   EXPECT_THAT(get_error(text), HasSubstr("take more than"));
+  text = "- &a []\n";
+  for (int index = 0; index < 1'000'000; ++index) text += "- &a [*a]\n";
+  EXPECT_THAT(get_error(text), StartsWith("34: the YAML nests deeper"));
 }
 
 std::string expand_text(std::string_view source, double value = 0) {
