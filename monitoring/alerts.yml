@@ -64,7 +64,7 @@ groups:
           summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} is {{ $value }} log entries behind"
       - alert: WintrailInsertsFailing
         expr: >
-          sum(rate(wintrail_failed_inserts_total{code!~"bad_request|too_large|unsupported"}[5m]))
+          sum(rate(wintrail_failed_inserts_total{code!~"bad_request|too_large|unsupported|quota_exceeded"}[5m]))
           > 0.01 * sum(rate(wintrail_inserts_total[5m]))
         for: 5m
         labels: {severity: critical}
@@ -159,7 +159,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "No lines expire until the retention is confirmed after a give-up"
+          summary: "No lines expire until the retention is confirmed after a give-up or a restore"
       - alert: WintrailNoRetention
         expr: max(wintrail_retention_seconds) == 0
         for: 6h

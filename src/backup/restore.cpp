@@ -24,24 +24,32 @@ Position select_first_position(const Manifest& manifest, Epoch epoch) {
   return Position(((epoch.value + kReservedEpochCount) * kPositionsPerEpoch) + (std::chrono::abs(age) / 1us));
 }
 
-void check_retention(const Manifest& manifest, Duration retention) {
+struct ExpiredLines {
+  uint64_t row_count = 0;
+  Duration max_age{};
+};
+
+ExpiredLines find_expired_lines(const Manifest& manifest, Duration retention) {
   const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  int64_t oldest_time_ns = now_ns;
-  uint64_t expired_row_count = 0;
+  ExpiredLines expired;
   for (const ShardImage& image : manifest.shards) {
     const auto state = decode_value<ShardState>(image.state);
     for (const LoggedPart& part : select_expired_parts(state.parts, retention, {now_ns, now_ns})) {
-      expired_row_count += part.get_visible_line_count();
-      oldest_time_ns = std::min(oldest_time_ns, part.max_insert_time_ns);
+      expired.row_count += part.get_visible_line_count();
+      expired.max_age = std::max(expired.max_age, Duration(now_ns - part.max_insert_time_ns));
     }
   }
+  return expired;
+}
+
+void check_retention(const Manifest& manifest, Duration retention) {
+  const auto [expired_row_count, max_age] = find_expired_lines(manifest, retention);
   if (expired_row_count == 0) return;
   throw_failure(ErrorCode::kBadRequest,
                 "{} of the backup's {} lines are past its retention of {}, and would expire at once. Pass "
                 "--restore-retention {} to keep them for another day, or --restore-retention {} to let them expire",
                 expired_row_count, manifest.count_rows(), format_duration(retention),
-                format_duration(std::chrono::ceil<std::chrono::days>(Duration(now_ns - oldest_time_ns) + 24h)),
-                format_duration(retention));
+                format_duration(std::chrono::ceil<std::chrono::days>(max_age + 24h)), format_duration(retention));
 }
 
 // The backup's own location is no default: the new nodes may lack its credentials, or the operator may mean to leave
@@ -205,20 +213,23 @@ RestoreSpecification select_backup(const RestoreOptions& options) {
   // After a rollback of the store, a log can have a later setting than the map, and that one would apply.
   for (const ShardImage& image : manifest.shards) {
     const RetentionSetting setting = decode_value<ShardState>(image.state).retention;
-    if (setting <= map.get_retention_setting()) continue;
-    map.retention = setting.duration;
-    map.retention_version = setting.version;
+    if (!map.get_retention_setting().covers(setting))
+      map.assign_retention_setting(combine_settings(map.get_retention_setting(), setting));
   }
   if (options.retention) {
     if (*options.retention < 1s) throw_failure(ErrorCode::kBadRequest, "--restore-retention must be at least 1s");
     map.retention = options.retention;
     ++map.retention_version;
   } else if (map.retention) {
-    check_retention(manifest, *map.retention);
+    if (map.tenant_retentions.empty()) check_retention(manifest, *map.retention);
   } else {
     throw_failure(ErrorCode::kBadRequest,
                   "backup {} was taken before its cluster had a retention; pass --restore-retention", entry.number);
   }
+  // A manifest does not say whose lines a part holds. The restored cluster counts them, for the operator to confirm.
+  if (!map.tenant_retentions.empty())
+    map.is_expiry_suspended |=
+        find_expired_lines(manifest, *map.get_retention_setting().list_durations().begin()).row_count > 0;
   const Position first_position = select_first_position(manifest, map.epoch);
   map.tiering = select_tiering(map, options);
   const Duration tier_time =

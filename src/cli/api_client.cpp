@@ -166,6 +166,14 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
       if (attempt == 0 || has_stalled) start_time = loop_.get_time();
     }
     error.is_outcome_unknown = is_outcome_unknown |= error.is_outcome_unknown;
+    // Every node would answer the same, and the quota ends each refusal, so the wait does not count as an outage.
+    if (error.code == ErrorCode::kQuotaExceeded && policy.retry_timeout > 0s) {
+      print_retry_warning(error);
+      co_await sleep_for(
+          loop_, std::chrono::seconds(std::max(error.retry_after_seconds, 1U)) + (loop_.draw_random() % 100) * 1ms);
+      start_time = loop_.get_time();
+      continue;
+    }
     if (get_http_status(error.code) != 503) throw Failure(error);
     error.message = fmt::format("{}: {} ({})", url, error.message, get_error_name(error.code));
     if (url_index_ == url_index) url_index_ = (url_index + 1) % urls_.size();
@@ -180,12 +188,15 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
       throw Failure(error);
     }
     if (elapsed >= policy.retry_timeout) throw Failure(error);
-    if (elapsed >= 3s && loop_.get_time() >= next_warning_time_) {
-      print_diagnostic("retrying: " + error.message);
-      next_warning_time_ = loop_.get_time() + 10s;
-    }
+    if (elapsed >= 3s) print_retry_warning(error);
     co_await sleep_for(loop_, std::min<Duration>((round + 1) * 100ms, 1s) + (loop_.draw_random() % 100) * 1ms);
   }
+}
+
+void ApiClient::print_retry_warning(const Error& error) {
+  if (loop_.get_time() < next_warning_time_) return;
+  print_diagnostic("retrying: " + error.message);
+  next_warning_time_ = loop_.get_time() + 10s;
 }
 
 Task<Result<HttpResponse>> ApiClient::send_attempt(std::string url, HttpRequest request, Duration timeout,

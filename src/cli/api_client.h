@@ -50,6 +50,7 @@ class ApiClient {
   const std::string& get_tenant() const { return tenant_; }
 
  private:
+  void print_retry_warning(const Error& error);
   Task<Result<HttpResponse>> send_attempt(std::string url, HttpRequest request, Duration timeout,
                                           Duration probe_timeout);
   Task<Result<HttpResponse>> detect_stall(std::shared_ptr<const HttpProgress> progress, Duration timeout);

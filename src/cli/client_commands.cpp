@@ -9,6 +9,7 @@
 #include "cli/pattern_action.h"
 #include "cli/quarantine_recovery.h"
 #include "cli/rule_actions.h"
+#include "cli/tenant_actions.h"
 
 namespace wintrail {
 namespace {
@@ -200,13 +201,28 @@ void register_status_command(CLI::App& parent, const SharedConnection& connectio
 void register_retention_command(CLI::App& parent, const SharedConnection& connection) {
   const auto options = std::make_shared<RetentionCommandOptions>();
   CLI::App& command =
-      add_client_command(parent, connection, "set-retention", "Change how long all tenants' lines are kept");
-  command.add_option("duration", options->retention, "From the time of a line's insert, such as 30d")->required();
+      add_client_command(parent, connection, "set-retention",
+                         "Change how long lines are kept, in the cluster or with --tenant for one tenant");
+  command
+      .add_option("duration", options->retention,
+                  "From the time of a line's insert, such as 30d; `default` returns a tenant to the cluster's")
+      ->required();
   command.add_flag("-y,--yes", options->is_confirmed, "Shorten the retention without asking");
-  set_command_action(command, [=] {
-    refuse_tenant(*connection, "set-retention");
-    return run_set_retention(*connection, *options);
-  });
+  set_command_action(command, [=] { return run_set_retention(*connection, *options); });
+}
+
+void register_tenant_commands(CLI::App& parent, const SharedConnection& connection) {
+  const auto rate = std::make_shared<std::string>();
+  CLI::App& quota = add_client_command(parent, connection, "set-quota", "Limit what the --tenant may send");
+  quota.add_option("--ingest-rate", *rate, "Bytes a second across the cluster, such as 50MB, or unlimited")->required();
+  set_command_action(quota, [=] { return run_set_quota(*connection, *rate); });
+
+  const auto options = std::make_shared<UsageCommandOptions>();
+  CLI::App& usage = add_client_command(parent, connection, "usage", "List what each tenant has sent and stores");
+  usage.add_option("--services", options->service_count, "How many of each tenant's largest services to list")
+      ->capture_default_str();
+  usage.add_flag("--json", options->prints_json, "Print the API's response, with exact numbers");
+  set_command_action(usage, [=] { return run_usage(*connection, *options); });
 }
 
 void register_tiering_command(CLI::App& parent, const SharedConnection& connection) {
@@ -332,6 +348,7 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   const std::string moving = "Replicas move in the background; `wintrail status` shows the progress.";
   CLI::App& admin = *add_client_command(parent, connection, "admin", "Change the cluster").require_subcommand(1);
   register_retention_command(admin, connection);
+  register_tenant_commands(admin, connection);
   register_tiering_command(admin, connection);
   register_backup_commands(admin, connection);
   register_deletion_commands(admin, connection);

@@ -24,6 +24,7 @@ ExitCode get_exit_code(ErrorCode code) {
     case 401:
     case 403:
       return ExitCode::kDenied;
+    case 429:
     case 503:
       return ExitCode::kUnavailable;
     default:

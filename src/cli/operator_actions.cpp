@@ -3,6 +3,7 @@
 
 #include "cli/client_actions.h"
 #include "cli/status_report.h"
+#include "cli/tenant_actions.h"
 #include "common/units.h"
 
 namespace wintrail {
@@ -34,6 +35,19 @@ bool is_shortening(const json::value& preview) {
   return previous.is_null() || preview.at("retention_seconds").to_number<uint64_t>() < previous.to_number<uint64_t>();
 }
 
+std::string describe_scope(const json::value& preview, const std::string& tenant) {
+  if (!tenant.empty()) return fmt::format("The retention applies only to tenant {}.\n", tenant);
+  // Earlier releases return none.
+  const json::value* retentions = preview.as_object().if_contains("tenant_retention_seconds");
+  if (retentions == nullptr || retentions->as_object().empty()) return "The retention applies to all tenants.\n";
+  std::string text = "The retention applies to all tenants but these, whose expired lines are counted too:\n";
+  for (const auto& [name, seconds] : retentions->as_object()) {
+    text += fmt::format("  {}: {}\n", escape_control_characters(name),
+                        format_duration(std::chrono::seconds(seconds.to_number<int64_t>())));
+  }
+  return text;
+}
+
 std::string describe_shortening(const json::value& preview) {
   const auto get_count = [&](std::string_view key) { return preview.at(key).to_number<uint64_t>(); };
   const auto format_seconds = [&](std::string_view key) {
@@ -49,7 +63,7 @@ std::string describe_shortening(const json::value& preview) {
     text +=
         fmt::format("It also deletes an unknown number of lines from {} shards that did not answer.\n", shard_count);
   }
-  return text + "The retention applies to all tenants.\n";
+  return text;
 }
 
 // Earlier releases return none.
@@ -70,21 +84,26 @@ ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOpti
 }
 
 ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionCommandOptions& options) {
-  const HttpRequest request{.method = "POST",
-                            .path = "/api/v1/admin/set-retention",
-                            .parameters = {{"retention", options.retention}, {"dry_run", "true"}}};
-  const json::value preview = json::parse(send_one_request(connection, request, {.retry_timeout = 15s}));
+  const std::string& tenant = connection.tenant;
+  const std::string operation = tenant.empty() ? "set-retention" : "set-tenant-retention";
   NameValuePairs parameters = {{"retention", options.retention}};
+  if (!tenant.empty()) parameters.emplace_back("tenant", tenant);
+  HttpRequest request{.method = "POST", .path = "/api/v1/admin/" + operation, .parameters = parameters};
+  request.parameters.emplace_back("dry_run", "true");
+  const json::value preview =
+      json::parse(send_one_request(connection, request, {.attempt_timeout = 10min, .retry_timeout = 15s}));
+  if (!tenant.empty()) warn_of_unknown_tenant(connection);
   add_precondition(preview, parameters);
   if (preview.at("needs_confirmation").as_bool()) {
-    write_output(describe_shortening(preview));
+    write_output(describe_shortening(preview) + describe_scope(preview, tenant));
     if (!options.is_confirmed)
       require_confirmation(is_shortening(preview) ? "Shorten the retention?" : "Resume the expiry?");
     parameters.emplace_back("confirm", "true");
   }
   const std::chrono::seconds retention(preview.at("retention_seconds").to_number<int64_t>());
-  return run_admin(connection, "set-retention", parameters,
-                   fmt::format("The retention is {}.", format_duration(retention)));
+  return run_admin(
+      connection, operation, parameters,
+      fmt::format("The retention{} is {}.", tenant.empty() ? "" : " of tenant " + tenant, format_duration(retention)));
 }
 
 ExitCode run_set_tiering(const ConnectionOptions& connection, const TieringCommandOptions& options) {

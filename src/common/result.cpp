@@ -67,6 +67,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "object_unavailable";
     case ErrorCode::kObjectLost:
       return "object_lost";
+    case ErrorCode::kQuotaExceeded:
+      return "quota_exceeded";
   }
   return "internal";
 }

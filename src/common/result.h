@@ -47,6 +47,7 @@ enum class ErrorCode : uint8_t {
   kNeedsRemoteRead,    // The bytes are in object storage, and this thread must not wait for it. See RemoteReadScope.
   kObjectUnavailable,  // Object storage did not deliver a tiered part's bytes. Another attempt may succeed.
   kObjectLost,         // Object storage answers, but lacks a tiered part's object or has other bytes.
+  kQuotaExceeded,      // The tenant has used up its ingest rate.
 };
 
 // Returns the name that HTTP clients see, such as "no_quorum".
@@ -57,6 +58,8 @@ struct Error {
   std::string message;
   // True if the failed operation may have taken effect, or may still do so.
   bool is_outcome_unknown = false;
+  // With kQuotaExceeded: an earlier retry would fail too.
+  uint32_t retry_after_seconds = 0;
 };
 
 template <class... Arguments>

@@ -122,7 +122,8 @@ struct ClusterMap {
   uint64_t bootstrap_id = 0;
   // Empty before format version 4. Read it through get_lineage.
   Lineage lineage;
-  // From a give-up, which may have lost a longer retention, until the operator sets the retention.
+  // From a give-up, which may have lost a longer retention, or the restore of a backup with lines past a tenant's
+  // retention, until the operator sets the cluster's retention.
   bool is_expiry_suspended = false;
   // Set when the cluster is created, and never changed, because the service selects a line's shard: a retry under
   // another rule would be stored twice. See EventMapper.
@@ -133,6 +134,10 @@ struct ClusterMap {
   std::optional<TierSetting> tiering;
   // The last give-up after which the operator has resumed the collection of objects. See is_collection_suspended.
   GiveUpId collection_lineage_id;
+  // See RetentionSetting. Only from format version 4 on.
+  TenantRetentions tenant_retentions;
+  // In bytes a second, by tenant. Only from format version 4 on. See IngestQuotas.
+  std::map<std::string, uint64_t, std::less<>> ingest_rates;
 
   bool operator==(const ClusterMap&) const = default;
   // False while a node of the previous release may be a member.
@@ -141,7 +146,14 @@ struct ClusterMap {
     return initial_shard_count > 0 ? initial_shard_count : static_cast<uint32_t>(shards.size());
   }
   // Its duration is 0 while there is no retention.
-  RetentionSetting get_retention_setting() const { return {retention_version, retention.value_or(0s)}; }
+  RetentionSetting get_retention_setting() const {
+    return {retention_version, retention.value_or(0s), tenant_retentions};
+  }
+  void assign_retention_setting(RetentionSetting setting) {
+    retention_version = setting.version;
+    retention = setting.duration;
+    tenant_retentions = std::move(setting.tenant_durations);
+  }
   RoutingVersion get_routing_version() const { return RoutingVersion(static_cast<uint32_t>(routing_changes.size())); }
 };
 

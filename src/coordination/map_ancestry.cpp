@@ -113,10 +113,8 @@ ClusterMap merge_maps(ClusterMap map, ClusterMap other) {
     if (is_displaced || is_name_taken) record.state = NodeState::kRemoved;
     map.nodes.push_back(std::move(record));
   }
-  if (is_same_lineage && other.get_retention_setting() > map.get_retention_setting()) {
-    map.retention = other.retention;
-    map.retention_version = other.retention_version;
-  }
+  if (is_same_lineage && !map.get_retention_setting().covers(other.get_retention_setting()))
+    map.assign_retention_setting(combine_settings(map.get_retention_setting(), other.get_retention_setting()));
   if (is_same_lineage) map.restore_count = std::max(map.restore_count, other.restore_count);
   map.epoch = std::max(map.epoch, other.epoch);
   map.format_version = std::max(map.format_version, other.format_version);

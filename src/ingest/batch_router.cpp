@@ -16,6 +16,23 @@ uint64_t count_rows(const std::vector<DecodedPiece>& pieces) {
                                std::mem_fn(&DecodedPiece::row_count));
 }
 
+// Carries each remainder to the next piece, so that the shares of a request's pieces sum to its size.
+class UsageSplitter {
+ public:
+  explicit UsageSplitter(ReceivedTotals request) : request_(request) {}
+
+  PieceUsage split_piece(uint64_t line_count) {
+    const uint64_t product = remainder_ + (request_.byte_count * line_count);
+    const uint64_t divisor = std::max<uint64_t>(request_.line_count, 1);
+    remainder_ = product % divisor;
+    return {static_cast<uint32_t>(product / divisor), static_cast<uint32_t>(line_count)};
+  }
+
+ private:
+  ReceivedTotals request_;
+  uint64_t remainder_ = 0;
+};
+
 KeyLookup make_lookup(const RoutedBatch& batch, const FormerGroup& former) {
   const ShardId shard = former.group.select_shard(batch.key);
   return {shard, former.group.make_piece_key(batch.key), former.end_version, batch.router.get_fence_version(shard)};
@@ -175,12 +192,14 @@ Task<Status> BatchRouter::split_batch(RoutedBatch& batch, std::vector<FormerGrou
 OutgoingBatch BatchRouter::make_outgoing_batch(const RoutedBatch& batch) {
   std::vector<OutgoingPiece> pieces;
   pieces.reserve(batch.pieces.size());
+  UsageSplitter usage(batch.received);
   for (const DecodedPiece& piece : batch.pieces) {
     const ShardGroup& group = batch.router.get_group(piece.group);
     const ShardId shard = group.select_shard(batch.key);
     const BatchKey key = group.make_piece_key(batch.key);
     pieces.push_back({shard, batch.router.get_fence_version(shard), key, batch.classify_piece(piece), piece.rows,
-                      piece.service_hash, list_omission_keys(key, batch.router, piece.group, batch.stored_groups)});
+                      piece.service_hash, list_omission_keys(key, batch.router, piece.group, batch.stored_groups),
+                      usage.split_piece(piece.row_count)});
   }
   piece_count_ += pieces.size();
   return {std::move(pieces), batch.is_sender_waiting, batch.router.get_restore_count(), batch.retry_age,

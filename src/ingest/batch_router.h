@@ -5,6 +5,7 @@
 #include "ingest/key_finder.h"
 #include "ingest/piece_sender.h"
 #include "ingest/row_sink.h"
+#include "shard_state/received_totals.h"
 
 namespace wintrail {
 
@@ -16,6 +17,8 @@ struct RoutedBatch {
   bool is_sender_waiting = false;
   std::function<PieceClass(const DecodedPiece&)> classify_piece;
   Duration retry_age{};  // See ShardBatch.
+  // Of the whole request. Its pieces share the bytes by their lines.
+  ReceivedTotals received;
   // BatchRouter sets these two: the former groups that hold a piece, and `pieces` before their rows were removed.
   std::vector<FormerGroup> stored_groups;
   std::vector<DecodedPiece> whole_pieces;

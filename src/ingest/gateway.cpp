@@ -3,6 +3,7 @@
 #include "ingest/admission.h"
 #include "ingest/batch_key_pool.h"
 #include "ingest/batch_router.h"
+#include "ingest/ingest_quotas.h"
 #include "ingest/traffic_reporter.h"
 
 namespace wintrail {
@@ -59,7 +60,8 @@ class IngestGateway::Pipeline {
         decoder_(runtime_, options.decode, options.max_request_bytes),
         sender_(environment, options.part_interval, options.deduplication_time, options.request_timeout),
         batch_router_(environment, sender_),
-        traffic_(environment) {}
+        traffic_(environment),
+        quotas_(environment) {}
 
   Task<Status> wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
     const Status status = co_await admission_.wait_for_upload_credit(request, progress);
@@ -95,6 +97,7 @@ class IngestGateway::Pipeline {
     statistics.resent_piece_count = sender_.get_resent_piece_count();
     statistics.message_count = sender_.get_client().get_message_count();
     statistics.offer_count = sender_.get_client().get_offer_count();
+    statistics.quota_refusal_counts = quotas_.list_refusal_counts();
     admission_.add_statistics(statistics);
     return statistics;
   }
@@ -103,6 +106,11 @@ class IngestGateway::Pipeline {
   // Sets `is_admitted` once the request has its credit.
   Task<Result<InsertResult>> store_batch(InsertRequest request, bool& is_admitted) {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
+    const uint64_t upload_bytes = request.body.size();
+    // The tenant has paid for recovered rows before.
+    const auto account = request.format == BodyFormat::kRecoveredRows ? nullptr : quotas_.find_account(request.tenant);
+    if (const Status quota = account ? quotas_.check_upload(*account, upload_bytes) : Ok{}; !quota)
+      co_return quota.get_error();
 
     const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
     Result<Admission::Ticket> admitted = co_await admission_.admit_request(request);
@@ -126,6 +134,10 @@ class IngestGateway::Pipeline {
     Result<DecodedBatch> batch = co_await decoder_.decode_request(
         std::move(request), router, flow.get_hash(), ticket->body_bytes, std::move(ticket->body_reservation));
     if (!batch) co_return batch.get_error();
+    Result<IngestQuotas::Charge> charge = IngestQuotas::Charge();
+    if (account)
+      charge = co_await quotas_.charge_batch(account, {upload_bytes, batch->content_hash}, batch->body_bytes);
+    if (!charge) co_return charge.get_error();
 
     std::shared_ptr<ReportReservation> report_reservation;
     if (const uint64_t report_bytes = measure_bulk_report(batch->report);
@@ -145,9 +157,13 @@ class IngestGateway::Pipeline {
     traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
     advance_retry_age(retry_age, runtime_.get_time() - start_time);
     auto receipt = co_await batch_router_.send_batch(
-        {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
+        {std::move(router),
+         key,
+         std::move(batch->pieces),
+         is_sender_waiting,
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); },
-         batch->identifies_retry ? retry_age : 0s},
+         batch->identifies_retry ? retry_age : 0s,
+         {batch->body_bytes, batch->report.line_count}},
         {flow.tenant_hash, std::move(reservation),
          [this, ticket](Duration /*transit_time*/) { admission_.record_transfer(*ticket); },
          /*is_resent=*/is_connection_closing});
@@ -159,6 +175,7 @@ class IngestGateway::Pipeline {
     }
     if (!receipt) co_return receipt.get_error();
     is_acknowledged = true;
+    charge->record_acknowledgement();
     key_lease.discard_key();
     InsertResult result = record_success(format, std::move(*batch), std::move(*receipt));
     result.report_reservation = std::move(report_reservation);
@@ -209,6 +226,7 @@ class IngestGateway::Pipeline {
   PieceSender sender_;
   BatchRouter batch_router_;
   TrafficReporter traffic_;
+  IngestQuotas quotas_;
   IngestStatistics statistics_;
 };
 

@@ -44,6 +44,7 @@ struct IngestStatistics {
 
   std::array<FormatCounters, kBodyFormatNames.size()> formats;  // Indexed by BodyFormat.
   std::map<ErrorCode, uint64_t> failed_request_counts;
+  std::map<std::string, uint64_t> quota_refusal_counts;  // By tenant.
   uint64_t deduplicated_line_count = 0;
   uint64_t warning_count = 0;
   uint64_t piece_count = 0;

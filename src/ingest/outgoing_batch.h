@@ -15,6 +15,7 @@ struct OutgoingPiece {
   RowSelection rows;
   uint64_t service_hash = 0;
   std::vector<BatchKey> omission_keys;
+  PieceUsage usage;
 };
 
 struct OutgoingBatch {

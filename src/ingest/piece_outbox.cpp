@@ -66,7 +66,7 @@ void PieceOutbox::send_piece(const OutgoingBatch& batch, const Destination& dest
   PendingBatch& pending = select_batch(held, traffic, batch, piece, retry_age);
   pending.batch.is_sender_waiting &= batch.is_sender_waiting;
   pending.entries.push_back({piece.key, piece.rows.get_row_count(), static_cast<uint32_t>(piece.rows.size()),
-                             static_cast<uint32_t>(piece.service_hash)});
+                             static_cast<uint32_t>(piece.service_hash), piece.usage});
   pending.selections.push_back(piece.rows);
   pending.attempts.push_back(std::move(attempt));
   pending.charged_bytes += get_charged_bytes(piece.rows.size());
@@ -109,7 +109,8 @@ PendingBatch& PieceOutbox::select_batch(HeldMessage& held, ShardTraffic& traffic
                    .fence_version = piece.fence_version,
                    .restore_count = batch.restore_count,
                    .retry_age = retry_age,
-                   .lineage_id = batch.lineage_id};
+                   .lineage_id = batch.lineage_id,
+                   .usage = piece.usage};
   const size_t expected_count = is_shared ? traffic.flushed_piece_count + (traffic.flushed_piece_count / 2) : 1;
   pending.entries.reserve(expected_count);
   pending.selections.reserve(expected_count);

@@ -49,6 +49,12 @@ class BatchReader {
   std::string_view get_row_bytes() const { return rows_; }
   std::span<const std::string_view> get_services() const { return services_; }
   std::span<const std::string_view> get_shapes() const { return shapes_; }
+  std::string_view get_row_service(size_t row) const {
+    check_format(row < get_row_count(), "a piece starts after the rows of its batch");
+    const auto entry = load_unaligned<BatchRowEntry>(&entries_[row * sizeof(BatchRowEntry)]);
+    check_format(entry.service_index < services_.size(), "a row of a batch refers to no service");
+    return services_[entry.service_index];
+  }
 
   // Calls visit(entry, row bytes) for each row, without reading those bytes.
   template <class Visit>

@@ -298,7 +298,8 @@ Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
 // A later and longer `branch_retention` is about to apply again; see RetentionEnforcer::restore_longer_setting.
 bool BranchRecovery::has_expired(int64_t insert_time_ns, RetentionSetting branch_retention) const {
   const RetentionSetting setting = core_.get_retention();
-  const Duration retention = std::max(setting.duration, std::max(setting, branch_retention).duration);
+  const Duration retention =
+      std::max(setting.get_longest_duration(), combine_settings(setting, branch_retention).get_longest_duration());
   return setting.duration > 0s && !core_.context.directory.get_map()->is_expiry_suspended &&
          core_.log.get_time_bounds().min_time_ns - insert_time_ns > retention.count();
 }

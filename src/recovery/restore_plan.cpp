@@ -9,6 +9,7 @@ namespace {
 
 // The appended entries must fit the transaction that replaces the store's log.
 constexpr size_t kMaxAppendedPartCount = 16;
+constexpr size_t kMaxAppendedTenantCount = 256;
 
 // Returns the target parts after `fork_point`, unless one of them was merged, tiered, masked, dropped or fenced, or
 // there are too many.
@@ -24,6 +25,19 @@ std::optional<std::vector<LoggedPart>> list_inserted_parts(const LogChain& chain
     return std::nullopt;
   }
   return std::vector(parts.begin(), parts.end());
+}
+
+// Empty for a reduced part, some of whose batches the kept log has counted.
+ReceivedByTenant find_received_totals(const std::map<NodeId, LogChain>& chains, PartId id) {
+  for (const auto& [node, chain] : chains) {
+    for (const EncodedEntry& encoded : chain.get_recent_entries()) {
+      const LogEntry& entry = encoded.entry;
+      if (entry.type == EntryType::kCreatePart && entry.part.id == id &&
+          entry.received.size() <= kMaxAppendedTenantCount)
+        return entry.received;
+    }
+  }
+  return {};
 }
 
 bool append_if_valid(LogChain& chain, LogEntry entry) {
@@ -203,7 +217,10 @@ Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
       if (const auto& parts = chain.get_state().parts; !parts.empty()) {
         part.max_insert_time_ns = std::max(part.max_insert_time_ns, parts.back().max_insert_time_ns);
       }
-      if (add_distinct_keys(part, keys) && append_if_valid(chain, {.type = EntryType::kCreatePart, .part = part})) {
+      if (add_distinct_keys(part, keys) &&
+          append_if_valid(
+              chain,
+              {.type = EntryType::kCreatePart, .part = part, .received = find_received_totals(chains_, part.id)})) {
         add_distinct_keys(part, appended_keys);
       }
     }

@@ -47,7 +47,13 @@ struct NodeContext : NodeEnvironment {
     return std::min(options.fetch_chunk_bytes, (options.send_bytes_per_second / kMinChunksPerSecond) + 1);
   }
   // For planning only. Nothing expires until the map has a retention.
-  Duration get_expected_retention() const { return directory.get_map()->retention.value_or(options.retention); }
+  std::set<Duration> list_expected_retentions() const {
+    const ClusterMap& map = *directory.get_map();
+    std::set retentions{map.retention.value_or(options.retention)};
+    for (const auto& [tenant, retention] : map.tenant_retentions) retentions.insert(retention);
+    return retentions;
+  }
+  Duration get_shortest_retention() const { return *list_expected_retentions().begin(); }
 
   ReplicaOptions options;
   std::string data_directory;

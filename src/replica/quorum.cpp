@@ -54,7 +54,7 @@ Task<> Quorum::renew_bulk_stage(Proposal& proposal, std::vector<Position> last_p
 Task<int64_t> Quorum::select_clock_offset(std::map<NodeId, int64_t> peer_offsets_ns) {
   NodeContext& context = core_.context;
   const int64_t own_offset_ns = context.runtime.get_unix_time_ns() - context.get_time().time_since_epoch().count();
-  const Duration tolerance = std::max(kMaxClockDifference, context.get_expected_retention() / kRetentionPrecision);
+  const Duration tolerance = std::max(kMaxClockDifference, context.get_shortest_retention() / kRetentionPrecision);
   int64_t offset_ns = std::ranges::min(peer_offsets_ns | std::views::values);
   for (const NodeId peer : core_.log.list_peers()) {
     if (offset_ns - own_offset_ns <= tolerance.count() || peer_offsets_ns.contains(peer) ||

@@ -21,6 +21,8 @@ struct Proposal {
   int64_t clock_offset_ns = 0;
   // Its push must not delay those of inserts.
   bool is_bulk = false;
+  // For the entry of an inserted part.
+  ReceivedByTenant received;
 
   // Taken at the append, so that no block is older than the append of the one before it, which retention relies on.
   int64_t get_insert_time_ns(TimePoint now) const { return clock_offset_ns + now.time_since_epoch().count(); }

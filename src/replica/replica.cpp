@@ -132,6 +132,10 @@ Task<Result<ListUnusedObjectsRequest::Reply>> Replica::serve_request(NodeId send
   return collector_.serve_list(sender, std::move(request));
 }
 
+Task<Result<UsageByTenant>> Replica::serve_request(NodeId /*sender*/, ShardUsageRequest request) {
+  return usage_.report_usage(std::move(request));
+}
+
 Task<Result<uint64_t>> Replica::mask_rows(DeletionRequest request, RowSelector select_rows,
                                           std::optional<BlockNumber> last_selected_block) {
   if (!open_status_) co_return open_status_.get_error();
@@ -169,7 +173,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.tier = get_tier_status();
   status.lacks_store_quorum = !context_->directory.has_quorum();
   status.has_lost_part = !state.lost_parts.empty();
-  status.has_pending_deletion = state.deletion_log.is_pending();
+  status.has_pending_deletion = state.deletion_log.has_pending_request();
   status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);
   status.voters = get_voters(state);
   status.is_current = log.is_current();
@@ -190,11 +194,25 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     if (detail != StatusDetail::kSummary) {
       for (const VisiblePart& visible : (*snapshot)->parts) status.parts.push_back(visible.part);
     }
+  } else if (const auto point = is_loading_masks() ? snapshots_.find_visible_point() : Error{}) {
+    // Reads wait for the load. As a lost replica, it would make a temporary one copy the history at each expiry.
+    status.state = ReplicaState::kActive;
+    status.position = point->position;
+    status.blocks = point->blocks;
+    const std::vector<VisiblePart> parts = core_.parts.find_cover(point->blocks);
+    status.visible_part_count = parts.size();
+    if (detail != StatusDetail::kSummary)
+      std::ranges::transform(parts, std::back_inserter(status.parts), &VisiblePart::part);
   } else if (log.is_current() || (log.is_lost() && open_status_)) {
     // A current replica without a complete cover at any position is rebuilding part of its data.
     status.state = ReplicaState::kLost;
   }
   return status;
+}
+
+bool Replica::is_loading_masks() const {
+  return core_.log.get_phase() == ReplicaPhase::kActive && !core_.masks.has_target_masks() &&
+         core_.masks.get_problem().empty();
 }
 
 TierStatus Replica::get_tier_status() const {

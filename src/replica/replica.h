@@ -11,7 +11,9 @@
 #include "replica/removal/deletion_verifier.h"
 #include "replica/removal/retention_enforcer.h"
 #include "replica/removal/row_selector.h"
+#include "replica/removal/tenant_expiry.h"
 #include "replica/tier/uploader.h"
+#include "replica/usage/usage_reporter.h"
 
 namespace wintrail {
 
@@ -36,6 +38,7 @@ class Replica {
   Task<Status> serve_request(NodeId sender, VerifyDeletionRequest request);
   Task<Status> serve_request(NodeId sender, VerifyObjectRequest request);
   Task<Result<ListUnusedObjectsRequest::Reply>> serve_request(NodeId sender, ListUnusedObjectsRequest request);
+  Task<Result<UsageByTenant>> serve_request(NodeId sender, ShardUsageRequest request);
 
   Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows,
                                    std::optional<BlockNumber> last_selected_block);
@@ -54,6 +57,7 @@ class Replica {
   Task<Result<EpochPosition>> open_files();
   Task<> finish_rebuilds();
   std::string describe_problem() const;
+  bool is_loading_masks() const;
   TierStatus get_tier_status() const;
 
   std::shared_ptr<NodeContext> context_;
@@ -71,6 +75,8 @@ class Replica {
   MembershipChanger membership_;
   RetentionEnforcer retention_;
   SnapshotSource snapshots_;
+  TenantExpiry tenant_expiry_{core_, quorum_, snapshots_};
+  UsageReporter usage_{core_, snapshots_};
   DeletionVerifier deletion_verifier_;
   std::unique_ptr<ShardRecovery> recovery_;
   Status open_status_;

@@ -20,7 +20,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                        ReadCheckpointRequest, FenceLogRequest, ChangeRoutingRequest, ReadKeyFilterRequest,
                        ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest, VerifyObjectRequest,
-                       ListUnusedObjectsRequest>();
+                       ListUnusedObjectsRequest, ShardUsageRequest>();
   serve_requests<ListObjectsRequest>(context_->network, [this](NodeId /*sender*/, ListObjectsRequest request) {
     return list_objects(*context_, std::move(request.directory));
   });

@@ -57,7 +57,7 @@ struct ShardCore {
 
   // Nothing expires while its duration is 0.
   RetentionSetting get_retention() const {
-    return std::max(context.directory.get_map()->get_retention_setting(), log.get_state().retention);
+    return combine_settings(context.directory.get_map()->get_retention_setting(), log.get_state().retention);
   }
 
   // Verifies a held part's file, and its object, in the background.

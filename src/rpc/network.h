@@ -58,6 +58,7 @@ enum class MessageType : uint8_t {
   kPing = 56,
   // ingest/
   kGatewayHealth = 60,
+  kAcquireQuota = 63,
   // server/
   kNodeStatus = 64,
   kListContacts = 65,
@@ -73,6 +74,8 @@ enum class MessageType : uint8_t {
   kListUnusedObjects = 81,
   kProbeLocation = 82,
   kListObjects = 83,
+  // replica/usage/
+  kShardUsage = 110,
 };
 
 inline constexpr Duration kMaxReplyDelay = 1s;

@@ -17,7 +17,6 @@ namespace {
 
 constexpr size_t kMinSecretLength = 16;
 constexpr size_t kMaxTenantLength = 150;
-constexpr std::string_view kTenantSyntax = "1 to 150 ASCII letters, digits or characters of !-_.*'()";
 
 std::array<unsigned char, 32> compute_digest(std::string_view secret) {
   std::array<unsigned char, 32> digest{};

@@ -13,6 +13,7 @@ namespace wintrail {
 
 // Stored rows have the empty name instead.
 inline constexpr std::string_view kDefaultTenantName = "default";
+inline constexpr std::string_view kTenantSyntax = "1 to 150 ASCII letters, digits or characters of !-_.*'()";
 
 // Loki's rule.
 bool is_valid_tenant(std::string_view name);

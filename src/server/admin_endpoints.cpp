@@ -242,6 +242,7 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, SelfRepair& r
   routes.push_back(
       {{"GET"}, "/api/v1/admin/precondition", Right::kAdmin, std::bind_front(get_precondition, environment)});
   add_route("set-retention", std::bind_front(set_retention, environment));
+  add_route("set-tenant-retention", std::bind_front(set_tenant_retention, environment));
   add_route("set-tiering", std::bind_front(set_tiering, environment));
   add_route("resume-collection", std::bind_front(resume_object_collection, environment));
   add_route("add-shards", std::bind_front(grow_cluster, environment, std::ref(repair)));

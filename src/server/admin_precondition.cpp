@@ -2,6 +2,7 @@
 
 #include "common/encoding.h"
 #include "query/cursor.h"
+#include "replica/removal/retention_admin.h"
 
 namespace wintrail {
 namespace {
@@ -50,6 +51,7 @@ std::string encode_precondition(const ClusterMap& map, std::optional<NodeCommand
   precondition.command_ids = std::move(command_ids);
   precondition.epoch = map.epoch;
   precondition.retention = map.retention;
+  precondition.tenant_retention_checksum = std::get<2>(identify_setting(map));
   precondition.process_times = std::move(process_times);
   return seal_cursor(CursorKind::kAdminPrecondition, encode_value(precondition));
 }

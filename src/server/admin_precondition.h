@@ -35,6 +35,8 @@ struct AdminPrecondition {
   Epoch epoch;
   ProcessTimes process_times;  // Empty if they were not collected.
   std::optional<Duration> retention;
+  // See SettingIdentity.
+  uint64_t tenant_retention_checksum = 0;
 };
 
 // As opaque text.

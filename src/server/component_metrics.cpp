@@ -1,5 +1,7 @@
 #include "server/component_metrics.h"
 
+#include "server/tenant_names.h"
+
 #include <ctime>
 
 #include "runtime/work_scheduler.h"
@@ -142,6 +144,10 @@ void add_metrics(MetricSet& metrics, const FlowControl& flow_control) {
 }
 
 void add_metrics(MetricSet& metrics, const IngestStatistics& statistics) {
+  for (const auto& [tenant, count] : statistics.quota_refusal_counts) {
+    metrics.add_counter("wintrail_tenant_quota_refusals_total", "Inserts that this node answered with 429", count,
+                        {{"tenant", std::string(get_tenant_name(tenant))}});
+  }
   for (size_t index = 0; index < kBodyFormatNames.size(); ++index) {
     const MetricSet::Labels labels = {{"format", std::string(kBodyFormatNames[index])}};
     const IngestStatistics::FormatCounters& counters = statistics.formats[index];
@@ -212,7 +218,7 @@ void add_metrics(MetricSet& metrics, const ClusterMap& map) {
   metrics.add_gauge("wintrail_cluster_format_version", "The format version in use", map.format_version);
   metrics.add_gauge("wintrail_retention_seconds", "The cluster's retention, or 0 while it has none",
                     convert_to_seconds(map.retention.value_or(0s)));
-  metrics.add_gauge("wintrail_expiry_suspended", "1 from a give-up until the retention is confirmed",
+  metrics.add_gauge("wintrail_expiry_suspended", "1 from a give-up or a restore until the retention is confirmed",
                     map.is_expiry_suspended);
 }
 

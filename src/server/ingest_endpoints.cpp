@@ -66,11 +66,15 @@ void replace_header(HttpResponse& response, std::string_view name, std::string_v
 // OTLP errors are a google.rpc.Status in the request's encoding. The JSON form keeps the native members beside it.
 HttpResponse make_otlp_error_response(const Error& error, bool is_json) {
   constexpr int kInvalidArgument = 3;
+  constexpr int kResourceExhausted = 8;
   constexpr int kUnavailable = 14;
   HttpResponse response = make_insert_error_response(error);
-  const int code = response.status == 503 ? kUnavailable : kInvalidArgument;
+  const int code = response.status == 503   ? kUnavailable
+                   : response.status == 429 ? kResourceExhausted
+                                            : kInvalidArgument;
   // The JavaScript exporter waits this long instead of its own backoff. Its five retries must span its 10 s timeout.
-  if (response.status == 503) replace_header(response, "Retry-After", "2");
+  if (code != kInvalidArgument)
+    replace_header(response, "Retry-After", fmt::to_string(std::max(error.retry_after_seconds, 2U)));
   if (is_json) {
     std::string members = fmt::format(R"("code":{},"message":)", code);
     append_json_string(members, error.message);

@@ -100,6 +100,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
   add_backup_routes(routes, environment_.directory, replicas_.get_backup_source());
   add_deletion_routes(routes, deletions_, query_engine_);
   rules_.add_routes(routes);
+  add_tenant_routes(routes, environment_);
   add_quarantine_routes(routes, environment_, gateway_);
   // Last, because the Elasticsearch routes begin with a wildcard.
   add_ingest_routes(routes, gateway_);
@@ -136,6 +137,7 @@ void NodeServices::collect_metrics(MetricSet& metrics) const {
   add_metrics(metrics, flow_control_);
   rules_.collect_metrics(metrics);
   add_metrics(metrics, query_engine_.get_statistics());
+  usage_metrics_.collect_metrics(metrics);
   const NodeStatus status = get_node_status();
   add_metrics(metrics, status);
   for (const ReplicaStatus& replica : status.replicas) {

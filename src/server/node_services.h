@@ -14,6 +14,7 @@
 #include "server/router.h"
 #include "server/rule_service.h"
 #include "server/tail_records.h"
+#include "server/tenant_endpoints.h"
 
 namespace wintrail {
 
@@ -59,6 +60,7 @@ class NodeServices {
   DiskMonitor disk_monitor_;
   StoreInspector store_inspector_;
   StatusCollector status_collector_;
+  mutable UsageMetrics usage_metrics_{environment_};
   TimePoint start_time_;
   bool is_shutting_down_ = false;
 };

@@ -8,6 +8,7 @@
 #include "server/audit_log.h"
 #include "server/ingest_requests.h"
 #include "server/responses.h"
+#include "server/tenant_names.h"
 
 namespace wintrail {
 namespace {
@@ -25,7 +26,7 @@ bool is_rsyslog(const HttpRequest& request) {
 
 // A token that this node refuses may be one that it has not loaded yet.
 bool can_succeed_later(const HttpResponse& response) {
-  return response.status == 503 || response.status == 401 || response.status == 403;
+  return response.status == 503 || response.status == 429 || response.status == 401 || response.status == 403;
 }
 
 bool declares_body(const HttpRequest& request) {
@@ -148,6 +149,10 @@ std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& requ
       return refuse_request(request, availability.get_error());
   }
   request.tenant = *tenant;
+  if (route->may_list_tenants && !request.find_header("x-scope-orgid")) {
+    const Token* token = access_control_.find_request_token(request);
+    if (token == nullptr || token->tenants.empty()) request.tenant = kAllTenants;
+  }
   request.needs_open_input = is_administrative_command(*route, request);
   if (route->right == Right::kInsert) request.kind = RequestKind::kInsert;
   if (route->right == Right::kQuery && route->is_tenant_scoped) request.kind = RequestKind::kQuery;

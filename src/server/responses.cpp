@@ -2,6 +2,8 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <charconv>
+
 #include "common/utf8.h"
 
 namespace wintrail {
@@ -14,9 +16,10 @@ json::object convert_error_to_json(const Error& error) {
   return {{"code", get_error_name(error.code)}, {"message", repair_utf8(error.message)}};
 }
 
-HttpResponse make_error_response(ErrorCode code, const json::object& body) {
+HttpResponse make_error_response(ErrorCode code, const json::object& body, uint32_t retry_after_seconds = 1) {
   HttpResponse response = make_json_response(body, get_http_status(code));
-  if (response.status == 503) response.headers.emplace_back("Retry-After", "1");
+  if (response.status == 503 || response.status == 429)
+    response.headers.emplace_back("Retry-After", fmt::to_string(retry_after_seconds));
   if (response.status == 401) response.headers.emplace_back("WWW-Authenticate", "Basic realm=\"wintrail\"");
   return response;
 }
@@ -60,6 +63,8 @@ int get_http_status(ErrorCode code) {
       return 409;
     case ErrorCode::kTooLarge:
       return 413;
+    case ErrorCode::kQuotaExceeded:
+      return 429;
     case ErrorCode::kInternal:
       return 500;
     default:
@@ -79,16 +84,20 @@ HttpResponse make_insert_error_response(const Error& error) {
   const bool is_transient =
       error.code == ErrorCode::kConflict || error.code == ErrorCode::kInternal || error.code == ErrorCode::kNotReplica;
   return make_error_response(is_transient ? ErrorCode::kOverloaded : error.code,
-                             {{"error", std::move(details)}, {"outcome", outcome}});
+                             {{"error", std::move(details)}, {"outcome", outcome}},
+                             std::max(error.retry_after_seconds, 1U));
 }
 
 Error parse_error_response(const HttpResponse& response) {
   json::error_code parse_error;
   const json::value body = json::parse(response.body, parse_error);
-  for (uint8_t value = 0; value <= static_cast<uint8_t>(ErrorCode::kObjectLost); ++value) {
+  for (uint8_t value = 0; value <= static_cast<uint8_t>(ErrorCode::kQuotaExceeded); ++value) {
     const auto code = static_cast<ErrorCode>(value);
     if (get_error_name(code) != find_string(body, "/error/code")) continue;
-    return {code, std::string(find_string(body, "/error/message")), find_string(body, "/outcome") == "unknown"};
+    Error error{code, std::string(find_string(body, "/error/message")), find_string(body, "/outcome") == "unknown"};
+    const std::string_view retry_after = response.find_header("retry-after").value_or("");
+    std::from_chars(retry_after.begin(), retry_after.end(), error.retry_after_seconds);
+    return error;
   }
   const bool is_transient = response.status >= 500 || response.status == 429 || response.status == 408;
   return {is_transient ? ErrorCode::kOverloaded : ErrorCode::kBadRequest,

@@ -17,7 +17,7 @@ HttpResponse make_json_response(const boost::json::value& value, int status = 20
 
 // Every transient failure is 503, because shippers drop data on other statuses.
 int get_http_status(ErrorCode code);
-// {"error": {"code": ..., "message": ...}}, with Retry-After on a 503 and WWW-Authenticate on a 401.
+// {"error": {"code": ..., "message": ...}}, with Retry-After on a 429 or 503, and WWW-Authenticate on a 401.
 HttpResponse make_error_response(const Error& error);
 // Adds "outcome", from Error::is_outcome_unknown, both inside "error" and beside it.
 HttpResponse make_insert_error_response(const Error& error);

@@ -24,6 +24,8 @@ struct Route {
   bool is_tenant_scoped = false;
   // The pattern also matches paths that are no endpoint, so another method gets 404, not 405.
   bool is_catch_all = false;
+  // With is_tenant_scoped: HttpRequest::tenant is kAllTenants if the request names none and its token is not bound.
+  bool may_list_tenants = false;
 };
 
 using Routes = std::vector<Route>;

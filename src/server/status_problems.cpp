@@ -172,8 +172,8 @@ void find_setting_problems(const json::value& status, Findings& findings) {
   }
   if (get_flag(status, "expiry_suspended")) {
     findings.add_finding(
-        "No lines expire, because a give-up may have lost a longer retention; confirm the retention with `wintrail "
-        "admin set-retention`");
+        "No lines expire, because a give-up may have lost a longer retention, or a restored backup has lines past a "
+        "tenant's; confirm the retention with `wintrail admin set-retention`");
   }
   if (is_null(status, "retention_seconds")) {
     findings.add_finding("The cluster has no retention until all nodes are up and run this release");

@@ -18,6 +18,18 @@ LoggedDeletion& record_request(DeletionLog& log, const DeletionRequest& request,
   return *deletion;
 }
 
+// Returns the latest timestamp in the changed parts.
+int64_t apply_masks(ShardState& state, const LogEntry& entry, Position position) {
+  int64_t max_timestamp_ns = INT64_MIN;
+  for (const MaskChange& change : entry.deletion->changes) {
+    LoggedPart& part = state.parts[find_target_parts(state, change.blocks).data() - state.parts.data()];
+    part.mask = LoggedMask{entry.part.id, entry.part.summary.checksum, entry.part.summary.byte_count,
+                           change.new_row_count, part.mask ? part.mask->first_position : position};
+    max_timestamp_ns = std::max(max_timestamp_ns, part.summary.max_timestamp_ns);
+  }
+  return max_timestamp_ns;
+}
+
 // The highest position up to which every mask has been applied.
 Position find_applied_position(const ShardState& state) {
   Position position = state.deletion_log.last_position;
@@ -68,20 +80,23 @@ void apply_deletion_entry(ShardState& state, const EncodedEntry& encoded) {
     log.completed_position = step.position;
     return;
   }
+  // As a request, an expiry would evict the record of a deletion, and keep returning blocks in the quarantine.
+  if (entry.retention) {
+    log.last_position = log.expiry_position = position;
+    for (const MaskChange& change : step.changes)
+      log.last_expiry_block = std::max(log.last_expiry_block, change.blocks.last);
+    for (const uint32_t slot : step.expired_tenant_slots) log.tenant_mask_positions[slot] = position;
+    add_horizon(log.horizons, {position, apply_masks(state, entry, position)});
+    return;
+  }
   LoggedDeletion& deletion = record_request(log, step.request, position);
   if (entry.type == EntryType::kConfirmDeletion) {
     deletion.is_confirmed = true;
     log.confirmed_position = std::max(log.confirmed_position, step.position);
     return;
   }
-  int64_t max_timestamp_ns = INT64_MIN;
-  for (const MaskChange& change : step.changes) {
-    LoggedPart& part = state.parts[find_target_parts(state, change.blocks).data() - state.parts.data()];
-    part.mask = LoggedMask{entry.part.id, entry.part.summary.checksum, entry.part.summary.byte_count,
-                           change.new_row_count, part.mask ? part.mask->first_position : position};
-    deletion.row_count += change.new_row_count - change.old_row_count;
-    max_timestamp_ns = std::max(max_timestamp_ns, part.summary.max_timestamp_ns);
-  }
+  const int64_t max_timestamp_ns = apply_masks(state, entry, position);
+  for (const MaskChange& change : step.changes) deletion.row_count += change.new_row_count - change.old_row_count;
   log.tenant_mask_positions[get_tenant_slot(step.request.tenant)] = position;
   add_horizon(log.horizons, {position, std::min(max_timestamp_ns, step.request.max_time_ns)});
 }
@@ -113,7 +128,7 @@ std::optional<Position> find_rewritten_position(const ShardState& state) {
   const bool completes_request = std::ranges::any_of(log.deletions, [&](const LoggedDeletion& deletion) {
     return log.completed_position < deletion.position && deletion.position <= position;
   });
-  return completes_request ? std::optional(position) : std::nullopt;
+  return completes_request || position == log.last_position ? std::optional(position) : std::nullopt;
 }
 
 }  // namespace wintrail

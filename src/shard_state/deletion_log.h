@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,8 @@ struct DeletionStep {
   // ConfirmDeletion: two replicas have fsynced the log up to here. CompleteDeletion: no node has a file with a row that
   // was masked up to here.
   Position position;
+  // MaskRows of an expiry, which has no request: get_tenant_slot of each tenant whose rows it may mask.
+  std::set<uint32_t> expired_tenant_slots;
 };
 
 struct LoggedDeletion {
@@ -73,8 +76,14 @@ inline uint32_t get_tenant_slot(std::string_view tenant) { return compute_checks
 inline constexpr size_t kMaxLoggedDeletionCount = 512;
 
 struct DeletionLog {
-  // True from a deletion's first entry until its bytes are gone. Only then can a part have a mask.
+  // True from the first entry of a deletion, or of a tenant's expiry, until its bytes are gone. Only then can a part
+  // have a mask.
   bool is_pending() const { return last_position > completed_position; }
+  // The same without expiries.
+  bool has_pending_request() const {
+    return std::ranges::any_of(
+        deletions, [this](const LoggedDeletion& deletion) { return deletion.position > completed_position; });
+  }
 
   // Oldest first.
   std::vector<LoggedDeletion> deletions;
@@ -88,6 +97,9 @@ struct DeletionLog {
   Position completed_position;
   // Of the latest MaskRows entry, by get_tenant_slot.
   std::map<uint32_t, Position> tenant_mask_positions;
+  // Of the latest MaskRows entry that expired rows, and the last block in which any did.
+  Position expiry_position;
+  BlockNumber last_expiry_block;
 
   bool operator==(const DeletionLog&) const = default;
 };

@@ -8,6 +8,7 @@
 #include "shard_state/deletion_log.h"
 #include "shard_state/expired_keys.h"
 #include "shard_state/lineage.h"
+#include "shard_state/received_totals.h"
 #include "shard_state/renewed_keys.h"
 #include "shard_state/retention_setting.h"
 #include "shard_state/routing_state.h"
@@ -103,7 +104,8 @@ struct LogEntry {
   std::optional<RoutingEntry> routing;
   // Only kMaskRows, kConfirmDeletion and kCompleteDeletion have one.
   std::optional<DeletionStep> deletion;
-  // kSetRetention: the new setting. kDropRange: the one under which its blocks have expired.
+  // kSetRetention: the new setting. kDropRange: the one under which its blocks have expired. With one, a kMaskRows
+  // entry expires rows too, and belongs to no deletion request.
   std::optional<RetentionSetting> retention;
   // kCreatePart: the WriterSession that it continues. Without one, it starts a session.
   std::optional<ChainHash> session_id;
@@ -115,6 +117,8 @@ struct LogEntry {
   std::optional<KeyRenewal> key_renewal;
   // Only kBeginUpload and kConfirmObjectDeletion have one.
   std::optional<TierStep> tier;
+  // kCreatePart, from format version 4 on.
+  ReceivedByTenant received;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

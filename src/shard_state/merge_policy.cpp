@@ -54,8 +54,11 @@ class RunExtent {
 
   bool fits_in_one_part(const MergePolicy& policy, const MergeLimits& limits) const {
     const auto boundary = limits.boundaries.upper_bound(blocks_.first);
+    const auto later = limits.recent_spans.lower_bound(max_insert_time_ns_);
+    const Duration max_span =
+        later == limits.recent_spans.begin() ? limits.max_insert_time_span : std::prev(later)->second;
     return byte_count_ <= select_max_part_bytes(policy, limits.shard) &&
-           max_insert_time_ns_ - min_insert_time_ns_ <= limits.max_insert_time_span.count() &&
+           max_insert_time_ns_ - min_insert_time_ns_ <= max_span.count() &&
            (boundary == limits.boundaries.end() || *boundary > blocks_.last);
   }
 

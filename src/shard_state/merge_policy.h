@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -28,6 +29,9 @@ struct MergeLimits {
   ShardId shard;
   // No run holds both one of these blocks and the block before it.
   std::set<BlockNumber> boundaries;
+  // A run with a later insert time than a key has at most that key's span, because a tenant with a shorter retention
+  // still has rows in it. The spans descend.
+  std::map<int64_t, Duration> recent_spans;
 };
 
 // Returns the runs of `parts` that are worth merging, in block order. They do not overlap. `parts` are adjacent and in

@@ -43,6 +43,8 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
   if (entry.epoch_start) return entry.epoch_start->position > state.head.position;
   if (entry.type == EntryType::kChangeReplicas) return is_valid_change(state, entry);
   if (!state.previous_replicas.empty()) return false;
+  // Once the log has a longer retention, nothing expires under an earlier one.
+  if (entry.retention && !entry.retention->covers(state.retention)) return false;
   if (entry.deletion) return is_valid_deletion_entry(state, entry);
   const BlockRange blocks = entry.part.blocks;
   switch (entry.type) {
@@ -58,14 +60,14 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
     case EntryType::kConfirmObjectDeletion:
       return entry.tier.has_value();
     case EntryType::kDropRange:
-      return blocks.first == state.blocks.first && entry.retention.value_or(state.retention) >= state.retention &&
+      return blocks.first == state.blocks.first &&
              (blocks.last + 1 == blocks.first || is_tiled_exactly(find_target_parts(state, blocks), blocks));
     case EntryType::kFenceRouting:
     case EntryType::kRecordRouting:
     case EntryType::kConfirmRouting:
       return is_valid_routing(state.routing, entry);
     case EntryType::kSetRetention:
-      return entry.retention > state.retention;
+      return entry.retention && entry.retention != state.retention;
     case EntryType::kReplaceLostPart:
       return is_valid_replacement(state, entry.part);
     case EntryType::kRenewKeys:
@@ -191,6 +193,8 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
     case EntryType::kCreatePart:
       state.parts.push_back(entry.part);
       state.blocks.last = entry.part.blocks.last;
+      for (const auto& [tenant, totals] : entry.received)
+        select_totals(state.received, tenant, kMaxTenantsPerShard) += totals;
       if (entry.is_recovered) state.last_recovered_block = state.blocks.last;
       record_session(state.writer_sessions, {entry.session_id.value_or(encoded.point.hash), state.blocks.last},
                      state.blocks.first);

@@ -43,6 +43,8 @@ struct ShardState {
   ExpiredKeys expired_keys;
   RenewedKeys renewed_keys;
   TierState tier;
+  // The sum over all entries. Neither expiry nor deletion lowers it.
+  ReceivedByTenant received;
 
   bool operator==(const ShardState&) const = default;
 };

@@ -1,4 +1,4 @@
-"""Every setup that docs/shippers calls exactly-once, through lost responses, its node's death and an outage.
+"""Every setup that docs/shippers calls exactly-once, through lost responses, a quota, its node's death and an outage.
 
 All setups run at once, each behind its own proxy. OUTAGE_SECONDS sets the length of the outage.
 """
@@ -35,6 +35,7 @@ class ObservedShipper:
         self.is_dropping = False
         self.has_dropped = threading.Event()
         self.is_acknowledged = threading.Event()
+        self.has_exceeded_quota = threading.Event()
         self.failure = None
         # A shipper may block its writer during the outage.
         self.writer = ThreadPoolExecutor(1)
@@ -43,6 +44,8 @@ class ObservedShipper:
         self.send_lines = start(Shipper(name, directory, self.proxy.server_port, input_port, exit_stack))
 
     def filter_response(self, status):
+        if status == 429:
+            self.has_exceeded_quota.set()
         if status >= 300:
             return
         if self.is_dropping:
@@ -108,6 +111,17 @@ def write_for_duration(shippers, name, duration_seconds):
         time.sleep(OUTAGE_WRITE_INTERVAL_SECONDS)
 
 
+def exceed_quota(cluster, shippers):
+    """Returns when each shipper has got 429. Each filler request that passes uses the quota of three seconds."""
+    def has_refused_all():
+        cluster.send_request("POST", "/api/v1/insert", b"x" * 300_000, service="filler")
+        return all(shipper.has_exceeded_quota.is_set() or shipper.failure for shipper in shippers)
+
+    cluster.run_command("admin", "--tenant", "default", "set-quota", "--ingest-rate", "100kB")
+    wait_until(has_refused_all, "each shipper has exceeded the quota")
+    cluster.run_command("admin", "--tenant", "default", "set-quota", "--ingest-rate", "unlimited")
+
+
 def inject_faults(cluster, shippers):
     urls = cluster.list_urls()
     # Equal batches are distinct events.
@@ -116,6 +130,7 @@ def inject_faults(cluster, shippers):
         resume_responses(shippers, urls[0])
 
     store_without_response(shippers, "small batch", 1)
+    exceed_quota(cluster, shippers)
     resume_responses(shippers, urls[0])
 
     store_without_response(shippers, "node death", 5000)

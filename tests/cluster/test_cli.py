@@ -212,11 +212,12 @@ def test_flag_with_an_empty_value_is_refused(cluster, tmp_path):
 
 
 def test_commands_for_all_tenants_refuse_a_tenant(cluster, tmp_path):
-    for arguments in (["admin", "set-retention", "7d", "--yes", "--tenant", "staging"],
+    for arguments in (["admin", "set-tiering", "file:///objects", "--tenant", "staging"],
                       ["--tenant", "staging", "admin", "backup", tmp_path]):
         assert b"all tenants" in cluster.run_command(*arguments, expected_exit_code=2).stderr
-    result = cluster.run_command("admin", "set-retention", "7d", expected_exit_code=None, WINTRAIL_TENANT="staging")
-    assert result.returncode != 0 and b"all tenants" in result.stdout
+    result = cluster.run_command("admin", "set-retention", "7d", "--yes", expected_exit_code=2,
+                                 WINTRAIL_TENANT="staging")
+    assert b"all tenants" in result.stderr
 
 
 @pytest.mark.parametrize("command", ["query", "tail"])

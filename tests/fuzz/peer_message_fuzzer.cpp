@@ -1,12 +1,14 @@
 // Decodes the input as each request and reply that nodes exchange. What decodes must encode to a fixed point.
 #include "deletion/messages.h"
 #include "ingest/gateway_health.h"
+#include "ingest/ingest_quotas.h"
 #include "query/messages.h"
 #include "replica/insert/insert_messages.h"
 #include "replica/parts/part_messages.h"
 #include "replica/removal/deletion_verifier.h"
 #include "replica/routing/routing_messages.h"
 #include "replica/tier/location_probe.h"
+#include "replica/usage/usage_messages.h"
 #include "rules/rule_messages.h"
 #include "server/contact_survey.h"
 #include "server/node_status.h"
@@ -39,7 +41,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  SnapshotLeaseRequest, NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest,
                  VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest,
                  ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest,
-                 VerifyObjectRequest, ListUnusedObjectsRequest, ListObjectsRequest, ProbeLocationRequest>(
+                 AcquireQuotaRequest, ShardUsageRequest, VerifyObjectRequest, ListUnusedObjectsRequest,
+                 ListObjectsRequest, ProbeLocationRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

@@ -83,6 +83,8 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
     print_trace("store: node {} appends shard {} position {}: {} {} [{}]", node, shard, encoded.point.position,
                 get_entry_type_name(entry.type), format_part_name(entry.part), fmt::join(entry.replicas, " "));
     count_event(fmt::format("entry {}", get_entry_type_name(entry.type)));
+    if (is_checking_) tenant_checker_.check_entry(shard, encoded.point);
+    if (entry.type == EntryType::kMaskRows && entry.retention) count_event("tenant expiry");
     if (is_checking_) deletion_checker_.check_entry(shard, encoded);
     if (is_checking_) object_checker_.check_entry(shard, encoded.point);
     if (entry_observer_) entry_observer_(node, shard, entry);
@@ -155,7 +157,8 @@ Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<Tes
     const KeyedRows rows = make_insert_request(piece).batch;
     // The key selects half of the pieces, which leaves the seed's other draws as they are.
     const PieceClass piece_class = rows.key.low % 2 == 0 ? PieceClass::kLarge : PieceClass::kOrdinary;
-    batch.pieces.push_back({piece.shard, {}, rows.key, piece_class, rows.rows, piece.service_hash});
+    batch.pieces.push_back(
+        {piece.shard, {}, rows.key, piece_class, rows.rows, piece.service_hash, {}, get_piece_usage(piece.id)});
   }
   return check_insert(gateway, std::move(pieces), [batch](NodeProcess& process) mutable {
     for (OutgoingPiece& piece : batch.pieces)
@@ -274,6 +277,7 @@ Task<Status> CheckedCluster::restore_logs(NodeId node, RestoreConsent consent) {
               fmt::join(consent.given_up_nodes, " "), fmt::join(consent.kept_lineages, " "),
               consent.allows_data_loss ? ", with data loss" : "");
   for (const NodeId given_up : consent.given_up_nodes) checker_.record_consent(given_up);
+  if (!consent.given_up_nodes.empty() || consent.allows_data_loss) tenant_checker_.record_give_up();
   const Status status = co_await run_on_node<Ok>(node, std::bind_front(restore_every_shard, consent));
   print_trace("operator: restore-log on node {}: {}", node, status ? "done" : status.get_error().message);
   co_return status;

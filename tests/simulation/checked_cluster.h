@@ -6,6 +6,7 @@
 #include "simulation/deletion_checker.h"
 #include "simulation/object_checker.h"
 #include "simulation/promise_checker.h"
+#include "simulation/tenant_checker.h"
 
 namespace wintrail {
 
@@ -22,6 +23,7 @@ class CheckedCluster : public SimulatedCluster {
   PromiseChecker& get_checker() { return checker_; }
   const DeletionChecker& get_deletion_checker() const { return deletion_checker_; }
   ObjectChecker& get_object_checker() { return object_checker_; }
+  TenantChecker& get_tenant_checker() { return tenant_checker_; }
   // Called after each new entry.
   void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
   // These replace the interceptors of the network and the store, which this class uses itself.
@@ -104,6 +106,7 @@ class CheckedCluster : public SimulatedCluster {
   PromiseChecker checker_;
   DeletionChecker deletion_checker_{*this, checker_};
   ObjectChecker object_checker_{*this, checker_};
+  TenantChecker tenant_checker_{*this, checker_};
   bool prints_trace_;
   bool is_checking_ = true;
   TimePoint start_time_ = get_time();

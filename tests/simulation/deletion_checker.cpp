@@ -49,7 +49,7 @@ const std::vector<PieceId>& DeletionChecker::read_visible_pieces(const VisiblePa
 }
 
 void DeletionChecker::check_snapshot(NodeId node, const Snapshot& snapshot, const ReadExpectation& expectation) {
-  if (deletions_.empty() || promises_.get_violation()) return;
+  if ((deletions_.empty() && cluster_.get_options().tenant_retentions.empty()) || promises_.get_violation()) return;
   std::set<PieceId> shown_pieces;
   for (const VisiblePart& visible : snapshot.parts) {
     const std::vector<PieceId>& pieces = read_visible_pieces(visible);

@@ -267,7 +267,8 @@ std::optional<std::string> ForkedHistories::find_changed_piece(const History& re
   for (PieceId id(1); id < first_new_piece_; id = id + 1) {
     const size_t count = pieces->count(id);
     const size_t expected_count = common_pieces_.count(id);
-    if (count > expected_count || (count < expected_count && !may_expire && !excused_pieces.contains(id)))
+    if (count > expected_count || (count < expected_count && !may_expire &&
+                                   !cluster_.get_tenant_checker().may_expire(id) && !excused_pieces.contains(id)))
       return fmt::format("piece {} is visible {} times, but {} times before the give-ups", id, count, expected_count);
   }
   return std::nullopt;

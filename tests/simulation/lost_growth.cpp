@@ -96,13 +96,16 @@ std::optional<std::string> LostGrowth::find_problem(bool is_holder_given_up) {
   std::set<PieceId> quarantined_pieces;
   for (const NodeId node : cluster_.get_nodes())
     quarantined_pieces.merge(cluster_.get_checker().list_quarantined_pieces(node));
+  const auto has_expired = [&](PieceId id) {
+    return !visible_pieces->contains(id) && cluster_.get_tenant_checker().may_expire(id);
+  };
   for (const PieceId id : common_pieces_) {
-    if (visible_pieces->count(id) != 1)
+    if (visible_pieces->count(id) != 1 && !has_expired(id))
       return fmt::format("piece {} from before the growth is visible {} times", id, visible_pieces->count(id));
   }
   for (const PieceId id : later_pieces_) {
     const size_t count = visible_pieces->count(id);
-    if (count != 1 && (count > 1 || !is_holder_given_up || !quarantined_pieces.contains(id)))
+    if (count != 1 && !has_expired(id) && (count > 1 || !is_holder_given_up || !quarantined_pieces.contains(id)))
       return fmt::format("piece {} from after the growth is visible {} times", id, count);
   }
   return std::nullopt;

@@ -11,15 +11,17 @@ constexpr Duration kRoutingTimeout = 3s;
 Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, NodeProcess& process) {
   std::vector<DecodedPiece> rows;
   rows.reserve(pieces.size());
+  ReceivedTotals received;
   for (const TestPiece& piece : pieces) {
     DecodedPiece& decoded = rows.emplace_back(DecodedPiece{.rows = make_insert_request(piece).batch.rows});
     visit_batch_rows(decoded.rows.encode_rows(), [&](const Row& /*row*/) { ++decoded.row_count; });
+    received += {decoded.row_count * kReceivedBytesPerRow, decoded.row_count};
   }
   const ShardRouter& router = process.batch_router->get_router();
   return process.batch_router->send_batch({router, make_insert_request(pieces.front()).batch.key,
                                            split_pieces(rows, router, {}), pieces.front().is_sender_waiting,
                                            [](const DecodedPiece& /*piece*/) { return PieceClass::kOrdinary; },
-                                           pieces.front().retry_age});
+                                           pieces.front().retry_age, received});
 }
 
 Task<Result<ClusterMap>> wait_for_map(RoutingVersion version, NodeProcess& process) {
@@ -114,7 +116,9 @@ Task<Result<size_t>> RoutedClient::read_service(NodeId gateway, std::string serv
   for (auto [piece, block] : acknowledged_blocks) {
     while (block->successor != nullptr) block = block->successor;
     // check_stored_pieces covers a given-up block that is recovered later.
-    if (piece >= first_piece && !block->is_dropped && !block->is_given_up) expected_shards.insert(block->shard);
+    if (piece >= first_piece && !block->is_dropped && !block->is_given_up &&
+        !cluster_.get_tenant_checker().has_expired(piece))
+      expected_shards.insert(block->shard);
   }
   if (!std::ranges::includes(read_shards, expected_shards)) {
     checker_.report_violation("P7: node {} reads {} from shards [{}], but it was acknowledged on [{}]", gateway,
@@ -132,7 +136,8 @@ void RoutedClient::check_stored_pieces() {
       const ModelEntry* const head =
           checker_.get_model(block->shard).find_entry(cluster_.get_store_head(block->shard)->point);
       if (head == nullptr || !is_predecessor(block, head->last_block)) continue;
-      if (!block->is_dropped && !std::ranges::binary_search(read_shards, block->shard)) {
+      if (!block->is_dropped && !cluster_.get_tenant_checker().has_expired(id) &&
+          !std::ranges::binary_search(read_shards, block->shard)) {
         checker_.report_violation("P7: a read of {} skips piece {} in block {} of shard {}", service, id, block->number,
                                   block->shard);
       }

@@ -36,6 +36,11 @@ class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
   const CheckedCluster& cluster_;
 };
 
+// A tenant's retention is shorter or longer than a short default, and shorter than a long one.
+Duration draw_tenant_retention(SeededRandom& random) {
+  return random.draw_bool(0.3) ? 24h : random.draw_duration(2s, 20s);
+}
+
 // Small limits, so that trimming, merges, chunked transfers, expiry and overload all occur within seconds.
 ClusterOptions draw_cluster_options(SeededRandom& random) {
   ClusterOptions options{random.draw_bits(), random.draw_element({3U, 3U, 4U, 5U}),
@@ -76,6 +81,10 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
     options.tiering_age = tier_random.draw_element<Duration>({200ms, 2s, 8s});
     replica.late_write_timeout = tier_random.draw_element<Duration>({0s, 5s});
     replica.objects.cache_bytes = tier_random.draw_element({0, 1 << 20});
+  }
+  if (SeededRandom tenant_random(options.seed + 2); tenant_random.draw_bool(0.3)) {
+    options.tenant_retentions["red"] = draw_tenant_retention(tenant_random);
+    if (tenant_random.draw_bool(0.5)) options.tenant_retentions["blue"] = draw_tenant_retention(tenant_random);
   }
   return options;
 }
@@ -146,6 +155,7 @@ class SeededRun {
     if (is_tiered() && bucket_random_.draw_bool(0.6)) generators_.spawn_task(generate_bucket_faults());
     if (retry_random_.draw_bool(0.5)) generators_.spawn_task(row_search_client_.generate_searches());
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
+    if (has_tenant_retentions() && tenant_random_.draw_bool(0.7)) generators_.spawn_task(generate_retention_changes());
     if (cluster_.get_options().replica.deduplication_time < 1min) {
       generators_.spawn_task(generate_long_retries());
       generators_.spawn_task(late_retry_client_.generate_attempts(calls_));
@@ -162,6 +172,7 @@ class SeededRun {
       if (auto problem = find_divergence(cluster_, injector_.get_absent_node())) return problem;
       if (injector_.is_changing_routing()) return "a routing change has not ended";
       if (calls_.get_task_count() + routed_calls_.get_task_count() > 0) return "a batch has not been acknowledged";
+      if (retention_calls_.get_task_count() > 0) return "a change of a retention has not ended";
       return std::nullopt;
     });
     if (!has_converged) return;
@@ -170,7 +181,46 @@ class SeededRun {
     late_retry_client_.check_stored_pieces();
     row_search_client_.check_exact_counts();
     check_service();
+    if (!has_failed()) check_tenants();
     if (is_tiered() && !has_failed() && bucket_random_.draw_bool(0.3)) check_bucket_independence();
+  }
+
+  bool has_tenant_retentions() const { return !cluster_.get_options().tenant_retentions.empty(); }
+
+  Task<> generate_retention_changes() {
+    while (true) {
+      co_await sleep_for(cluster_.get_clock(), tenant_random_.draw_duration(0s, 4s));
+      if (retention_calls_.get_task_count() == 0) retention_calls_.spawn_task(change_tenant_retention());
+    }
+  }
+
+  Task<> change_tenant_retention() {
+    const std::string tenant = tenant_random_.draw_element({"red", "blue"});
+    const auto retention =
+        tenant_random_.draw_bool(0.2) ? std::nullopt : std::optional(draw_tenant_retention(tenant_random_));
+    cluster_.print_trace("operator: sets the retention of {} to {} s", tenant,
+                         convert_to_seconds(retention.value_or(0s)));
+    const Status status = co_await cluster_.get_tenant_checker().set_retention(
+        tenant_random_.draw_element(cluster_.get_nodes()), tenant, retention);
+    cluster_.print_trace("operator: the retention of {}: {}", tenant, status ? "set" : status.get_error().message);
+    cluster_.count_event(status ? "retention set" : "retention refused");
+  }
+
+  void check_tenants() {
+    TenantChecker& checker = cluster_.get_tenant_checker();
+    const ClusterMap map = cluster_.get_newest_map();
+    for (ShardId shard; shard.value < ShardRouter(map).get_shard_count(); shard = shard + 1) {
+      const NodeId node = tenant_random_.draw_element(map.shards[shard.value].replicas);
+      if (cluster_.run_call(checker.check_usage(node, shard))) cluster_.count_event("usage check");
+      if (!has_tenant_retentions() || map.is_expiry_suspended) continue;
+      wait_until_solved(
+          cluster_,
+          [&]() -> std::optional<std::string> {
+            const SnapshotResult snapshot = cluster_.run_call(cluster_.read_shard(node, shard));
+            return snapshot ? checker.find_overdue_row(**snapshot, map) : std::nullopt;
+          },
+          15s);
+    }
   }
 
   bool is_tiered() const { return cluster_.get_options().tiering_age.has_value(); }
@@ -422,6 +472,7 @@ class SeededRun {
   // The bucket refuses it in this round.
   std::optional<NodeId> denied_node_;
   SeededRandom bucket_random_{cluster_.get_options().seed + 1};
+  SeededRandom tenant_random_{cluster_.get_options().seed + 3};
   LateRetryClient late_retry_client_{cluster_, routed_client_, retry_random_.draw_bits()};
   RowSearchClient row_search_client_{cluster_, retry_random_.draw_bits()};
   std::vector<std::vector<TestPiece>> sent_batches_;
@@ -429,6 +480,7 @@ class SeededRun {
   std::map<ShardId, ReadRequirement> tail_cursors_;
   TaskScope calls_;
   TaskScope routed_calls_;
+  TaskScope retention_calls_;
   TaskScope generators_;
 };
 

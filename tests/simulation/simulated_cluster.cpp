@@ -28,7 +28,8 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       initial_map_{.cluster_id = ClusterId(1),
                    .shards_per_group = options.shards_per_group,
                    .format_version = options.format_version,
-                   .retention = options.replica.retention} {
+                   .retention = options.replica.retention,
+                   .tenant_retentions = options.tenant_retentions} {
   for (uint32_t index = 0; index < options.node_count; ++index) {
     nodes_.emplace_back(index);
     machines_.push_back(std::make_unique<Machine>(random_.draw_bits()));

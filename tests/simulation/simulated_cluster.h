@@ -39,6 +39,8 @@ struct ClusterOptions {
   std::optional<SelfRepairOptions> repair;
   // Parts of this age move to the bucket.
   std::optional<Duration> tiering_age;
+  // Of the first map.
+  TenantRetentions tenant_retentions;
 
   uint32_t get_max_shard_count() const { return std::max(shard_count, max_shard_count); }
 };

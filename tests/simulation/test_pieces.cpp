@@ -96,7 +96,29 @@ ShardBatch make_insert_request(const TestPiece& piece) {
           .batch = {compute_piece_key(piece.id), builder.finish()},
           .service_hash = piece.service_hash,
           .is_sender_waiting = piece.is_sender_waiting,
-          .retry_age = piece.retry_age};
+          .retry_age = piece.retry_age,
+          .usage = get_piece_usage(piece.id)};
+}
+
+std::map<PieceId, PieceOwner> read_piece_owners(std::string_view file_contents) {
+  static GranuleReader granule_reader;
+  PartCache cache(1 << 20);
+  const PartReader part(cache, PartId(1), make_part_input(SharedBytes(std::string(file_contents))));
+  std::map<PieceId, PieceOwner> owners;
+  for (const GranuleMatch& match : part.find_granules({})) {
+    granule_reader.open_granule(part, match.granule);
+    for (const ServiceRun& run : match.runs) {
+      for (const int64_t timestamp : granule_reader.read_timestamps().subspan(run.first_row, run.row_count))
+        owners[get_row_piece(timestamp)] = {std::string(get_key_tenant(run.service)),
+                                            get_key_service(run.service) != kDefaultService};
+    }
+  }
+  return owners;
+}
+
+PieceUsage get_piece_usage(PieceId id) {
+  const auto row_count = static_cast<uint32_t>(count_rows(id));
+  return {row_count * kReceivedBytesPerRow, row_count};
 }
 
 void add_piece_rows(RowMask& mask, std::unique_ptr<PartInput> input, const std::set<PieceId>& pieces) {

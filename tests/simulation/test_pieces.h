@@ -11,6 +11,8 @@ namespace wintrail {
 
 using PieceId = StrongInteger<struct PieceIdTag, uint64_t>;
 
+inline constexpr uint32_t kReceivedBytesPerRow = 100;
+
 struct TestPiece {
   PieceId id;
   ShardId shard;
@@ -31,6 +33,15 @@ ShardBatch make_insert_request(const TestPiece& piece);
 // Returns the pieces whose rows the part holds outside `mask`, sorted, and repeated if their rows are. Throws
 // Failure(kCorrupt) if a piece is incomplete or has changed its tenant, or if the file is damaged.
 std::vector<PieceId> read_part_pieces(std::string_view file_contents, const RowMask* mask = nullptr);
+
+struct PieceOwner {
+  std::string tenant;
+  // A batch of routed pieces may mix tenants, which no client's batch does.
+  bool is_routed = false;
+};
+
+std::map<PieceId, PieceOwner> read_piece_owners(std::string_view file_contents);
+PieceUsage get_piece_usage(PieceId id);
 
 void add_piece_rows(RowMask& mask, std::unique_ptr<PartInput> input, const std::set<PieceId>& pieces);
 

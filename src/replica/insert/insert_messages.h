@@ -24,6 +24,12 @@ enum class PieceClass : uint8_t {
   kLarge,        // Never pushed.
 };
 
+// A piece's share of its request, which its tenant is charged for once the piece is stored.
+struct PieceUsage {
+  uint32_t received_byte_count = 0;
+  uint32_t line_count = 0;  // Without alias rows.
+};
+
 // A piece is the rows of one client's batch that belong to one shard. This is its entry in ShardBatch::piece_table.
 struct PieceEntry {
   BatchKey key;
@@ -31,6 +37,7 @@ struct PieceEntry {
   // What it is charged, and to whom, if the writer has no room for the whole ShardBatch.
   uint32_t byte_count = 0;
   uint32_t service_hash = 0;  // The lower half.
+  PieceUsage usage;
 };
 
 // One row batch with the pieces that a gateway has collected for a shard since its last flush.
@@ -39,7 +46,7 @@ struct ShardBatch {
   // Without a table, the row count is BlockRows::kAllRows.
   PieceEntry get_piece(size_t index) const {
     PieceEntry piece{batch.key, BlockRows::kAllRows, static_cast<uint32_t>(batch.rows.size()),
-                     static_cast<uint32_t>(service_hash)};
+                     static_cast<uint32_t>(service_hash), usage};
     if (piece_table.size() >= sizeof piece)
       std::memcpy(&piece, piece_table.data() + (index * sizeof piece), sizeof piece);
     return piece;
@@ -64,6 +71,8 @@ struct ShardBatch {
   // A PieceEntry for each piece, in row order. They have neither omission keys nor a retry age. Release 0.3.0 would
   // ignore the table, so it is sent only at the newest format version.
   SharedBytes piece_table;
+  // Of a single piece.
+  PieceUsage usage;
 };
 
 // An age of zero marks a piece that is no retry, and stays zero.

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "common/step_times.h"
+#include "replica/usage/received_counter.h"
 
 namespace wintrail {
 namespace {
@@ -161,7 +162,7 @@ uint64_t Inserter::buffer_pieces(ShardBatch& batch, uint32_t outcome_index,
       }
       buffered_bytes += byte_count;
     }
-    buffer_.push_back({shared_batch, piece.key, first_row, piece.row_count, outcome_index});
+    buffer_.push_back({shared_batch, piece.key, first_row, piece.row_count, outcome_index, piece.usage});
   }
   return buffered_bytes;
 }
@@ -404,12 +405,24 @@ BlockRows Inserter::make_block_rows(const Pieces& pieces) {
 
 Task<Result<Proposal>> Inserter::build_proposal(const Pieces& pieces) {
   Runtime& runtime = core_.context.runtime;
-  auto built = co_await run_work(runtime, WorkClass::kSeal,
-                                 [block = make_block_rows(pieces), time = core_.log.get_time_bounds()] {
-                                   return build_part(block, time.max_time_ns, time.min_time_ns);
-                                 });
-  if (!built) co_return built.get_error();
-  co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
+  std::vector<PieceUsage> usages;
+  usages.reserve(pieces.size());
+  for (const Piece& piece : pieces) {
+    if (!piece.is_repeated) usages.push_back(piece.usage);
+  }
+  auto proposal = co_await run_work(
+      runtime, WorkClass::kSeal,
+      [block = make_block_rows(pieces), usages = std::move(usages), time = core_.log.get_time_bounds()] {
+        BuiltPart built = build_part(block, time.max_time_ns, time.min_time_ns);
+        return Proposal{.part = {.summary = built.summary},
+                        .bytes = std::move(built.bytes),
+                        .received = count_received(block, usages)};
+      });
+  if (!proposal) co_return proposal;
+  proposal->part.id = PartId(runtime.draw_random());
+  // A replica of release 0.3.0 would not count it.
+  if (!core_.context.directory.get_map()->has_newest_format()) proposal->received.clear();
+  co_return proposal;
 }
 
 Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& pieces, BlockNumber checked_block) {
@@ -424,8 +437,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   part.blocks = {checked_block + 1, checked_block + 1};
   // The later of two clocks, so that one slow clock cannot make new rows expire.
   part.min_insert_time_ns = part.max_insert_time_ns = proposal.get_insert_time_ns(context.get_time());
-  const auto is_appended =
-      co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part}, append_delay_);
+  const auto is_appended = co_await core_.follower.append_entry(
+      {.type = EntryType::kCreatePart, .part = part, .received = proposal.received}, append_delay_);
   has_lost_conflict_ |= is_appended && !*is_appended;
   if (is_appended && *is_appended) {
     deduplicator_.add_own_block(part.blocks.first, part.max_insert_time_ns, make_block_rows(pieces).keys);

@@ -78,6 +78,7 @@ class Inserter {
     uint32_t first_row = 0;
     uint32_t row_count = 0;
     uint32_t outcome_index = 0;
+    PieceUsage usage;
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
     bool has_omitted_rows = false;  // See InsertPieceReply.

@@ -152,13 +152,15 @@ void AbandonedBranches::abandon_deletions(const LogObserver& parts, const ShardS
   for (AbandonedDeletions& earlier : abandoned_deletions_)
     earlier.last_common_block = std::min(earlier.last_common_block, last_common_block);
   AbandonedDeletions abandoned{.last_common_block = last_common_block};
-  for (const LoggedDeletion& own : log_.get_state().deletion_log.deletions) {
+  const DeletionLog& own_log = log_.get_state().deletion_log;
+  const auto is_abandoned = [&kept](Position position) {
+    return position > kept.head.position || find_invalidating_restore(kept, position) != nullptr;
+  };
+  for (const LoggedDeletion& own : own_log.deletions) {
     const auto is_kept = [&](const LoggedDeletion& other) {
       return other.request == own.request && other.is_confirmed;
     };
-    if (own.row_count > 0 &&
-        (own.position > kept.head.position || find_invalidating_restore(kept, own.position) != nullptr) &&
-        std::ranges::none_of(kept.deletion_log.deletions, is_kept)) {
+    if (own.row_count > 0 && is_abandoned(own.position) && std::ranges::none_of(kept.deletion_log.deletions, is_kept)) {
       abandoned.requests.push_back(own.request);
     }
   }
@@ -172,6 +174,9 @@ void AbandonedBranches::abandon_deletions(const LogObserver& parts, const ShardS
       abandoned.parts.push_back(target);
   }
   for (const LoggedPart& lost : log_.get_state().lost_parts) abandoned.lost_ranges.push_back(lost.blocks);
+  // The replay cannot tell expired rows from deleted ones, and the kept history may have a longer retention.
+  if (is_abandoned(own_log.expiry_position))
+    abandoned.lost_ranges.push_back({BlockNumber(1), own_log.last_expiry_block});
   if (!abandoned.parts.empty()) abandoned_deletions_.push_back(std::move(abandoned));
 }
 

@@ -109,7 +109,9 @@ class ShardLog {
   AbandonedBranches& get_branches() { return branches_; }
   const AbandonedBranches& get_branches() const { return branches_; }
   // Of this chain and of those that it has replaced.
-  RetentionSetting get_latest_retention() const { return std::max(get_state().retention, abandoned_retention_); }
+  RetentionSetting get_latest_retention() const {
+    return combine_settings(get_state().retention, abandoned_retention_);
+  }
   void fence_epoch(Epoch epoch);
   // restore-log has read this log, and may record a give-up that loses the routing changes of an absent peer. Until the
   // map has that record, routing entries come only from the store.

@@ -79,8 +79,11 @@ Task<> Merger::run_lane(Lane lane) {
 std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
   const NodeContext& context = core_.context;
   const ShardState& state = core_.log.get_state();
-  const MergeLimits limits{context.get_expected_retention() / kPartsPerRetention, context.runtime.get_unix_time_ns(),
-                           core_.shard, boundaries_};
+  const std::set<Duration> retentions = context.list_expected_retentions();
+  MergeLimits limits{*retentions.rbegin() / kPartsPerRetention, context.runtime.get_unix_time_ns(), core_.shard,
+                     boundaries_};
+  for (const Duration retention : retentions)
+    limits.recent_spans[limits.now_ns - retention.count()] = retention / kPartsPerRetention;
   std::vector<std::span<const LoggedPart>> runs;
   const auto add_runs = [&](BlockRange blocks) {
     for (auto parts = find_target_parts(state, blocks); !parts.empty();) {

@@ -18,6 +18,19 @@ constexpr Duration kMaxAgeSaveInterval = 1min;
 
 }  // namespace
 
+std::span<const LoggedPart> find_parts_past(const ShardCore& core, Duration retention,
+                                            std::optional<int64_t> peer_time_ns) {
+  const NodeContext& context = core.context;
+  if (retention == 0s || context.directory.get_map()->is_expiry_suspended) return {};
+  const int64_t own_time_ns = context.runtime.get_unix_time_ns();
+  ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
+  for (const auto& [last_block, time] : core.log.get_block_times()) {
+    if (context.get_time() - time < retention) break;
+    evidence.last_aged_block = last_block;
+  }
+  return select_expired_parts(core.log.get_state().parts, retention, evidence);
+}
+
 RetentionEnforcer::RetentionEnforcer(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
     : core_(core), quorum_(quorum), deduplicator_(deduplicator) {
   tasks_.spawn_task(enforce_retention());
@@ -50,7 +63,7 @@ bool RetentionEnforcer::has_unrecorded_setting() const {
 Task<> RetentionEnforcer::record_setting() {
   if (!has_unrecorded_setting()) co_return;
   const RetentionSetting setting = core_.get_retention();
-  if (setting > core_.log.get_state().retention) {
+  if (setting != core_.log.get_state().retention) {
     co_await quorum_.propose_entry(core_.log.get_state().head,
                                    {.type = EntryType::kSetRetention, .retention = setting});
   }
@@ -59,11 +72,9 @@ Task<> RetentionEnforcer::record_setting() {
     co_return;
   }
   confirmed_setting_ = setting;
-  if (setting <= core_.context.directory.get_map()->get_retention_setting()) co_return;
+  if (core_.context.directory.get_map()->get_retention_setting().covers(setting)) co_return;
   (void)co_await core_.context.directory.update_map([setting](ClusterMap& map) {
-    if (map.get_retention_setting() >= setting) return;
-    map.retention = setting.duration;
-    map.retention_version = setting.version;
+    map.assign_retention_setting(combine_settings(map.get_retention_setting(), setting));
   });
 }
 
@@ -73,13 +84,12 @@ Task<> RetentionEnforcer::restore_longer_setting() {
   ClusterDirectory& directory = core_.context.directory;
   const RetentionSetting setting = core_.log.get_latest_retention();
   const auto lacks_setting = [setting](const ClusterMap& map) {
-    return map.retention && setting.duration > *map.retention && setting > map.get_retention_setting();
+    const RetentionSetting map_setting = map.get_retention_setting();
+    return map.retention && !map_setting.covers(setting) && !map_setting.keeps_lines_of(setting);
   };
   if (!lacks_setting(*directory.get_map()) || !directory.has_quorum()) co_return;
   (void)co_await directory.update_map([=](ClusterMap& map) {
-    if (!lacks_setting(map)) return;
-    map.retention = setting.duration;
-    map.retention_version = setting.version;
+    if (lacks_setting(map)) map.assign_retention_setting(select_longer_durations(map.get_retention_setting(), setting));
   });
 }
 
@@ -94,7 +104,7 @@ void RetentionEnforcer::observe_future_parts() {
   const BlockRange new_blocks{std::exchange(observations_.last_block, state.blocks.last) + 1, state.blocks.last};
   const TimePoint now = core_.context.get_time();
   // Bounds the number of observations while a clock stays wrong.
-  const Duration interval = core_.context.get_expected_retention() / kRetentionPrecision;
+  const Duration interval = core_.context.get_shortest_retention() / kRetentionPrecision;
   for (const LoggedPart& part : find_target_parts(state, new_blocks)) {
     if (part.max_insert_time_ns <= future_time_ns || times.lower_bound(part.blocks.last) != times.end()) continue;
     if (times.size() > 1 && now - std::next(times.rbegin())->second < interval) times.erase(std::prev(times.end()));
@@ -107,16 +117,7 @@ void RetentionEnforcer::observe_future_parts() {
 }
 
 std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<int64_t> peer_time_ns) const {
-  const NodeContext& context = core_.context;
-  const Duration retention = core_.get_retention().duration;
-  if (retention == 0s || context.directory.get_map()->is_expiry_suspended) return {};
-  const int64_t own_time_ns = context.runtime.get_unix_time_ns();
-  ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
-  for (const auto& [last_block, time] : core_.log.get_block_times()) {
-    if (context.get_time() - time < retention) break;
-    evidence.last_aged_block = last_block;
-  }
-  return select_expired_parts(core_.log.get_state().parts, retention, evidence);
+  return find_parts_past(core_, core_.get_retention().get_longest_duration(), peer_time_ns);
 }
 
 // A part whose keys cannot be read, or do not fit, stays until they have left the deduplication window.
@@ -126,12 +127,12 @@ Task<size_t> RetentionEnforcer::save_batch_keys(std::vector<LoggedPart> parts, T
   change.window_start_ns = time.min_time_ns - context.options.deduplication_time.count();
   ExpiredKeys kept_keys = core_.log.get_state().expired_keys;
   apply_key_change(kept_keys, change);
+  const Duration retention = core_.get_retention().get_longest_duration();
   for (size_t index = 0; index < parts.size(); ++index) {
     const LoggedPart& part = parts[index];
     // A time in the future came from a wrong clock, and would never leave the window.
     if (part.get_deleted_row_count() == 0 || part.max_insert_time_ns <= change.window_start_ns ||
-        part.max_insert_time_ns > time.max_time_ns ||
-        core_.get_retention().duration >= context.options.deduplication_time) {
+        part.max_insert_time_ns > time.max_time_ns || retention >= context.options.deduplication_time) {
       continue;
     }
     if (context.get_time() < key_retry_time_) co_return index;
@@ -177,7 +178,7 @@ Task<> RetentionEnforcer::drop_expired_parts() {
       context.statistics.expired += totals;
       spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,
                    totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,
-                   format_duration(retention.duration));
+                   format_duration(retention.get_longest_duration()));
     }
     co_return;
   }
@@ -210,9 +211,10 @@ Task<> RetentionEnforcer::drop_outdated_keys() {
 
 bool RetentionEnforcer::has_abandoned_stage() const {
   const NodeContext& context = core_.context;
-  const bool is_awaited = core_.log.get_state().deletion_log.is_pending() || core_.parts.lacks_space();
+  const bool is_awaited = core_.log.get_state().deletion_log.has_pending_request() || core_.parts.lacks_space();
   const Duration max_time = is_awaited ? kMaxAwaitedStageTime : kMaxStageTime;
-  return core_.parts.has_abandoned_stage(context.get_time() - std::min(context.get_expected_retention(), max_time));
+  return core_.parts.has_abandoned_stage(context.get_time() -
+                                         std::min(*context.list_expected_retentions().rbegin(), max_time));
 }
 
 // A timer must not delete a staged part, because its append may still be in flight. So an idle shard advances its log

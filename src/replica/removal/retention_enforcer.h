@@ -8,6 +8,11 @@
 
 namespace wintrail {
 
+// Returns the leading target parts that have passed `retention`, and none while the expiry is suspended. Without
+// `peer_time_ns`, the result is only a reason to ask a peer.
+std::span<const LoggedPart> find_parts_past(const ShardCore& core, Duration retention,
+                                            std::optional<int64_t> peer_time_ns);
+
 class RetentionEnforcer {
  public:
   RetentionEnforcer(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);

@@ -63,6 +63,15 @@ Task<Status> RowMasker::mask_without_confirmation(BlockRange blocks) {
   co_return status;
 }
 
+Task<Status> RowMasker::mask_expired_rows(BlockRange blocks, RetentionSetting retention,
+                                          const std::set<uint32_t>& tenant_slots) {
+  retention_ = std::move(retention);
+  expired_tenant_slots_ = &tenant_slots;
+  Status status = co_await prepare_scan();
+  if (status) status = co_await mask_blocks(blocks);
+  co_return status;
+}
+
 Task<Result<uint64_t>> RowMasker::mask_rows() {
   Status status = co_await prepare_scan();
   if (status) status = co_await mask_blocks(core_.log.get_state().blocks);
@@ -198,15 +207,19 @@ Task<Result<BlockNumber>> RowMasker::commit_batch(MaskBatch batch) {
     const auto lock = co_await core_.follower.lock_appends();
     remove_invalid_changes();
     if (batch.changes.empty() || !quorum_.is_staged(*proposal) || generation_ != core_.log.get_generation() ||
-        !core_.log.get_state().previous_replicas.empty() || !check_recovered_blocks()) {
+        !core_.log.get_state().previous_replicas.empty() || !check_recovered_blocks() || !check_retention()) {
       continue;
     }
-    const auto is_appended = co_await core_.follower.append_entry(
-        {.type = EntryType::kMaskRows, .part = proposal->part, .deletion = {{request_, batch.changes}}});
+    LogEntry entry{.type = EntryType::kMaskRows,
+                   .part = proposal->part,
+                   .deletion = {{request_, batch.changes}},
+                   .retention = retention_};
+    if (retention_) entry.deletion->expired_tenant_slots = *expired_tenant_slots_;
+    const auto is_appended = co_await core_.follower.append_entry(std::move(entry));
     if (!is_appended) co_return is_appended.get_error();
     if (!*is_appended) continue;
-    for (const MaskChange& change : batch.changes)
-      context.statistics.masked_row_count += change.new_row_count - change.old_row_count;
+    uint64_t& row_count = retention_ ? context.statistics.expired.row_count : context.statistics.masked_row_count;
+    for (const MaskChange& change : batch.changes) row_count += change.new_row_count - change.old_row_count;
     quorum_.announce_entries();
     break;
   }
@@ -234,8 +247,15 @@ Task<Status> RowMasker::wait_until_appendable(TimePoint deadline) {
     co_return make_error(ErrorCode::kReplicaLost, "shard {} lost its log during a deletion", core_.shard);
   }
   if (const Status status = check_recovered_blocks(); !status) co_return status;
+  if (const Status status = check_retention(); !status) co_return status;
   if (core_.context.get_time() < deadline) co_return core_.check_proposal();
   co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} could not append in time", core_.shard);
+}
+
+Status RowMasker::check_retention() const {
+  if (!retention_ || (retention_ == core_.get_retention() && !core_.context.directory.get_map()->is_expiry_suspended))
+    return Ok{};
+  return make_error(ErrorCode::kConflict, "the retention of shard {} changed during an expiry", core_.shard);
 }
 
 // From the deletion's first entry on, BranchRecovery appends no block that it may cover.

@@ -25,6 +25,10 @@ class RowMasker {
   Task<Result<uint64_t>> mask_rows();
   // Succeeds once two replicas have fsynced the masks of `blocks`. The deletion does not count as acknowledged.
   Task<Status> mask_without_confirmation(BlockRange blocks);
+  // For rows that have expired under `retention`, instead of a request. Fails with kConflict once that no longer
+  // applies.
+  // The selector must add the slots of those rows' tenants to `tenant_slots` before it yields them.
+  Task<Status> mask_expired_rows(BlockRange blocks, RetentionSetting retention, const std::set<uint32_t>& tenant_slots);
 
  private:
   // The new masks of consecutive parts, for one entry.
@@ -47,6 +51,7 @@ class RowMasker {
   Task<Status> confirm_deletion();
   Task<Status> wait_until_appendable(TimePoint deadline);
   Status check_recovered_blocks() const;
+  Status check_retention() const;
 
   ShardCore& core_;
   Quorum& quorum_;
@@ -54,6 +59,8 @@ class RowMasker {
   DeletionRequest request_;
   RowSelector select_rows_;
   std::optional<BlockNumber> last_selected_block_;
+  std::optional<RetentionSetting> retention_;
+  const std::set<uint32_t>* expired_tenant_slots_ = nullptr;
   const uint64_t generation_ = core_.log.get_generation();
 };
 

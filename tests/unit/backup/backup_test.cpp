@@ -169,13 +169,25 @@ TEST_F(BackupTest, RestoreExpiresNoLineUnlessItIsGivenARetention) {
   EXPECT_THAT(get_restore_error(), HasSubstr("--restore-retention"));
 }
 
+TEST_F(BackupTest, LinesPastATenantsRetentionSuspendTheExpiry) {
+  map_.tenant_retentions = {{"short", 7 * 24h}, {"long", 365 * 24h}};
+  for (const int age_days : {6, 8, 40}) {
+    set_part_age(age_days * 24h);
+    run_backup();
+    const ClusterMap map = select_backup({.location = location_}).map;
+    EXPECT_EQ(map.tenant_retentions, map_.tenant_retentions);
+    EXPECT_EQ(map.is_expiry_suspended, age_days > 7);
+  }
+  EXPECT_TRUE(select_backup({.location = location_, .retention = 90 * 24h}).map.is_expiry_suspended);
+}
+
 TEST_F(BackupTest, RestoredRetentionOutranksALogThatIsAheadOfTheMap) {
   state_.retention = {2, 24h};
   run_backup();
   EXPECT_EQ(select_backup({.location = location_}).map.get_retention_setting(), state_.retention);
   const ClusterMap map = select_backup({.location = location_, .retention = 90 * 24h}).map;
   EXPECT_EQ(map.retention, 90 * 24h);
-  EXPECT_GT(map.get_retention_setting(), state_.retention);
+  EXPECT_GT(map.retention_version, state_.retention.version);
 }
 
 TEST_F(BackupTest, NewerFormatsAreRefused) {

@@ -5,6 +5,7 @@
 #include "decoding.h"
 #include "replica/insert/insert_messages.h"
 #include "replica/routing/routing_messages.h"
+#include "shard_state/received_totals.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -171,6 +172,33 @@ class Gateway : public testing::Test {
   std::optional<IngestGateway> gateway;
   Duration latency{};
 };
+
+TEST_F(Gateway, PiecesShareTheBytesAndLinesOfTheirRequest) {
+  const std::string body = make_mixed_body(R"(,"service_name":"alias")") + "\n\n\n";
+  ASSERT_TRUE(insert_body(body));
+  ReceivedTotals totals;
+  for (const Attempt& attempt : attempts) {
+    for (const ShardBatch& batch : attempt.request.batches)
+      totals += {batch.get_piece(0).usage.received_byte_count, batch.get_piece(0).usage.line_count};
+  }
+  EXPECT_EQ(totals, (ReceivedTotals{body.size(), 20}));
+}
+
+TEST_F(Gateway, QuotaRefusesNewBatchesButNotTheRetryOfAPartlyStoredOne) {
+  change_map([](ClusterMap& map) { map.ingest_rates[""] = 1000; });
+  const std::string body = make_mixed_body() + make_line("s", 200'000);
+  failing_shard = ShardId(1);
+  ASSERT_TRUE(insert_body(body).get_error().is_outcome_unknown);
+  failing_shard.reset();
+  const size_t attempt_count = attempts.size();
+  const Error error = insert_body(make_line("s", 1)).get_error();
+  EXPECT_EQ(std::tuple(error.code, error.is_outcome_unknown, error.retry_after_seconds),
+            std::tuple(ErrorCode::kQuotaExceeded, false, 30U));
+  EXPECT_EQ(attempts.size(), attempt_count);
+  ASSERT_TRUE(insert_body(body));
+  EXPECT_EQ(stored_keys.size(), 2);
+  EXPECT_EQ(insert_body(body).get_error().code, ErrorCode::kQuotaExceeded);
+}
 
 TEST_F(Gateway, ReportsPositionsAndDuplicates) {
   EXPECT_THAT(insert_body(make_mixed_body(), "key")->positions,

@@ -45,6 +45,26 @@ TEST(DeletionFold, MergeMustLeaveOutExactlyTheMaskedRows) {
   EXPECT_FALSE(chain.get_state().deletion_log.is_pending());
 }
 
+TEST(DeletionFold, ExpiryIsNoRequestAndIsInvalidAfterALaterRetention) {
+  LogChain chain = extend_chain(make_empty_chain(), 2);
+  const std::vector<LoggedPart> parts = chain.get_state().parts;
+  const auto try_expire = [&](const LoggedPart& part) {
+    LogEntry entry = make_mask_entry(part);
+    entry.retention = {1, 2h, {{"a", 1h}}};
+    entry.deletion->expired_tenant_slots = {get_tenant_slot("a")};
+    return try_append(chain, entry);
+  };
+  ASSERT_TRUE(try_expire(parts[0]));
+  const DeletionLog& log = chain.get_state().deletion_log;
+  EXPECT_TRUE(log.is_pending() && !log.has_pending_request() && log.deletions.empty());
+  EXPECT_EQ(log.horizons.size(), 1);
+  EXPECT_EQ(log.tenant_mask_positions, (std::map<uint32_t, Position>{{get_tenant_slot("a"), log.last_position}}));
+  ASSERT_TRUE(try_append(chain, {.type = EntryType::kSetRetention, .retention = {{1, 2h, {{"a", 3h}}}}}));
+  EXPECT_FALSE(try_expire(parts[1]));
+  ASSERT_TRUE(try_append(chain, make_merge_entry({chain.get_state().parts.data(), 1}, 0)));
+  EXPECT_EQ(find_rewritten_position(chain.get_state()), log.last_position);
+}
+
 TEST(DeletionFold, RecordsStayBoundedAndHorizonsCoverEveryLaterMask) {
   SeededRandom random(1);
   LogChain chain = make_empty_chain();
