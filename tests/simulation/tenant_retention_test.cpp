@@ -110,6 +110,23 @@ TEST_F(TenantRetention, ReplicasStayActiveWhileTheyLoadAMask) {
   EXPECT_EQ(count_entries(EntryType::kMaskRows), 1);
 }
 
+TEST_F(TenantRetention, BacklogOfRewritesLeavesRoomForADeletion) {
+  options.tenant_retentions = {{"red", 2s}};
+  options.replica.max_mask_bytes = 400;
+  start_cluster();
+  cluster->disable_checks();
+  set_merges_paused(true);
+  for (int second = 0; second < 40; ++second) {
+    insert_block();
+    cluster->run_for(1s);
+  }
+  ASSERT_GT(std::ranges::count(list_shown_tenants(), "red"), 10);
+  delete_pieces(kNodeA, "blue", {PieceId(3)});
+  set_merges_paused(false);
+  cluster->run_for(20s);
+  EXPECT_THAT(list_shown_tenants(), testing::AllOf(testing::SizeIs(79), testing::Not(testing::Contains("red"))));
+}
+
 TEST_F(TenantRetention, FastClockOfOneNodeExpiresNothing) {
   options.tenant_retentions = {{"red", 1h}};
   start_cluster();

@@ -111,11 +111,14 @@ Task<Status> RowMasker::mask_blocks(BlockRange blocks) {
 }
 
 Task<Status> RowMasker::wait_for_rewrites() {
-  while (count_mask_bytes(core_.log.get_state()) > core_.context.options.max_mask_bytes) {
+  // The rewrites after a shortened retention can take days, and a deletion must still find room for its masks.
+  const uint64_t max_byte_count = core_.context.options.max_mask_bytes / (retention_ ? 2 : 1);
+  while (count_mask_bytes(core_.log.get_state()) > max_byte_count) {
     if (const Status status = core_.check_proposal(); !status) co_return status;
+    if (const Status status = check_retention(); !status) co_return status;
     if (core_.context.directory.get_map()->are_merges_paused) {
       co_return make_error(ErrorCode::kOverloaded, "shard {} has over {} bytes of masks, and merges are paused",
-                           core_.shard, core_.context.options.max_mask_bytes);
+                           core_.shard, max_byte_count);
     }
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
   }
