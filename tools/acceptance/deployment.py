@@ -191,7 +191,11 @@ class Deployment(SimulatedCluster):
     def wait_until_healthy(self, promise: str = "P3") -> None:
         """Waits until every replica is active and complete, and all three coordinators vote."""
         def is_healthy() -> bool:
-            return self.get_status().get("health") == "healthy" and sum(
+            status = self.get_status()
+            # It succeeds only once every node has returned, as an operator would wait for.
+            if any("resume-collection" in problem for problem in status.get("problems", [])):
+                self.run_client("admin", "resume-collection", "--yes")
+            return status.get("health") == "healthy" and sum(
                 1 for member in self.get_store_members() if member.get("leader") and not member.get("isLearner")) == 3
 
         seconds = poll_until(is_healthy, 60)

@@ -11,7 +11,7 @@ from typing import Callable, Iterator, Sequence
 from .deployment import Deployment
 from .model_client import ModelClient, run_model_clients
 from .record import Recorder
-from .tiering import TIERED_NODE_FLAGS, audit_objects, enable_tiering
+from .tiering import TIERED_NODE_FLAGS, audit_objects, enable_tiering, resume_object_work
 from .workload import Workload
 
 # Keeps the next fault away from a window's last requests, until they have either met the limit or missed it.
@@ -117,6 +117,7 @@ def run_faults(environment: Environment, cluster: Deployment, script: FaultScrip
             workload.start()
             time.sleep(4)
             script(FaultRun(environment, cluster, workload, recorder, random.Random(environment.seed)))
+            resume_object_work(cluster)
         workload.stop_and_audit()
         audit_objects(cluster, recorder)
         cluster.record_crashes()

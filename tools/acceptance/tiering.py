@@ -18,11 +18,17 @@ def enable_tiering(cluster: Deployment, recorder: Recorder) -> None:
         "admin", "set-tiering", f"file://{directory}", "--after", "2s", "--yes").returncode == 0, 30), 30)
 
 
+def resume_object_work(cluster: Deployment) -> None:
+    """A scenario may leave the merges paused, which stops uploads, or end after a give-up, which stops deletions."""
+    if "tiering" in cluster.get_status():
+        cluster.run_client("admin", "merges", "resume")
+        cluster.run_client("admin", "resume-collection", "--yes")
+
+
 def audit_objects(cluster: Deployment, recorder: Recorder) -> None:
     """Call after the final export, which has read every object. Does nothing without tiering."""
     if "tiering" not in cluster.get_status():
         return
-    cluster.run_client("admin", "merges", "resume")  # A pause also stops the uploads.
 
     def sum_metric(name: str) -> float:
         return sum(cluster.get_metric(index, f"wintrail_replica_{name}") for index in range(len(cluster.machines))
