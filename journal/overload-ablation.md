@@ -26,13 +26,13 @@ The commit "Add switches that turn each overload mechanism off" reads `WINTRAIL_
 | The flow of late handshakes | `small-gateways` | 0.27 | 0.02 | Kept |
 | Demotion of machines | `bad-machines` | 1.3 s | 4.4 s | Kept |
 | Demotion of a gateway | `slow-gateway` | 2.0 s | 12.5 s | Kept; see below |
-| `QueryCredits` | `query-flood` | 1.00 | 0.63 | Kept, and [extended](query-credits.md#pacing) |
+| `QueryCredits` | `query-flood` | 1.00 | 0.63 | Kept, and [extended](query-credits.md#shares-of-the-event-loop) |
 | `RetryBudget` for inserts | Seven scenarios | | Identical | **It earns nothing here.** No scenario has a shard that refuses for long, which is what it is for. |
 | `RetryBudget` for queries | `query-flood`; `other-host-query-flood` | 6,660; 121 failed attempts | 6,169; 52 | **It earns nothing here.** |
 
 † The larger batches ran on the new commit window.
 
-The `RetryBudget` was not deleted, because the delivery and the hedging of queries were being rewritten at the same time. It is the first candidate, now that a shard in an outage is refused without an attempt.
+The `RetryBudget` was [deleted later](#the-retry-budget).
 The simulator has no sockets, so the `DeferredPoller`, the refusal of a flood's queries and the closing of its connections were not measured. Neither were the memory budgets, which bound memory.
 
 So most mechanisms earn their place in some scenario, and the hope of replacing them with one was not met. Three of them limit the same uploads (link credit, class credit and the window), and only single removals were tried.
@@ -44,3 +44,27 @@ This was not run on separate machines again.
 
 After pieces began to share row batches, `slow-gateway` took 2.5 to 2.95 s with seeds 1 to 3. Neither the thresholds, the order of the queue nor the credits changed that by more than 0.1 s. A client can move only after its next response, so the
 last requests of a closing connection now count as resent, and are sealed at once: 1.6 to 1.8 s with seeds 1 to 4. Doing that for every request of a demoted gateway raised the later p99 to 1.7 s.
+
+## The retry budget
+
+Without it, no scenario of the load simulator got worse, but four unit tests did: it earned something where every replica refuses or is late, which no scenario has. It was also too generous when it mattered, because ten quiet
+seconds paid for 1,350 hedges at the start of a flood. Each of its uses now has a local rule without a history.
+
+| Case in the unit tests | With the budget | With nothing | Rule now | With it |
+|---|--:|--:|---|--:|
+| Resends of 250 pieces that every replica refuses | Under 350 | 4,191 | After a round of the replicas, one piece of a shard every 50 ms | Under 600, of which 500 are the first round |
+| Requests for 8,000 shard queries that every replica refuses | Under 9,600 | 24,000 | Another replica only if it has been prompt; at most 12 hedges in progress | Under 9,600 |
+| Hedges of 500 queries while all replies take 300 ms | Not run | 450, with the test of promptness | The same | At most 200 |
+| Refusals of 20 later pages in 20 s | Under 300 | 780, at a fixed 250 ms | A backoff of up to 4 s | Under 300 |
+
+With 32 hedges in progress, the last three had 9,608, 353 and 308; with 16, the third had 210. A hedge that helps ends within milliseconds, so that limit holds back only useless ones. A shard's outage no longer spends what other shards' retries need.
+
+## A general overload
+
+| Symptom on separate machines | Cause | Change |
+|---|---|---|
+| Gateways sent clients to equally overloaded ones | A loop that never sleeps reports seconds of delay: 9 and 13 s in a local run. A peer whose admission lets its loop sleep reports almost none. | A peer whose inserts have waited for credit in the last 5 s counts as slow. |
+| LZ4 took 3.4 cores of saturated gateways | It had the priority of decoding. | No compression while the loop is busy and a body waits for a core. |
+| Writers were handed over | Not reproduced there. Locally, two gateways demoted each other's machines, so every shard had two writers. | Beside a silent replica, a demotion moves no writer. With all replicas up, at most a fifth of the machines can still be demoted in an overload. |
+
+Unit tests cover these three. None was run on separate machines.

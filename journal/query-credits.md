@@ -49,6 +49,8 @@ shippers need fewer new connections; that was not measured. A flood from hundred
 
 ## Pacing
 
+**Superseded** by [the hosts' shares of the event loop](#shares-of-the-event-loop).
+
 The stress test sends 5,000 incident queries a second, from the inserts' address, to six nodes on two cores that answer about 500. Inserts had 7% of their goodput and took up to 36 s. A profile showed 80% of the CPU time in
 event loops and query threads. Credits return after 50 ms, so they stop limiting exactly when replies are late for lack of CPU: six gateways still start 30,000 shard requests a second.
 
@@ -79,3 +81,30 @@ this change.
 
 The trial costs some of the flood's protection. In one run each, side by side, the flood's longest acknowledgement was 2.9 s without a trial, 5.5 s with one of 300 ms, and 3.4 s with one of a second. All three miss 2.5 s.
 A flood delays the event loop, so its waiters reach 256 late. Pacing by the queries' own share of the loop's time would need no threshold, and is the next thing to try.
+
+## Shares of the event loop
+
+Pacing decided from the waiters, which it then kept waiting itself. So it either began late or outlasted its cause. The decision now rests on arrivals, which no throttle changes: each query is charged to its host at
+0.2 ms a credit, and the hosts' debts are repaid from the loop's time. That is the elapsed time while the loop has spare time, and otherwise its CPU time, so a loop that competes for its core shares out less. A query that
+arrives beyond a debt of 256 credits is excess. Excess queries go last, and while the loop has no spare time they run one at a time and keep their credits until their replies.
+
+The rows are single runs of the stress test's flood, shortened to 8 s, on a host at load averages of 60 to 290, where the same work took up to twice the CPU time from one run to the next. They show only large differences.
+
+| Version | Longest acknowledgement | Queries answered a second |
+|---|--:|--:|
+| Pacing | 2.8, 3.0 s | About 100 |
+| No pacing; query workers at nice 19 | 18 s | |
+| And credits expire only while the loop has spare time; also with only 32 credits then | 6.2; 6.6 s | |
+| The last one, at the usual nice value | 3.2 s | |
+| Credits never expire; 256, 64 or one while the loop is busy | 12.8, 1.7, 1.4 s | |
+| 32 or 64 credits that never expire, and tokens from a timer, which a late loop runs less often | 10.5, 13.1, 13.7 s | 220 to 260 |
+| The same with one query thread instead of four; with time slices of 600 µs for insert workers; with both | 7.3; 1.6; 6.4 s | 250; 710; 590 |
+| **Excess queries one at a time** | 1.6, 2.2, 2.8, 3.4 s | 300 to 540 |
+
+- **Wrong guess: that a lower thread priority would protect inserts.** At nice 19 the query workers still got 0.4 of the two cores, and inserts' threads waited ten times as long as they ran. Each node is a control group there, and
+  a commit needs dozens of wake-ups. Only fewer runnable threads helped.
+- **Wrong guess: that the lag of a timer measures the shortage.** The loop has a short time slice, so its timers stay nearly punctual while the workers wait.
+- **One query at a time for everybody** protects inserts as well, but would fail ordinary queries whenever inserts keep the loop busy.
+- **What remained was the first second.** There 1,350 of 3,000 shard requests were hedges, to replicas with cold caches, which the retry budget had saved up for. [They are now bounded otherwise.](overload-ablation.md#the-retry-budget)
+- **A flood below its share** still fills the replicas' cores: in `other-host-query-flood`, 28 queries of another host failed. Multiplying the rank by the host's queries in progress left 2, because the estimated cost ranks first.
+  Now one bit of the rank puts the cheap queries of hosts with 16 in progress into a flow of their own. None fails, and their p99 fell from 2,027 to 45 ms.

@@ -26,7 +26,10 @@ The final build passed three runs in a row at load averages of 101 to 129. Its l
 and 1.98, 1.12 and 1.07 s at 500 ms.
 
 On three nodes with 16 replicas each, fsyncs also queued for the 32 disk threads. With 128 threads, the longest acknowledgement at 300 ms
-fell from 2.56 to 1.92 s, in one run side by side. At 500 ms it was 27 and 23 s; that cause was not traced.
+fell from 2.56 to 1.92 s, in one run side by side. At 500 ms it was 27 and 23 s.
+
+A later trace of that case (14.9 s) showed acknowledgements steady at 2.0 to 2.4 s, until a busy host made each of the two nodes demote the other's machine for slow round trips. Every shard then had two writers, whose
+conflicts took the latency over 2.5 s, and the commit window held the load back. A demotion therefore no longer moves a writer while a replica is silent.
 
 ## Ways to save an fsync
 
