@@ -1,6 +1,5 @@
 // How pieces reach their writer, and how a standby takes over.
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -295,8 +294,7 @@ TEST_F(LossyStandbyLink, WithAShortDelayKeepsTheAcknowledgementLimit) {
 }
 
 TEST_F(LossyStandbyLink, WithALongerDelayKeepsTheAcknowledgementLimit) {
-  const Duration acknowledgement_time = measure_longest_acknowledgement(400ms);
-  EXPECT_KNOWN_BUG(EXPECT_LT(acknowledgement_time, 2500ms), "acknowledgement_time");
+  EXPECT_LT(measure_longest_acknowledgement(400ms), 2500ms);
 }
 
 TEST_F(InsertTransfer, StandbyTakesOverWithoutReadingAPart) {

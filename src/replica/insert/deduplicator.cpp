@@ -291,8 +291,11 @@ Task<Result<HeldKeys>> Deduplicator::collect_keys(std::vector<BlockRange> ranges
   if (core_.context.directory.get_map()->version < core_.log.get_state().map_version) {
     error = make_error(ErrorCode::kReplicaBehind, "this node's cluster map may not list every node that holds them");
   }
-  // Otherwise a broken link to a competing writer would cost a timeout for each of its blocks.
-  ReplicaSet holders = core_.order_by_responsiveness(core_.list_other_holders());
+  // A block that this replica lacks has a copy on the peer that did not write it, and the last peer writes least often.
+  // Otherwise a lossy or broken link to a competing writer would delay each of its blocks.
+  ReplicaSet holders = core_.list_other_holders();
+  std::reverse(holders.begin(), holders.begin() + std::ssize(core_.log.list_peers()));
+  holders = core_.order_by_responsiveness(std::move(holders));
   holders.insert(holders.begin(), core_.context.node);
   // A part may move to a node that has answered, from one that loses it before it is asked. So each is asked twice.
   for (size_t index = 0; index < 2 * holders.size() && !ranges.empty(); ++index) {
