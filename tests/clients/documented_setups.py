@@ -180,7 +180,7 @@ def start_pino(shipper: Shipper) -> WriteLines:
 
 def start_replay(shipper: Shipper, path: str, headers: dict[str, str], has_retry_limit: bool,
                  encode_batch: Callable[[list[str]], bytes]) -> WriteLines:
-    """Stands for a shipper that encodes a batch once, and repeats it after a transport error or a 5xx status.
+    """Stands for a shipper that encodes a batch once, and repeats it after a transport error, a 429 or a 5xx status.
 
     With `has_retry_limit`, it drops a batch after one retry, so that a short outage shows the loss.
     """
@@ -191,7 +191,8 @@ def start_replay(shipper: Shipper, path: str, headers: dict[str, str], has_retry
         with (suppress(OSError, http.client.HTTPException),
               closing(http.client.HTTPConnection("127.0.0.1", shipper.node_port, timeout=60)) as connection):
             connection.request("POST", path, body, headers)
-            return connection.getresponse().status < 500
+            status = connection.getresponse().status
+            return status < 500 and status != 429
         return False
 
     def send_batches() -> None:
