@@ -9,8 +9,9 @@ constexpr size_t kMaxImmediateCallCount = 3;
 constexpr uint64_t kFullOfferBytes = 512 << 10;
 // While writers are congested or late, a piece is held for this many flush periods after the next flush time.
 constexpr int kBusyHoldPeriods = 3;
-// A writer of many shards gets larger messages, or their batches would have few rows each.
-constexpr uint64_t kPushedBytesPerBatch = 64 << 10;
+// A writer of many shards gets larger messages, or their batches would have few rows each. A message also costs about
+// 0.1 ms in calls and wake-ups. See journal/cost-of-an-incident-line.md.
+constexpr uint64_t kPushedBytesPerBatch = 192 << 10;
 constexpr uint64_t kMaxMultiShardMessageBytes = 1 << 20;
 // A larger piece gains nothing from sharing a batch, and needs no copy if it has all rows of its client's batch.
 constexpr uint64_t kMaxSharingPieceBytes = 64 << 10;
