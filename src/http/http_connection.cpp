@@ -120,6 +120,7 @@ Task<> HttpConnection::read_sized_body(HttpParser& parser, size_t target_bytes, 
   std::optional<size_t> count;
   // A worker also takes the page faults of a new body.
   const auto read_input = [&] {
+    parser.allocate_body();
     const size_t missing_bytes = size - message.body.size();
     message.body.append(unparsed_, 0, missing_bytes);
     discard_input(missing_bytes);

@@ -87,6 +87,7 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
 
   size_t append_body(beast::string_view bytes) {
     reserve_body(get_message().body.size() + bytes.size());
+    allocate_body();
     get_message().body.append(bytes.data(), bytes.size());
     return bytes.size();
   }
@@ -142,7 +143,7 @@ void HttpParser::reserve_body(size_t byte_count) {
     reserved_bytes_ = std::clamp(2 * reserved_bytes_, byte_count, options_.max_body_bytes);
     if (options_.on_body_growth) options_.on_body_growth(reserved_bytes_);
   }
-  message_.body.reserve(reserved_bytes_ + kBodyPadding);
+  if (byte_count == 0) allocate_body();
 }
 
 std::unique_ptr<HttpParser> make_request_parser(HttpParserOptions options) {

@@ -45,8 +45,11 @@ class HttpParser {
   // Completes a response that is delimited by the end of the connection; does nothing for other messages.
   virtual void parse_end_of_input() = 0;
   void check_body_size(size_t byte_count) const;
-  // Makes the body's capacity at least `byte_count` + kBodyPadding.
+  // Accounts for a body of `byte_count` bytes. Unless that is 0, allocate_body must precede the first write.
   void reserve_body(size_t byte_count);
+  // Makes the body's capacity at least the reserved size plus kBodyPadding. It may run on a worker, and should if the
+  // event loop is busy: the first write to a huge page can take milliseconds.
+  void allocate_body() { message_.body.reserve(reserved_bytes_ + kBodyPadding); }
 
   HttpMessage& get_message() { return message_; }
 
