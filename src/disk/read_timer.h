@@ -13,7 +13,7 @@ class ReadTimer {
   ReadTimer& operator=(const ReadTimer&) = delete;
   ~ReadTimer();
 
-  // The age of the oldest timer, or 0.
+  // The age of the oldest timer, or 0, as of up to 10 ms ago.
   static Duration get_longest_time();
 };
 
