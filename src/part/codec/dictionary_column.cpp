@@ -35,7 +35,9 @@ void DictionaryColumn::mark_resolved() {
 }
 
 void DictionaryColumn::clear() {
-  dictionary_.clear();
+  // Consecutive granules differ widely, and growing a small table costs more than clearing this one.
+  constexpr size_t kMinExpectedSize = 4 * kQueueCapacity;
+  dictionary_.clear(std::max(dictionary_.size(), kMinExpectedSize));
   indexes_.clear();
   handle_indexes_.clear();
   first_handle_ += std::exchange(handle_count_, 0);

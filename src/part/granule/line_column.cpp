@@ -140,7 +140,7 @@ void LineEncoder::write_indexes(ByteBuffer& output, size_t row_count) const {
 
 void LineEncoder::clear() {
   first_handle_ += dictionary_.size();
-  dictionary_.clear();
+  if (dictionary_.size() > 0) dictionary_.clear(2 * dictionary_.size());
   indexes_.clear();
   line_counts_.clear();
 }
