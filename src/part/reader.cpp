@@ -126,9 +126,10 @@ struct PartReader::State {
     return filter;
   }
 
-  std::shared_ptr<const IndexPage> load_index_page(const IndexPageEntry& entry) const {
+  std::shared_ptr<const IndexPage> load_index_page(const IndexPageEntry& entry, auto on_miss) const {
     const PartCache::State::Key key{id, &entry - footer->index_pages.data()};
     if (auto cached = cache.find_value(key)) return std::static_pointer_cast<const IndexPage>(std::move(cached));
+    on_miss();
     auto page = std::make_shared<const IndexPage>(file, *footer, key.second);
     cache.insert_value(key, page, page->estimate_memory_bytes());
     return page;
@@ -155,13 +156,24 @@ struct PartReader::State {
       return is_listed(indexed) && (is_listed(with_substring) || !filter.id_substring->is_indexed(bounds));
     };
     const IdBounds part_bounds = decode_id_bounds(footer->trait_bits);
+    const auto is_needed = [&](const IndexPageEntry& entry) {
+      return overlaps_time_range(entry, filter) &&
+             (passes_index(entry.first_granule, entry.granule_count, part_bounds) ||
+              (filter.tenant && may_have_shared_granule(entry)));
+    };
     size_t run_count = 0;
+    bool has_prefetched = false;
     for (const IndexPageEntry& entry : entries) {
       if (run_count > filter.max_run_count) return;
-      if (!overlaps_time_range(entry, filter)) continue;
+      if (!is_needed(entry)) continue;
       const bool may_be_shared = filter.tenant && may_have_shared_granule(entry);
-      if (!may_be_shared && !passes_index(entry.first_granule, entry.granule_count, part_bounds)) continue;
-      const std::shared_ptr<const IndexPage> page = load_index_page(entry);
+      // Pages lie between the granules, so each takes a request to the disk.
+      const std::shared_ptr<const IndexPage> page = load_index_page(entry, [&] {
+        if (std::exchange(has_prefetched, true)) return;
+        for (const IndexPageEntry& next : std::span(&entry + 1, entries.data() + entries.size())) {
+          if (is_needed(next)) file.prefetch_bytes(next.range.offset, next.range.byte_count);
+        }
+      });
       const IndexPage::ServiceRows service_rows =
           filter.service ? page->find_service(*filter.service) : IndexPage::ServiceRows();
       for (const Granule& granule :
@@ -226,6 +238,31 @@ bool PartReader::may_have_id_tokens(std::span<const std::string> tokens) const {
 bool PartReader::may_have_id_substring(const IdSubstring& substring) const {
   return !substring.is_indexed(decode_id_bounds(state_->load_footer().trait_bits)) ||
          may_have_id_tokens({&substring.token, 1});
+}
+
+bool PartReader::prefetch_footer() const {
+  constexpr uint64_t kUsualFooterBytes = 8 << 10;
+  if (const std::scoped_lock lock(state_->footer_mutex); state_->footer) return false;
+  if (state_->cache.find_value({state_->id, PartCache::State::kFooterSlot})) return false;
+  const uint64_t byte_count = std::min(state_->file.get_size(), kUsualFooterBytes);
+  state_->file.prefetch_bytes(state_->file.get_size() - byte_count, byte_count);
+  return true;
+}
+
+void PartReader::prefetch_index() const {
+  constexpr uint64_t kMaxOutlierBytes = 256 << 10;
+  const Footer& footer = state_->load_footer();
+  for (uint32_t first_page = 0; const SegmentEntry& segment : footer.segments) {
+    const auto pages = std::span(footer.index_pages).subspan(first_page, segment.end_page - first_page);
+    for (const IndexPageEntry& page : pages) state_->file.prefetch_bytes(page.range.offset, page.range.byte_count);
+    // Late rows span much time, so a window usually cuts their granules. Those follow the previous segment's last page.
+    if (segment.is_outlying && first_page > 0 && !pages.empty()) {
+      const uint64_t offset = footer.index_pages[first_page - 1].range.offset;
+      if (const uint64_t byte_count = pages.back().range.offset - offset; byte_count - 1 < kMaxOutlierBytes)
+        state_->file.prefetch_bytes(offset, byte_count);
+    }
+    first_page = segment.end_page;
+  }
 }
 
 RowTraits PartReader::load_traits() const { return decode_traits(state_->load_footer().trait_bits); }

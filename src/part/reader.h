@@ -159,6 +159,10 @@ class PartReader {
   // tenant. It is far cheaper, above all in a small part that is asked often.
   bool may_have_id_tokens(std::span<const std::string> tokens) const;
   bool may_have_id_substring(const IdSubstring& substring) const;
+  // These two start reading from the disk what find_granules will need, so that the waits for many parts overlap. The
+  // first returns false if the footer has been read before. The second waits for the footer, and is for small parts.
+  bool prefetch_footer() const;
+  void prefetch_index() const;
   RowTraits load_traits() const;
   // Returns the entries of `tenant`, or null if the part has no histogram because it would be too large.
   std::shared_ptr<const TimeHistogram> load_time_histogram(std::string_view tenant = {}) const;

@@ -29,6 +29,7 @@ constexpr int64_t kCheckpointCostNs = 100'000'000;
 // A slice takes consecutive granules, which share their buckets and their prefetching, but leaves most to the others.
 constexpr size_t kMaxClaimedGranuleCount = 128;
 constexpr size_t kClaimsPerScope = 4;
+constexpr size_t kMaxPrefetchedPartCount = 64;
 
 class CountJob : public ScanJob {
  public:
@@ -284,6 +285,7 @@ class CountJob : public ScanJob {
       return;
     }
     const auto source = std::make_shared<OpenPart>(ScannedPart(context_, *scope.part));
+    if (!may_stop_early(scan_)) prefetch_cold_parts(source->part, counter.get_scanner().get_granule().get_slice());
     counter.set_scope(scope);
     if (counter.get_index_counter().count_from_histogram(source->part)) return;
     std::vector<GranuleMatch> matches = counter.get_scanner().find_candidate_granules(source->part, scope.time_range);
@@ -297,10 +299,37 @@ class CountJob : public ScanJob {
         !are_granules_in_stub(source->part.reader->get_file(), matches)) {
       source->rollups = source->part.reader->load_rollup_directory();
       std::vector<RollupMatches> groups = take_rollup_matches(*source->rollups, matches);
+      if (groups.size() > 1) counter.get_rollup_counter().prefetch_rollups(source->part, groups);
       const std::scoped_lock lock(queue_mutex_);
       for (RollupMatches& group : groups) pending_rollups_.push_back({scope, source, std::move(group)});
     }
     push_scope({scope, source, std::move(matches)});
+  }
+
+  // After a failover nothing is in the page cache, and each part would wait for the disk several times in a row.
+  void prefetch_cold_parts(const ScannedPart& current, Slice& slice) {
+    slice.current_part = current.logged.id;
+    if (current.logged.is_remote() || !current.reader->prefetch_footer()) return;
+    std::vector<const VisiblePart*> next_parts;
+    {
+      const std::scoped_lock lock(queue_mutex_);
+      for (auto scope = scopes_.rbegin(); scope != scopes_.rend() && next_parts.size() < kMaxPrefetchedPartCount;
+           ++scope) {
+        if (next_parts.empty() || next_parts.back() != scope->part) next_parts.push_back(scope->part);
+      }
+    }
+    std::vector<ScannedPart> small_parts;
+    if (is_unmerged(current.logged)) small_parts.push_back(current);
+    for (const VisiblePart* visible : next_parts) {
+      if (visible->part.is_remote() || &visible->part == &current.logged) continue;
+      slice.current_part = visible->part.id;
+      const ScannedPart part(context_, *visible);
+      if (part.reader->prefetch_footer() && is_unmerged(part.logged)) small_parts.push_back(part);
+    }
+    for (const ScannedPart& part : small_parts) {
+      slice.current_part = part.logged.id;
+      part.reader->prefetch_index();
+    }
   }
 
   void count_rollup(PendingRollup rollup, GranuleCounter& counter) {

@@ -1,6 +1,7 @@
 #include "query/shard/rollup_counter.h"
 
 #include <map>
+#include <numeric>
 
 #include "part/codec/radix_sort.h"
 #include "query/distribution.h"
@@ -63,6 +64,23 @@ bool RollupCounter::can_count(const PartScope& scope) const {
 bool RollupCounter::is_useful(const PartScope& scope) const {
   return scope.part->part.summary.format_version > kPartFormatVersion &&
          (query_.get_filter().requires_substring() || can_count(scope));
+}
+
+void RollupCounter::prefetch_rollups(const ScannedPart& part, std::span<const RollupMatches> groups) const {
+  const bool searches = !plan_.message_filters.empty();
+  const bool reads_keys = !searches && (!plan_.column_filters.empty() || !grouper_.is_in_index(part, nullptr));
+  for (const RollupMatches& group : groups) {
+    if (are_rollup_cells_cached(*part.reader, *group.rollup)) return;
+  }
+  for (const RollupMatches& group : groups) {
+    const auto prefetch_sections = [&](RollupSection first, RollupSection end) {
+      const auto sizes = group.rollup->section_sizes.begin();
+      if (const uint64_t byte_count = std::reduce(sizes + first, sizes + end, uint64_t{0}); byte_count > 0)
+        part.reader->get_file().prefetch_bytes(std::reduce(sizes, sizes + first, group.rollup->offset), byte_count);
+    };
+    prefetch_sections(kCellSection, searches ? kAggregateKeySection : kFragmentSection);
+    if (reads_keys) prefetch_sections(kAggregateKeySection, kRollupSectionCount);
+  }
 }
 
 const RollupCounter::KnownSlot& RollupCounter::classify_slot(MinuteSlot slot) {

@@ -43,6 +43,8 @@ class RollupCounter {
 
   // False if rollups can neither count the rows of `scope` nor rule any out.
   bool is_useful(const PartScope& scope) const;
+  // Starts reading from the disk what count_rollup will need, unless a query has recently read the rollups.
+  void prefetch_rollups(const ScannedPart& part, std::span<const RollupMatches> groups) const;
   // For the writer's time range, which must be that of `scope`.
   std::vector<RemainingScan> count_rollup(const ScannedPart& part, const PartScope& scope, RollupMatches candidates);
 

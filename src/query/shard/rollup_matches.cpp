@@ -15,6 +15,8 @@ bool lists_service(const RollupEntry& entry, uint32_t segment_index, std::string
          service_key <= entry.last_service;
 }
 
+DecodedCache::Key make_cell_key(const RollupEntry& entry) { return {DecodedCache::Kind::kRollupCells, 0, 0, entry.offset}; }
+
 }  // namespace
 
 const RollupEntry* find_rollup(const RollupDirectory& directory, uint32_t segment_index, std::string_view service_key) {
@@ -25,9 +27,13 @@ const RollupEntry* find_rollup(const RollupDirectory& directory, uint32_t segmen
   return next != directory.rollups.end() && lists_service(*next, segment_index, service_key) ? &*next : nullptr;
 }
 
+bool are_rollup_cells_cached(const CachingPartReader& part, const RollupEntry& entry) {
+  return part.decoded.find_value<RollupCells>(make_cell_key(entry)) != nullptr;
+}
+
 std::shared_ptr<const RollupCells> load_rollup_cells(const std::shared_ptr<const CachingPartReader>& part,
                                                      const RollupEntry& entry) {
-  const DecodedCache::Key key{DecodedCache::Kind::kRollupCells, 0, 0, entry.offset};
+  const DecodedCache::Key key = make_cell_key(entry);
   if (const auto* cached = part->decoded.find_value<RollupCells>(key)) return {part, cached};
   auto cells = std::make_shared<const RollupCells>(part->get_file(), entry);
   if (part->decoded.has_room()) part->decoded.insert_value(key, cells, cells->estimate_memory_bytes());

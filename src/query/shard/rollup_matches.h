@@ -10,6 +10,7 @@ namespace wintrail {
 const columnar::RollupEntry* find_rollup(const columnar::RollupDirectory& directory, uint32_t segment_index,
                                          std::string_view service_key);
 
+bool are_rollup_cells_cached(const CachingPartReader& part, const columnar::RollupEntry& entry);
 std::shared_ptr<const columnar::RollupCells> load_rollup_cells(const std::shared_ptr<const CachingPartReader>& part,
                                                                const columnar::RollupEntry& entry);
 
