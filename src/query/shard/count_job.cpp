@@ -80,12 +80,12 @@ class CountJob : public ScanJob {
       return std::nullopt;
     }
     if (!scopes_.empty() && !is_truncated_) {
-      cache_window(table_->encode_counts(), scopes_.back().part->part.blocks.first - 1);
+      cache_window(encode_counts(), scopes_.back().part->part.blocks.first - 1);
       checkpoint_cost_ns_ = cost_ns_ + kCheckpointCostNs;
       return std::nullopt;
     }
     is_truncated_ |= lists_label_names() && table_->get_series_count() >= get_max_label_name_count(context_);
-    std::string counts = table_->encode_counts();
+    std::string counts = encode_counts();
     return encode_result(window_ ? cache_window(std::move(counts), context_.snapshot->blocks.last) : std::move(counts));
   }
 
@@ -124,6 +124,11 @@ class CountJob : public ScanJob {
   }
   std::unique_ptr<SeriesTable> make_table() const {
     return std::make_unique<SeriesTable>(context_.memory, context_.is_cancelled, scan_.accumulation);
+  }
+
+  std::string encode_counts() {
+    std::string counts = table_->encode_counts();
+    return has_moved_rows_ ? apply_moved_rows(counts, scan_.accumulation, context_.is_cancelled) : std::move(counts);
   }
 
   SharedBytes encode_result(std::string counts) const {
@@ -337,6 +342,8 @@ class CountJob : public ScanJob {
     for (RemainingScan& remaining :
          counter.get_rollup_counter().count_rollup(rollup.source->part, rollup.scope, std::move(rollup.candidates))) {
       rollup.scope.time_range = remaining.time_range;
+      rollup.scope.row_source = remaining.row_source;
+      if (remaining.row_source != RowSource::kNone) has_moved_rows_ = true;
       push_scope({rollup.scope, rollup.source, std::move(remaining.matches), std::move(remaining.hints)});
     }
   }
@@ -362,6 +369,7 @@ class CountJob : public ScanJob {
   bool is_answer_cached_ = false;
   std::optional<WindowPlan> window_;
   std::atomic<bool> needs_restart_ = false;
+  std::atomic<bool> has_moved_rows_ = false;
   std::atomic<int64_t> cost_ns_ = 0;
   int64_t checkpoint_cost_ns_ = kCheckpointCostNs;
   bool is_cacheable_ = true;

@@ -29,7 +29,8 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
 
 void GranuleCounter::set_scope(const PartScope& scope) {
   blocks_ = scope.blocks.contains(scope.part->part.blocks) ? std::nullopt : std::optional(scope.blocks);
-  writer_.set_time_range(scope.time_range, scope.times.get());
+  writer_.set_time_range(scope.time_range, scope.times.get(), scope.row_source);
+  are_rows_moved_ = scope.row_source != RowSource::kNone;
   index_counter_.set_block_selection(blocks_.has_value());
 }
 
@@ -51,7 +52,9 @@ std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, c
       scan_.accumulation == Accumulation::kCount &&
       writer_.enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : index.min_timestamp_ns,
                                 is_one_run ? match.runs[0].max_timestamp_ns : index.max_timestamp_ns);
+  const uint64_t matched_count = slice_.statistics.matched_line_count;
   const std::optional<uint32_t> next_row = uses_cache ? count_through_cache(first_row) : count_decoded_rows(first_row);
+  if (are_rows_moved_) slice_.statistics.matched_line_count = matched_count;
   if (first_row == 0) scanner_.record_statistics();
   if (next_row) granule_.keep_decoded_columns();
   return next_row;

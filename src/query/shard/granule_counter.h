@@ -75,6 +75,7 @@ class GranuleCounter {
   IndexCounter index_counter_;
   RollupCounter rollup_counter_;
   LabelLister label_lister_;
+  bool are_rows_moved_ = false;
   std::optional<BlockRange> blocks_;  // Set if the scope has only some blocks of the part.
 
   // By row: the result of unwrap, or the size of the line. Empty if rows are only counted.

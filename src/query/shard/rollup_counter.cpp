@@ -27,6 +27,9 @@ constexpr uint64_t kCountCostNs = 5;
 // Each cut or undecided minute is scanned by itself. With more of them, that would decode a long run many times.
 constexpr size_t kMaxCutSlotCount = 2;
 constexpr size_t kMinRunsPerScannedSlot = 2;
+// With fewer, the granules of a part of each minute are most of them.
+constexpr size_t kMinRunsPerDividedSlot = 3;
+constexpr int64_t kMinuteNs = 60 * kSecondNs;
 constexpr int64_t kSampledMinuteCount = 4;
 constexpr size_t kMaxNameCount = 64;
 
@@ -94,17 +97,35 @@ const RollupCounter::KnownSlot& RollupCounter::classify_slot(MinuteSlot slot) {
   const SlotState state = min_ns > max_ns || !writer_.may_count_times(min_ns, max_ns) ? SlotState::kOutside
                           : writer_.enter_only_bucket(min_ns, max_ns)                 ? SlotState::kWhole
                                                                                       : SlotState::kCut;
-  return known = {slot, state, writer_.get_bucket()};
+  known = {.slot = slot, .state = state, .bucket = writer_.get_bucket()};
+  if (state == SlotState::kCut && may_move_rows_ && writer_.get_time_range().contains(min_ns, max_ns))
+    divide_slot(known, {min_ns, max_ns});
+  return known;
+}
+
+void RollupCounter::divide_slot(KnownSlot& known, TimeRange times) {
+  writer_.enter_bucket(times.min_ns);
+  const WindowBuckets::Bucket first = writer_.get_bucket();
+  writer_.enter_bucket(times.max_ns);
+  const WindowBuckets::Bucket last = writer_.get_bucket();
+  if (last.index != first.index + 1) return;
+  const bool is_first_shorter = first.max_ns - times.min_ns < times.max_ns - last.min_ns;
+  known.row_source = is_first_shorter ? RowSource::kNextBucket : RowSource::kPreviousBucket;
+  known.bucket = is_first_shorter ? last : first;
+  known.moved_times = is_first_shorter ? TimeRange{times.min_ns, first.max_ns} : TimeRange{last.min_ns, times.max_ns};
 }
 
 // Buckets are regular, so a few minutes stand for all.
 bool RollupCounter::has_whole_minute() {
+  const auto is_whole = [&](const KnownSlot& slot) {
+    return slot.state == SlotState::kWhole || slot.row_source != RowSource::kNone;
+  };
   const MinuteSlot first = find_minute_slot(std::max(writer_.get_time_range().min_ns, row_times_.min_ns));
   const MinuteSlot last = find_minute_slot(std::min(writer_.get_time_range().max_ns, row_times_.max_ns));
-  if (first == last) return classify_slot(first).state == SlotState::kWhole;
+  if (first == last) return is_whole(classify_slot(first));
   const MinuteSlot start = std::max<int64_t>(first, ((int64_t{first} + last) / 2) - kSampledMinuteCount) | 1;
   for (MinuteSlot slot = start; slot <= last && slot < start + (2 * kSampledMinuteCount); slot += 2) {
-    if (classify_slot(slot).state == SlotState::kWhole) return true;
+    if (is_whole(classify_slot(slot))) return true;
   }
   return false;
 }
@@ -285,6 +306,7 @@ void RollupCounter::select_counts(Service& service) {
       if (state == SlotState::kCut) cut_slots_.insert(count.slot);
       service.has_undecided_slot |= state == SlotState::kWhole;
     }
+    service.has_undecided_count |= is_undecided;
     counts_[end++] = count;
   }
   service.end_count = end;
@@ -304,8 +326,13 @@ void RollupCounter::count_service(Service& service) {
                           ((service.has_undecided_slot || cut_slots_.size() > kMaxCutSlotCount) &&
                            scanned_slots.size() * kMinRunsPerScannedSlot > service.runs.size());
   if (service.is_undecided) return;
+  service.moves_rows = may_move_rows_ && !service.has_undecided_count &&
+                       scanned_slots.size() * kMinRunsPerDividedSlot <= service.runs.size();
   if (!scanned_slots.empty()) {
-    const auto is_scanned = [&](MinuteSlot slot) { return std::ranges::binary_search(scanned_slots, slot); };
+    const auto is_scanned = [&](MinuteSlot slot) {
+      return !(service.moves_rows && classify_slot(slot).row_source != RowSource::kNone) &&
+             std::ranges::binary_search(scanned_slots, slot);
+    };
     service.end_count -= std::ranges::remove_if(counts, is_scanned, &TupleCount::slot).size();
   }
   if (service.first_count == service.end_count) return;
@@ -383,7 +410,7 @@ void RollupCounter::add_samples(const Service& service) {
 
 std::vector<RemainingScan> RollupCounter::list_remaining_scans(std::span<const GranuleMatch> matches) {
   // By slot. Undecided services have no slot.
-  std::map<std::optional<MinuteSlot>, std::vector<SelectedRun>> runs_by_slot;
+  std::map<std::pair<std::optional<MinuteSlot>, RowSource>, std::vector<SelectedRun>> runs_by_slot;
   for (const Service& service : services_) {
     if (!service.is_undecided && get_scanned_slots(service).empty()) continue;
     const bool is_unknown = cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1];
@@ -397,15 +424,24 @@ std::vector<RemainingScan> RollupCounter::list_remaining_scans(std::span<const G
         continue;
       }
       const std::span<const MinuteSlot> slots = get_scanned_slots(service);
-      for (auto slot = std::ranges::lower_bound(slots, first_slot); slot != slots.end() && *slot <= last_slot; ++slot)
-        runs_by_slot[*slot].push_back(selected);
+      for (auto slot = std::ranges::lower_bound(slots, first_slot); slot != slots.end() && *slot <= last_slot; ++slot) {
+        const KnownSlot& known = classify_slot(*slot);
+        const RowSource source = service.moves_rows ? known.row_source : RowSource::kNone;
+        if (source == RowSource::kNone ||
+            known.moved_times.overlaps(selected.run->min_timestamp_ns, selected.run->max_timestamp_ns)) {
+          runs_by_slot[{*slot, source}].push_back(selected);
+        }
+      }
     }
   }
   std::vector<RemainingScan> scans;
-  for (auto& [slot, runs] : runs_by_slot) {
+  for (auto& [key, runs] : runs_by_slot) {
+    const auto [slot, source] = key;
     RemainingScan& scan =
-        scans.emplace_back(writer_.get_time_range(), std::vector<GranuleMatch>(), cell_matches_.hints);
-    if (slot) {
+        scans.emplace_back(writer_.get_time_range(), std::vector<GranuleMatch>(), cell_matches_.hints, source);
+    if (source != RowSource::kNone) {
+      scan.time_range = classify_slot(*slot).moved_times;
+    } else if (slot) {
       const SlotTimes times = get_slot_times(*slot);
       scan.time_range = {std::max(scan.time_range.min_ns, times.min_ns),
                          std::min(scan.time_range.max_ns, times.max_ns)};
@@ -432,8 +468,17 @@ std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, 
     row_times_ = {segment.min_timestamp_ns, segment.max_timestamp_ns};
   }
   known_slots_.fill({});
-  const bool counts_rows = can_count(scope) && has_whole_minute();
   const bool searches = !plan_.message_filters.empty();
+  const auto is_short = [](const GranuleMatch& match) {
+    const ServiceRun& run = match.runs[0];
+    return match.granule->runs.size() == 1 &&
+           __int128{run.max_timestamp_ns} - run.min_timestamp_ns < kMinuteNs / kMinRunsPerDividedSlot;
+  };
+  // The index alone counts a short granule as cheaply.
+  may_move_rows_ = can_move_rows(scan_) && !scope.times && can_count(scope) &&
+                   (searches || !plan_.column_filters.empty() || !grouper_.is_in_index(part, nullptr)) &&
+                   2 * std::ranges::count_if(candidates.matches, is_short) > std::ssize(candidates.matches);
+  const bool counts_rows = can_count(scope) && has_whole_minute();
   if ((!counts_rows && !query_.get_filter().requires_substring()) ||
       (searches && !entry.has_section(kFragmentSection)) || !select_runs(part, candidates)) {
     return {{writer_.get_time_range(), std::move(candidates.matches)}};

@@ -33,6 +33,7 @@ struct RemainingScan {
   TimeRange time_range;
   std::vector<GranuleMatch> matches;
   SearchHints hints;
+  RowSource row_source = RowSource::kNone;
 };
 
 class RollupCounter {
@@ -53,7 +54,10 @@ class RollupCounter {
   struct KnownSlot {
     columnar::MinuteSlot slot = INT32_MIN;
     SlotState state = SlotState::kOutside;
+    // If two buckets divide a cut slot, this is set, and `bucket` has more of it. The rows of `moved_times` move.
+    RowSource row_source = RowSource::kNone;
     WindowBuckets::Bucket bucket;
+    TimeRange moved_times;
   };
   struct SelectedRun {
     const ServiceRun* run = nullptr;
@@ -70,8 +74,10 @@ class RollupCounter {
     uint32_t end_count = 0;
     uint32_t first_scanned_slot = 0;  // Of scanned_slots_.
     uint32_t end_scanned_slot = 0;
-    bool has_undecided_slot = false;
-    bool is_undecided = false;  // All of its rows that may match are scanned.
+    bool has_undecided_slot = false;   // That is not cut.
+    bool has_undecided_count = false;  // In any slot.
+    bool moves_rows = false;           // In the slots that have a row source.
+    bool is_undecided = false;         // All of its rows that may match are scanned.
   };
   // Of the tuples' granule.
   struct TupleResults {
@@ -81,7 +87,9 @@ class RollupCounter {
   };
 
   bool can_count(const PartScope& scope) const;
+  // One whose rows may move counts too.
   bool has_whole_minute();
+  void divide_slot(KnownSlot& known, TimeRange times);
   bool select_runs(const ScannedPart& part, const RollupMatches& candidates);
   void list_services(const ScannedPart& part, std::span<const GranuleMatch> matches);
   const KnownSlot& classify_slot(columnar::MinuteSlot slot);
@@ -108,6 +116,7 @@ class RollupCounter {
 
   // Of the current rollup.
   TimeRange row_times_;  // Of its time segment.
+  bool may_move_rows_ = false;
   std::array<KnownSlot, 256> known_slots_;
   std::vector<SelectedRun> runs_;
   std::vector<Service> services_;

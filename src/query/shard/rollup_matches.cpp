@@ -15,7 +15,9 @@ bool lists_service(const RollupEntry& entry, uint32_t segment_index, std::string
          service_key <= entry.last_service;
 }
 
-DecodedCache::Key make_cell_key(const RollupEntry& entry) { return {DecodedCache::Kind::kRollupCells, 0, 0, entry.offset}; }
+DecodedCache::Key make_cell_key(const RollupEntry& entry) {
+  return {DecodedCache::Kind::kRollupCells, 0, 0, entry.offset};
+}
 
 }  // namespace
 

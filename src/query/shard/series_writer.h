@@ -22,7 +22,8 @@ class SeriesWriter {
   // The time range of the rows that are being counted.
   TimeRange get_time_range() const { return time_range_; }
   // With `times`, which must outlive the calls that follow, what is added to a bucket outside them is dropped.
-  void set_time_range(TimeRange time_range, const TimeRanges* times) {
+  void set_time_range(TimeRange time_range, const TimeRanges* times, RowSource row_source) {
+    bucket_offset_ = get_moved_bucket_offset(row_source);
     time_range_ = time_range;
     times_ = times;
     check_bucket();
@@ -119,12 +120,12 @@ class SeriesWriter {
   // These three are for a group whose series has been found.
   void add_count(uint32_t group, uint64_t count) {
     slice_.add_cost(kCellCostNs);
-    if (is_bucket_counted_) table_.add_count(groups_[group].series, {bucket_.index, count});
+    if (is_bucket_counted_) table_.add_count(groups_[group].series, {bucket_.index + bucket_offset_, count});
     if (recording_) record_count(groups_[group].series, count);
   }
   void add_values(uint32_t group, std::span<const double> values, std::span<const SampleKey> keys) {
     slice_.add_cost(kCellCostNs);
-    if (is_bucket_counted_) table_.add_values(groups_[group].series, bucket_.index, values, keys);
+    if (is_bucket_counted_) table_.add_values(groups_[group].series, bucket_.index + bucket_offset_, values, keys);
   }
   void add_distribution(uint32_t group, const Distribution& distribution) {
     slice_.add_cost(kCellCostNs);
@@ -167,6 +168,7 @@ class SeriesWriter {
   TimeRange time_range_;
   const TimeRanges* times_ = nullptr;
   bool is_bucket_counted_ = true;
+  uint64_t bucket_offset_ = 0;  // Of scanned rows. Those that move are never recorded.
   Slice& slice_;
   SeriesTable& table_;
   WindowBuckets::Bucket bucket_;

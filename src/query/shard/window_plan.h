@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "query/shard/cached_results.h"
+#include "query/shard/moved_rows.h"
 #include "query/shard/open_granule.h"
 
 namespace wintrail {
@@ -26,6 +27,7 @@ struct PartScope {
   BlockRange blocks = kAllBlocks;
   // If set, only the rows of these times count. Each range is made of whole buckets.
   std::shared_ptr<const TimeRanges> times;
+  RowSource row_source = RowSource::kNone;
 };
 
 struct WindowPlan {

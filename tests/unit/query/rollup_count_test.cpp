@@ -85,6 +85,45 @@ TEST_P(RollupCountTest, CountsByKeysOfFewValuesDecodeNothing) {
   }
 }
 
+TEST(DividedMinuteTest, OnlyTheShorterSideOfEachMinuteIsScanned) {
+  constexpr size_t kRowCount = 300'000;
+  constexpr int64_t kLengthNs = 4 * kMinuteNs;
+  SeededRandom random(1);
+  std::vector<TestRow> rows(kRowCount);
+  for (TestRow& row : rows) {
+    // A rare route is only on one side of some minutes.
+    const std::string route = fmt::format("/{}", random.draw_bool(0.00002) ? 9 : random.draw_index(3));
+    row = {kStartNs + static_cast<int64_t>(random.draw_index(kLengthNs) / 1'000'000 * 1'000'000),
+           random.draw_bool(0.01) ? "small" : "busy", "info",
+           fmt::format(R"({{"route":"{}","took":{}}})", route, random.draw_index(50))};
+  }
+  for (const uint64_t cache_bytes : {0, 48 << 20}) {
+    TestShard shard({.count_cache_bytes = cache_bytes});
+    shard.insert_rows({rows.begin(), rows.begin() + (kRowCount / 2)});
+    shard.insert_rows({rows.begin() + (kRowCount / 2), rows.end()});
+    shard.merge_all_parts();
+    for (const Duration offset : {Duration(1ms), Duration(7321ms), Duration(30s), Duration(55s)}) {
+      const int64_t start_ns = kStartNs - kMinuteNs + offset.count();
+      for (CountScan scan :
+           {CountScan{"{} | json | took > 5", {}, 1min, 1min, {.names = {"route", "service"}}},
+            CountScan{"{} |= `route`", {}, 1min, 2min}, CountScan{"{} | json", {}, 1min, 90s, {.names = {"route"}}},
+            CountScan{.query = "{} | json | unwrap took",
+                      .step = 1min,
+                      .range = 1min,
+                      .labels = {.names = {"route"}},
+                      .accumulation = Accumulation::kDistribution}}) {
+        SCOPED_TRACE(fmt::format("{} at {} ns", scan.query, offset.count()));
+        scan.time_range = {start_ns + 1, start_ns + kLengthNs + scan.range.count()};
+        const uint64_t old_count = shard.decoded_row_count;
+        EXPECT_TRUE(shard.run_scan(scan) == shard.compute_expected(scan));
+        if (cache_bytes > 0 || scan.range == 90s) continue;
+        EXPECT_LT(shard.decoded_row_count - old_count, kRowCount * (offset == 30s ? 0.75 : 0.4));
+        EXPECT_LE(shard.statistics.matched_line_count, kRowCount);
+      }
+    }
+  }
+}
+
 TEST_P(RollupCountTest, PercentilesAndVolumesDecodeNothing) {
   for (CountScan scan : {make_scan("{service=`json`} | json | unwrap took", {"level"}),
                          make_scan("{service=`logfmt`} | logfmt | unwrap duration(took)", {})}) {

@@ -545,6 +545,35 @@ TEST(ScanPropertyTest, RepeatedIdLookupsAgreeWithTheStages) {
   }
 }
 
+// One service has several granules in each minute, and every step cuts a minute.
+TEST(ScanPropertyTest, DividedMinutesAgreeWithTheStages) {
+  for (uint64_t seed = 1; seed <= 5 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    ScanGenerator generator(seed, /*has_edge_cases=*/seed == 5);
+    generator.has_few_durations = true;
+    SeededRandom& random = generator.random;
+    TestShard shard({.count_cache_bytes = seed % 2 == 0 ? 0 : uint64_t{48} << 20});
+    const std::vector<TestRow> samples = generator.draw_block(kStartNs);
+    for (int64_t block = 0; block < 2; ++block) {
+      std::vector<TestRow> rows(40'000);
+      for (TestRow& row : rows) {
+        row = samples[random.draw_index(samples.size())];
+        row.timestamp_ns = kStartNs + (block * kMinuteNs) + generator.draw_time(kMinuteNs);
+        if (random.draw_bool(0.9)) row.service = "api";
+      }
+      shard.insert_rows(std::move(rows));
+    }
+    shard.merge_all_parts();
+    for (int index = 0; index < 12; ++index) {
+      CountScan scan = generator.draw_minute_scan();
+      const int64_t start_ns = kStartNs - generator.draw_time(kMinuteNs);
+      scan.step = scan.range = 1min;
+      scan.time_range = {start_ns + 1, start_ns + (3 * kMinuteNs)};
+      check_count_scan(shard, scan, "");
+    }
+  }
+}
+
 TEST(ScanPropertyTest, CountsFromRollupsAgreeWithTheStages) {
   size_t undecoded_count = 0;
   for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) undecoded_count += check_rollup_seed(seed);
