@@ -45,6 +45,10 @@ took any later version for its record, although that may be an earlier, shorter 
 - **"An expiry need not name its tenants, since it moves no cursor."** An independent tester (a model) read that `tenant_mask_positions` is also how a query of several rounds notices removed lines, so
   [bug-expiry-during-read.md](bug-expiry-during-read.md) would have returned. The entry now lists the tenants' slots.
 - **"Masks are rare."** While a replica loaded a new mask, its status was `lost` for some milliseconds. Seed 3498 showed a temporary replica that began to copy the history because of that. With deletions it had never been seen.
+  The first fix called it active during any load, and seed 9774 then showed an active replica that had refused reads for 12 s. It now counts as active for half a second.
+- **"A deletion is pending only briefly."** While one was, a replica deleted no unlogged file unless its newest entry was known to be durable on two replicas. Under continuous expiry the third replica was always one entry behind, and
+  kept 300 files (seed 5321). Each mask file now has the position at which the need for it ended, like any other unlogged file.
+- The expiry shared the limit of mask files with deletions, so days of rewrites after a shortening would have blocked their acknowledgement. A reviewer (a model) saw it. The expiry now waits at half the limit.
 - A preview waited five minutes for a lost message (seeds 1228, 1272 and 2198). The limit is now 30 s, and a replica keeps what it has read.
 
 ## Not done

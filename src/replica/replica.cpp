@@ -186,6 +186,8 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     if (fetcher_.is_postponed(missing.part)) status.postponed_byte_count += byte_count;
   }
   if (detail == StatusDetail::kFiles) status.files = core_.parts.list_files();
+  const bool is_loading_masks =
+      log.get_phase() == ReplicaPhase::kActive && state.deletion_log.is_pending() && core_.masks.is_loading_briefly();
   if (const auto snapshot = log.get_phase() == ReplicaPhase::kActive ? snapshots_.get_snapshot() : Error{}) {
     status.state = ReplicaState::kActive;
     status.position = (*snapshot)->position;
@@ -194,7 +196,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     if (detail != StatusDetail::kSummary) {
       for (const VisiblePart& visible : (*snapshot)->parts) status.parts.push_back(visible.part);
     }
-  } else if (const auto point = is_loading_masks() ? snapshots_.find_visible_point() : Error{}) {
+  } else if (const auto point = is_loading_masks ? snapshots_.find_visible_point() : Error{}) {
     // Reads wait for the load. As a lost replica, it would make a temporary one copy the history at each expiry.
     status.state = ReplicaState::kActive;
     status.position = point->position;
@@ -208,11 +210,6 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     status.state = ReplicaState::kLost;
   }
   return status;
-}
-
-bool Replica::is_loading_masks() const {
-  return core_.log.get_phase() == ReplicaPhase::kActive && !core_.masks.has_target_masks() &&
-         core_.masks.get_problem().empty();
 }
 
 TierStatus Replica::get_tier_status() const {

@@ -57,7 +57,6 @@ class Replica {
   Task<Result<EpochPosition>> open_files();
   Task<> finish_rebuilds();
   std::string describe_problem() const;
-  bool is_loading_masks() const;
   TierStatus get_tier_status() const;
 
   std::shared_ptr<NodeContext> context_;

@@ -127,6 +127,20 @@ TEST_F(TenantRetention, BacklogOfRewritesLeavesRoomForADeletion) {
   EXPECT_THAT(list_shown_tenants(), testing::AllOf(testing::SizeIs(79), testing::Not(testing::Contains("red"))));
 }
 
+TEST_F(TenantRetention, ContinuousExpiryDoesNotHoldBackTheDeletionOfFiles) {
+  options.tenant_retentions = {{"red", 2s}};
+  options.tiering_age = 200ms;
+  start_cluster();
+  for (int second = 0; second < 60; ++second) {
+    insert_block();
+    cluster->run_for(1s);
+    for (const NodeId node : cluster->get_nodes()) {
+      const auto status = cluster->get_replica_status(node, {}, StatusDetail::kFiles);
+      ASSERT_LT(std::ranges::count(status->files, false, &PartFileStatus::is_logged), 25) << "node " << node.value;
+    }
+  }
+}
+
 TEST_F(TenantRetention, FastClockOfOneNodeExpiresNothing) {
   options.tenant_retentions = {{"red", 1h}};
   start_cluster();

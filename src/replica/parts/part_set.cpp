@@ -20,9 +20,7 @@ constexpr BlockNumber kMaxBlock{std::numeric_limits<uint64_t>::max()};
 
 void PartSet::on_entry_applied(const LogEntry& entry) {
   if (entry.type == EntryType::kMaskRows) update_masked_parts(entry);
-  if (entry.type != EntryType::kCreatePart && log_.get_state().deletion_log.is_pending()) {
-    mask_release_position_ = log_.get_position();
-  }
+  if (entry.type != EntryType::kCreatePart) update_needed_masks();
   if (entry.type == EntryType::kReplaceLostPart) {
     demote_parts(entry.part.blocks);
     // A copy that has just become an abandoned part may have a mask.
@@ -51,7 +49,7 @@ void PartSet::on_state_replaced(const std::vector<LoggedPart>& superseded_parts)
     if (!promote_unlogged_part(part)) missing_.emplace(part.blocks.first, MissingPart{part});
   }
   cleanups_.push_back({log_.get_position(), {BlockNumber(0), state.blocks.first - 1}});
-  mask_release_position_ = state.deletion_log.is_pending() ? log_.get_position() : Position(0);
+  update_needed_masks();
   masks_changed_.notify_all();
   record_change();
 }
@@ -353,6 +351,16 @@ void PartSet::update_masked_parts(const LogEntry& entry) {
   masks_changed_.notify_all();
 }
 
+// A mask file outlives the entry that ends the need for it, until a rollback can no longer undo that entry.
+void PartSet::update_needed_masks() {
+  for (const auto& [id, mask] : needed_masks_) {
+    if (const auto file = unlogged_.find(id); file != unlogged_.end() && file->second.last_position)
+      file->second.last_position = std::max(*file->second.last_position, log_.get_position());
+  }
+  const ShardState& state = log_.get_state();
+  needed_masks_ = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
+}
+
 bool PartSet::remove_older_version(const LoggedPart& part) {
   const auto held = logged_.find(part.blocks);
   if (held == logged_.end()) return true;
@@ -397,9 +405,8 @@ void PartSet::remove_covered_parts(const Cleanup& cleanup) {
 }
 
 void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position) {
-  if (gc_position < mask_release_position_) return;
   const ShardState& state = log_.get_state();
-  auto needed_files = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
+  auto needed_files = needed_masks_;
   for (const LoggedPart& lost : state.lost_parts) needed_files.emplace(lost.id, lost);
   const std::vector<LoggedPart> branch_parts = log_.get_branches().list_branch_parts();
   for (const LoggedPart& part : branch_parts) needed_files.emplace(part.id, part);

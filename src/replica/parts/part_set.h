@@ -145,6 +145,7 @@ class PartSet : public LogObserver {
   void demote_quarantined_part(PartId id);
   void erase_missing_parts(BlockRange range);
   void update_masked_parts(const LogEntry& entry);
+  void update_needed_masks();
   // Returns false if a held part with the same blocks is no older than `part`.
   bool remove_older_version(const LoggedPart& part);
   HeldParts::iterator delete_part(HeldParts::iterator held);
@@ -156,8 +157,8 @@ class PartSet : public LogObserver {
   const ShardLog& log_;
   Signal& changed_;
   Signal masks_changed_;
-  // Of the last entry that may have ended the need for a mask file.
-  Position mask_release_position_;
+  // The mask files of the target parts.
+  std::map<PartId, LoggedPart> needed_masks_;
   HeldParts logged_;
   std::map<PartId, BlockRange> logged_ranges_;
   std::map<PartId, UnloggedPart> unlogged_;

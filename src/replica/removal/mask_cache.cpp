@@ -7,6 +7,8 @@
 namespace wintrail {
 namespace {
 
+// Half of a read's default timeout.
+constexpr Duration kMaxBriefLoadTime = 500ms;
 constexpr char kMaskFormatVersion = 2;
 // Keeps is_mask_file from reading a large part into memory.
 constexpr uint64_t kMaxInspectedBytes = uint64_t{32} << 20;
@@ -68,6 +70,11 @@ bool MaskCache::has_target_masks() const {
                              [this](const auto& file) { return files_.contains(file.first); });
 }
 
+bool MaskCache::is_loading_briefly() const {
+  return problem_.empty() && !has_target_masks() &&
+         (!load_start_time_ || core_.context.get_time() < *load_start_time_ + kMaxBriefLoadTime);
+}
+
 Task<Error> MaskCache::explain_missing_mask(LoggedPart part, Error error) {
   const auto bytes = co_await serve_read(part.mask->file_id);
   co_return !bytes && bytes.get_error().code == ErrorCode::kDiskFailure ? bytes.get_error() : error;
@@ -97,7 +104,9 @@ Task<> MaskCache::load_needed_files() {
     std::string problem;
     for (const auto& [id, file] : needed_files) {
       if (files_.contains(id) && !is_scrub_due) continue;
+      load_start_time_ = core_.context.get_time();
       const Status status = co_await load_file(file);
+      load_start_time_.reset();
       if (!status) problem = fmt::format("cannot obtain mask file {:016x}: {}", id, status.get_error().message);
     }
     problem_ = has_target_masks() ? "" : problem;

@@ -37,6 +37,8 @@ class MaskCache {
   // Why the masks of the target parts are not all loaded; empty if they are, or if no attempt has failed.
   const std::string& get_problem() const { return problem_; }
   bool has_target_masks() const;
+  // True if a mask of a target part is not loaded yet, but a read can expect it in time.
+  bool is_loading_briefly() const;
   // `error` is that of attach_masks for `part`. Yields the read error instead if the disk fails on the mask file.
   Task<Error> explain_missing_mask(LoggedPart part, Error error);
 
@@ -59,6 +61,7 @@ class MaskCache {
   ShardCore& core_;
   std::map<PartId, std::shared_ptr<const LoadedFile>> files_;
   std::string problem_;
+  std::optional<TimePoint> load_start_time_;
   TaskScope tasks_;
 };
 
