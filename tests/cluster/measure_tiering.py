@@ -112,8 +112,8 @@ def measure_load(cluster, report_path, arguments, has_old_queries):
             executor.submit(send_old_queries)
         try:
             subprocess.run([f"{WINTRAIL}-bench", "run", "--cluster-dir", cluster.directory, "--rate", arguments.rate,
-                            "--query-rate", "100", "--duration", arguments.duration, "--senders", "100", "--json",
-                            report_path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, check=True)
+                            "--query-rate", arguments.query_rate, "--duration", arguments.duration, "--senders", "100",
+                            "--json", report_path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, check=True)
         finally:
             is_stopped.set()
     return json.loads(report_path.read_text())["latencies"]
@@ -129,13 +129,14 @@ def measure_isolation(cluster, relay, report_path, arguments):
     for name, (without_queries, with_queries) in latencies.items():
         if without_queries and with_queries:
             ratio = statistics.median(with_queries) / statistics.median(without_queries)
-            print(f"{name}: p99 in ms {without_queries} without, {with_queries} with; ratio {ratio:.2f}")
+            print(f"{name}: p99 ms {without_queries} without, {with_queries} with; ratio {ratio:.2f}")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parts", type=int, default=3300)
     parser.add_argument("--rate", default="20000")
+    parser.add_argument("--query-rate", default="600")
     parser.add_argument("--duration", default="15s")
     parser.add_argument("--rounds", type=int, default=2, help="of four runs each")
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
