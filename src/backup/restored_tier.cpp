@@ -65,12 +65,36 @@ LoggedPart RestoredTier::upload_part(ShardId shard, const ShardState& state, con
   plan.object.address = {location_, format_object_name(format_shard_directory(cluster_directory_, shard), part.id)};
   // Another node may have finished it during the download.
   if (const auto record = read_record(record_name)) return record->at(0);
+  const LoggedPart stub = describe_stub_part(part, part.id, plan.object, plan.stub.get_view());
+  claim_plan(record_name + ".plan", stub);
   store_->write_object(plan.object.address.name, plan.object.byte_count, make_object_source(input, plan, is_cancelled),
                        retry_timeout_);
   verify_object(plan.object);
-  const LoggedPart stub = describe_stub_part(part, part.id, plan.object, plan.stub.get_view());
   write_record(record_name, {stub});
   return stub;
+}
+
+void RestoredTier::claim_plan(const std::string& name, const LoggedPart& stub) const {
+  const std::vector stubs{stub};
+  // A store without conditional writes would overwrite the plan.
+  if (!read_record(name)) {
+    const auto is_created = capture_failure([&] {
+      return store_->create_object(format_record_name(name), make_versioned_record(encode_value(stubs)), retry_timeout_);
+    });
+    if (!is_created && is_created.get_error().code == ErrorCode::kUnsupported) {
+      write_record(name, stubs);
+    } else if (*is_created) {
+      return;
+    }
+  }
+  if (read_record(name) == stubs) return;
+  throw_failure(ErrorCode::kConflict,
+                "another node has planned other bytes for {}/{}; use one release for all commands of a restore",
+                location_, stub.remote_object->address.name);
+}
+
+std::string RestoredTier::format_record_name(const std::string& name) const {
+  return fmt::format("{}/restore/{}", cluster_directory_, name);
 }
 
 void RestoredTier::verify_object(const RemoteObject& object) const {
@@ -125,7 +149,7 @@ void RestoredTier::check_presence(ShardId shard, const std::vector<LoggedPart>& 
 }
 
 std::optional<std::vector<LoggedPart>> RestoredTier::read_record(const std::string& name) const {
-  const std::string object_name = fmt::format("{}/restore/{}", cluster_directory_, name);
+  const std::string object_name = format_record_name(name);
   std::vector<LoggedPart> stubs;
   const bool is_present = read_if_present(retry_timeout_, [&] {
     std::string bytes;
@@ -143,7 +167,7 @@ std::optional<std::vector<LoggedPart>> RestoredTier::read_record(const std::stri
 void RestoredTier::write_record(const std::string& name, const std::vector<LoggedPart>& stubs) const {
   const std::string bytes = make_versioned_record(encode_value(stubs));
   store_->write_object(
-      fmt::format("{}/restore/{}", cluster_directory_, name), bytes.size(), [&] { return std::string(bytes); },
+      format_record_name(name), bytes.size(), [&] { return std::string(bytes); },
       retry_timeout_);
 }
 

@@ -4,10 +4,12 @@
 // The log of a restored shard must be equal on its three nodes and in the store, and a stub's description is known only
 // once its part has been read. So the descriptions are shared through the cluster's directory in the object storage:
 //
-//   restore/<shard>-<part id>   the stub of one part, once its object has been written and read back
-//   restore/<shard>             all stubs of the shard. No node uploads a part of a shard that has this record.
+//   restore/<shard>-<part id>.plan   the stub of one part. It is created exclusively before the object is written.
+//   restore/<shard>-<part id>        the same, once the object has been written and read back
+//   restore/<shard>                  all stubs of the shard. No node uploads a part of a shard that has this record.
 //
-// A stub keeps its part's id, by which a mask refers to it. Two nodes that upload one part write the same bytes.
+// A node writes an object only if it has the plan's checksum, so all writes of one name have the same bytes. A stub keeps
+// its part's id, by which a mask refers to it.
 #pragma once
 
 #include "backup/restore.h"
@@ -44,6 +46,9 @@ class RestoredTier {
  private:
   std::optional<std::vector<LoggedPart>> read_record(const std::string& name) const;
   void write_record(const std::string& name, const std::vector<LoggedPart>& stubs) const;
+  // Throws kConflict if another node has planned a different stub.
+  void claim_plan(const std::string& name, const LoggedPart& stub) const;
+  std::string format_record_name(const std::string& name) const;
   void verify_object(const RemoteObject& object) const;
 
   std::string location_;
