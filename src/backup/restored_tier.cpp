@@ -79,7 +79,8 @@ void RestoredTier::claim_plan(const std::string& name, const LoggedPart& stub) c
   // A store without conditional writes would overwrite the plan.
   if (!read_record(name)) {
     const auto is_created = capture_failure([&] {
-      return store_->create_object(format_record_name(name), make_versioned_record(encode_value(stubs)), retry_timeout_);
+      return store_->create_object(format_record_name(name), make_versioned_record(encode_value(stubs)),
+                                   retry_timeout_);
     });
     if (!is_created && is_created.get_error().code == ErrorCode::kUnsupported) {
       write_record(name, stubs);
@@ -166,9 +167,7 @@ std::optional<std::vector<LoggedPart>> RestoredTier::read_record(const std::stri
 
 void RestoredTier::write_record(const std::string& name, const std::vector<LoggedPart>& stubs) const {
   const std::string bytes = make_versioned_record(encode_value(stubs));
-  store_->write_object(
-      format_record_name(name), bytes.size(), [&] { return std::string(bytes); },
-      retry_timeout_);
+  store_->write_object(format_record_name(name), bytes.size(), [&] { return std::string(bytes); }, retry_timeout_);
 }
 
 }  // namespace wintrail

@@ -8,8 +8,8 @@
 //   restore/<shard>-<part id>        the same, once the object has been written and read back
 //   restore/<shard>                  all stubs of the shard. No node uploads a part of a shard that has this record.
 //
-// A node writes an object only if it has the plan's checksum, so all writes of one name have the same bytes. A stub keeps
-// its part's id, by which a mask refers to it.
+// A node writes an object only if it has the plan's checksum, so all writes of one name have the same bytes. A stub
+// keeps its part's id, by which a mask refers to it.
 #pragma once
 
 #include "backup/restore.h"

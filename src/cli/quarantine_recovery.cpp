@@ -237,7 +237,6 @@ uint64_t begin_run(EventLoop& loop, ApiClient& client) {
   QuarantineRun run;
   loop.run_task(client.send_request({.method = "POST", .path = "/api/v1/admin/quarantine/begin"}, kInsertPolicy,
                                     [&](const std::string& body) { run = decode_value<QuarantineRun>(body); }));
-  loop.run_task(sleep_for(loop, run.start_delay));
   return run.id;
 }
 

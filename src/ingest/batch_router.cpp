@@ -202,8 +202,12 @@ OutgoingBatch BatchRouter::make_outgoing_batch(const RoutedBatch& batch) {
                       usage.split_piece(piece.row_count)});
   }
   piece_count_ += pieces.size();
-  return {std::move(pieces), batch.is_sender_waiting, batch.router.get_restore_count(), batch.retry_age,
-          environment_.directory.get_map()->lineage.get_id()};
+  return {std::move(pieces),
+          batch.is_sender_waiting,
+          batch.router.get_restore_count(),
+          batch.retry_age,
+          environment_.directory.get_map()->lineage.get_id(),
+          batch.quarantine_run_id};
 }
 
 }  // namespace wintrail

@@ -19,6 +19,7 @@ struct RoutedBatch {
   Duration retry_age{};  // See ShardBatch.
   // Of the whole request. Its pieces share the bytes by their lines.
   ReceivedTotals received;
+  uint64_t quarantine_run_id = 0;  // See ShardBatch.
   // BatchRouter sets these two: the former groups that hold a piece, and `pieces` before their rows were removed.
   std::vector<FormerGroup> stored_groups;
   std::vector<DecodedPiece> whole_pieces;

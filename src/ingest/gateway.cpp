@@ -125,6 +125,7 @@ class IngestGateway::Pipeline {
     request.format_version = directory_.get_map()->format_version;
     request.names_containers_by_pod_label = directory_.get_map()->names_containers_by_pod_label;
     const BodyFormat format = request.format;
+    const uint64_t quarantine_run_id = request.quarantine_run_id;
     Duration retry_age = request.retry_age >= min_retry_age_ ? request.retry_age : 0s;
     // Its request is late already, and its client can move only after the response, so it waits for no regular seal.
     const bool is_connection_closing = admission_.is_connection_closing(request);
@@ -163,7 +164,8 @@ class IngestGateway::Pipeline {
          is_sender_waiting,
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); },
          batch->identifies_retry ? retry_age : 0s,
-         {batch->body_bytes, batch->report.line_count}},
+         {batch->body_bytes, batch->report.line_count},
+         quarantine_run_id},
         {flow.tenant_hash, std::move(reservation),
          [this, ticket](Duration /*transit_time*/) { admission_.record_transfer(*ticket); },
          /*is_resent=*/is_connection_closing});

@@ -82,6 +82,7 @@ struct InsertRequest {
   Duration credit_wait_time{};
   // Set once the gateway has decided whether the upload is within its GuaranteedRate.
   std::optional<bool> is_upload_guaranteed;
+  uint64_t quarantine_run_id = 0;  // With kRecoveredRows; see ShardBatch.
 };
 
 struct LineWarning {

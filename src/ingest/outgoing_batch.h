@@ -24,6 +24,7 @@ struct OutgoingBatch {
   uint32_t restore_count = UINT32_MAX;
   Duration retry_age{};
   GiveUpId lineage_id;
+  uint64_t quarantine_run_id = 0;
 };
 
 }  // namespace wintrail

@@ -93,7 +93,8 @@ PendingBatch& PieceOutbox::select_batch(HeldMessage& held, ShardTraffic& traffic
            other.piece_class == piece.piece_class && other.restore_count == batch.restore_count &&
            other.lineage_id == batch.lineage_id;
   };
-  bool is_shared = retry_age == 0s && piece.omission_keys.empty() && piece.rows.size() <= kMaxSharingPieceBytes;
+  bool is_shared = retry_age == 0s && batch.quarantine_run_id == 0 && piece.omission_keys.empty() &&
+                   piece.rows.size() <= kMaxSharingPieceBytes;
   if (is_shared && traffic.message == &held && may_join(batches[traffic.batch_index]))
     return batches[traffic.batch_index];
   is_shared = is_shared && environment_.directory.get_map()->has_newest_format();
@@ -111,7 +112,8 @@ PendingBatch& PieceOutbox::select_batch(HeldMessage& held, ShardTraffic& traffic
                    .restore_count = batch.restore_count,
                    .retry_age = retry_age,
                    .lineage_id = batch.lineage_id,
-                   .usage = piece.usage};
+                   .usage = piece.usage,
+                   .quarantine_run_id = batch.quarantine_run_id};
   const size_t expected_count = is_shared ? traffic.flushed_piece_count + (traffic.flushed_piece_count / 2) : 1;
   pending.entries.reserve(expected_count);
   pending.selections.reserve(expected_count);

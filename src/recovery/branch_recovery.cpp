@@ -354,10 +354,9 @@ Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumb
 // An operator may have inserted the block's rows from another holder's quarantine, under other batch keys.
 Task<Status> BranchRecovery::search_recovered_rows(AppendBlockRequest& request) {
   NodeContext& context = core_.context;
-  const std::shared_ptr<const ClusterMap> map = context.directory.get_map();
-  request.quarantine_run_count = map->quarantine_run_count;
-  request.has_recovered_row = has_quarantine_run(*map);
-  if (map->quarantine_run_count == 0 || request.has_recovered_row || request.keys.empty()) co_return Ok{};
+  request.quarantine_run_count = core_.get_quarantine_run_count();
+  request.has_recovered_row = is_run_in_progress(request.quarantine_run_count);
+  if (request.quarantine_run_count == 0 || request.has_recovered_row || request.keys.empty()) co_return Ok{};
   auto search =
       co_await run_work(context.runtime, WorkClass::kTransfer, std::bind_front(make_row_search, request.rows));
   if (!search) co_return search.get_error();
@@ -540,8 +539,7 @@ Task<Status> BranchRecovery::append_proposal(Proposal& proposal, uint64_t quaran
   const ShardState& state = core_.log.get_state();
   const ChainPoint checked_head = state.head;
   const auto lock = co_await core_.follower.lock_appends();
-  if (const Status status = co_await core_.context.directory.refresh_map(); !status) co_return status;
-  if (core_.context.directory.get_map()->quarantine_run_count != quarantine_run_count)
+  if (core_.get_quarantine_run_count() > quarantine_run_count)
     co_return make_error(ErrorCode::kReplicaBehind,
                          "recover-quarantine has begun since the block's rows were searched");
   if (state.head != checked_head || !quorum_.is_staged(proposal)) co_return Ok{};

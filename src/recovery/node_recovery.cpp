@@ -4,6 +4,7 @@
 #include "recovery/deletion_replay.h"
 #include "recovery/given_up_shard.h"
 #include "recovery/lost_part_replacer.h"
+#include "recovery/quarantine_run.h"
 #include "recovery/row_search.h"
 #include "replica/log/give_up.h"
 #include "replica/replica_registry.h"
@@ -16,6 +17,7 @@ class ShardComponents final : public ShardRecovery {
   ShardComponents(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, SnapshotSource& snapshots,
                   BlockQuarantine& quarantine)
       : core_(core),
+        quorum_(quorum),
         snapshots_(snapshots),
         quarantine_(quarantine),
         comparison_(core),
@@ -43,12 +45,16 @@ class ShardComponents final : public ShardRecovery {
   Task<Result<RowSearchResult>> serve_request(NodeId /*sender*/, SearchRowsRequest request) {
     return serve_row_search(core_, snapshots_, std::move(request));
   }
+  Task<Result<uint64_t>> serve_request(NodeId /*sender*/, FenceRecoveryRequest request) {
+    return serve_recovery_fence(core_, quorum_, request.run_id);
+  }
   Task<Status> serve_request(NodeId sender, ReplayDeletionRequest request) {
     return deletion_replay_.serve_replay(sender, std::move(request));
   }
 
  private:
   ShardCore& core_;
+  Quorum& quorum_;
   SnapshotSource& snapshots_;
   BlockQuarantine& quarantine_;
   BlockComparison comparison_;
@@ -92,7 +98,7 @@ class NodeComponents final : public NodeRecovery {
 
   void start_serving(ReplicaRegistry& registry) override {
     serve_shard_requests<AppendBlockRequest, ReducePartRequest, CompareBlockRequest, CheckLostPartRequest,
-                         ReplayDeletionRequest, SearchRowsRequest>(context_.network, registry);
+                         ReplayDeletionRequest, SearchRowsRequest, FenceRecoveryRequest>(context_.network, registry);
   }
 
   Task<Status> verify_quarantine(ShardId shard) override {

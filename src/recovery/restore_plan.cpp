@@ -318,6 +318,8 @@ std::vector<RestorePlan::Branch> RestorePlan::list_branches() const {
     const auto fork_point = chain.find_shared_point(kept);
     Branch& branch = branches.emplace_back(fork_point.value_or(ChainPoint{}));
     if (!fork_point || chain.get_state().routing.fences != kept.get_state().routing.fences) continue;
+    // recover-quarantine may have stored the branch's rows under other keys. Its holder searches for them.
+    if (chain.get_state().quarantine_run_id != kept.get_state().quarantine_run_id) continue;
     // Equal fences after the fork may stand for different changes.
     if (find_fence_version(chain, fork_point->position) != chain.get_state().routing.get_fence_version()) continue;
     auto kept_parts = list_inserted_parts(kept, *fork_point);

@@ -60,6 +60,12 @@ struct ShardCore {
     return combine_settings(context.directory.get_map()->get_retention_setting(), log.get_state().retention);
   }
 
+  // Rows that were searched for under a lower count may have been stored since; see QuarantineRun. The map covers a
+  // shard that was added after the run's fences.
+  uint64_t get_quarantine_run_count() const {
+    return std::max(context.directory.get_map()->quarantine_run_count, log.get_state().quarantine_run_id);
+  }
+
   // Verifies a held part's file, and its object, in the background.
   void report_suspect_part(PartId id) {
     if (const auto held = parts.find_logged_part(id)) object_scrubber.report_suspect_object(held->part);

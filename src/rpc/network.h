@@ -69,6 +69,7 @@ enum class MessageType : uint8_t {
   // recovery/
   kReducePart = 75,
   kSearchRows = 76,
+  kFenceRecovery = 77,
   // replica/tier/
   kVerifyObject = 80,
   kListUnusedObjects = 81,

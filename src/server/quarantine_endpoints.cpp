@@ -20,8 +20,7 @@ uint64_t get_run_id(const HttpRequest& request) {
 }
 
 Task<HttpResponse> begin_run(NodeEnvironment environment, HttpRequest /*request*/) {
-  co_return make_response(encode_value(*co_await begin_quarantine_run(environment.runtime, environment.directory)),
-                          "application/octet-stream");
+  co_return make_response(encode_value(*co_await begin_quarantine_run(environment)), "application/octet-stream");
 }
 
 Task<HttpResponse> end_run(ClusterDirectory& directory, HttpRequest request) {
@@ -38,6 +37,7 @@ Task<HttpResponse> insert_rows(ClusterDirectory& directory, IngestGateway& gatew
                        .idempotency_key = std::string(*key),
                        .tenant = std::string(request.find_parameter("tenant").value_or(""))};
   insert.is_sender_waiting = true;
+  insert.quarantine_run_id = get_run_id(request);
   (co_await gateway.insert_batch(std::move(insert))).throw_if_error();
   co_return make_json_response(boost::json::object());
 }

@@ -53,6 +53,8 @@ std::string_view get_entry_type_name(EntryType type) {
       return "CommitUpload";
     case EntryType::kConfirmObjectDeletion:
       return "ConfirmObjectDeletion";
+    case EntryType::kFenceRecovery:
+      return "FenceRecovery";
   }
   return "Unknown";
 }

@@ -45,6 +45,7 @@ enum class EntryType : uint8_t {
   kBeginUpload = 20,
   kCommitUpload = 21,
   kConfirmObjectDeletion = 22,
+  kFenceRecovery = 23,
 };
 
 // Returns a name such as "CreatePart".
@@ -119,6 +120,8 @@ struct LogEntry {
   std::optional<TierStep> tier;
   // kCreatePart, from format version 4 on.
   ReceivedByTenant received;
+  // kFenceRecovery: the id of the QuarantineRun that begins.
+  uint64_t quarantine_run_id = 0;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

@@ -70,6 +70,8 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
       return entry.retention && entry.retention != state.retention;
     case EntryType::kReplaceLostPart:
       return is_valid_replacement(state, entry.part);
+    case EntryType::kFenceRecovery:
+      return entry.quarantine_run_id > state.quarantine_run_id;
     case EntryType::kRenewKeys:
       return entry.key_renewal.has_value();
     default:
@@ -245,6 +247,9 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       break;
     case EntryType::kRenewKeys:
       apply_renewal(state.renewed_keys, *entry.key_renewal, state.blocks.last, state.expired_keys);
+      break;
+    case EntryType::kFenceRecovery:
+      state.quarantine_run_id = entry.quarantine_run_id;
       break;
     case EntryType::kBeginUpload:
     case EntryType::kConfirmObjectDeletion:

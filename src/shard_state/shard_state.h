@@ -45,6 +45,8 @@ struct ShardState {
   TierState tier;
   // The sum over all entries. Neither expiry nor deletion lowers it.
   ReceivedByTenant received;
+  // Of the last FenceRecovery.
+  uint64_t quarantine_run_id = 0;
 
   bool operator==(const ShardState&) const = default;
 };

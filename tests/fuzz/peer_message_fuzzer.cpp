@@ -42,7 +42,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest,
                  ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest,
                  AcquireQuotaRequest, ShardUsageRequest, VerifyObjectRequest, ListUnusedObjectsRequest,
-                 ListObjectsRequest, ProbeLocationRequest>(
+                 ListObjectsRequest, FenceRecoveryRequest, ProbeLocationRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

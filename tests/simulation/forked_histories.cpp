@@ -37,6 +37,7 @@ void ForkedHistories::run_round() {
   restart_cluster(first_absent_node, random_.draw_bool(0.5) ? old_store : StoreImage());
   History first = create_history(first_absent_node);
   if (has_failed()) return;
+  record_uncopied_pieces(witness);
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
     // A log that the first history has not extended is a prefix of the second's, and follows it.
     const bool may_be_prefix = shard != ShardId(0) && std::ranges::none_of(first.pieces, [&](const auto& acknowledged) {
@@ -91,6 +92,17 @@ void ForkedHistories::check_resumed_collection(const History& kept, const Histor
   cluster_.count_event("resume collection after two give-ups");
   cluster_.run_for(10s);
   wait_until_solved(cluster_, [&] { return find_problem(kept, rejected); });
+}
+
+// If only that replica keeps the chosen log, its parts are lost, and the other replicas append or quarantine their
+// copies.
+void ForkedHistories::record_uncopied_pieces(NodeId witness) {
+  for (ShardId shard; shard.value < cluster_.get_options().get_max_shard_count(); shard = shard + 1) {
+    const auto status = cluster_.get_replica_status(witness, shard);
+    if (!status || status->pending_part_count == 0) continue;
+    for (const ModelBlock& block : cluster_.get_checker().get_model(shard).get_blocks())
+      uncopied_pieces_.insert(block.pieces.begin(), block.pieces.end());
+  }
 }
 
 // Every node answers the collector meanwhile, although the given-up disk can still return.
@@ -174,8 +186,6 @@ void ForkedHistories::restore_logs(RestoreConsent consent, std::optional<NodeId>
 void ForkedHistories::give_up_lost_parts() {
   cluster_.run_for(10s);
   const bool has_loss = absl::StrContains(describe_replicas(cluster_), "cannot obtain part");
-  // If only a temporary replica had the kept log, the lost parts have common pieces, which are appended or quarantined.
-  may_quarantine_logs_ |= has_loss && cluster_.get_options().repair;
   if (has_loss) restore_logs({.allows_data_loss = true}, std::nullopt);
 }
 
@@ -262,7 +272,9 @@ std::optional<std::string> ForkedHistories::find_changed_piece(const History& re
   const bool may_expire = cluster_.get_options().replica.retention < 1h;
   std::set<PieceId> excused_pieces;
   for (const NodeId node : cluster_.get_nodes()) {
-    if (may_quarantine_logs_) excused_pieces.merge(cluster_.get_checker().list_quarantined_pieces(node));
+    for (const PieceId id : cluster_.get_checker().list_quarantined_pieces(node)) {
+      if (may_quarantine_logs_ || uncopied_pieces_.contains(id)) excused_pieces.insert(id);
+    }
   }
   for (PieceId id(1); id < first_new_piece_; id = id + 1) {
     const size_t count = pieces->count(id);

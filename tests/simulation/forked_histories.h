@@ -35,6 +35,7 @@ class ForkedHistories {
   void restart_cluster(std::optional<NodeId> absent_node, const StoreImage& store_image);
   History create_history(NodeId absent_node);
   void restore_logs(RestoreConsent consent, std::optional<NodeId> absent_node);
+  void record_uncopied_pieces(NodeId witness);
   void run_with_empty_disk(NodeId node);
   void check_resumed_collection(const History& kept, const History& rejected);
   void give_up_lost_parts();
@@ -52,6 +53,8 @@ class ForkedHistories {
   PieceId first_new_piece_;
   // The operator has chosen a lineage with --allow-data-loss, which quarantines each log with the other routing.
   bool may_quarantine_logs_ = false;
+  // The common pieces of the shards in which the returning node is a replica that has yet to copy the history.
+  std::set<PieceId> uncopied_pieces_;
 };
 
 }  // namespace wintrail

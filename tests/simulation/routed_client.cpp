@@ -18,10 +18,15 @@ Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, Node
     received += {decoded.row_count * kReceivedBytesPerRow, decoded.row_count};
   }
   const ShardRouter& router = process.batch_router->get_router();
-  return process.batch_router->send_batch({router, make_insert_request(pieces.front()).batch.key,
-                                           split_pieces(rows, router, {}), pieces.front().is_sender_waiting,
-                                           [](const DecodedPiece& /*piece*/) { return PieceClass::kOrdinary; },
-                                           pieces.front().retry_age, received});
+  RoutedBatch batch{router,
+                    make_insert_request(pieces.front()).batch.key,
+                    split_pieces(rows, router, {}),
+                    pieces.front().is_sender_waiting,
+                    [](const DecodedPiece& /*piece*/) { return PieceClass::kOrdinary; },
+                    pieces.front().retry_age,
+                    received};
+  batch.quarantine_run_id = pieces.front().quarantine_run_id;
+  return process.batch_router->send_batch(std::move(batch));
 }
 
 Task<Result<ClusterMap>> wait_for_map(RoutingVersion version, NodeProcess& process) {

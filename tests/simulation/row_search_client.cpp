@@ -2,7 +2,6 @@
 
 #include "part/service_alias.h"
 #include "recovery/block_quarantine.h"
-#include "recovery/quarantine_run.h"
 #include "simulation/convergence.h"
 #include "support/string_file.h"
 
@@ -15,25 +14,10 @@ constexpr int kBlocksPerSearch = 4;
 
 Task<> RowSearchClient::generate_searches() {
   TaskScope searches;
-  if (random_.draw_bool(0.2)) searches.spawn_task(run_empty_recovery());
   while (true) {
     co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2s));
     searches.spawn_task(check_search(draw_search()));
   }
-}
-
-// Returning blocks are quarantined until its end, which a fault may prevent, and searched from then on.
-Task<> RowSearchClient::run_empty_recovery() {
-  cluster_.get_checker().record_quarantine_run();
-  const auto run = co_await cluster_.run_on_node<QuarantineRun>(
-      random_.draw_element(cluster_.get_nodes()),
-      [](NodeProcess& process) { return begin_quarantine_run(process.runtime, *process.directory); });
-  if (!run) co_return;
-  co_await sleep_for(cluster_.get_clock(), run->start_delay);
-  const Status status = co_await cluster_.run_on_node<Ok>(
-      random_.draw_element(cluster_.get_nodes()),
-      [id = run->id](NodeProcess& process) { return end_quarantine_run(*process.directory, id); });
-  if (status) cluster_.count_event("quarantine run ended");
 }
 
 RowSearchClient::Search RowSearchClient::draw_search() {

@@ -23,7 +23,6 @@ class RowSearchClient {
     std::vector<PieceId> pieces;
   };
 
-  Task<> run_empty_recovery();
   // From blocks of any shard and fork.
   Search draw_search();
   Task<Result<RowSearchResult>> send_search(SearchRowsRequest request);

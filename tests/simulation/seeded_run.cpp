@@ -11,6 +11,7 @@
 #include "simulation/late_retry_client.h"
 #include "simulation/lost_growth.h"
 #include "simulation/machine_outage.h"
+#include "simulation/recovery_client.h"
 #include "simulation/routed_client.h"
 #include "simulation/row_search_client.h"
 
@@ -154,6 +155,7 @@ class SeededRun {
     if (bucket_random_.draw_bool(0.3)) denied_node_ = bucket_random_.draw_element(cluster_.get_nodes());
     if (is_tiered() && bucket_random_.draw_bool(0.6)) generators_.spawn_task(generate_bucket_faults());
     if (retry_random_.draw_bool(0.5)) generators_.spawn_task(row_search_client_.generate_searches());
+    if (retry_random_.draw_bool(0.15)) generators_.spawn_task(recovery_client_.generate_runs());
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
     if (has_tenant_retentions() && tenant_random_.draw_bool(0.7)) generators_.spawn_task(generate_retention_changes());
     if (cluster_.get_options().replica.deduplication_time < 1min) {
@@ -475,6 +477,7 @@ class SeededRun {
   SeededRandom tenant_random_{cluster_.get_options().seed + 3};
   LateRetryClient late_retry_client_{cluster_, routed_client_, retry_random_.draw_bits()};
   RowSearchClient row_search_client_{cluster_, retry_random_.draw_bits()};
+  RecoveryClient recovery_client_{cluster_, routed_client_, retry_random_.draw_bits()};
   std::vector<std::vector<TestPiece>> sent_batches_;
   Positions acknowledged_positions_;
   std::map<ShardId, ReadRequirement> tail_cursors_;

@@ -93,7 +93,9 @@ ShardBatch make_insert_request(const TestPiece& piece) {
     builder.add_row({static_cast<int64_t>(piece.id.value * kMaxRowCount + index), service, "info", message});
   }
   return {.shard = piece.shard,
-          .batch = {compute_piece_key(piece.id), builder.finish()},
+          .batch = {piece.quarantine_run_id == 0 ? compute_piece_key(piece.id)
+                                                 : compute_batch_key(name, std::to_string(piece.quarantine_run_id)),
+                    builder.finish()},
           .service_hash = piece.service_hash,
           .is_sender_waiting = piece.is_sender_waiting,
           .retry_age = piece.retry_age,

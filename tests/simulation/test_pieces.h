@@ -23,6 +23,8 @@ struct TestPiece {
   // A service key. If it is empty, the piece's id selects one of several tenants.
   std::string service;
   Duration retry_age{};
+  // Each run of recover-quarantine gives the piece another batch key, as one with another holder's file would.
+  uint64_t quarantine_run_id = 0;
 };
 
 BatchKey compute_piece_key(PieceId id);

@@ -73,6 +73,8 @@ struct ShardBatch {
   SharedBytes piece_table;
   // Of a single piece.
   PieceUsage usage;
+  // Not 0 for the rows of a QuarantineRun. A shard refuses them once that run has ended or was superseded.
+  uint64_t quarantine_run_id = 0;
 };
 
 // An age of zero marks a piece that is no retry, and stays zero.

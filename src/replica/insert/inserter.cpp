@@ -146,7 +146,8 @@ uint64_t Inserter::buffer_pieces(ShardBatch& batch, uint32_t outcome_index,
   InsertCall& call = *submission->call;
   submission->batches.push_back({batch.batch.rows, std::move(batch.batch.omission_keys), &call, call.get_deadline(),
                                  batch.fence_version, batch.restore_count,
-                                 batch.retry_age > 0s ? core_.context.get_time() - batch.retry_age : kNoDeadline});
+                                 batch.retry_age > 0s ? core_.context.get_time() - batch.retry_age : kNoDeadline,
+                                 batch.quarantine_run_id});
   const std::shared_ptr<const Batch> shared_batch(submission, &submission->batches.back());
   const size_t piece_count = batch.count_pieces();
   uint64_t buffered_bytes = is_reserved ? get_charged_bytes(batch.batch.rows.size(), piece_count) : 0;
@@ -236,7 +237,7 @@ Task<> Inserter::commit_buffer() {
   sealed_piece_count_ = pieces.size();
   while (!pieces.empty()) {
     const auto get_routing = [](const Piece& piece) {
-      return std::pair(piece.batch->fence_version, piece.batch->restore_count);
+      return std::tuple(piece.batch->fence_version, piece.batch->restore_count, piece.batch->quarantine_run_id);
     };
     const auto routing = get_routing(*std::ranges::min_element(pieces, {}, get_routing));
     Pieces later_pieces;
@@ -244,7 +245,7 @@ Task<> Inserter::commit_buffer() {
       if (get_routing(piece) != routing) later_pieces.push_back(std::exchange(piece, {}));
     }
     std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
-    co_await commit_pieces(std::exchange(pieces, std::move(later_pieces)), routing.first, routing.second);
+    co_await commit_pieces(std::exchange(pieces, std::move(later_pieces)), std::get<0>(routing), std::get<1>(routing));
   }
 }
 
@@ -257,6 +258,12 @@ Status Inserter::check_fence(RoutingVersion version, uint32_t restore_count) con
   if (version >= logged_version) return Ok{};
   return make_error(ErrorCode::kConflict, "shard {} takes only pieces of routing version {} or later", core_.shard,
                     logged_version);
+}
+
+Status Inserter::check_quarantine_run(const Pieces& pieces) const {
+  const uint64_t run_id = pieces.front().batch->quarantine_run_id;
+  if (run_id == 0 || run_id >= core_.get_quarantine_run_count()) return Ok{};
+  return make_error(ErrorCode::kBadRequest, "the run of recover-quarantine has ended or was superseded");
 }
 
 TimePoint Inserter::find_last_deadline(const Pieces& pieces) {
@@ -297,6 +304,7 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
       times.record_step("loading keys", context.get_time());
     }
     if (status) status = check_fence(fence_version, restore_count);
+    if (status) status = check_quarantine_run(pieces);
     if (!status) break;
     if (log.get_state().routing.get_fence_version() < fence_version) {
       status = co_await routing_log_.append_fence(fence_version, deadline);
@@ -430,7 +438,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   const auto lock = co_await core_.follower.lock_appends();
   const ShardState& state = core_.log.get_state();
   if (state.blocks.last != checked_block || has_renewed_key(pieces) || !state.previous_replicas.empty() ||
-      !quorum_.is_staged(proposal) || state.routing.get_fence_version() != pieces.front().batch->fence_version) {
+      !check_quarantine_run(pieces) || !quorum_.is_staged(proposal) ||
+      state.routing.get_fence_version() != pieces.front().batch->fence_version) {
     co_return false;
   }
   LoggedPart& part = proposal.part;

@@ -60,6 +60,7 @@ class Inserter {
     uint32_t restore_count = 0;
     // When ShardBatch::retry_age was zero, or kNoDeadline for a piece that is no retry.
     TimePoint first_attempt_time = kNoDeadline;
+    uint64_t quarantine_run_id = 0;
   };
   // One request. It lives until its last piece has left the write path, even if the caller has timed out.
   struct Submission {
@@ -98,6 +99,8 @@ class Inserter {
   Task<> commit_buffer();
   Status check_fence(RoutingVersion version, uint32_t restore_count) const;
   static TimePoint find_last_deadline(const Pieces& pieces);
+  // The pieces of one commit have the same run.
+  Status check_quarantine_run(const Pieces& pieces) const;
   Task<> commit_pieces(Pieces pieces, RoutingVersion fence_version, uint32_t restore_count);
   // Another replica can renew a key that has just expired here, without adding a block.
   bool has_renewed_key(const Pieces& pieces) const;

@@ -33,7 +33,7 @@ class RestoredTierTest : public testing::Test {
 
   const fs::path root = fs::path(testing::TempDir()) / fmt::format("restored-tier-{}", getpid());
   const fs::path record_path = root / "0000000000000000-0/restore/0-0000000000000007";
-  const BuiltPart built = build_block(ROWS);
+  const BuiltPart built = part_model::build_block({{1, "api", "info", "line"}});
   RestoreSpecification specification;
   ShardState state;
   MemoryFileSystem file_system;
