@@ -62,7 +62,9 @@ RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports, const std::set<Nod
     const LogChain& chain = pair.second;
     const ShardState& state = chain.get_state();
     const auto agreed = find_agreed_point(chain.get_epoch());
-    const bool is_contradicted = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
+    // A fork with more blocks may end before that point, if the other branch has only deletions.
+    const bool is_contradicted = agreed && (chain.relate_point(*agreed) == ChainRelation::kForked ||
+                                            chain.relate_point(*agreed) == ChainRelation::kAhead);
     return std::tuple(contains_current_quorum(chain), chain.get_epoch(), !is_extended(chain), !is_contradicted,
                       are_parts_held(chain), state.routing.confirmed.fence_version,
                       state.routing.confirmed.change_version, state.blocks.last,

@@ -267,7 +267,11 @@ TEST_F(Deletion, CompletionRemovesAnOrphanOnAnIdleShard) {
 
 // The store forgets the deletion and takes a block from C instead, and B is lost. Only A's log has the deletion, and it
 // has fewer blocks than C's.
-TEST_F(Deletion, RestoreKeepsAnAcknowledgedDeletionOverALongerFork) {
+// The parameter is the number of deletions. The second one is confirmed beyond the end of the fork.
+class DeletionsOnAFork : public Deletion, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Counts, DeletionsOnAFork, testing::Values(1, 2));
+
+TEST_P(DeletionsOnAFork, RestoreKeepsAnAcknowledgedDeletionOverALongerFork) {
   start_with_secret();
   set_merges_paused(true);
   const StoreImage old_store = cluster->get_store().get_image();
@@ -284,6 +288,8 @@ TEST_F(Deletion, RestoreKeepsAnAcknowledgedDeletionOverALongerFork) {
   isolate_node(kNodeC);
   cluster->pause_node(kNodeC);
   delete_piece(kNodeA, secret);
+  for (int count = 1; count < GetParam(); ++count)
+    ASSERT_TRUE(cluster->run_call(cluster->delete_pieces(kNodeA, {}, {secret.id})));
   cluster->cut_power(kNodeA);
   cluster->replace_disk(kNodeB);
   cluster->roll_back_store(old_store);
@@ -293,6 +299,8 @@ TEST_F(Deletion, RestoreKeepsAnAcknowledgedDeletionOverALongerFork) {
   heal_faults();
   cluster->run_for(2s);
   EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  cluster->run_for(10s);
+  EXPECT_EQ(get_statistics(kNodeA).rebuild_count, 0) << "the log with the deletion was abandoned";
   acknowledged_pieces[{}].insert(forked_piece.id);
   set_merges_paused(false);
   expect_completion();
