@@ -30,8 +30,16 @@ Keys that digest a file cannot make two runs safe, because copies of a block nee
 - After a run on a damaged copy, the intact holder returned. Its block's keys were absent, so it was appended, with 16,912 lines twice.
 
 Both are a search that something overtakes, so one counter in the cluster map now orders all writers of such rows. It is odd during a run, a run's inserts name it, and a returning block is
-appended only under the value at which its rows were searched. A log entry in every shard would fence exactly, but each insert would have to carry it through the gateway. So a run waits 15 s instead, for
-an append or insert that had passed its check. This replaced the limit of 30 minutes on the age of a search.
+appended only under the value at which its rows were searched. This replaced the limit of 30 minutes on the age of a search.
+
+At first a run waited 15 s for an append or insert that had passed its check, because an exact fence needs each insert to carry the run through the gateway. That left a duplicate
+whenever a suspended process took longer, and the simulator could not insert during a run without finding it. Now a run appends `FenceRecovery` to every shard. It costs one field on
+the insert path, which ordinary pieces leave at 0, and it removed the wait and the store read before each returning block. Two cases needed more than the entry:
+
+- A shard that is added after the fences has none, so a writer also compares the count in its own map.
+- `restore-log` appends another branch's blocks by their keys alone. It now leaves them to their holder, which searches for their rows, if the branches differ in their last fence.
+
+The simulator's `RecoveryClient` overlaps runs that insert the same rows under different keys.
 
 The first version added 1 or 2 to the counter, and its test failed later: two runs that began at once wrote equal maps, which an update takes for its own success, and so shared an id. The step is now random.
 

@@ -3,6 +3,7 @@
 #include "ingest/gateway_health.h"
 #include "ingest/ingest_quotas.h"
 #include "query/messages.h"
+#include "recovery/quarantine_run.h"
 #include "replica/insert/insert_messages.h"
 #include "replica/parts/part_messages.h"
 #include "replica/removal/deletion_verifier.h"

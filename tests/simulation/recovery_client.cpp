@@ -3,6 +3,7 @@
 #include "part/row_batch.h"
 #include "recovery/quarantine_run.h"
 #include "recovery/row_search.h"
+#include "simulation/fault_injector.h"
 
 namespace wintrail {
 namespace {
@@ -41,11 +42,13 @@ Task<> RecoveryClient::recover_piece(TestPiece piece) {
     return search_cluster_rows(process.get_environment(), make_search(piece));
   });
   if (!found) co_return;
+  // If a tenant's retention has removed the piece, the checker would take its new copy for a duplicate.
+  const bool is_absent = found->row_counts.at(0) == 0 && !cluster_.get_checker().may_be_deleted(piece.id);
   cluster_.print_trace("operator: run {} finds {} copies of piece {}", run->id, found->row_counts.at(0), piece.id);
   piece.quarantine_run_id = run->id;
   // A suspended process sends its insert late.
   co_await sleep_for(cluster_.get_clock(), random_.draw_skewed_duration(4s));
-  for (int attempt = 1; found->row_counts.at(0) == 0; ++attempt) {
+  for (int attempt = 1; is_absent; ++attempt) {
     if (co_await routed_client_.insert_batch(draw_node(), {piece})) {
       cluster_.count_event("quarantine run inserted");
       break;
