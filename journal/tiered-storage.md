@@ -28,7 +28,7 @@ Rollups came later, and only their directory is in the stub: it then has 499,525
 | `ShardState` holds the location. | A shard that restarts empty, or a branch from before another `set-tiering`, would read or delete in the wrong place. | Each object's whole address is in its part. It costs about 100 bytes a part. |
 | Section checksums verify what a GET returns. | They fail later, as `kCorrupt`. The cache would keep the bytes, the stub would be blamed, and `BranchRecovery` would give a branch up after one damaged response. | The stub has a checksum for each extent. Only the same wrong bytes twice count as a lost object. |
 | A 404 means that the object is missing, and a DELETE that succeeds that it is gone. | An unmounted directory or a wrong endpoint gives both. Deletions would complete falsely, and uploads would fill the local disk. | A marker object, which is written only after every node has read one random token. |
-| Backups copy objects, and a restore rewrites the location. | Two more copy paths, and a restored log that could delete the first cluster's objects if one field were missed. | An image has the parts as they were before their upload. The manifest is unchanged, and earlier backups' files are reused. The price is that a restore needs the disks for everything. |
+| Backups copy objects, and a restore rewrites the location. | Two more copy paths, and a restored log that could delete the first cluster's objects if one field were missed. | An image has the parts as they were before their upload. The manifest is unchanged, and earlier backups' files are reused. A restore [tiers them again](#restore-to-objects) as they arrive. |
 | The rewrite is an ordinary large merge. | Its failures set the merger's backoff, so an outage with a pending deletion would starve the small merges. | A third lane. |
 | A ScanJob's GETs are limited to 20,000. | 64 threads at 100 ms reach that at the time limit anyway. | No limit. |
 | Overlapping backup and tier locations are refused. | Their names cannot collide. | No check. |
@@ -47,9 +47,9 @@ reader, and up to 64 slices share a scan.
   entry that abandons it is quorum-durable.
 - The design says that only `--allow-data-loss` can keep a log from before a collection. In the round with two give-ups, all three disks of a shard return to
   snapshots, and a plain `--give-up` keeps a log that names an expired and deleted object (1 of 12,000 seeds). No replica can know that. It is reported as a lost object,
-  and the manual says so. Two old disks and a temporary replica do the same.
+  and the manual says so. Two old disks and a temporary replica did the same, until every node had to answer.
 - A history also collects objects after a given-up node has returned with an incomparable one. If the operator then keeps the returned history, it names a deleted object (1 of
-  about 10,000 seeds). The given-up node was no voter, so the rule holds, but this case can be avoided. **It is not fixed.** The simulator gives such objects up.
+  about 10,000 seeds). The given-up node was no voter, so the rule holds, but this case can be avoided. [A later design](#objects-that-another-history-names) removes it.
 - A kept log that only a temporary replica had named a stub that no disk had, and its lines were given up although the object was intact. A stub is now read from its
   object's end when no peer has it.
 - A source that was quarantined after a read error was deleted before its `CommitUpload` was quorum-durable.
@@ -66,55 +66,93 @@ A commit of a damaged object, in one seed, was the simulated bucket's error: the
 An independent tester found that a repeated `set-tiering` wrote the marker into an empty mount point. The nodes then called every object lost, and uploaded new parts to
 the wrong volume. Only the first `set-tiering` now writes the marker.
 
+## Objects that another history names
+
+The first release of the collector asked a shard's three replicas. 100,000 seeds at `894b5280` had five failures:
+
+| Seed | Cause, from its trace |
+|---|---|
+| 9493 | The second history deleted a rewritten object after the given-up node had returned with the first history, which the operator then kept. |
+| 55716, 67705 | Before any give-up, three rolled-back replicas deleted expired objects. A node that was down, and no replica in their map, held the first history of that shard. |
+| 15867 | It passes from `471faacb` on, which changed only how the round waits after a lost object. Its trace at `894b5280` was not read. |
+| 49973 | A source that had a read error was unlinked on a full disk before its stub had arrived. The checker was right. The source now stays until then. |
+
+The earlier guess, that keeping objects after a give-up would cover all cases, was wrong: two of the three traces delete before the give-up.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Pause while a node reports another lineage | It misses every deletion before that node's return. |
+| A forwarding record in the bucket, from the old object to its rewrite | The rewrite may be merged or still local, and an expiry has no successor. |
+| A delay | No delay bounds a machine's absence, and each deletion would wait for it. |
+| Resume when the given-up node answers again, or is removed | It may run with a new disk while the old one still exists. The scripted test does just that. |
+| Resume with `set-retention`, which a give-up already needs | That command is about another question, and an operator runs it at once. |
+| **Every storage node answers, and a give-up suspends the collection until `resume-collection`** | A dead node keeps expired objects until it is removed, and a deletion waits for the operator. Both cost storage or time only. |
+
+After `resume-collection` the history may have deleted what a rival names. So `restore-log` rejects such a history only with `--allow-data-loss`. What remains is a restore of disk snapshots
+without the bucket, which no node can notice.
+
+A round takes one small request for each node. With 600 shards on 400 nodes and an obsolete object every 13 minutes, that is under one request a second for each node, by calculation.
+Sharing the answers among a node's shards would divide it by only 1.5. A round that fails asks the failing node first, so a wait takes one request every 3 s.
+
+Collection can now wait for days, and 64 uncollected failed uploads used to stop all uploads. They now only slow the retries after a failure to one in 10 minutes.
+
+## A node with bad credentials
+
+Collectors need no owner, because a deletion is idempotent: each later replica just waits 10 s longer. That also keeps the minute for a late write from restarting with the first replica.
+A rewrite passes on through a flag of its own in the status. Reusing `can_merge` would have made all three replicas run every merge during an outage of the bucket.
+
+One deletion took 124 s, because it waited a minute for the object of an upload that had failed after the deletion. Such an upload's source has no deleted row, so it is no longer awaited.
+A tester found the opposite gap: a PUT that had timed out and been repeated could arrive after its object's deletion. The uploader now pins the stub for a minute after any failed request.
+
+The same tester showed that `--allow-data-loss` gave up intact objects whose stubs were gone during an outage, and objects that had just been repaired. The replacer now reads the object first.
+
+## Restore to objects
+
+The store and three nodes must start with the same log, and a stub's checksum is known only once its part has been read.
+
+| Option | Why not |
+|---|---|
+| `init` uploads everything | One machine would move 175 TB. |
+| Backups hold the stubs too | It changes the manifest, and a backup of a cluster without tiering could not be restored to objects. |
+| Each replica computes every stub | Three downloads of everything, and the bootstrap would still lack the result. |
+| **Records in the bucket** | It leaves two small objects for each part. |
+
+A stub keeps its part's id, so masked parts need no special case. The first version assumed that two nodes write the same bytes. A review objected, and each upload now creates its plan exclusively first.
+
+## Requests in flight
+
+A node's 64 threads served all of its shards, so an id lookup took 6.5 s for each shard that the node read. Raising the count alone would let 512 runnable threads outweigh the event loop whenever the bucket
+is fast. Admitting slices only at their start would not help, because their CPU time follows the request. So a thread holds one of as many permits as there are cores, except while it waits.
+An asynchronous client would need every scan to be resumable.
+
+| Concurrent lookups on one node, 3,300 GETs each | Time | Node's CPU time | Resident memory |
+|--:|--:|--:|--:|
+| 1 | 6.4 s | 1.5 s | 93 MB |
+| 3 | 6.8 s | 4.1 s | 165 MB |
+| 7, three runs | 8.0 to 8.2 s | 8.9 to 9.3 s | 309 to 324 MB |
+| 21 | Over the time limit of 30 s, on a host with a load average of 100 | | |
+
+The Python proxy of the tests passes too few requests for this, so the measurement uses a relay that parses nothing.
+
 ## Results
 
-| Target | Measured | How |
-|---|---|---|
-| Newest lines of a week-old range in 0.5 s | 0.21 to 0.31 s; 0.43 s with 400 parts | `measure_tiering.py`: one shard, 3,300 parts of 1,500 lines, 100 ms for each GET |
-| Seven-day histogram in 3 s | 1.03 s | The same |
-| Id over 30 days in 15 s | 6.5 s | The same. A node's 64 threads serve all of its shards, so **a node that reads more than two such shards misses the target**. |
-| No failure and no GET for inserts and last-hour queries | Met | `test_tiering.py` with a frozen proxy |
-| Their p99 within 10% | **Not shown.** Inserts 1.00 times; the 12 query kinds 0.85 to 1.57 times, median 0.96 | `measure_tiering.py --parts 400`, four runs each way, on a host with a load average of 100. Equal runs differed up to fourfold. |
+[tiering.md](../docs/tiering.md#measurements) has the figures. The first attempt at the p99, on a host with a load average of 100 and 100 queries a second, varied fourfold between equal runs.
 
-The parts were small, so the times hold for production sizes only by extrapolation. A checked load of 100,000 lines a second for 100 s, with tiering after 25 s, gave 999 right answers
-and no wrong one. It ended with a node killed in a multipart upload.
+A checked load of 100,000 lines a second for 100 s, with tiering after 25 s, gave 999 right answers and no wrong one. It ended with a node killed in a multipart upload.
 
 ## What remains
 
-Before the issue's tier is done:
-
-1. Make 100,000 seeds pass; [five fail](#100000-seeds-at-894b5280).
-2. Give an independent tester more time. One had 15 minutes.
-3. Measure the p99 on a quiet machine, the cold queries with parts of production size and several shards on a node, and the stub with other line shapes.
-4. Fix the simulator's open failure, of about 1 in 10,000 seeds.
-   After a choice between incomparable histories, the kept one can name an object that the other has collected. Pausing collection while a node reports an incomparable
-   lineage would cover the case above, but not a collection before that node's return. Once such an object is given up, the round can end with "piece N is visible 0 times".
-   Whether the rejected history's newer object still has those lines was not checked. Keeping the older objects until every given-up machine is removed would cover all cases.
-   `KeptHistoryHasTheObjectThatTheRejectedOneRewrote` is its expected failure.
-5. Run both fuzz targets in the sanitizer tree. They ran without sanitizers: 5.9 million stubs and 1.0 million credentials, without a failure.
-6. Test Amazon S3 and a real token service. Only SeaweedFS and local mocks were used.
+1. Measure cold queries with parts of production size.
+2. Run both fuzz targets in the sanitizer tree. They ran without sanitizers: 5.9 million stubs and 1.0 million credentials, without a failure.
+3. Test Amazon S3 and a real token service. Only SeaweedFS and local mocks were used.
 
 Known limits, roughly by their cost to a user:
 
-- A restore puts every part on the disks, so it needs the 460 TB that tiering saves. It should upload each part as it arrives.
-- The id lookup above. More threads for remote reads, or an asynchronous client, would lift it.
-- A deletion's scan and a backup read one object at a time for each shard, about 20 MB/s at 100 ms for each GET.
 - No command lists the objects that no log names. Only a deletion that they block names them. The objects of a shard that a give-up has removed are not listed at all.
-- Only a shard's first replica collects, and a rewrite does not pass to a peer, so bad credentials on that node stop both. Uploads do pass on.
-- The status does not show failing reads. The metrics do.
+- After a give-up, the collection also keeps objects that were uploaded since, which no given-up disk can name.
+- A shard rewrites one tiered part at a time, at `--object-bandwidth`. A deletion completes only after the rewrites of every earlier mask, including those of a tenant's expiry.
+- A node that reads more than eight shards shares its 512 threads among them.
 - A label filter reads the granules that have aliases or escaped ids from the object, because the stub lacks that state.
 - A backup retries a lost object for two minutes before it fails, as it would an unreachable node.
 - The cache is in memory only.
 - The location cannot be changed, and nothing brings parts back to the disks.
-
-The issue's "Tenants" section was not started.
-
-## 100,000 seeds at `894b5280`
-
-99,995 passed.
-
-| Seeds | Failure | Cause |
-|---|---|---|
-| 9493, 55716 | After a choice between two histories, lines are missing or a shard cannot be read | The kept history names an object that the other has collected. |
-| 15867, 67705 | The same round, with a shard that cannot be read | Probably the same; not confirmed. |
-| 49973 | A replica has no copy of a block that it has shown | Its copy had a read error and was then tiered, while its disk had no room for the stub. Both peers were complete. Whether the checker or the deletion is wrong was not decided. |
