@@ -13,7 +13,9 @@ constexpr char kMaskFormatVersion = 2;
 // Keeps is_mask_file from reading a large part into memory.
 constexpr uint64_t kMaxInspectedBytes = uint64_t{32} << 20;
 constexpr Duration kRetryDelay = 500ms;
-constexpr Duration kFetchTimeout = 30s;
+// The replica answers no read meanwhile, so a lost request for a small file must not take long.
+constexpr Duration kMinFetchTimeout = 5s;
+constexpr uint64_t kMinFetchBytesPerSecond = 1'000'000;
 // While merges are paused a mask may stay for long, so its file is read again like those of the parts.
 constexpr Duration kScrubInterval = 10s;
 
@@ -126,9 +128,10 @@ Task<Status> MaskCache::load_file(LoggedPart file) {
     ++context.statistics.corrupt_part_count;
     core_.parts.discard_unlogged_part(file.id);
   }
-  const CallOptions options{.timeout = kFetchTimeout,
-                            .is_bulk = file.summary.byte_count > context.options.fetch_chunk_bytes};
-  for (const NodeId node : core_.list_other_holders()) {
+  const CallOptions options{
+      .timeout = kMinFetchTimeout + std::chrono::seconds(file.summary.byte_count / kMinFetchBytesPerSecond),
+      .is_bulk = file.summary.byte_count > context.options.fetch_chunk_bytes};
+  for (const NodeId node : core_.order_by_responsiveness(core_.list_other_holders())) {
     if (status) break;
     status = co_await add_file(
         file, co_await call_node(context.network, node, ReadMaskFileRequest{core_.shard, file.id}, options));
