@@ -43,3 +43,11 @@ resolutions would close it, but would delay each by four minutes.
 
 - Seed 93: after queries had hung for five minutes, a replayed resolution was already older than its retention, and was erased before it was sent. It now dates from the evaluation that finds it.
 - Seed 1,194: an alert that was delivered late, just before the next evaluation time, was resolved 60 ms later. It now fires for three quarters of an interval after its delivery.
+- Of eleven planted bugs, one survived at first: a standby that does not send again after a freeze. The first holder always sends, and the scripted test froze only that one. It now freezes a standby too.
+
+## What real processes showed
+
+- An independent check ran 150 rules at an interval of 1 s through 19 kills, freezes, stops and erased disks of single machines, against a real Alertmanager and Prometheus. All 1,867 alerts
+  arrived, the median 0.2 s and the last 1.2 s after its evaluation time, and no sample was missing. Its first run showed delays of 11.6 s, which vanished with a longer listen backlog in the test's own webhook.
+- That check's author found by reading that `$externalURL` in a label would change at a takeover, because it defaults to the node's own URL. Labels now see only an explicit `--external-url`.
+- A reload of all nodes at once made each evaluate every new rule: 2,798 evaluations of 1,000 rules in the first minute, on three nodes. With a delay of 0.5 s before a rule's first evaluation, there are 1,960, one at the load and one on schedule.
