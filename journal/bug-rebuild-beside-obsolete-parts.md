@@ -14,9 +14,6 @@ covers neither merged parts nor a restart, after which the files' block ranges a
 Another tester showed that this still waited for the local log on a disk without a free block. The position that the store and a peer
 have shown now suffices, as for [expiry](bug-expiry-on-full-disks.md).
 
-A simulator seed later showed that this also removed the sources of merges whose results had not arrived, which lowered the copies of their blocks to two. Such a copy now stays until
-a held part covers it or it expires, so the rebuild needs room for one part at a time, as any merge does.
-
 **Cost.** None in normal operation. With a second replica down, the files stay and the rebuild waits.
 `StorageFailure.RebuildGetsTheSpaceOfExpiredPartsWhileAPeerIsDown` is expected to fail.
 

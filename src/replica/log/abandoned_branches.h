@@ -32,7 +32,6 @@ class AbandonedBranches {
   // of that history has those blocks: it may be a temporary replica. So each copy with blocks of a part that the log
   // has given up becomes an abandoned part, until the rebuild has made them redundant.
   void abandon_spare_copies();
-  const std::vector<AbandonedPart>& get_spare_copies() const { return spare_copies_; }
   void forget_spare_copies() { spare_copies_.clear(); }
 
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }

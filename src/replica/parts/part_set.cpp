@@ -408,13 +408,7 @@ void PartSet::remove_unlogged_parts(bool has_matched_store, Position gc_position
   const ShardState& state = log_.get_state();
   auto needed_files = needed_masks_;
   for (const LoggedPart& lost : state.lost_parts) needed_files.emplace(lost.id, lost);
-  std::vector<LoggedPart> branch_parts = log_.get_branches().list_branch_parts();
-  // A full disk removes unlogged files during a rebuild too, which must not lower the number of copies.
-  for (const AbandonedPart& copy : log_.get_branches().get_spare_copies()) {
-    const BlockRange blocks{std::max(copy.part.blocks.first, state.blocks.first),
-                            std::min(copy.part.blocks.last, state.blocks.last)};
-    if (!blocks.empty() && !holds_blocks(blocks)) branch_parts.push_back(copy.part);
-  }
+  const std::vector<LoggedPart> branch_parts = log_.get_branches().list_branch_parts();
   for (const LoggedPart& part : branch_parts) needed_files.emplace(part.id, part);
   needed_files.merge(list_mask_files(branch_parts));
   // The collection of an abandoned upload's object waits for its stub, which no entry can commit any more.
