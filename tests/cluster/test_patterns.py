@@ -175,6 +175,15 @@ def test_a_value_in_the_message_is_reported_but_not_renamed_hosts(tenant):
     assert tenant.count_lines("{} " + field["filter"]) == field["count"] and field["share"] > 0.9
 
 
+def test_the_status_of_access_lines_is_compared(tenant):
+    tenant.insert_lines([
+        {"timestamp": start + index, "service": "nginx",
+         "message": f'10.0.0.1 - - "GET /a HTTP/1.1" {502 if start == START and index > 800 else 200} {index}'}
+        for start in (START - 3600, START) for index in range(900)])
+    [field] = tenant.get_json(query="{}", compare="1h")["fields"]
+    assert (field["name"], field["value"], tenant.count_lines("{} " + field["filter"])) == ("access_status", "502", 99)
+
+
 @pytest.mark.parametrize("parameters, problem", [
     ({"query": "rate({}[1m])"}, "log query"), ({"query": "{} | unwrap x"}, "cannot unwrap"),
     ({"query": "{}", "compare": "5m"}, "would overlap"), ({"query": "{}", "step": "1ms"}, "larger step"),

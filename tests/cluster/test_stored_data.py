@@ -55,6 +55,18 @@ def query_lines(cluster, query, name="node-0", **parameters):
     return response.parse_json()["lines"]
 
 
+def check_patterns(cluster, line_count):
+    """After `decolorize`, signatures come from each line's text instead of the stored templates."""
+    from_templates, from_lines = (
+        cluster.send_request("GET", "/api/v1/patterns", query=query, start="2027-01-01T00:00:00Z",
+                             end="2027-01-01T01:00:00Z").require_success().parse_json()
+        for query in ("{}", "{} | decolorize"))
+    assert from_templates["patterns"] == from_lines["patterns"] and len(from_lines["patterns"]) > 1
+    assert sum(pattern["count"] for pattern in from_templates["patterns"]) == line_count
+    for pattern in from_templates["patterns"]:
+        assert len(query_lines(cluster, "{} " + pattern["filter"])) == pattern["count"]
+
+
 def list_part_levels(cluster):
     replicas = [cluster.send_request("GET", f"/api/v1/shards/{shard}").parse_json() for shard in range(SHARD_COUNT)]
     return [part["level"] for replica in replicas for part in replica["parts"]]
@@ -73,6 +85,7 @@ def test_stored_cluster_opens_whole(archive, tmp_path):
                      for line in query_lines(cluster, "{}", node["name"], local="true", shard=shard)]
             assert sorted(lines, key=lambda line: line["timestamp"]) == expected_lines
         assert query_lines(cluster, f'{{trace_id="{expected_lines[3]["trace_id"]}"}}') == [expected_lines[3]]
+        check_patterns(cluster, len(expected_lines))
         for key, lines in batches.items():
             assert insert_batch(cluster, key, lines)["deduplicated"] == len(lines)
 
@@ -83,6 +96,7 @@ def test_stored_cluster_opens_whole(archive, tmp_path):
             expected_lines += make_batch(index)
         wait_until(lambda: len(list_part_levels(cluster)) < 16, "the parts have merged")
         assert query_lines(cluster, "{}") == expected_lines
+        check_patterns(cluster, len(expected_lines))
 
 
 @pytest.mark.parametrize("archive", sorted(set(ARCHIVE_DIRECTORY.glob("*.tar.xz")) - {ARCHIVE_WITHOUT_BACKUP}),

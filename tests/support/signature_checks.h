@@ -31,13 +31,14 @@ inline std::optional<std::string> find_signature_violation(std::string line) {
   constexpr size_t kMaxSignatureBytes = 2048;
   Signature signature;
   compute_signature(line, signature);
-  if (!is_valid_utf8(signature.text)) return "it is not UTF-8";
-  if (signature.text.size() > kMaxSignatureBytes) return "it is too long";
-  if (signature.text.find(kAnyWordMark) != std::string::npos) return "it has the mark of a pattern";
-  if (signature.text.find("<_><_>") != std::string::npos) return "it has adjacent marks";
-  if (!is_abstraction_of(signature.text, line)) return "it has text that the line lacks: " + signature.text;
-  if (!matches_pattern(signature.text, signature.text)) return "it does not match itself";
-  if (line.find(find_longest_literal(signature.text)) == std::string::npos) return "the line lacks its longest literal";
+  const std::string text(signature.get_text());
+  if (!is_valid_utf8(text)) return "it is not UTF-8";
+  if (text.size() > kMaxSignatureBytes) return "it is too long";
+  if (text.find(kAnyWordMark) != std::string::npos) return "it has the mark of a pattern";
+  if (text.find("<_><_>") != std::string::npos) return "it has adjacent marks";
+  if (!is_abstraction_of(text, line)) return "it has text that the line lacks: " + text;
+  if (!matches_pattern(text, text)) return "it does not match itself";
+  if (line.find(find_longest_literal(text)) == std::string::npos) return "the line lacks its longest literal";
 
   line.reserve(line.size() + columnar::kPaddingBytes);
   const std::string_view message = line;
@@ -48,8 +49,8 @@ inline std::optional<std::string> find_signature_violation(std::string line) {
   compute_signature(
       columnar::MessageTemplate(splitter.split_messages({&message, 1}, numbers, hex_values)[0]).get_text(),
       from_template);
-  if (from_template.depends_on_variables || from_template.text == signature.text) return std::nullopt;
-  return "its template gives " + from_template.text + " instead of " + signature.text;
+  if (from_template.depends_on_variables || from_template.get_text() == text) return std::nullopt;
+  return "its template gives " + std::string(from_template.get_text()) + " instead of " + text;
 }
 
 }  // namespace wintrail

@@ -1,5 +1,7 @@
 #include "query/patterns/field_differences.h"
 
+#include <re2/re2.h>
+
 #include <boost/json/parse.hpp>
 #include <map>
 #include <set>
@@ -26,6 +28,10 @@ constexpr size_t kMaxValueBytes = 200;
 constexpr size_t kMaxDifferencesPerField = 2;
 constexpr size_t kMaxDifferenceCount = 5;
 
+// The status of a line in the Common Log Format, which signatures mask like any number.
+constexpr const char* kStatusName = "access_status";
+constexpr const char* kStatusExpression = R"( HTTP/[\d.]+" (?P<access_status>\d+) )";
+
 struct CandidateField {
   std::string name;
   std::string parsers;  // The stages that give the field, or none for a stored one.
@@ -36,6 +42,7 @@ struct SampledField {
   size_t line_count = 0;
   bool is_in_json = false;
   bool is_in_logfmt = false;
+  bool is_access_status = false;
 };
 
 // False for what the pattern or the level already says, and for other names of the service.
@@ -66,6 +73,11 @@ void add_sampled_line(const ResultLine& line, std::map<std::string, SampledField
       if (is_parsed) (is_json ? field.is_in_json : field.is_in_logfmt) = true;
     }
   };
+  static const re2::LazyRE2 kStatus = {kStatusExpression};
+  if (RE2::PartialMatch(entry.at(1).as_string().c_str(), *kStatus)) {
+    fields[kStatusName].is_access_status = true;
+    ++fields[kStatusName].line_count;
+  }
   add_labels(parse_json(line.stream), /*is_parsed=*/false);
   for (const auto& [category, labels] : entry.at(2).as_object()) add_labels(labels, category == "parsed");
 }
@@ -84,6 +96,7 @@ std::vector<CandidateField> select_fields(const LogResult& sample, logql::Dialec
     const bool is_id = field.line_count >= kMinIdLineCount && 2 * field.values.size() > field.line_count;
     if (is_id) continue;
     std::string parsers = std::string(field.is_in_json ? "| json " : "") + (field.is_in_logfmt ? "| logfmt " : "");
+    if (field.is_access_status) parsers = fmt::format("| regexp `{}` ", kStatusExpression);
     const std::pair rank(!parsers.empty(), ~field.line_count);
     ranking.emplace(rank, CandidateField{name == kServiceAliasLabel ? std::string(get_routing_label(dialect)) : name,
                                          std::move(parsers)});

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/utf8.h"
+#include "part/codec/simd.h"
 #include "query/patterns/signature_words.h"
 
 namespace wintrail {
@@ -18,14 +19,19 @@ constexpr size_t kMaxSignatureBytes = 400;
 // Quoted text in quoted text, as in a JSON line that a container runtime has wrapped in JSON.
 constexpr int kMaxQuoteDepth = 2;
 
+void append_text(columnar::ByteBuffer& output, std::string_view text) {
+  columnar::copy_to_padded(output.extend(text.size()), text);
+}
+
 // Merges the mark with the previous one if only the separators of a list or a time are between them.
-void append_variable_mark(std::string& output) {
+void append_variable_mark(columnar::ByteBuffer& output) {
+  constexpr size_t kSize = kVariableMark.size();
   size_t end = output.size();
   while (end > 0 && (output[end - 1] == ' ' || output[end - 1] == ',' || output[end - 1] == ':')) --end;
-  if (std::string_view(output).substr(0, end).ends_with(kVariableMark)) {
+  if (end >= kSize && std::memcmp(&output[end - kSize], kVariableMark.data(), kSize) == 0) {
     output.resize(end);
   } else {
-    output += kVariableMark;
+    std::memcpy(output.extend(kSize), kVariableMark.data(), kSize);
   }
 }
 
@@ -73,11 +79,7 @@ class TextScanner {
   size_t skip_spaces(size_t offset) const { return std::min(text_.find_first_not_of(' ', offset), text_.size()); }
 
   void copy_until(size_t end) {
-    if (end == offset_ + 1) {
-      output_.push_back(text_[offset_]);
-    } else if (end > offset_) {
-      output_.append(&text_[offset_], end - offset_);
-    }
+    if (end > offset_) append_text(output_, {&text_[offset_], end - offset_});
     offset_ = end;
   }
 
@@ -95,7 +97,10 @@ class TextScanner {
 
   // These two enclose constant text.
   void begin_constant() {
-    if (has_gap_ && kept_end_ < output_.size()) output_.erase(kept_end_, output_.size() - kept_end_ - 1);
+    if (has_gap_ && kept_end_ < output_.size()) {
+      output_[kept_end_] = output_.back();
+      output_.resize(kept_end_ + 1);
+    }
     has_gap_ = false;
   }
   void end_constant() { kept_end_ = output_.size(); }
@@ -126,9 +131,13 @@ class TextScanner {
 
   void scan_delimiter() {
     const char byte = text_[offset_];
-    if (byte == ' ') {
-      const size_t end = has_word_byte(offset_ + 1) ? offset_ + 1 : skip_spaces(offset_);
+    if (byte == ' ' && get_byte(offset_ + 1) == ' ') {
+      const size_t end = skip_spaces(offset_);
       return end - offset_ > kMaxConstantSpaceCount ? mask_until(end) : copy_until(end);
+    }
+    if (byte != '"' && byte != '\'' && byte != '\\' && byte != '<' && byte != '\x1b') {
+      ++offset_;
+      return output_.push_back(byte);
     }
     if (const std::optional<Quoted> quoted = find_quoted(offset_)) return scan_quoted(*quoted);
     if (byte == '\\') {
@@ -222,7 +231,11 @@ class TextScanner {
       const std::string_view run = text_.substr(offset_, run_end - offset_);
       const bool is_constant = non_ascii_trait != 0 ? run.size() <= kMaxSignatureBytes && is_valid_utf8(run)
                                                     : !has_variable_text({run, traits});
-      is_constant&& output_.size() < kMaxSignatureBytes ? void(output_ += run) : append_variable_mark(output_);
+      if (is_constant && output_.size() < kMaxSignatureBytes) {
+        append_text(output_, run);
+      } else {
+        append_variable_mark(output_);
+      }
       offset_ = run_end;
     }
   }
@@ -280,7 +293,7 @@ class TextScanner {
     if ((word.traits & kNonAscii) != 0 && word.text.size() == key.size()) {
       write_mixed_word(key_start + key.size());
     } else if (word.text.size() == key.size() && !has_variable_text(word)) {
-      output_ += key;
+      append_text(output_, key);
     } else {
       append_variable_mark(output_);
     }
@@ -308,7 +321,7 @@ class TextScanner {
   }
 
   LineState& line_;
-  std::string& output_ = line_.signature.text;
+  columnar::ByteBuffer& output_ = line_.signature.bytes;
   const std::string_view text_;
   const int depth_;
   const bool omits_data_pairs_;
@@ -332,7 +345,7 @@ void compute_signature(std::string_view line, Signature& signature) {
   const std::string_view first_line = line.substr(0, line.find('\n'));
   signature.depends_on_variables = false;
   for (const bool keeps_details : {false, true}) {
-    signature.text.clear();
+    signature.bytes.resize(0);
     signature.has_exception = false;
     LineState state{signature, keeps_details};
     TextScanner(state, first_line, 0).scan_text();
@@ -346,7 +359,7 @@ void compute_signature(std::string_view line, Signature& signature) {
     const Word word = read_word(lines.substr(offset + 1));
     signature.depends_on_variables |= (word.traits & kPlaceholder) != 0 && has_exception_suffix(word.text);
   }
-  append_further_lines(signature.text, exception, !exception.empty() && exception.end() == lines.end());
+  append_further_lines(signature.bytes, exception, !exception.empty() && exception.end() == lines.end());
 }
 
 std::string_view find_leading_exception(std::string_view lines) {
@@ -356,11 +369,11 @@ std::string_view find_leading_exception(std::string_view lines) {
   return {};
 }
 
-void append_further_lines(std::string& signature, std::string_view exception, bool is_exception_last) {
+void append_further_lines(columnar::ByteBuffer& signature, std::string_view exception, bool is_exception_last) {
   append_variable_mark(signature);
   if (exception.empty()) return;
-  signature += exception;
-  if (!is_exception_last) signature += kVariableMark;
+  append_text(signature, exception);
+  if (!is_exception_last) append_variable_mark(signature);
 }
 
 size_t find_signature_word_end(std::string_view signature, size_t offset) {

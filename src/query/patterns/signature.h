@@ -6,8 +6,9 @@
 #pragma once
 
 #include <cstddef>
-#include <string>
 #include <string_view>
+
+#include "part/codec/buffer.h"
 
 namespace wintrail {
 
@@ -16,9 +17,11 @@ inline constexpr std::string_view kVariableMark = "<_>";
 inline constexpr std::string_view kAnyWordMark = "<*>";
 
 struct Signature {
-  std::string text;  // Valid UTF-8.
+  std::string_view get_text() const { return bytes.get_view(); }
+
+  columnar::ByteBuffer bytes;  // Valid UTF-8.
   bool has_exception = false;
-  // For a template: its messages may have other signatures than `text`.
+  // For a template: its messages may have other signatures.
   bool depends_on_variables = false;
 };
 
@@ -28,7 +31,7 @@ void compute_signature(std::string_view line, Signature& signature);
 // Returns the first exception class that follows a line feed in `lines`, as a part of `lines`, or the empty text.
 std::string_view find_leading_exception(std::string_view lines);
 // Extends the signature of a first line by the further lines. `exception` may be empty.
-void append_further_lines(std::string& signature, std::string_view exception, bool is_exception_last);
+void append_further_lines(columnar::ByteBuffer& signature, std::string_view exception, bool is_exception_last);
 
 // Returns the end of the word of a signature or pattern that starts at `offset`, which is `offset` at a delimiter.
 size_t find_signature_word_end(std::string_view signature, size_t offset);

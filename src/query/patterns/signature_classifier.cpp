@@ -24,6 +24,13 @@ std::string_view SignatureClassifier::get_label_value(std::string_view signature
   return pattern_number_ = std::to_string(match - stage_.patterns.begin() + 1);
 }
 
+std::string_view SignatureClassifier::classify_line(std::string_view text, int64_t timestamp_ns) {
+  WorkGuard::count_work(text.size() + stage_.patterns.size());
+  compute_signature(text, signature_);
+  if (is_sampling() && !is_sampled(hash_signature(signature_.get_text()), timestamp_ns)) return {};
+  return get_label_value(signature_.get_text());
+}
+
 uint64_t SignatureClassifier::hash_signature(std::string_view signature) { return compute_checksum(signature); }
 
 bool SignatureClassifier::is_sampled(uint64_t signature_hash, int64_t timestamp_ns) const {
@@ -59,8 +66,7 @@ void SignatureClassifier::add_templates() {
     compute_signature(text, signature_);
     scanned_byte_count_ += text.size();
     template_classes_.push_back({0, signature_.has_exception, signature_.depends_on_variables});
-    signature_.text.reserve(signature_.text.size() + columnar::kPaddingBytes);
-    new_signatures_.push_back(signature_.text);
+    new_signatures_.push_back(signature_.get_text());
   }
   std::vector<uint32_t> ids(new_signatures_.size());
   signatures_.intern_strings(new_signatures_, ids.data());
@@ -69,24 +75,17 @@ void SignatureClassifier::add_templates() {
 
 uint32_t SignatureClassifier::classify_lines(uint32_t signature_id, std::string_view exception,
                                              bool is_exception_last) {
-  signature_.text = get_signature(signature_id);
-  append_further_lines(signature_.text, exception, is_exception_last);
-  signature_.text.reserve(signature_.text.size() + columnar::kPaddingBytes);
-  return signatures_.intern(signature_.text);
+  signature_.bytes.clear();
+  signature_.bytes.append(get_signature(signature_id));
+  append_further_lines(signature_.bytes, exception, is_exception_last);
+  return signatures_.intern(signature_.get_text());
 }
 
 LineStage make_signature_stage(const logql::SignatureStage& stage) {
   using Kind = logql::SignatureStage::Kind;
-  return [classifier = std::make_shared<SignatureClassifier>(stage), kind = stage.kind,
-          pattern_count = stage.patterns.size(), signature = Signature()](LogLine& line) mutable {
-    WorkGuard::count_work(line.get_message().size() + pattern_count);
-    compute_signature(line.get_message(), signature);
-    std::string_view value = classifier->get_label_value(signature.text);
+  return [classifier = std::make_shared<SignatureClassifier>(stage), kind = stage.kind](LogLine& line) {
+    const std::string_view value = classifier->classify_line(line.get_message(), line.get_timestamp_ns());
     if (kind != Kind::kLabel) return value.empty() == (kind == Kind::kNegatedFilter);
-    if (classifier->is_sampling() &&
-        !classifier->is_sampled(SignatureClassifier::hash_signature(signature.text), line.get_timestamp_ns())) {
-      value = {};
-    }
     line.set_label(kSignatureLabel, line.store_text(value));
     return true;
   };

@@ -31,6 +31,8 @@ class SignatureClassifier {
   // Returns the signature itself, or if the stage has patterns, the number of the first that matches, from 1, or else
   // the empty text. The result is valid until the next call.
   std::string_view get_label_value(std::string_view signature);
+  // The same for a line, or the empty text if it is not in the sample.
+  std::string_view classify_line(std::string_view text, int64_t timestamp_ns);
   bool has_patterns() const { return !stage_.patterns.empty(); }
   bool is_sampling() const { return stage_.sampling_interval > 1; }
   bool is_sampled(uint64_t signature_hash, int64_t timestamp_ns) const;
@@ -41,7 +43,6 @@ class SignatureClassifier {
   void classify_templates(std::span<const std::string_view> texts, TemplateClass* classes);
   // Returns the id of a first line's signature after append_further_lines.
   uint32_t classify_lines(uint32_t signature_id, std::string_view exception, bool is_exception_last);
-  size_t get_signature_count() const { return signatures_.size(); }
   std::string_view get_signature(uint32_t signature_id) const { return signatures_.get_strings()[signature_id]; }
   // The total size of the templates that classify_templates has not found in the cache.
   uint64_t get_scanned_byte_count() const { return scanned_byte_count_; }

@@ -17,7 +17,7 @@ using testing::UnorderedElementsAre;
 std::string get_signature(std::string_view line) {
   Signature signature;
   compute_signature(line, signature);
-  return signature.text;
+  return std::string(signature.get_text());
 }
 
 TEST(Signature, MasksWhatLooksVariable) {
