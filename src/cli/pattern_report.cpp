@@ -92,10 +92,7 @@ class ReportWriter {
     if (const uint64_t count = get_count(body.at("omitted_changes")); count > 0)
       add_line(fmt::format("\n{} more changes; --limit shows them.", format_count(count)));
     if (body.at("fields").as_array().empty()) return std::move(text_);
-    const std::string service = get_text(body.at("field_service"));
-    add_line('\n' + styler_.format_text(fmt::format("Field values that set the recent lines{} apart",
-                                                    service.empty() ? "" : " of " + service),
-                                        Style::kBold));
+    add_line('\n' + styler_.format_text("Field values that set the recent lines apart", Style::kBold));
     add_fields(body.at("fields"), /*is_of_change=*/false);
     return std::move(text_);
   }
@@ -155,8 +152,9 @@ class ReportWriter {
   void add_fields(const json::value& fields, bool is_of_change) {
     for (const json::value& field : fields.as_array()) {
       add_line(fmt::format(
-          "    {}: {} {}, {} {}",
+          "    {}{}: {} {}, {} {}",
           styler_.format_text(get_text(field.at("name")) + '=' + json::serialize(field.at("value")), Style::kGreen),
+          field.at("service").is_null() ? "" : " in " + styler_.format_text(get_text(field.at("service"))),
           format_share(field.at("share").to_number<double>()),
           is_of_change ? "of these lines" : "since " + format_time(field.at("since")),
           format_share(field.at("reference_share").to_number<double>()), is_of_change ? "of the others" : "before"));

@@ -102,11 +102,13 @@ Task<HttpResponse> serve_pattern_list(ScanSequence& scans, const QueryParameters
 std::string format_fields(std::span<const FieldDifference> fields) {
   std::string text = "[";
   for (const FieldDifference& field : fields) {
-    text += json::serialize(json::object{{"name", field.name},
-                                         {"value", field.value},
-                                         {"filter", field.filter},
-                                         {"since", format_rfc3339(field.start_ns)},
-                                         {"count", field.line_count}});
+    text +=
+        json::serialize(json::object{{"name", field.name},
+                                     {"value", field.value},
+                                     {"service", field.service.empty() ? json::value() : json::value(field.service)},
+                                     {"filter", field.filter},
+                                     {"since", format_rfc3339(field.start_ns)},
+                                     {"count", field.line_count}});
     text.pop_back();
     text += fmt::format(R"(,"share":{:.4f},"reference_share":{:.4f}}},)", field.share, field.reference_share);
   }
@@ -159,13 +161,11 @@ Task<HttpResponse> serve_comparison(ScanSequence& scans, const QueryParameters& 
   PatternComparison comparison = co_await compare_patterns(scans, std::move(request));
   uint64_t baseline_count = 0;
   for (const PatternSeries& series : comparison.counts.series) baseline_count += sum_counts(series.baseline_counts);
-  const json::object header{
-      {"start", format_rfc3339(start_ns)},
-      {"end", format_rfc3339(end_ns)},
-      {"baseline_count", baseline_count},
-      {"omitted_changes", comparison.omitted_change_count},
-      {"by_service", comparison.counts.has_services},
-      {"field_service", comparison.field_service.empty() ? json::value() : json::value(comparison.field_service)}};
+  const json::object header{{"start", format_rfc3339(start_ns)},
+                            {"end", format_rfc3339(end_ns)},
+                            {"baseline_count", baseline_count},
+                            {"omitted_changes", comparison.omitted_change_count},
+                            {"by_service", comparison.counts.has_services}};
   JsonList body{.prefix = format_header(comparison.counts, comparison.grid, header, "changes"),
                 .element_count = comparison.changes.size(),
                 .suffix = R"(,"fields":)" + format_fields(comparison.fields)};

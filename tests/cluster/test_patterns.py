@@ -175,6 +175,14 @@ def test_a_value_in_the_message_is_reported_but_not_renamed_hosts(tenant):
     assert tenant.count_lines("{} " + field["filter"]) == field["count"] and field["share"] > 0.9
 
 
+def test_a_rare_error_is_new_only_if_it_was_absent_before_the_baseline_too(tenant):
+    times = {"disk is slow": range(START - 10000, START - 4000, 500), "disk is full": []}
+    tenant.insert_lines(make_traffic(11, START - 3600, 700) + make_traffic(12, START, 700) + [
+        {"timestamp": seconds, "service": "db", "level": "error", "message": message}
+        for message, earlier in times.items() for seconds in [*earlier, *range(START, START + 6)]])
+    assert [change["pattern"] for change in tenant.get_json(query="{}", compare="1h")["changes"]] == ["disk is full"]
+
+
 def test_the_status_of_access_lines_is_compared(tenant):
     tenant.insert_lines([
         {"timestamp": start + index, "service": "nginx",

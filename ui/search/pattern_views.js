@@ -16,7 +16,10 @@ import { transformLogQuery } from "./query_input.js";
  * @typedef {Coverage & {count: number, sampled: boolean, remainder: LineCounts,
  *   patterns: (LineCounts & {pattern: string, filter: string})[]}} PatternList
  */
-/** @typedef {{name: string, value: string, filter: string, share: number, reference_share: number}} FieldDifference */
+/**
+ * @typedef {{name: string, value: string, service: string | null, filter: string, share: number,
+ *   reference_share: number}} FieldDifference
+ */
 /**
  * @typedef {object} Change
  * @property {"new" | "grown" | "stopped"} change
@@ -36,7 +39,7 @@ import { transformLogQuery } from "./query_input.js";
  */
 /**
  * @typedef {Coverage & {count: number, baseline_count: number, sampled: boolean, changes: Change[],
- *   omitted_changes: number, fields: FieldDifference[], field_service: string | null}} Comparison
+ *   omitted_changes: number, fields: FieldDifference[]}} Comparison
  */
 
 const PATTERN_LIMIT = 200;
@@ -143,6 +146,7 @@ function makeFieldList(fields, [shareName, referenceName], onClick) {
   return fields.length > 0 && makeElement("ul", { class: "differences" }, ...fields.map((field) => makeElement("li", {},
     makeButton(escapeText(`${field.name}=${field.value}`), () => onClick(field),
       { class: "link", title: "Show the lines with this value" }),
+    field.service && ` in ${escapeText(field.service)}:`,
     ` ${formatShare(field.share)} ${shareName}, ${formatShare(field.reference_share)} ${referenceName}`)));
 }
 
@@ -188,7 +192,7 @@ export async function showChanges(search) {
   const comparison = await callApi("patterns",
     { form: { ...search.form, ...getRangeParameters(range), compare: offset, limit: CHANGE_LIMIT }, signal });
   search.reportCoverage(comparison);
-  const { changes, fields, field_service: service } = comparison;
+  const { changes, fields } = comparison;
   const changeCount = changes.length + comparison.omitted_changes;
   setChildren(getElement("progress"), `${formatQuantity(changeCount, "change")} against ` +
     `${formatQuantity(comparison.baseline_count, "earlier line")}`);
@@ -203,8 +207,7 @@ export async function showChanges(search) {
       : makeTable(["Change", `${offset} earlier`, "Now", "Pattern"],
         changes.map((change) => makeChangeCells(search, change, baselineRange))),
     fields.length > 0 && makeElement("section", { id: "field-differences" },
-      makeElement("h3", {},
-        "Field values that set the recent lines", service && ` of ${escapeText(service)}`, " apart"),
+      makeElement("h3", {}, "Field values that set the recent lines apart"),
       makeFieldList(fields, ["now", "before"],
         (field) => openLines(search, field.filter, field.share > field.reference_share ? range : baselineRange)))));
   setChildren(getElement("results-footer"),

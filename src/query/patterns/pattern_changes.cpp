@@ -68,11 +68,14 @@ double compute_score(const PatternChange& change) {
   constexpr double kNoveltyPoints = 6;
   constexpr double kSilencePoints = 4;
   constexpr double kMaxEvidencePoints = 5;
+  constexpr double kCertainEvidence = 7;
   const std::string_view level = change.series.level;
   const double level_points = is_error_level(level) ? kErrorPoints : level == "warn" ? kWarningPoints : 0;
   const double points = std::min(std::log2(change.evidence) / 2, kMaxEvidencePoints);
   if (change.kind == Kind::kStopped) return points + (level_points == 0 ? kSilencePoints : 0);
-  return points + level_points + (change.kind == Kind::kNew ? kNoveltyPoints : 0);
+  // A handful of lines may be chance, so they must not hide a change that is certain.
+  const double confidence = std::min(change.evidence / kCertainEvidence, 1.0);
+  return points + (confidence * (level_points + (change.kind == Kind::kNew ? kNoveltyPoints : 0)));
 }
 
 // Series that are tested together, so that each needs more evidence the more they are.

@@ -7,6 +7,7 @@ namespace wintrail {
 
 // A value whose share of some lines differs from its share of those that they are compared with.
 struct FieldDifference {
+  std::string service;  // Set if only its lines were compared with their earlier ones.
   std::string name;
   std::string value;
   std::string filter;  // The stages that pass the lines with this value.

@@ -1,6 +1,7 @@
 #include "query/patterns/pattern_comparison.h"
 
 #include "common/units.h"
+#include "query/patterns/change_statistics.h"
 #include "query/patterns/field_differences.h"
 
 namespace wintrail {
@@ -11,6 +12,12 @@ constexpr uint32_t kStepCount = 30;
 constexpr size_t kExplainedChangeCount = 3;
 // Each field costs a pass over the lines, so they are compared in a part of the range that has about this many.
 constexpr double kMaxFieldLineCount = 2e6;
+
+// A new pattern with fewer lines may be a rare one that the baseline lacks by chance. The first few of those are
+// searched for in a longer period.
+constexpr uint64_t kMinCertainLineCount = 16;
+constexpr size_t kMaxSearchedChangeCount = 8;
+constexpr int64_t kSearchedPeriodCount = 8;
 
 TimeRange shift_time_range(TimeRange range, Duration offset) {
   return {range.min_ns - offset.count(), range.max_ns - offset.count()};
@@ -75,6 +82,71 @@ Task<> explain_change(ScanSequence& scans, const ComparisonRequest& request, con
               .is_subset = true});
 }
 
+// Removes the new patterns of few lines that were about as frequent before the baseline.
+Task<> remove_recurring_patterns(ScanSequence& scans, const ComparisonRequest& request, PatternComparison& comparison) {
+  constexpr double kMinEvidence = 10;
+  const TimeRange baseline = shift_time_range(request.time_range, request.offset);
+  int64_t length_ns = 0;
+  int64_t start_ns = 0;
+  if (__builtin_mul_overflow(baseline.max_ns - baseline.min_ns + 1, kSearchedPeriodCount, &length_ns) ||
+      __builtin_sub_overflow(baseline.min_ns, length_ns, &start_ns)) {
+    co_return;
+  }
+  std::vector<size_t> indexes;
+  std::vector<CountScan> searches;
+  for (size_t index = 0; index < comparison.changes.size() && indexes.size() < kMaxSearchedChangeCount; ++index) {
+    const PatternChange& change = comparison.changes[index];
+    if (change.kind != PatternChange::Kind::kNew || change.changed_count >= kMinCertainLineCount ||
+        change.series.pattern_index >= PatternSeries::kAllLines) {
+      continue;
+    }
+    indexes.push_back(index);
+    searches.push_back(
+        {.query = request.query + format_series_filter(comparison.counts, change.series, scans.get_dialect()),
+         .time_range = {start_ns, baseline.min_ns - 1},
+         .step = Duration::max(),
+         .range = Duration::max()});
+  }
+  if (searches.empty()) co_return;
+  const std::vector<uint64_t> line_counts = *co_await scans.count_series(std::move(searches), [](MergedCounts& merged) {
+    std::vector<uint64_t> totals;
+    for (const CountMerger& merger : merged.scans) {
+      merger.visit_series([&total = totals.emplace_back()](std::string_view, std::span<const BucketEntry> entries) {
+        for (const BucketEntry& entry : entries) total += entry.count;
+      });
+    }
+    return totals;
+  });
+  for (size_t position = indexes.size(); position-- > 0;) {
+    const auto change = comparison.changes.begin() + static_cast<ptrdiff_t>(indexes[position]);
+    const auto count = static_cast<double>(change->changed_count);
+    const auto earlier_count = static_cast<double>(line_counts[position]);
+    const double ratio = 1.0 / (kSearchedPeriodCount + 1);
+    if (earlier_count > 0 &&
+        (count < ratio * earlier_count || compute_ratio_evidence(count, earlier_count, ratio) < kMinEvidence))
+      comparison.changes.erase(change);
+  }
+}
+
+// Compares the lines of `service`, or if that is empty all, up to `last_step` with their earlier ones.
+Task<> add_field_differences(ScanSequence& scans, const ComparisonRequest& request, PatternComparison& comparison,
+                             std::string service, uint32_t last_step) {
+  const TimeRange range = limit_time_range(comparison, service, 0, last_step);
+  const std::string service_filter = format_service_filter(service, scans.get_dialect());
+  const std::string query = request.query + service_filter;
+  std::vector<FieldDifference> fields = co_await find_field_differences(
+      scans, {.lines = {query, range}, .reference = {query, shift_time_range(range, request.offset)}});
+  for (FieldDifference& field : fields) {
+    const auto is_same = [&](const FieldDifference& other) {
+      return other.name == field.name && other.value == field.value;
+    };
+    if (std::ranges::any_of(comparison.fields, is_same)) continue;
+    field.service = service;
+    field.filter.insert(0, service_filter);
+    comparison.fields.push_back(std::move(field));
+  }
+}
+
 }  // namespace
 
 Task<PatternComparison> compare_patterns(ScanSequence& scans, ComparisonRequest request) {
@@ -91,21 +163,19 @@ Task<PatternComparison> compare_patterns(ScanSequence& scans, ComparisonRequest 
         changes.resize(changes.size() - omitted_count);
         return PatternComparison{grid, std::move(counts), std::move(changes), omitted_count};
       });
+  co_await remove_recurring_patterns(scans, request, comparison);
   if (!request.compares_fields) co_return comparison;
   for (PatternChange& change :
        std::span(comparison.changes).first(std::min(comparison.changes.size(), kExplainedChangeCount)))
     co_await explain_change(scans, request, comparison, change);
-  uint32_t last_step = grid.get_step_count() - 1;
-  if (!comparison.changes.empty() && comparison.changes[0].kind != PatternChange::Kind::kStopped) {
-    comparison.field_service = comparison.changes[0].series.service;
-    last_step = comparison.changes[0].end_step - 1;
-  }
-  const TimeRange range = limit_time_range(comparison, comparison.field_service, 0, last_step);
-  const std::string service_filter = format_service_filter(comparison.field_service, scans.get_dialect());
-  const std::string query = request.query + service_filter;
-  comparison.fields = co_await find_field_differences(
-      scans, {.lines = {query, range}, .reference = {query, shift_time_range(range, request.offset)}});
-  for (FieldDifference& field : comparison.fields) field.filter.insert(0, service_filter);
+  co_await add_field_differences(scans, request, comparison, "", grid.get_step_count() - 1);
+  if (comparison.changes.empty() || comparison.changes[0].kind == PatternChange::Kind::kStopped) co_return comparison;
+  // The version of a small service is no notable share of all lines.
+  const PatternChange& first = comparison.changes[0];
+  const auto has_other_service = [&](const PatternSeries& series) { return series.service != first.series.service; };
+  if (first.end_step < grid.get_step_count() ||
+      (!first.series.service.empty() && std::ranges::any_of(comparison.counts.series, has_other_service)))
+    co_await add_field_differences(scans, request, comparison, first.series.service, first.end_step - 1);
   co_return comparison;
 }
 

@@ -18,9 +18,8 @@ struct PatternComparison {
   PatternCounts counts;
   std::vector<PatternChange> changes;
   size_t omitted_change_count = 0;
-  // Of the lines of `field_service`, or if that is empty of all, against the baseline.
+  // Against the baseline: of all lines, and then of those of the service of the first change.
   std::vector<FieldDifference> fields;
-  std::string field_service;
 };
 
 // Throws Failure.

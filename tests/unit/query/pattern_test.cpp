@@ -345,11 +345,15 @@ TEST(PatternChanges, RankAFewNewErrorsAboveFrequentSymptomsAndFindABurstThatHasE
   counts.series[1].counts[7] *= 10;
   PatternSeries& errors =
       counts.series.emplace_back(200, "error", "api", std::vector<uint64_t>(30), std::vector<uint64_t>(30));
-  errors.counts[20] = 5;
+  errors.counts[20] = 12;
   std::vector<std::tuple<uint32_t, uint32_t, uint32_t>> found;
   for (const PatternChange& change : find_pattern_changes(counts, kGrid))
     found.emplace_back(change.series.pattern_index, change.first_step, change.end_step);
   EXPECT_EQ(found, (decltype(found){{200, 20, 30}, {0, 20, 30}, {1, 7, 8}}));
+  errors.counts[20] = 4;
+  const std::vector<PatternChange> changes = find_pattern_changes(counts, kGrid);
+  ASSERT_EQ(changes.size(), 3);
+  EXPECT_EQ(changes[0].series.pattern_index, 0);
 }
 
 }  // namespace
