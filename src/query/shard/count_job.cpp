@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/checksum.h"
+#include "part/service_key.h"
 #include "query/count_merger.h"
 #include "query/encoded_counts.h"
 #include "query/patterns/signature_limits.h"
@@ -93,6 +94,11 @@ class CountJob : public ScanJob {
   using IdleTable = std::pair<std::thread::id, std::unique_ptr<SeriesTable>>;
 
   struct OpenPart {
+    const columnar::RollupDirectory& load_rollups() {
+      if (!rollups) rollups = part.reader->load_rollup_directory();
+      return *rollups;
+    }
+
     ScannedPart part;
     std::shared_ptr<const columnar::RollupDirectory> rollups;
   };
@@ -116,6 +122,7 @@ class CountJob : public ScanJob {
     PartScope scope;
     std::shared_ptr<const OpenPart> source;
     RollupMatches candidates;
+    std::shared_ptr<DeferredMatches> deferred;  // If set, it has the matches of `candidates`.
   };
 
   bool lists_label_names() const { return scan_.labels.mode == LabelSelection::Mode::kLabelNames; }
@@ -293,7 +300,7 @@ class CountJob : public ScanJob {
     if (!may_stop_early(scan_)) prefetch_cold_parts(source->part, counter.get_scanner().get_granule().get_slice());
     counter.set_scope(scope);
     if (counter.get_index_counter().count_from_histogram(source->part)) return;
-    std::vector<GranuleMatch> matches = counter.get_scanner().find_candidate_granules(source->part, scope.time_range);
+    std::vector<GranuleMatch> matches = find_unsummarized_granules(scope, source, counter);
     if (const TimeRanges* times = scope.times.get()) {
       const auto overlaps = [&](const ServiceRun& run) {
         return overlaps_ranges(*times, run.min_timestamp_ns, run.max_timestamp_ns);
@@ -302,13 +309,42 @@ class CountJob : public ScanJob {
     }
     if (!matches.empty() && counter.get_rollup_counter().is_useful(scope) &&
         !are_granules_in_stub(source->part.reader->get_file(), matches)) {
-      source->rollups = source->part.reader->load_rollup_directory();
-      std::vector<RollupMatches> groups = take_rollup_matches(*source->rollups, matches);
-      if (groups.size() > 1) counter.get_rollup_counter().prefetch_rollups(source->part, groups);
-      const std::scoped_lock lock(queue_mutex_);
-      for (RollupMatches& group : groups) pending_rollups_.push_back({scope, source, std::move(group)});
+      push_rollups({scope, source}, take_rollup_matches(source->load_rollups(), matches), counter);
     }
     push_scope({scope, source, std::move(matches)});
+  }
+
+  // Returns the candidate granules, except for those of a time segment whose rollups it has made pending.
+  std::vector<GranuleMatch> find_unsummarized_granules(const PartScope& scope, const std::shared_ptr<OpenPart>& source,
+                                                       GranuleCounter& counter) {
+    const ScannedPart& part = source->part;
+    GranuleScanner& scanner = counter.get_scanner();
+    scanner.get_granule().get_slice().current_part = part.logged.id;
+    const std::optional<uint32_t> summarized = counter.get_rollup_counter().select_summarized_segment(part, scope);
+    if (!summarized || !source->load_rollups().is_complete)
+      return scanner.find_candidate_granules(part, scope.time_range);
+    std::vector<RollupMatches> groups;
+    for (const columnar::RollupEntry& entry : source->rollups->rollups) {
+      if (entry.segment_index == *summarized && get_key_tenant(entry.first_service) == context_.tenant)
+        groups.push_back({&entry});
+    }
+    push_rollups(
+        {scope, source, {}, std::make_shared<DeferredMatches>(*source->rollups, *summarized, scope.time_range)},
+        std::move(groups), counter);
+    std::vector<GranuleMatch> matches;
+    for (uint32_t segment = 0; segment < part.logged.summary.segments.size(); ++segment) {
+      if (segment != *summarized)
+        std::ranges::move(scanner.find_candidate_granules(part, scope.time_range, segment),
+                          std::back_inserter(matches));
+    }
+    return matches;
+  }
+
+  // `common` lacks only the candidates.
+  void push_rollups(const PendingRollup& common, std::vector<RollupMatches> groups, GranuleCounter& counter) {
+    if (groups.size() > 1) counter.get_rollup_counter().prefetch_rollups(common.source->part, groups);
+    const std::scoped_lock lock(queue_mutex_);
+    for (RollupMatches& group : groups) pending_rollups_.emplace_back(common).candidates = std::move(group);
   }
 
   // After a failover nothing is in the page cache, and each part would wait for the disk several times in a row.
@@ -339,8 +375,8 @@ class CountJob : public ScanJob {
 
   void count_rollup(PendingRollup rollup, GranuleCounter& counter) {
     counter.set_scope(rollup.scope);
-    for (RemainingScan& remaining :
-         counter.get_rollup_counter().count_rollup(rollup.source->part, rollup.scope, std::move(rollup.candidates))) {
+    for (RemainingScan& remaining : counter.get_rollup_counter().count_rollup(
+             rollup.source->part, rollup.scope, std::move(rollup.candidates), rollup.deferred.get())) {
       rollup.scope.time_range = remaining.time_range;
       rollup.scope.row_source = remaining.row_source;
       if (remaining.row_source != RowSource::kNone) has_moved_rows_ = true;

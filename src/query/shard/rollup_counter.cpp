@@ -30,6 +30,7 @@ constexpr size_t kMinRunsPerScannedSlot = 2;
 // With fewer, the granules of a part of each minute are most of them.
 constexpr size_t kMinRunsPerDividedSlot = 3;
 constexpr int64_t kMinuteNs = 60 * kSecondNs;
+constexpr int64_t kMinRowsPerMinute = 1000;
 constexpr int64_t kSampledMinuteCount = 4;
 constexpr size_t kMaxNameCount = 64;
 
@@ -67,6 +68,24 @@ bool RollupCounter::can_count(const PartScope& scope) const {
 bool RollupCounter::is_useful(const PartScope& scope) const {
   return scope.part->part.summary.format_version > kPartFormatVersion &&
          (query_.get_filter().requires_substring() || can_count(scope));
+}
+
+std::optional<uint32_t> RollupCounter::select_summarized_segment(const ScannedPart& part,
+                                                                 const PartScope& scope) const {
+  // The index of fields or ids may rule out most granules. Statistics that count each granule once need the granules.
+  if (!is_useful(scope) || !can_count(scope) || scope.times || part.mask != nullptr || part.logged.is_remote() ||
+      plan_.services || !plan_.column_filters.empty() || !plan_.id_token_sets.empty() || !plan_.id_substrings.empty() ||
+      slice_.context.counted_granules || !scanner_.are_filters_in_index(part, nullptr)) {
+    return std::nullopt;
+  }
+  const std::vector<TimeSegment> segments = list_time_segments(part.logged.summary);
+  const auto largest = std::ranges::max_element(segments, {}, &TimeSegment::row_count);
+  const __int128 covered_ns = __int128{std::min(largest->max_timestamp_ns, scope.time_range.max_ns)} -
+                              std::max(largest->min_timestamp_ns, scope.time_range.min_ns);
+  const __int128 length_ns = __int128{largest->max_timestamp_ns} - largest->min_timestamp_ns;
+  // With few rows in each minute, a scan may be cheaper than the rollups, and only the index tells.
+  const bool is_dense = largest->row_count >= kMinRowsPerMinute * (1 + (length_ns / kMinuteNs));
+  return is_dense && 4 * covered_ns >= length_ns ? std::optional<uint32_t>(largest - segments.begin()) : std::nullopt;
 }
 
 void RollupCounter::prefetch_rollups(const ScannedPart& part, std::span<const RollupMatches> groups) const {
@@ -169,18 +188,23 @@ bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& ca
   return true;
 }
 
-void RollupCounter::list_services(const ScannedPart& part, std::span<const GranuleMatch> matches) {
+void RollupCounter::sort_runs() {
   uint32_t hint = 0;
+  for (SelectedRun& selected : runs_)
+    hint = selected.service = find_rollup_service(*cells_, selected.run->service, hint);
+  if (!std::ranges::is_sorted(runs_, {}, &SelectedRun::service))
+    std::ranges::sort(runs_, {}, [](const SelectedRun& run) { return std::pair(run.service, run.match); });
+}
+
+void RollupCounter::list_services(const ScannedPart& part, std::span<const GranuleMatch> matches) {
   uint32_t last_match = UINT32_MAX;
   bool adds_statistics = false;
-  for (SelectedRun& selected : runs_) {
-    hint = selected.service = find_rollup_service(*cells_, selected.run->service, hint);
+  for (const SelectedRun& selected : runs_) {
     if (std::exchange(last_match, selected.match) != selected.match)
       adds_statistics = scanner_.claim_statistics(part, matches[selected.match]);
     if (adds_statistics) slice_.statistics.scanned_line_count += selected.run->row_count;
   }
-  if (!std::ranges::is_sorted(runs_, {}, &SelectedRun::service))
-    std::ranges::sort(runs_, {}, [](const SelectedRun& run) { return std::pair(run.service, run.match); });
+  sort_runs();
   services_.clear();
   for (const SelectedRun& selected : runs_) {
     if (services_.empty() || services_.back().index != selected.service)
@@ -192,7 +216,33 @@ void RollupCounter::list_services(const ScannedPart& part, std::span<const Granu
   }
 }
 
-void RollupCounter::select_cells() {
+void RollupCounter::list_all_services() {
+  are_levels_in_index_ = true;
+  services_.clear();
+  for (uint32_t index = 0; index < cells_->services.size(); ++index) {
+    if (plan_.service_filters.empty() || scanner_.accepts_service(cells_->services[index]))
+      services_.push_back({index});
+  }
+}
+
+bool RollupCounter::is_unknown(const Service& service) const {
+  return cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1];
+}
+
+// For the result of list_all_services. It opens no granule, which would end the life of results_.
+void RollupCounter::attach_runs(const RollupMatches& candidates) {
+  runs_.clear();
+  for (uint32_t index = 0; index < candidates.matches.size(); ++index) {
+    for (const ServiceRun& run : candidates.matches[index].runs) {
+      if (writer_.get_time_range().overlaps(run.min_timestamp_ns, run.max_timestamp_ns)) runs_.push_back({&run, index});
+    }
+  }
+  sort_runs();
+  for (Service& service : services_)
+    service.runs = std::ranges::equal_range(runs_, service.index, {}, &SelectedRun::service);
+}
+
+uint64_t RollupCounter::select_cells() {
   const Buffer<uint32_t> class_masks(cells_->levels.size());
   for (size_t row_class = 0; row_class < class_masks.size(); ++row_class) {
     const bool is_accepted = !are_levels_in_index_ || scanner_.accepts_level_name(cells_->levels[row_class]);
@@ -205,6 +255,8 @@ void RollupCounter::select_cells() {
   const uint32_t* const row_counts =
       (plan_.message_filters.empty() ? cells_->row_counts : cell_matches_.row_counts).data();
   selected_cells_.clear();
+  const uint32_t* const all_row_counts = cells_->row_counts.data();
+  uint64_t total_row_count = 0;
   for (Service& service : services_) {
     const MinuteSlot* const end = slots + cells_->cell_offsets[service.index + 1];
     const MinuteSlot* slot = std::lower_bound(slots + cells_->cell_offsets[service.index], end, first_slot);
@@ -213,12 +265,14 @@ void RollupCounter::select_cells() {
     // Whether a cell is selected is unpredictable, so this has no branch.
     for (const uint32_t* const masks = class_masks.data(); slot != end && *slot <= last_slot; ++slot) {
       const uint32_t cell = slot - slots;
+      total_row_count += all_row_counts[cell];
       *output = {*slot, classes[cell], row_counts[cell], cell};
       output += (row_counts[cell] & masks[classes[cell]]) != 0 ? 1 : 0;
     }
     selected_cells_.set_end(output);
     service.end_cell = selected_cells_.size();
   }
+  return total_row_count;
 }
 
 // Sets counts_, and adds to tuples_ the services whose labels it may decide.
@@ -321,8 +375,7 @@ std::span<const MinuteSlot> RollupCounter::get_scanned_slots(const Service& serv
 void RollupCounter::count_service(Service& service) {
   const std::span<const MinuteSlot> scanned_slots = get_scanned_slots(service);
   const std::span counts = counts_.get_span(service.first_count, service.end_count - service.first_count);
-  service.is_undecided |= cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1] ||
-                          (!counts.empty() && counts[0].tuple == kNoTuple) ||
+  service.is_undecided |= is_unknown(service) || (!counts.empty() && counts[0].tuple == kNoTuple) ||
                           ((service.has_undecided_slot || cut_slots_.size() > kMaxCutSlotCount) &&
                            scanned_slots.size() * kMinRunsPerScannedSlot > service.runs.size());
   if (service.is_undecided) return;
@@ -413,14 +466,14 @@ std::vector<RemainingScan> RollupCounter::list_remaining_scans(std::span<const G
   std::map<std::pair<std::optional<MinuteSlot>, RowSource>, std::vector<SelectedRun>> runs_by_slot;
   for (const Service& service : services_) {
     if (!service.is_undecided && get_scanned_slots(service).empty()) continue;
-    const bool is_unknown = cells_->cell_offsets[service.index] == cells_->cell_offsets[service.index + 1];
     const std::span counts = counts_.get_span(service.first_count, service.end_count - service.first_count);
     for (const SelectedRun& selected : service.runs) {
       const MinuteSlot first_slot = find_minute_slot(selected.run->min_timestamp_ns);
       const MinuteSlot last_slot = find_minute_slot(selected.run->max_timestamp_ns);
       if (service.is_undecided) {
         const auto count = std::ranges::lower_bound(counts, first_slot, {}, &TupleCount::slot);
-        if (is_unknown || (count != counts.end() && count->slot <= last_slot)) runs_by_slot[{}].push_back(selected);
+        if (is_unknown(service) || (count != counts.end() && count->slot <= last_slot))
+          runs_by_slot[{}].push_back(selected);
         continue;
       }
       const std::span<const MinuteSlot> slots = get_scanned_slots(service);
@@ -459,7 +512,7 @@ std::vector<RemainingScan> RollupCounter::list_remaining_scans(std::span<const G
 }
 
 std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, const PartScope& scope,
-                                                       RollupMatches candidates) {
+                                                       RollupMatches candidates, DeferredMatches* deferred) {
   const RollupEntry& entry = *candidates.rollup;
   const PartSummary& summary = part.logged.summary;
   row_times_ = {summary.min_timestamp_ns, summary.max_timestamp_ns};
@@ -479,8 +532,10 @@ std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, 
                    (searches || !plan_.column_filters.empty() || !grouper_.is_in_index(part, nullptr)) &&
                    2 * std::ranges::count_if(candidates.matches, is_short) > std::ssize(candidates.matches);
   const bool counts_rows = can_count(scope) && has_whole_minute();
+  if (deferred != nullptr && (!counts_rows || (searches && !entry.has_section(kFragmentSection))))
+    return count_rollup(part, scope, {&entry, deferred->take_matches(scanner_, part, entry)}, nullptr);
   if ((!counts_rows && !query_.get_filter().requires_substring()) ||
-      (searches && !entry.has_section(kFragmentSection)) || !select_runs(part, candidates)) {
+      (searches && !entry.has_section(kFragmentSection)) || (deferred == nullptr && !select_runs(part, candidates))) {
     return {{writer_.get_time_range(), std::move(candidates.matches)}};
   }
 
@@ -489,18 +544,31 @@ std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, 
   aggregates_.reset();
   cells_ = load_rollup_cells(part.reader, entry);
   if (scan_.counts_bytes) byte_counts_ = cells_->read_byte_counts();
-  list_services(part, candidates.matches);
+  if (deferred != nullptr) {
+    slice_.add_cost(searches ? FragmentFilter::estimate_cost_ns(entry)
+                             : kCellByteCostNs * entry.section_sizes[kCellSection]);
+    list_all_services();
+  } else {
+    list_services(part, candidates.matches);
+  }
   if (searches) {
     std::vector<uint32_t> indexes(services_.size());
     std::ranges::transform(services_, indexes.begin(), &Service::index);
     cell_matches_ = query_.get_filter().count_cell_rows(part.reader->get_file(), entry, *cells_, indexes,
                                                         slice_.context.is_cancelled);
   }
-  select_cells();
+  const uint64_t row_count = select_cells();
+  if (deferred != nullptr) slice_.statistics.scanned_line_count += row_count;
   counts_rows ? evaluate_labels(part, entry) : list_tuples(/*reads_labels=*/false);
   cut_slots_.clear();
   scanned_slots_.clear();
   for (Service& service : services_) select_counts(service);
+  if (deferred != nullptr && (!scanned_slots_.empty() || std::ranges::any_of(services_, [this](const Service& service) {
+        return is_unknown(service);
+      }))) {
+    candidates.matches = deferred->take_matches(scanner_, part, entry);
+    attach_runs(candidates);
+  }
   tuple_run_ = 0;
   for (Service& service : services_) count_service(service);
   return list_remaining_scans(candidates.matches);

@@ -5,8 +5,8 @@
 
 #include <mutex>
 
+#include "query/shard/deferred_matches.h"
 #include "query/shard/fragment_filter.h"
-#include "query/shard/rollup_matches.h"
 #include "query/shard/series_grouper.h"
 #include "query/shard/series_writer.h"
 #include "query/shard/tuple_columns.h"
@@ -44,10 +44,13 @@ class RollupCounter {
 
   // False if rollups can neither count the rows of `scope` nor rule any out.
   bool is_useful(const PartScope& scope) const;
+  // Returns the time segment that is best counted from its rollups without its index, if their directory is complete.
+  std::optional<uint32_t> select_summarized_segment(const ScannedPart& part, const PartScope& scope) const;
   // Starts reading from the disk what count_rollup will need, unless a query has recently read the rollups.
   void prefetch_rollups(const ScannedPart& part, std::span<const RollupMatches> groups) const;
-  // For the writer's time range, which must be that of `scope`.
-  std::vector<RemainingScan> count_rollup(const ScannedPart& part, const PartScope& scope, RollupMatches candidates);
+  // For the writer's time range, which must be that of `scope`. `deferred` has the matches unless it is null.
+  std::vector<RemainingScan> count_rollup(const ScannedPart& part, const PartScope& scope, RollupMatches candidates,
+                                          DeferredMatches* deferred);
 
  private:
   enum class SlotState : uint8_t { kOutside, kWhole, kCut };
@@ -91,9 +94,14 @@ class RollupCounter {
   bool has_whole_minute();
   void divide_slot(KnownSlot& known, TimeRange times);
   bool select_runs(const ScannedPart& part, const RollupMatches& candidates);
+  void sort_runs();
   void list_services(const ScannedPart& part, std::span<const GranuleMatch> matches);
+  void list_all_services();
+  bool is_unknown(const Service& service) const;
+  void attach_runs(const RollupMatches& candidates);
   const KnownSlot& classify_slot(columnar::MinuteSlot slot);
-  void select_cells();
+  // Returns the rows of all their cells in the time range.
+  uint64_t select_cells();
   void list_tuples(bool reads_labels);
   void evaluate_labels(const ScannedPart& part, const columnar::RollupEntry& entry);
   bool evaluate_tuples(const ScannedPart& part);
