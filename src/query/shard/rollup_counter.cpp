@@ -20,6 +20,8 @@ constexpr uint32_t kNoTuple = UINT32_MAX;
 constexpr uint64_t kNegligibleCostNs = 50'000;
 constexpr uint64_t kTimestampRowCostNs = 3;
 constexpr uint64_t kColumnRowCostNs = 8;
+constexpr uint64_t kEntryCountSpeedup = 3;
+constexpr uint64_t kTableByteCostNs = 4;
 constexpr uint64_t kSearchRowCostNs = 20;
 constexpr uint64_t kCellByteCostNs = 3;
 constexpr uint64_t kCountCostNs = 5;
@@ -160,6 +162,7 @@ bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& ca
   runs_.clear();
   uint64_t scan_cost_ns = 0;
   bool needs_columns = false;
+  bool needs_rows = searches || plan_.sample || !plan_.column_filters.empty() || !plan_.level_filters.empty();
   are_levels_in_index_ = true;
   for (uint32_t index = 0; index < candidates.matches.size(); ++index) {
     const GranuleMatch& match = candidates.matches[index];
@@ -172,6 +175,7 @@ bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& ca
     are_levels_in_index_ = are_levels_in_index_ && scanner_.are_filters_in_index(part, &match);
     needs_columns =
         needs_columns || !are_levels_in_index_ || !plan_.column_filters.empty() || !grouper_.is_in_index(part, &match);
+    needs_rows = needs_rows || is_cut;
     scan_cost_ns += match.granule->row_count * (searches || scan_.counts_bytes ? kSearchRowCostNs
                                                 : needs_columns                ? kColumnRowCostNs
                                                 : is_cut                       ? kTimestampRowCostNs
@@ -180,8 +184,14 @@ bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& ca
   uint64_t cost_ns =
       searches ? FragmentFilter::estimate_cost_ns(entry) : kCellByteCostNs * entry.section_sizes[kCellSection];
   if (needs_columns) {
-    cost_ns += entry.section_sizes[kAggregateKeySection] +
-               ((entry.section_sizes[kAggregateValueSection] + entry.section_sizes[kAggregateTableSection]) / 2);
+    const uint64_t table_bytes = entry.section_sizes[kAggregateTableSection];
+    cost_ns +=
+        entry.section_sizes[kAggregateKeySection] + ((entry.section_sizes[kAggregateValueSection] + table_bytes) / 2);
+    if (!needs_rows) {
+      // Whole granules are counted by their records or templates, which beats tables with few rows for each count.
+      scan_cost_ns /= kEntryCountSpeedup;
+      cost_ns += kTableByteCostNs * table_bytes;
+    }
   }
   if (scan_cost_ns == 0 || cost_ns > std::max(scan_cost_ns, kNegligibleCostNs)) return false;
   slice_.add_cost(cost_ns);
