@@ -52,7 +52,7 @@ seconds paid for 1,350 hedges at the start of a flood. Each of its uses now has 
 
 | Case in the unit tests | With the budget | With nothing | Rule now | With it |
 |---|--:|--:|---|--:|
-| Resends of 250 pieces that every replica refuses | Under 350 | 4,191 | After a round of the replicas, one piece of a shard every 50 ms | Under 600, of which 500 are the first round |
+| Resends of 250 pieces that every replica refuses | Under 350 | 4,191 | After two attempts, one piece of a shard every 50 ms | Under 350 |
 | Requests for 8,000 shard queries that every replica refuses | Under 9,600 | 24,000 | Another replica only if it has been prompt; at most 12 hedges in progress | Under 9,600 |
 | Hedges of 500 queries while all replies take 300 ms | Not run | 450, with the test of promptness | The same | At most 200 |
 | Refusals of 20 later pages in 20 s | Under 300 | 780, at a fixed 250 ms | A backoff of up to 4 s | Under 300 |

@@ -224,8 +224,8 @@ class PieceSender::Delivery final : public AttemptObserver {
     const bool is_resent = now - start_time_ >= kMinResendAge;
     RankedReplicas replicas = flow_control_.health.rank_replicas(retry.shard, ReplicaUse::kInsert);
     if (replicas.empty()) return start_attempt(self, piece_index, std::nullopt, is_resent, now);
-    // While every replica fails, a few of the shard's pieces find the end of that as well as all of them would.
-    if (retry.attempt_count >= replicas.size() && sender_.outcomes_.get_success_time(retry.shard) <= retry.error_time) {
+    // Once the standby has failed too, a few of the shard's pieces find the end of that as well as all of them would.
+    if (retry.attempt_count > 1 && sender_.outcomes_.get_success_time(retry.shard) <= retry.error_time) {
       TimePoint& shard_retry_time = sender_.next_retry_times_[retry.shard];
       if (now < shard_retry_time) {
         retry.next_attempt_time = shard_retry_time;

@@ -549,13 +549,12 @@ TEST_F(LoadedGateway, StalledUploadsDoNotDelayAnother) {
   EXPECT_LT(runtime.get_time() - start_time, 1s);
 }
 
-TEST_F(Gateway, FewPiecesAreRepeatedAfterEveryReplicaHasRefusedThem) {
+TEST_F(Gateway, FewPiecesAreRepeatedWhileEveryReplicaRefusesThem) {
   scripts.fill({.delay = 200ms, .error = Error{ErrorCode::kNotEnoughReplicas}});
   TaskGroup<Result<InsertResult>> inserts(runtime);
   start_inserts(inserts, 250);
   while (const auto result = runtime.run_task(inserts.wait_for_result())) EXPECT_FALSE(*result);
-  // Each piece visits the other two replicas, and then one piece probes the shard every 50 ms for under 5 s.
-  EXPECT_LT(gateway->get_statistics().resent_piece_count, (2 * 250U) + 100);
+  EXPECT_LT(gateway->get_statistics().resent_piece_count, 350U);
 }
 
 TEST_F(Gateway, PushWithANestedServiceNeedsOnlyTheShardOfThatService) {

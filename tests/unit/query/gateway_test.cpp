@@ -421,6 +421,13 @@ TEST_F(OverloadTest, OvertakenRequestDoesNotCountEverythingAgain) {
   EXPECT_LT(node.context.statistics.scanned_row_count - old_row_count, kRowCount);
 }
 
+TEST_F(OverloadTest, FewQueriesAreHedgedWhileTwoReplicasAreBehind) {
+  for (const uint32_t index : {0, 1}) cluster.get_node(index).refusal = ErrorCode::kReplicaBehind;
+  start_queries(service_query, 500);
+  EXPECT_EQ(count_answers(), 500);
+  EXPECT_THAT(cluster.get_gateway_statistics().hedged_request_count, testing::AllOf(testing::Gt(0), testing::Le(200)));
+}
+
 TEST_F(OverloadTest, FewQueriesAreHedgedWhileEveryMachineAnswersLate) {
   cluster.get_network().set_interceptor([](const NetworkMessage& message) { return message.is_reply ? 300ms : 0ms; });
   for (int step = 0; step < 100; ++step) {
