@@ -137,11 +137,11 @@ void IndexPage::build_service_table() const {
     const std::span<const ServiceRun> runs = granules_[index].runs;
     const bool continues_service = index > 0 && runs[0].service == granules_[index - 1].runs.back().service;
     if (continues_service) ++last_slot->granule_count;
-    for (uint16_t run = continues_service ? 1 : 0; run < runs.size(); ++run) {
+    for (size_t run = continues_service ? 1 : 0; run < runs.size(); ++run) {
       const uint64_t hash = hash_service(runs[run].service);
       size_t slot = hash & (service_slots_.size() - 1);
       while (service_slots_[slot].granule_count > 0) slot = (slot + 1) & (service_slots_.size() - 1);
-      *(last_slot = &service_slots_[slot]) = {index, 1, run, get_hash_tag(hash)};
+      *(last_slot = &service_slots_[slot]) = {index, 1, static_cast<uint16_t>(run), get_hash_tag(hash)};
     }
   }
 }

@@ -46,8 +46,7 @@ struct WindowHistory {
 
 struct CachedWindow {
   uint64_t get_byte_count() const {
-    return (bounds.capacity() * sizeof(int64_t)) + counts.capacity() + (answer ? answer->size() : 0) +
-           (row_times ? row_times->get_byte_count() : 0);
+    return (bounds.capacity() * sizeof(int64_t)) + counts.capacity() + (row_times ? row_times->get_byte_count() : 0);
   }
 
   ResultOrigin origin;
@@ -55,8 +54,6 @@ struct CachedWindow {
   // Bucket i is [bounds[i], bounds[i + 1]). Empty if the counts were too large to keep.
   std::vector<int64_t> bounds;
   std::string counts;                         // From SeriesTable::encode_counts.
-  TimeRange time_range;                       // Of the last scan.
-  std::optional<std::string> answer;          // Its counts, unless its buckets are the same as those above.
   std::shared_ptr<const RowTimes> row_times;  // Instead of buckets and counts; see unaligned_count_job.cpp.
 };
 

@@ -50,11 +50,10 @@ class CountJob : public ScanJob {
     if (query_hash_ && !may_stop_early(scan_)) start_from_cache();
     if (window_ && !window_->cached_bucket_map.empty() && !context_.counted_granules)
       context_.counted_granules.emplace();
-    if (!is_answer_cached_) list_scopes();
+    list_scopes();
   }
 
   bool run_steps(Slice& slice) override {
-    if (is_answer_cached_) return false;
     try {
       return count_scopes(slice);
     } catch (const Failure& failure) {
@@ -70,7 +69,6 @@ class CountJob : public ScanJob {
 
   std::optional<SharedBytes> finish_phase(Slice&) override {
     const WorkGuard guard(context_.memory, context_.is_cancelled);
-    if (is_answer_cached_) return encode_result(cached_->answer.value_or(cached_->counts));
     if (needs_restart_.exchange(false)) {
       table_->clear();
       idle_tables_.clear();
@@ -146,11 +144,7 @@ class CountJob : public ScanJob {
   void start_from_cache() {
     window_key_ = make_window_key(context_, *query_hash_, scan_);
     cached_ = find_cached_window(context_, window_key_);
-    is_answer_cached_ = cached_ && !cached_->bounds.empty() && cached_->origin.is_prefix_of(*context_.snapshot) &&
-                        cached_->origin.blocks.last == context_.snapshot->blocks.last &&
-                        cached_->time_range.min_ns == scan_.time_range.min_ns &&
-                        cached_->time_range.max_ns == scan_.time_range.max_ns;
-    if (!is_answer_cached_) window_ = plan_window(scan_, *context_.snapshot, cached_.get());
+    window_ = plan_window(scan_, *context_.snapshot, cached_.get());
   }
 
   void list_scopes() {
@@ -185,12 +179,9 @@ class CountJob : public ScanJob {
       window.history.bytes_per_bucket = byte_count;
     }
     // Larger counts would evict most others.
-    is_cacheable_ =
-        counts.size() + (are_result_buckets_planned() ? 0 : result.size()) <= cache.get_capacity_bytes() / 2;
+    is_cacheable_ = counts.size() <= cache.get_capacity_bytes() / 2;
     if (is_cacheable_) {
       window.bounds = window_->bounds;
-      window.time_range = scan_.time_range;
-      if (!are_result_buckets_planned()) window.answer = result;
       window.counts = std::move(counts);
       window.counts.shrink_to_fit();
     }
@@ -402,7 +393,6 @@ class CountJob : public ScanJob {
   std::optional<BatchKey> query_hash_;  // Set if the caches apply.
   BatchKey window_key_;
   std::shared_ptr<const CachedWindow> cached_;
-  bool is_answer_cached_ = false;
   std::optional<WindowPlan> window_;
   std::atomic<bool> needs_restart_ = false;
   std::atomic<bool> has_moved_rows_ = false;
