@@ -48,6 +48,7 @@ took any later version for its record, although that may be an earlier, shorter 
   The first fix called it active during any load, and seed 9774 then showed an active replica that had refused reads for 12 s. It now counts as active for half a second.
 - **"A deletion is pending only briefly."** While one was, a replica deleted no unlogged file unless its newest entry was known to be durable on two replicas. Under continuous expiry the third replica was always one entry behind, and
   kept 300 files (seed 5321). Each mask file now has the position at which the need for it ended, like any other unlogged file.
+- Masks were loaded one after another. The mask of a superseded part may exist nowhere, and its fetch from a dead node kept a replica from serving for seconds (seeds 2937 and 10894). They now load side by side.
 - The expiry shared the limit of mask files with deletions, so days of rewrites after a shortening would have blocked their acknowledgement. A reviewer (a model) saw it. The expiry now waits at half the limit.
 - A preview waited five minutes for a lost message (seeds 1228, 1272 and 2198). The limit is now 30 s, and a replica keeps what it has read.
 

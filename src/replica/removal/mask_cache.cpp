@@ -73,8 +73,13 @@ bool MaskCache::has_target_masks() const {
 }
 
 bool MaskCache::is_loading_briefly() const {
+  const auto is_overdue = [this](const auto& file) {
+    const auto load = load_start_times_.find(file.first);
+    return !files_.contains(file.first) && load != load_start_times_.end() &&
+           core_.context.get_time() >= load->second + kMaxBriefLoadTime;
+  };
   return problem_.empty() && !has_target_masks() &&
-         (!load_start_time_ || core_.context.get_time() < *load_start_time_ + kMaxBriefLoadTime);
+         std::ranges::none_of(list_mask_files(core_.log.get_state().parts), is_overdue);
 }
 
 Task<Error> MaskCache::explain_missing_mask(LoggedPart part, Error error) {
@@ -103,20 +108,27 @@ Task<> MaskCache::load_needed_files() {
     if (is_scrub_due) scrub_time = core_.context.get_time() + kScrubInterval;
     const auto needed_files = list_needed_files();
     std::erase_if(files_, [&](const auto& file) { return !needed_files.contains(file.first); });
-    std::string problem;
+    if (has_target_masks()) problem_.clear();
     for (const auto& [id, file] : needed_files) {
-      if (files_.contains(id) && !is_scrub_due) continue;
-      load_start_time_ = core_.context.get_time();
-      const Status status = co_await load_file(file);
-      load_start_time_.reset();
-      if (!status) problem = fmt::format("cannot obtain mask file {:016x}: {}", id, status.get_error().message);
+      if ((is_scrub_due || !files_.contains(id)) && load_start_times_.try_emplace(id, core_.context.get_time()).second)
+        tasks_.spawn_task(run_load(file));
     }
-    problem_ = has_target_masks() ? "" : problem;
-    // A notification may have been missed during a load.
-    if (list_needed_files() != needed_files) continue;
     co_await masks_changed.wait_for_notification(needed_files.empty() ? kNoDeadline
                                                                       : core_.context.get_time() + kRetryDelay);
   }
+}
+
+// Loads run side by side. The mask of a superseded part may exist nowhere, and its fetch from a dead node must not
+// delay reads.
+Task<> MaskCache::run_load(LoggedPart file) {
+  const Status status = co_await load_file(file);
+  load_start_times_.erase(file.id);
+  if (has_target_masks()) {
+    problem_.clear();
+  } else if (!status && !files_.contains(file.id) && list_mask_files(core_.log.get_state().parts).contains(file.id)) {
+    problem_ = fmt::format("cannot obtain mask file {:016x}: {}", file.id, status.get_error().message);
+  }
+  if (!list_needed_files().contains(file.id)) files_.erase(file.id);
 }
 
 Task<Status> MaskCache::load_file(LoggedPart file) {

@@ -54,6 +54,7 @@ class MaskCache {
   Task<> load_needed_files();
   // Reads wait for the first load of a file.
   WorkClass select_work_class(PartId id) const { return files_.contains(id) ? WorkClass::kTransfer : WorkClass::kDisk; }
+  Task<> run_load(LoggedPart file);
   Task<Status> load_file(LoggedPart file);
   Task<Result<SharedBytes>> read_local_file(PartId id);
   Task<Status> add_file(LoggedPart file, Result<SharedBytes> bytes);
@@ -61,7 +62,8 @@ class MaskCache {
   ShardCore& core_;
   std::map<PartId, std::shared_ptr<const LoadedFile>> files_;
   std::string problem_;
-  std::optional<TimePoint> load_start_time_;
+  // Of the running loads.
+  std::map<PartId, TimePoint> load_start_times_;
   TaskScope tasks_;
 };
 
