@@ -21,6 +21,8 @@ constexpr size_t kDefaultServiceCount = 5;
 constexpr size_t kMaxConcurrentShards = 16;
 constexpr size_t kMaxExportedTenantCount = 500;
 constexpr Duration kRefreshInterval = 30s;
+// Every 30 s, reading the indexes of new parts took 2.8% of the CPU. See journal/tenant-usage.md.
+constexpr Duration kStoredRefreshInterval = 10min;
 // Every node holds the cluster map, and the store holds it as one value.
 constexpr size_t kMaxQuotaCount = 2000;
 // A lower number probably lacks its unit.
@@ -183,8 +185,14 @@ void UsageMetrics::collect_metrics(MetricSet& metrics) {
 Task<> UsageMetrics::refresh_usage() {
   const TimePoint start_time = environment_.runtime.get_time();
   next_refresh_time_ = start_time + kRefreshInterval;
-  auto usage = co_await collect_usage(environment_, {});
+  const bool skips_parts = start_time < next_stored_refresh_time_;
+  auto usage = co_await collect_usage(environment_, {.skips_parts = skips_parts});
   if (!usage) co_return;
+  if (skips_parts) {
+    for (const auto& [tenant, old_usage] : usage_) (*usage)[tenant].stored = old_usage.stored;
+  } else {
+    next_stored_refresh_time_ = start_time + kStoredRefreshInterval;
+  }
   usage_ = std::move(*usage);
   usage_time_ = start_time;
 }

@@ -26,6 +26,7 @@ class UsageMetrics {
   UsageByTenant usage_;
   std::optional<TimePoint> usage_time_;
   TimePoint next_refresh_time_;
+  TimePoint next_stored_refresh_time_;
   TaskScope tasks_;
 };
 

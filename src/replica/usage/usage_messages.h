@@ -53,6 +53,8 @@ struct ShardUsageRequest {
   std::optional<std::string> tenant;
   bool lists_services = false;
   std::optional<ExpiryPreview> preview;
+  // Leaves the stored figures at 0, and so reads no index.
+  bool skips_parts = false;
 };
 
 // A replica's first report reads the index of each of its parts. It keeps what it has read, so a repetition gets

@@ -116,6 +116,7 @@ Task<Result<UsageByTenant>> UsageReporter::report_usage(ShardUsageRequest reques
   const auto snapshot = co_await snapshots_.acquire_snapshot({.is_probe = true});
   if (!snapshot) co_return snapshot.get_error();
   ReceivedByTenant received = request.preview ? ReceivedByTenant() : core_.log.get_state().received;
+  if (request.skips_parts) co_return sum_usage(request, received, {}, {});
   ExpiredBlocks expired_blocks;
   if (request.preview)
     expired_blocks = find_expired_blocks(**snapshot, *request.preview, context.runtime.get_unix_time_ns());
