@@ -10,6 +10,7 @@
 #include "part/granule/message_splitter.h"
 #include "part/granule/message_template.h"
 #include "query/patterns/signature.h"
+#include "query/patterns/signature_words.h"
 
 namespace wintrail {
 
@@ -20,7 +21,8 @@ inline bool is_abstraction_of(std::string_view signature, std::string_view line)
   if (!line.starts_with(literals.front()) || !line.ends_with(literals.back())) return false;
   size_t offset = literals.front().size();
   for (size_t index = 1; index + 1 < literals.size(); ++index) {
-    if ((offset = line.find(literals[index], offset + 1)) == std::string_view::npos) return false;
+    offset = line.find(literals[index], offset + 1);
+    if (offset == std::string_view::npos) return false;
     offset += literals[index].size();
   }
   return offset + literals.back().size() < line.size();
@@ -45,10 +47,12 @@ inline std::optional<std::string> find_signature_violation(std::string line) {
   columnar::MessageSplitter splitter;
   columnar::Buffer<uint32_t> numbers;
   columnar::StringList hex_values;
+  const std::string_view template_text =
+      columnar::MessageTemplate(splitter.split_messages({&message, 1}, numbers, hex_values)[0]).get_text();
+  columnar::StringList shortened;
+  signatures::shorten_paths({&template_text, 1}, shortened);
   Signature from_template;
-  compute_signature(
-      columnar::MessageTemplate(splitter.split_messages({&message, 1}, numbers, hex_values)[0]).get_text(),
-      from_template);
+  compute_signature(shortened[0], from_template);
   if (from_template.depends_on_variables || from_template.get_text() == text) return std::nullopt;
   return "its template gives " + std::string(from_template.get_text()) + " instead of " + text;
 }

@@ -24,10 +24,11 @@ Task<ShardResult> attach_shard(ShardId shard, Task<Result<ShardQueryReply>> call
 
 // Returns std::nullopt if any service can match.
 std::optional<std::vector<std::string>> list_query_services(const std::vector<std::string>& queries,
-                                                            logql::Dialect dialect) {
+                                                            logql::Dialect dialect, logql::LabelRules rules) {
   std::optional<std::vector<std::string>> services(std::in_place);
   for (const std::string& text : queries) {
-    const logql::LogQuery query = logql::parse_log_query(text, dialect);
+    logql::LogQuery query = logql::parse_log_query(text, dialect);
+    query.label_rules = rules;
     const ScanPlan plan = make_scan_plan(query);
     if (!plan.selects_routing_label) services.reset();
     if (services) services->insert(services->end(), plan.services->begin(), plan.services->end());
@@ -94,8 +95,9 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
   if (!request_.count_scans.empty()) dialect = request_.count_scans.front().dialect;
   size_t work_bytes = 0;
   for (const std::string& query : queries) work_bytes = std::max(work_bytes, estimate_planning_bytes(query));
-  const auto services = co_await run_sized_work(context_.runtime, work_bytes,
-                                                [queries, dialect] { return list_query_services(queries, dialect); });
+  const auto services = co_await run_sized_work(
+      context_.runtime, work_bytes,
+      [queries, dialect, rules = request_.label_rules] { return list_query_services(queries, dialect, rules); });
   if (!services) co_return services.get_error();
   co_return co_await select_first_shards(*services);
 }

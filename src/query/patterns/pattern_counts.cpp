@@ -89,7 +89,8 @@ void visit_signatures(const MergedCounts& merged, std::span<const ScanRole> role
     uint64_t key_bytes = 0;
     merged.scans[index].visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
       check_signature_series_count(++series_count);
-      if ((key_bytes += key.size()) > kMaxKeyBytes)
+      key_bytes += key.size();
+      if (key_bytes > kMaxKeyBytes)
         throw_failure(ErrorCode::kLimitExceeded, "the signatures of the query exceed {} bytes", kMaxKeyBytes);
       visit(SeriesLabels(key).signature, sum_entries(entries), roles[index]);
     });
@@ -154,7 +155,7 @@ PatternCounts sum_by_pattern(const MergedCounts& merged, std::span<const ScanRol
                              uint32_t step_count) {
   const uint32_t baseline_step_count = roles.back().is_baseline ? step_count : 0;
   PatternCounts result{.patterns = std::move(classes.patterns), .memory = merged.memory};
-  for (const std::string& pattern : result.patterns) result.memory->add_bytes(sizeof pattern + pattern.size());
+  for (const std::string& pattern : result.patterns) result.memory->add_bytes(sizeof(std::string) + pattern.size());
   absl::flat_hash_map<std::tuple<uint32_t, absl::string_view, absl::string_view>, size_t> indexes;
   for (size_t index = 0; index < roles.size(); ++index) {
     merged.scans[index].visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
@@ -254,7 +255,8 @@ class PatternCounter {
       for (std::string& pattern :
            rank_patterns(signatures, cluster_signatures(signatures, charge, merged.is_cancelled), UINT32_MAX)
                .patterns) {
-        if ((byte_count += quote_logql_string(pattern).size() + 1) > max_bytes) break;
+        byte_count += quote_logql_string(pattern).size() + 1;
+        if (byte_count > max_bytes) break;
         patterns.push_back(std::move(pattern));
       }
       return patterns;

@@ -290,9 +290,10 @@ class TextScanner {
     const size_t key_start = key.data() - text_.data();
     copy_until(key_start);
     const Word word = read_word(key);
-    if ((word.traits & kNonAscii) != 0 && word.text.size() == key.size()) {
+    const bool is_name = word.text.size() == key.size() && !is_locator(word);
+    if (is_name && (word.traits & kNonAscii) != 0) {
       write_mixed_word(key_start + key.size());
-    } else if (word.text.size() == key.size() && !has_variable_text(word)) {
+    } else if (is_name && !has_variable_text(word)) {
       append_text(output_, key);
     } else {
       append_variable_mark(output_);

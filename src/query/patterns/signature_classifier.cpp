@@ -1,6 +1,7 @@
 #include "query/patterns/signature_classifier.h"
 
 #include "common/checksum.h"
+#include "query/patterns/signature_words.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
@@ -8,11 +9,6 @@ namespace {
 
 // Of a dictionary's slots, offsets and tags.
 constexpr uint64_t kCacheEntryBytes = 64;
-
-WINTRAIL_KERNEL void intern_texts(columnar::StringDictionary& dictionary, std::span<const std::string_view> texts,
-                                  uint32_t* indexes) {
-  dictionary.intern_all(texts.size(), [texts](size_t index) { return columnar::TaggedText{texts[index]}; }, indexes);
-}
 
 }  // namespace
 
@@ -52,7 +48,8 @@ void SignatureClassifier::trim_cache() {
 void SignatureClassifier::classify_templates(std::span<const std::string_view> texts, TemplateClass* classes) {
   trim_cache();
   indexes_.resize(texts.size());
-  columnar::run_kernel<intern_texts>(templates_, texts, indexes_.data());
+  signatures::shorten_paths(texts, shortened_templates_);
+  templates_.intern_strings(shortened_templates_, indexes_.data());
   add_templates();
   for (size_t index = 0; index < texts.size(); ++index) classes[index] = template_classes_[indexes_[index]];
 }

@@ -60,6 +60,7 @@ class SignatureClassifier {
   uint64_t scanned_byte_count_ = 0;
   // Buffers that calls reuse.
   std::vector<uint32_t> indexes_;
+  columnar::StringList shortened_templates_;
   columnar::StringList new_signatures_;
 };
 

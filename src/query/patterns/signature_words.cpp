@@ -66,6 +66,38 @@ size_t measure_plain_prefix(std::string_view text) {
   return columnar::run_kernel<measure_plain_window>(text.substr(0, columnar::TextWindow::kSize));
 }
 
+WINTRAIL_KERNEL char* copy_without_paths(std::string_view text, char* output) {
+  using columnar::TextWindow;
+  for (size_t offset = 0; offset < text.size();) {
+    const TextWindow window(&text[offset]);
+    const uint64_t slashes = window.match_byte('/') & columnar::make_low_mask(text.size() - offset);
+    const size_t size =
+        slashes != 0 ? std::countr_zero(slashes) + 1 : std::min(text.size() - offset, TextWindow::kSize);
+    window.store_bytes(output);
+    output += size;
+    offset += size;
+    if (slashes == 0 || (offset > 1 && !is_delimiter(text[offset - 2]))) continue;
+    for (size_t skipped = TextWindow::kSize; skipped == TextWindow::kSize && offset < text.size(); offset += skipped) {
+      const TextWindow path(&text[offset]);
+      skipped = std::countr_one(path.match_word_bytes() | path.match_range('-', '/') |
+                                path.match_range(columnar::kHexPlaceholder, columnar::kNumberPlaceholder));
+    }
+  }
+  return output;
+}
+
+WINTRAIL_KERNEL void copy_all_without_paths(std::span<const std::string_view> texts, columnar::StringList& shortened) {
+  shortened.clear();
+  for (const std::string_view text : texts) {
+    shortened.bytes.set_end(copy_without_paths(text, shortened.bytes.reserve_tail(text.size())));
+    shortened.offsets.push_back(shortened.bytes.size());
+  }
+}
+
+void shorten_paths(std::span<const std::string_view> texts, columnar::StringList& shortened) {
+  columnar::run_kernel<copy_all_without_paths>(texts, shortened);
+}
+
 bool has_variable_text(Word word) {
   if ((word.traits & (kDigit | kPlaceholder)) != 0) return true;
   return word.text.size() >= columnar::kMinHexValueLength &&
@@ -78,13 +110,17 @@ bool is_locator(Word word) {
 }
 
 bool is_date_word(std::string_view word) {
-  static constexpr std::string_view kNames[] = {"Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul",
-                                                "Aug", "Sep", "Oct", "Nov", "Dec", "Mon", "Tue",
-                                                "Wed", "Thu", "Fri", "Sat", "Sun", "AM",  "PM"};
-  return word.size() <= 3 && absl::ascii_isupper(word[0]) && std::ranges::find(kNames, word) != std::end(kNames);
+  static constexpr std::string_view kNames = "JanFebMarAprMayJunJulAugSepOctNovDecMonTueWedThuFriSatSun";
+  if (word.size() != 3 || !absl::ascii_isupper(word[0])) return word == "AM" || word == "PM";
+  for (size_t offset = 0; offset < kNames.size(); offset += 3) {
+    if (std::memcmp(&kNames[offset], word.data(), 3) == 0) return true;
+  }
+  return false;
 }
 
-bool has_exception_suffix(std::string_view word) { return word.ends_with("Exception") || word.ends_with("Error"); }
+bool has_exception_suffix(std::string_view word) {
+  return (word.ends_with('n') && word.ends_with("Exception")) || (word.ends_with('r') && word.ends_with("Error"));
+}
 
 bool is_exception_class(Word word) {
   return has_exception_suffix(word.text) && word.text != "Error" && word.text != "Exception" &&
@@ -108,7 +144,7 @@ KeyRole get_key_role(Word key) {
   const KeyRole role = std::ranges::any_of(kStatementKeys, is_segment) ? KeyRole::kStatement
                        : std::ranges::any_of(kOutcomeKeys, is_segment) ? KeyRole::kOutcome
                                                                        : KeyRole::kData;
-  return role == KeyRole::kData || has_variable_text(key) ? KeyRole::kData : role;
+  return role == KeyRole::kData || has_variable_text(key) || is_locator(key) ? KeyRole::kData : role;
 }
 
 }  // namespace wintrail::signatures

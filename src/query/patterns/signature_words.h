@@ -3,7 +3,10 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string_view>
+
+#include "part/codec/string_list.h"
 
 namespace wintrail::signatures {
 
@@ -42,6 +45,10 @@ inline Word read_word(std::string_view text) {
 // Returns the size of a prefix of `text` that no rule changes. It is 0 or ends with a word, and has only lower-case
 // words that are not variable and are followed by no `=`, and delimiters that start nothing.
 size_t measure_plain_prefix(std::string_view text);
+
+// Sets `shortened` to the padded `texts` without most of each absolute path, which changes no signature. Access logs
+// have a template for each path, and these then become equal.
+void shorten_paths(std::span<const std::string_view> texts, columnar::StringList& shortened);
 
 // True for a word with a digit or a long hex run, and for a very long word.
 bool has_variable_text(Word word);

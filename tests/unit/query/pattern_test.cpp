@@ -146,6 +146,7 @@ TEST(PatternClustering, JoinsNamesButNotStatementsOrExceptions) {
   for (const std::string_view name : {"A", "B", "C", "D", "E"})
     texts.push_back(fmt::format("job failed: {}Error", name));
   std::vector<SignatureCount> counts;
+  counts.reserve(texts.size());
   for (const std::string& text : texts) counts.push_back({text, 100, 100});
   const auto expected = UnorderedElementsAre("connection was refused", "connection was closed", "user <*> signed in",
                                              "job failed: AError", "job failed: BError", "job failed: CError",
