@@ -199,3 +199,20 @@ Each tester (a model) of these fixes also read the test lines that they removed 
 | `load_simulation_known_bug_new-agents-full-size` | Seed 8 instead of 4, which no longer shows the open bug | As strict |
 | `GiveUpOfAddedShard` | `restore-log` must refuse first, and then gets consent. | As strict on the outcomes. It no longer requires success without consent. |
 | `tests/conftest.py` | [No full diffs in CI](bug-failure-report-stalls-ci.md) | No check changes. |
+
+## After `458ca2e8`
+
+An independent tester (a model) read every removed or changed line under `tests`, `tools/faults` and `tools/acceptance`. Renamed tests, removed marks and added checks are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Gateway.RetriesHaveABudget` | Its limit rose from 350 resent pieces to 600. | **Was weaker.** The product now paces from the third attempt, and the limit is 350 again. |
+| `OverloadTest.HedgesHaveABudget` | It was replaced by a test of another fault. | **Was weaker.** It is back with its fault and its upper bound. The lower bound was the budget's size, and is now 1. |
+| `ASaturatedEventLoopThrottlesEveryShapeOfTheFloodingHostOnly` | The other host sends 400 queries a second instead of 1,000, and the flooding one must get fewer through. | **Weaker for the other host, by design.** Hosts now share a saturated loop's time, and 1,000 queries a second exceed all of it, so such a host is throttled too. |
+| `PacingEndsWithTheSaturationAlthoughTheHostKeepsSending` | The loop stays saturated, and the throttling must end after 4 s instead of 7 s. | Stricter |
+| `ForkedHistories`, `LostGrowth` | A missing piece is excused if its tenant has ever had a short retention. | **Marginally weaker** in the seeds with such tenants. `TenantChecker` judges each mask, but these two rounds would miss another loss of such a piece. |
+| `ForkedHistories` | A lost object is a failure, and a quarantined piece is excused only if the witness lacked parts. | Stricter |
+| `SeededRun` | It expects no collection of objects while a node is absent. | It follows the new rule, which has its own test. |
+| `OnlyOneOfTwoThatBeginAtOnceMayInsert` | A run may be refused at its start. | As strict: exactly one must be valid. |
+| `test_frozen_bucket_fails_only_the_queries_that_need_it` | The status must name the failing reads, instead of being healthy. | As strict: every replica must be complete, with no other problem. |
+| `test_commands_for_all_tenants_refuse_a_tenant` | `set-retention --tenant` is now valid. | As strict: the variable alone is still refused, now even with `--yes`. |
