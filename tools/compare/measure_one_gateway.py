@@ -26,6 +26,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--cores", type=int, default=16, help="for all nodes and coordinators together")
     parser.add_argument("--shards", type=int, default=60)
     parser.add_argument("--rate", type=float, default=3e6, help="lines per second")
+    parser.add_argument("--gateway-buffer", default="4GiB", help="half of it must hold the rows of over a second")
     parser.add_argument("--duration", type=int, default=30, help="seconds")
     return parser.parse_known_args()
 
@@ -41,7 +42,8 @@ def read_cpu_seconds(cluster: Cluster, url: str) -> dict[str, float]:
 def run_load(arguments: argparse.Namespace, bench_flags: list[str]) -> tuple[Json, dict[str, float]]:
     """Return the benchmark's report, and the cores that the gateway used in the second half of the run."""
     cores = sorted(os.sched_getaffinity(0))
-    flags = ["--secure", "--nodes", 3, "--shards", arguments.shards, "--base-port", arguments.base_port]
+    flags = ["--secure", "--nodes", 3, "--shards", arguments.shards, "--base-port", arguments.base_port,
+             "--", "--gateway-buffer", arguments.gateway_buffer]
     with make_scratch_directory(arguments.scratch_directory) as directory:
         os.sched_setaffinity(0, cores[-arguments.cores:])
         with start_cluster(directory / "cluster", arguments.bin_directory, flags) as cluster:
