@@ -71,6 +71,12 @@ void PieceOutbox::send_piece(const OutgoingBatch& batch, const Destination& dest
   pending.selections.push_back(piece.rows);
   pending.attempts.push_back(std::move(attempt));
   pending.charged_bytes += get_charged_bytes(piece.rows.size());
+  traffic.next_addresses = {&pending.batch.shard,
+                            &pending.batch.lineage_id,
+                            &pending.attempts,
+                            std::to_address(pending.entries.end()),
+                            std::to_address(pending.selections.end()),
+                            std::to_address(pending.attempts.end())};
   message.charged_bytes += get_charged_bytes(piece.rows.size());
   held.row_bytes += piece.rows.size();
   const bool is_awaited = is_piece_awaited(traffic, batch.is_sender_waiting, now);

@@ -31,6 +31,11 @@ class PieceOutbox {
   // Sends the piece of `batch` that `attempt` names. Outcomes, also of other pieces, may be reported before this
   // returns.
   void send_piece(const OutgoingBatch& batch, const Destination& destination, PieceAttempt attempt, TimePoint now);
+  // Call this a few pieces before one of `shard`. What it appends to has left the cache since the last request.
+  void prefetch_shard(ShardId shard) const {
+    if (shard.value >= shard_traffic_.size()) return;
+    for (const void* address : shard_traffic_[shard.value].next_addresses) __builtin_prefetch(address, 1);
+  }
   const WriterClient& get_client() const { return client_; }
 
  private:
@@ -52,6 +57,8 @@ class PieceOutbox {
     HeldMessage* message = nullptr;
     uint32_t batch_index = 0;
     uint32_t flushed_piece_count = 0;  // In its last batch.
+    // Those that the next piece will probably write. They may dangle.
+    std::array<const void*, 6> next_addresses{};
   };
 
   // Returns the batch of `held` that the piece joins or starts.

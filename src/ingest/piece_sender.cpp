@@ -29,6 +29,7 @@ constexpr Duration kOverdueTime = 2s;
 // A batch that takes this much longer than the part interval is logged, at most once in kSlowReportInterval.
 constexpr Duration kSlowReportDelay = 1s;
 constexpr Duration kSlowReportInterval = 2s;
+constexpr size_t kPrefetchDistance = 4;  // In pieces.
 constexpr std::array kUnavailableReplicaCodes = {ErrorCode::kReplicaStarting, ErrorCode::kReplicaLost,
                                                  ErrorCode::kNotReplica, ErrorCode::kShuttingDown,
                                                  ErrorCode::kDiskFull};
@@ -120,6 +121,8 @@ class PieceSender::Delivery final : public AttemptObserver {
     if (now >= overdue_time_) record_overdue_pieces(now);
     TimePoint wake_time = std::min(deadline_, overdue_time_);
     for (; started_count_ < states_.size() && !final_error_; ++started_count_) {
+      if (const size_t index = started_count_ + kPrefetchDistance; index < states_.size())
+        sender_.outbox_.prefetch_shard(batch_.pieces[index].shard);
       const std::optional<NodeId> writer = sender_.select_writer(batch_.pieces[started_count_].shard, now);
       start_attempt(self, started_count_, writer, /*is_resent=*/false, now);
     }

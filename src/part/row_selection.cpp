@@ -50,6 +50,20 @@ class TableReader {
   const char* texts_;
 };
 
+// Runs ahead of a loop over `remaining`.
+struct PrefetchCursor {
+  // Returns the next selection, or null if those taken have `min_row_count` rows beyond the `current` one.
+  const RowSelection* take_selection(const RowSelection& current, size_t min_row_count) {
+    if (remaining.empty() || row_count >= current.get_row_count() + min_row_count) return nullptr;
+    row_count += remaining.front().get_row_count();
+    return std::exchange(remaining, remaining.subspan(1)).data();
+  }
+  void pass_selection(const RowSelection& current) { row_count -= current.get_row_count(); }
+
+  std::span<const RowSelection> remaining;
+  size_t row_count = 0;  // Taken and not passed.
+};
+
 }  // namespace
 
 class RowGatherer {
@@ -68,11 +82,18 @@ class RowGatherer {
 
  private:
   WINTRAIL_KERNEL char* copy_rows(std::span<const RowSelection> selections, char* output) {
-    for (size_t index = 0; index < selections.size(); ++index) {
-      if (index + 3 < selections.size())
-        prefetch_bytes(selections[index + 3].bytes_.data(), selections[index + 3].bytes_.size());
-      if (index + 1 < selections.size() && selections[index + 1].has_table_) prefetch_rows(selections[index + 1]);
-      const RowSelection& selection = selections[index];
+    // The distances are in rows, because a selection has about two in a cluster of hundreds of shards.
+    PrefetchCursor tables{selections};
+    PrefetchCursor rows{selections};
+    for (const RowSelection& selection : selections) {
+      while (const RowSelection* next = tables.take_selection(selection, 4 * kPrefetchedRowCount)) {
+        if (next->has_table_) prefetch_bytes(next->bytes_.data(), next->bytes_.size());
+      }
+      while (const RowSelection* next = rows.take_selection(selection, kPrefetchedRowCount)) {
+        if (next->has_table_) prefetch_rows(*next);
+      }
+      tables.pass_selection(selection);
+      rows.pass_selection(selection);
       output = selection.has_table_ ? copy_selected_rows(selection, output) : copy_batch(selection.bytes_, output);
     }
     return output;

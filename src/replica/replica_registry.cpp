@@ -190,7 +190,8 @@ Task<> ReplicaRegistry::remove_retired_replicas() {
       removed_shard_ = shard;
       const ShardCore& core = replicas_.at(shard)->get_core();
       auto removal = remove_directory(*context_, core.path, {core.directory.get_usage(), core.log.get_usage()});
-      replicas_.erase(shard);
+      // The replica is destroyed after the table has changed.
+      replicas_.extract(shard);
       co_await removal;
       removed_shard_.reset();
       open_placed_replicas();

@@ -1,7 +1,8 @@
 // The replicas that a node has open. It opens those that the cluster map places here, and deletes replaced ones.
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <memory>
 #include <optional>
 
@@ -33,7 +34,7 @@ class ReplicaRegistry {
 
   std::shared_ptr<NodeContext> context_;
   std::string node_name_;
-  std::map<ShardId, std::shared_ptr<Replica>> replicas_;
+  absl::btree_map<ShardId, std::shared_ptr<Replica>> replicas_;
   // The shard whose directory is being deleted. It is not opened again until that has ended.
   std::optional<ShardId> removed_shard_;
   // Until this holds, the disk may have a replica that find_replica does not know.

@@ -12,7 +12,11 @@ void KeyIndex::add_keys(BlockNumber block, std::span<const BatchKey> keys) {
   static_assert(sizeof(Entry) == 14, "docs/limits.md states the memory of a key");
   lowest_block_ = std::min(lowest_block_, block);
   highest_block_ = std::max(highest_block_, block);
-  for (const BatchKey& key : keys) {
+  constexpr size_t kPrefetchDistance = 8;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index + kPrefetchDistance < keys.size())
+      __builtin_prefetch(std::to_address(tables_[keys[index + kPrefetchDistance].low % kTableCount].entries.end()), 1);
+    const BatchKey& key = keys[index];
     auto& [entries, sorted_count] = tables_[key.low % kTableCount];
     if (entries.size() == entries.capacity()) entries.reserve(entries.size() + (entries.size() / 4) + 2);
     entries.push_back({key.high, key.middle, key.low / kTableCount, block.value % (1U << kBlockBits)});
