@@ -14,6 +14,9 @@ covers neither merged parts nor a restart, after which the files' block ranges a
 Another tester showed that this still waited for the local log on a disk without a free block. The position that the store and a peer
 have shown now suffices, as for [expiry](bug-expiry-on-full-disks.md).
 
+The simulator's checker had no such case, and one seed in about 30,000 reported the freed sources of a merge as a lost copy. Keeping them until a held part covers them failed
+`RebuildOnAFullDiskGetsTheSpaceOfMergedParts`, because that disk has no room for the result beside them. So the checker now allows exactly this: a full disk, a replica that is not active, and two other copies.
+
 **Cost.** None in normal operation. With a second replica down, the files stay and the rebuild waits.
 `StorageFailure.RebuildGetsTheSpaceOfExpiredPartsWhileAPeerIsDown` is expected to fail.
 

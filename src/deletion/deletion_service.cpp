@@ -182,10 +182,15 @@ Task<Result<uint64_t>> DeletionService::run_deletion(DeleteLinesRequest request)
   const auto snapshot = co_await replicas_.acquire_snapshot(request.shard, {.is_probe = true});
   if (!snapshot) co_return snapshot.get_error();
   uint64_t line_count = 0;
-  for (const VisiblePart& visible : (*snapshot)->parts) {
-    const Result<RowMask> mask = co_await select_rows(*snapshot, visible, visible.part.blocks);
-    if (!mask) co_return mask.get_error();
-    line_count += mask->row_count - visible.part.get_masked_row_count();
+  for (size_t index = 0; index < (*snapshot)->parts.size();) {
+    const auto masks =
+        co_await select_group_rows(environment_.runtime, select_rows, *snapshot, index, (*snapshot)->blocks);
+    for (const size_t end = index + masks.size(); index < end; ++index) {
+      const LoggedPart& part = (*snapshot)->parts[index].part;
+      const Result<RowMask>& mask = masks.at(part.id);
+      if (!mask) co_return mask.get_error();
+      line_count += mask->row_count - part.get_masked_row_count();
+    }
   }
   co_return line_count;
 }

@@ -288,7 +288,9 @@ void FaultInjector::fail_disk_operations() {
 }
 
 void FaultInjector::fill_disk() {
-  MemoryFileSystem& disk = cluster_.get_disk(draw_node());
+  const NodeId node = draw_node();
+  cluster_.get_checker().record_full_disk(node);
+  MemoryFileSystem& disk = cluster_.get_disk(node);
   disk.set_capacity(disk.get_used_bytes() +
                     random_.draw_index(2 * cluster_.get_options().replica.reserved_disk_bytes + 1));
   undo_later([&disk] { disk.set_capacity(std::nullopt); });

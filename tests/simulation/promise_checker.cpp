@@ -73,7 +73,16 @@ void PromiseChecker::check_disks() {
   }
 }
 
-// Neither a merge nor a rebuild may lower the number of copies, even where two would remain.
+// A rebuild on a full disk has no other way to make room. Two other nodes must hold the block.
+bool PromiseChecker::may_free_copy(NodeId node, const ModelBlock& block) const {
+  const NodeProcess* const process = cluster_.find_process(node);
+  const auto status =
+      process != nullptr ? process->host->get_replica_status(block.shard, StatusDetail::kSummary) : Error{};
+  return (!status || status->state != ReplicaState::kActive) &&
+         std::cmp_greater_equal(std::popcount(block.part_holders), kRequiredCopyCount);
+}
+
+// Otherwise neither a merge nor a rebuild may lower the number of copies, even where two would remain.
 void PromiseChecker::check_shown_blocks(ShardId shard) {
   uint64_t excused_nodes = 0;
   for (const NodeId node : cluster_.get_nodes()) {
@@ -83,6 +92,10 @@ void PromiseChecker::check_shown_blocks(ShardId shard) {
   }
   for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
     block.showing_nodes &= ~excused_nodes;
+    for (const NodeId node : full_nodes_) {
+      if ((block.showing_nodes & ~block.part_holders & get_node_bit(node)) != 0 && may_free_copy(node, block))
+        block.showing_nodes &= ~get_node_bit(node);
+    }
     const uint64_t losing_nodes = block.showing_nodes & ~block.part_holders;
     if (losing_nodes != 0 && block.protected_since && !block.is_dropped) {
       report_violation("P2: node {} has shown block {} of shard {}, but has no durable copy now",
@@ -472,6 +485,7 @@ void PromiseChecker::record_disk_loss(NodeId node) {
 void PromiseChecker::record_repair() {
   check_quarantines();
   damaged_nodes_.clear();
+  full_nodes_.clear();
   given_up_nodes_.clear();
   recoverable_blocks_.clear();
   for (ShardId shard; shard.value < shards_.size(); shard = shard + 1) {

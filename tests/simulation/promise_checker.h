@@ -77,6 +77,7 @@ class PromiseChecker {
 
   // For the DeletionChecker. From here on, merges and recovered blocks may leave the piece out.
   void record_deletion_attempt(PieceId id) { deletable_pieces_.insert(id); }
+  void record_full_disk(NodeId node) { full_nodes_.insert(node); }
   bool may_be_deleted(PieceId id) const { return deletable_pieces_.contains(id); }
   // True if an acknowledged block holds the piece.
   bool is_protected(PieceId id) {
@@ -115,6 +116,7 @@ class PromiseChecker {
   // Each given-up holder of `block` must append or quarantine it.
   void require_recovery(const ModelBlock& block);
   void check_shown_blocks(ShardId shard);
+  bool may_free_copy(NodeId node, const ModelBlock& block) const;
   void update_part_holders(ShardId shard);
   const ModelBlock* find_last_durable_block(NodeId node, ShardId shard) const;
   std::optional<std::string> find_missing_copies(ShardId shard, const ModelBlock& block, TimePoint since) const;
@@ -128,6 +130,8 @@ class PromiseChecker {
   std::set<PieceId> deletable_pieces_;
   std::set<NodeId> damaged_nodes_;
   std::set<NodeId> given_up_nodes_;
+  // Those whose disk has been full since the last repair.
+  std::set<NodeId> full_nodes_;
   // The operator has given up a node or begun a recover-quarantine, in this round or an earlier one.
   bool has_consent_ = false;
   // The acknowledged blocks that each given-up node must recover.

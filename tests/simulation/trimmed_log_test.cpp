@@ -117,8 +117,7 @@ class TrimmedLog : public Scenario, public testing::WithParamInterface<bool> {
   }
 
   void return_with_full_disk() {
-    // The checker's model has no replica that deletes its old copy to make room.
-    cluster->disable_checks();
+    cluster->get_checker().record_full_disk(kNodeC);
     insert_pieces(kNodeA, 3, 300'000);
     expect_convergence();
     cluster->kill_node(kNodeC);

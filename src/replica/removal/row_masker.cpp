@@ -13,8 +13,6 @@ constexpr int kMaxAttemptCount = 50;
 constexpr Duration kMaxBatchTime = 1s;
 constexpr size_t kMaxBatchPartCount = 64;
 constexpr uint64_t kMaxBatchRowCount = 1'000'000;
-// The scan of a tiered part mostly waits for its requests.
-constexpr size_t kMaxConcurrentScanCount = 16;
 
 uint64_t count_mask_bytes(const ShardState& state) {
   uint64_t byte_count = 0;
@@ -40,10 +38,6 @@ uint64_t count_bounds(const RowMask& mask) {
   uint64_t bound_count = 0;
   for (const auto& [granule_index, bounds] : mask.run_bounds) bound_count += bounds.size();
   return bound_count;
-}
-
-Task<std::pair<PartId, Result<RowMask>>> identify_scan(PartId id, Task<Result<RowMask>> scan) {
-  co_return std::pair(id, co_await scan);
 }
 
 }  // namespace
@@ -125,23 +119,6 @@ Task<Status> RowMasker::wait_for_rewrites() {
   co_return Ok{};
 }
 
-// Scans the part at `first_index`. If that is tiered, the tiered parts that follow it are scanned at the same time.
-Task<std::map<PartId, Result<RowMask>>> RowMasker::scan_group(std::shared_ptr<const Snapshot> snapshot,
-                                                              size_t first_index, BlockRange blocks) {
-  TaskGroup<std::pair<PartId, Result<RowMask>>> scans(core_.context.runtime);
-  const auto& parts = snapshot->parts;
-  for (size_t index = first_index; index < std::min(parts.size(), first_index + kMaxConcurrentScanCount); ++index) {
-    const LoggedPart& part = parts[index].part;
-    if (index > first_index &&
-        (!part.is_remote() || !parts[first_index].part.is_remote() || !part.blocks.overlaps(blocks)))
-      break;
-    scans.spawn_task(identify_scan(part.id, select_rows_(snapshot, parts[index], blocks)));
-  }
-  std::map<PartId, Result<RowMask>> masks;
-  while (auto mask = co_await scans.wait_for_result()) masks.insert(std::move(*mask));
-  co_return masks;
-}
-
 Task<Result<RowMasker::MaskBatch>> RowMasker::scan_parts(BlockRange blocks) {
   const auto snapshot = co_await snapshots_.acquire_snapshot(
       {.min_position = core_.log.get_position(), .timeout = kStepTimeout, .is_probe = true});
@@ -154,7 +131,8 @@ Task<Result<RowMasker::MaskBatch>> RowMasker::scan_parts(BlockRange blocks) {
     const VisiblePart& visible = (*snapshot)->parts[index];
     const LoggedPart& part = visible.part;
     if (!part.blocks.overlaps(blocks)) continue;
-    if (scanned_masks.empty()) scanned_masks = co_await scan_group(*snapshot, index, blocks);
+    if (scanned_masks.empty())
+      scanned_masks = co_await select_group_rows(core_.context.runtime, select_rows_, *snapshot, index, blocks);
     Result<RowMask> mask = std::move(scanned_masks.extract(part.id).mapped());
     if (!mask) {
       if (indicates_damage(mask.get_error().code)) core_.report_suspect_part(part.id);

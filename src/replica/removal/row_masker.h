@@ -43,8 +43,6 @@ class RowMasker {
   Task<Status> prepare_scan();
   Task<Status> mask_blocks(BlockRange blocks);
   Task<Status> wait_for_rewrites();
-  Task<std::map<PartId, Result<RowMask>>> scan_group(std::shared_ptr<const Snapshot> snapshot, size_t first_index,
-                                                     BlockRange blocks);
   Task<Result<MaskBatch>> scan_parts(BlockRange blocks);
   // Yields the block to continue at, which is that of the first part that was replaced or masked since the scan.
   Task<Result<BlockNumber>> commit_batch(MaskBatch batch);
