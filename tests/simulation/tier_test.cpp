@@ -433,6 +433,25 @@ TEST_F(Tier, ObjectOfARepeatedWriteOutlastsTheFirstRequest) {
   EXPECT_TRUE(list_objects().empty());
 }
 
+TEST_F(Tier, OldDiskReadsNoStubWhoseObjectIsGone) {
+  start_with_one_object();
+  set_merges_paused(true);
+  delete_first_piece();
+  cluster->run_for(5s);
+  const DiskImage old_disk = cluster->get_disk(kNodeC).take_image();
+  set_merges_paused(false);
+  wait_until([&] { return !has_first_object() && !get_status(kNodeA).has_pending_deletion; });
+  cluster->replace_disk(kNodeC, old_disk);
+  cluster->get_bucket().faults.denied_node = kNodeC;
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  cluster->start_node(kNodeC);
+  cluster->run_for(10s);
+  EXPECT_THAT(cluster->run_call(cluster->read_shard(kNodeC, {})).get_error().message, HasSubstr("yet to fetch"));
+  cluster->get_bucket().faults = {};
+  heal_faults();
+  expect_convergence();
+}
+
 TEST_F(Tier, SourceWithAReadErrorStaysUntilItsStubArrives) {
   start_cluster();
   set_merges_paused(true);

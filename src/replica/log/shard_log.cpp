@@ -258,15 +258,19 @@ std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const L
   if (contains_node(get_state().replicas, peer))
     peer_clocks_.record_time(peer, exchange.unix_time_ns, context_.get_time());
   if (exchange.epoch != get_epoch() || get_epoch() == Epoch(0)) return std::nullopt;
+  std::vector<EncodedEntry> entries;
   for (const std::string& bytes : exchange.entries) {
     auto entry = capture_failure([&] { return decode_entry(bytes); });
     if (!entry) break;
-    if (chain_.relate_point(entry->entry.previous) == ChainRelation::kForked ||
-        chain_.relate_point(entry->point) == ChainRelation::kForked) {
+    entries.push_back(std::move(*entry));
+  }
+  const bool may_take_entries = may_take_peer_entries(entries);
+  for (EncodedEntry& entry : entries) {
+    if (chain_.relate_point(entry.entry.previous) == ChainRelation::kForked ||
+        chain_.relate_point(entry.point) == ChainRelation::kForked) {
       return ChainRelation::kForked;
     }
-    if (!may_take_peer_entry(*entry)) break;
-    apply_committed_entry(std::move(*entry));
+    if (may_take_entries) apply_committed_entry(std::move(entry));
   }
   const ChainRelation relation = chain_.relate_point(exchange.head);
   if (relation == ChainRelation::kContained) {
@@ -284,14 +288,21 @@ void ShardLog::hold_routing() {
 
 // A routing change that the map lacks may be lost in a give-up, which makes the whole log unusable, with the blocks
 // before it.
-bool ShardLog::may_take_peer_entry(const EncodedEntry& encoded) const {
-  if (!encoded.entry.routing || !validate_entry(get_state(), encoded.entry)) return true;
+// The entries before a refused one are refused too: the peer may have deleted their files after the later ones.
+bool ShardLog::may_take_peer_entries(std::span<const EncodedEntry> entries) const {
   const ClusterMap& map = *context_.directory.get_map();
-  if (context_.get_time() < routing_hold_.end_time && get_lineage(map).get_id() == routing_hold_.lineage_id)
-    return false;
-  ShardState state{.routing = get_state().routing};
-  apply_entry(state, encoded);
-  return !contradicts_routing(map, state.routing) || contradicts_routing(map, get_state().routing);
+  std::optional<ShardState> state;
+  for (const EncodedEntry& encoded : entries) {
+    if (!encoded.entry.routing || encoded.point.position <= get_position()) continue;
+    if (context_.get_time() < routing_hold_.end_time && get_lineage(map).get_id() == routing_hold_.lineage_id)
+      return false;
+    if (!state) state = ShardState{.routing = get_state().routing};
+    state->head = encoded.entry.previous;
+    if (!validate_entry(*state, encoded.entry)) return true;
+    apply_entry(*state, encoded);
+    if (contradicts_routing(map, state->routing)) return contradicts_routing(map, get_state().routing);
+  }
+  return true;
 }
 
 TimeBounds ShardLog::get_time_bounds() const {

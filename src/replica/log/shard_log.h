@@ -149,7 +149,7 @@ class ShardLog {
     TimePoint end_time;
   };
 
-  bool may_take_peer_entry(const EncodedEntry& encoded) const;
+  bool may_take_peer_entries(std::span<const EncodedEntry> entries) const;
   void update_quorum_durable_position();
   Task<> save_changes();
   Task<Status> write_changes();

@@ -19,6 +19,24 @@ int get_severity(const Error& error) {
   return error.code == ErrorCode::kReplicaBehind ? 1 : 0;
 }
 
+// An old disk may hold the stub of a rewritten part, whose object has been deleted since.
+Status check_superseded_objects(const ShardCore& core, std::span<const VisiblePart> parts) {
+  if (core.parts.get_missing_parts().empty()) return Ok{};
+  const ShardState& state = core.log.get_state();
+  for (const auto& [first_block, missing] : core.parts.get_missing_parts()) {
+    const auto held = std::ranges::lower_bound(parts, first_block, {},
+                                               [](const VisiblePart& visible) { return visible.part.blocks.first; });
+    for (auto source = held; source != parts.end() && missing.part.blocks.contains(source->part.blocks); ++source) {
+      if (!source->part.is_remote() ||
+          std::ranges::count(state.tier.obsolete_objects, source->part.id, &ObsoleteObject::id) > 0)
+        continue;
+      return make_error(ErrorCode::kReplicaBehind, "node {} has yet to fetch the rewrite of part {} of shard {}",
+                        core.context.node, format_part_name(source->part), core.shard);
+    }
+  }
+  return Ok{};
+}
+
 }  // namespace
 
 SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(core.context.runtime) {
@@ -88,6 +106,7 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     if (!snapshot) return snapshot.get_error();
     snapshot->parts = list_visible_parts(snapshot->blocks);
     if (const Status status = core_.masks.attach_current_masks(snapshot->parts); !status) return status.get_error();
+    if (const Status status = check_superseded_objects(core_, snapshot->parts); !status) return status.get_error();
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
       const WriterSessions& sessions = core_.log.get_state().writer_sessions;
