@@ -122,7 +122,10 @@ A stub keeps its part's id, so masked parts need no special case. The first vers
 ## Requests in flight
 
 A node's 64 threads served all of its shards, so an id lookup took 6.5 s for each shard that the node read. Raising the count alone would let 512 runnable threads outweigh the event loop whenever the bucket
-is fast. Admitting slices only at their start would not help, because their CPU time follows the request. So a thread holds one of as many permits as there are cores, except while it waits.
+is fast. So a thread holds one of as many permits as there are cores, except while it waits.
+
+The first version also waited for a permit after each request, for up to 5 s. A tester showed a convoy: that thread can hold a lock on which every permit holder blocks, and each timeout overdrew the count.
+Thirty clients got 255 to 4,201 answers in 25 s instead of 11,400. Now only the start of a slice waits, for at most 40 ms.
 An asynchronous client would need every scan to be resumable.
 
 | Concurrent lookups on one node, 3,300 GETs each | Time | Node's CPU time | Resident memory |

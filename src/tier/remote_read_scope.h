@@ -35,7 +35,7 @@ class RemoteReadScope {
     has_waited = true;
     if (permits_ == nullptr) return function();
     permits_->release_permit();
-    const absl::Cleanup acquire_permit = [this] { permits_->acquire_permit(); };
+    const absl::Cleanup resume_permit = [this] { permits_->resume_permit(); };
     return function();
   }
 
