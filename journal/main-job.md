@@ -68,3 +68,8 @@ suspect the tunnel between them. A gateway whose link to a writer stalls should 
 ## 20M lines/s
 
 See [peak-load.md](peak-load.md).
+
+## Release 0.4.0 on a sixth of the size
+
+The question, which one busy host cannot answer: with one replica on each node, separate disks and real links, do the gains of one host carry over, and does the main job meet its latency limits through a power cut and a freeze?
+Several of those gains need many shards on a node. Both releases run on the same machines, because machines have differed by 27% between two runs.
