@@ -73,3 +73,27 @@ See [peak-load.md](peak-load.md).
 
 The question, which one busy host cannot answer: with one replica on each node, separate disks and real links, do the gains of one host carry over, and does the main job meet its latency limits through a power cut and a freeze?
 Several of those gains need many shards on a node. Both releases run on the same machines, because machines have differed by 27% between two runs.
+
+There were 12 storage machines with three nodes each in three sites, 12 shards, 3 gateways, 3 coordinators and 2 generators, with TLS. The load was 400,000 `incident` lines a second for 240 s, with 200 queries a second from 70 s on.
+One storage machine lost power for 20 s, and another froze for 15 s. Each release ran once, 0.4.0 first, as of the commit "Link to alerts from the README and the guarantees" with a profile. Other tenants took 7 to 40% of the machines' time.
+
+| | 0.4.0 | 0.3.0 |
+|---|--:|--:|
+| Lines lost or duplicated, of 96 million; wrong answers; failed queries | 0; 0; 0 | 0; 0; 0 |
+| Cores for ingest: gateways; storage nodes; etcd | 1.05; 1.34; 0.2 | 0.79; 1.09; 0.2 |
+| Further cores for the queries | 1.5 | 1.8 |
+| Of those, the storage nodes' query workers; their event loops | 0.86; 0.40 | 1.19; 0.48 |
+| Thousand lines per CPU-second, with queries | 98 | 103 |
+| MB/s from the gateways to the writers | 61 | 130 |
+| Longest acknowledgement in the first 5 s; afterwards, s | 4.6; 2.4 | 3.3; 2.4 |
+| Newest-N, median; p99, ms | 22; 266 | 16; 193 |
+| Id lookup p99, ms | 1,622 | 1,638 |
+
+**The answer is no: the gains of one host do not carry over, and the latency limits are missed.**
+
+- Compression between sites takes about 0.3 cores here, and a host without sites never pays that. The queries became cheaper by about as much.
+- With one replica on a node, every message wakes an idle virtual processor with cold caches. A shard request takes 0.57 ms on the storage nodes' event loops, in four wake-ups: the request, the peer's probe, its reply, and the worker's result.
+  Only fewer wake-ups would help, such as a read lease instead of the probe, or cheap scans on the event loop. Neither was built.
+- The faults caused none of the longest waits. Those came when 800 senders connected to a cold cluster, which was not traced, and while one gateway's event loop was up to 0.4 s behind, on the machine with the most stolen time.
+- An id lookup has a limit of 10,000 lines, so with fewer than 24 shards each shard request waited for 300 kB of link credit, although its reply is nearly always empty. That explains why only this class took seconds.
+  A first request to four or more shards now asks for no more lines than need no credit. The fix has not run on separate machines.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/gateway/shard_client.h"
 #include "query/tie_history.h"
 
 namespace wintrail {
@@ -10,6 +11,8 @@ namespace {
 
 // A shard that has all of a page of 100 lines in one granule can return it in one round.
 constexpr size_t kMinRequestLines = 128;
+// A search of this many shards often finds nothing in most. It must not wait for the link credit of full replies.
+constexpr size_t kMinSparseShardCount = 4;
 // Beyond this many shards, a page grows rather than let each request return only a few lines.
 constexpr uint64_t kMaxPageDivisor = 128;
 
@@ -23,7 +26,8 @@ LineMerger::LineMerger(uint32_t limit, bool is_forward, uint64_t page_bytes, std
 
 void LineMerger::add_shards(std::vector<ShardQueryRequest> requests) {
   for (ShardQueryRequest& request : requests) {
-    const size_t share = std::max(capacity_ * 5 / (4 * requests.size()), kMinRequestLines);
+    size_t share = std::max(capacity_ * 5 / (4 * requests.size()), kMinRequestLines);
+    if (requests.size() >= kMinSparseShardCount) share = std::min<size_t>(share, kMaxUnpacedLineCount);
     request.log_scan->limit = std::min(capacity_, share);
     // Two standard deviations above the mean, if the lines are spread over the shards at random.
     const double mean = static_cast<double>(capacity_) / static_cast<double>(requests.size());

@@ -23,8 +23,6 @@ constexpr Duration kMaxOverloadBackoff = 4s;
 constexpr size_t kMaxHedgeCount = 12;
 // A longer reply would hold up inserts and cheap queries on the connection that they share.
 constexpr uint32_t kMaxInteractiveLineCount = 2048;
-// A longer reply needs link credit, for this many bytes a line.
-constexpr uint32_t kMaxUnpacedLineCount = 512;
 constexpr uint64_t kExpectedLineBytes = 300;
 
 bool is_bulk_request(const ShardQueryRequest& request) {

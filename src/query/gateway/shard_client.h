@@ -16,6 +16,9 @@
 
 namespace wintrail {
 
+// A request for more lines first waits for link credit.
+inline constexpr uint32_t kMaxUnpacedLineCount = 512;
+
 // True if the query itself is at fault, so that another replica would say the same.
 bool is_final_error(const Error& error);
 
