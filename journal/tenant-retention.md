@@ -52,8 +52,22 @@ took any later version for its record, although that may be an earlier, shorter 
 - The expiry shared the limit of mask files with deletions, so days of rewrites after a shortening would have blocked their acknowledgement. A reviewer (a model) saw it. The expiry now waits at half the limit.
 - A preview waited five minutes for a lost message (seeds 1228, 1272 and 2198). The limit is now 30 s, and a replica keeps what it has read.
 
+## Planted bugs
+
+| Patch | First failing seed |
+|---|--:|
+| `expire-every-tenant`, `drop-by-default-retention` | 30 |
+| `expire-tenant-by-one-clock` | 172 |
+| `expire-merged-part-early` | 468 |
+| `expire-unnamed-tenant` | 7 |
+| `expire-under-old-retention` | 364 |
+
+The last one needs a mask in flight for a whole lengthening if only ages are judged. The checker therefore also compares each entry's version with the last logged one.
+
 ## Not done
 
 - A part in which every line has expired is still downloaded and rewritten as an empty one. Dropping it early would forget its batch keys, and break the assumption of branch recovery that a dropped block has passed the longest retention.
 - Rewritten tiered parts are uploaded one by one, however small. A shard with a year's retention so has as many parts as if all tenants had it. Merging neighbours before that upload would fix this.
 - The cost of the rewrites at the main job's scale was not measured.
+- Expiry keeps the logs changing during the simulator's give-up rounds, and in a few of 10,000 seeds a shard then stays unavailable. In the traced case, the given-up machine returned during the command. The others took its next entries, whose
+  part and mask it had already replaced, and `restore-log` kept their log without `check_kept_parts`, because every node had answered. No answer was wrong.

@@ -27,3 +27,16 @@ They come from the parts' indexes on request, so they follow expiry, deletion an
 description of each part would have multiplied the state by the number of tenants.
 
 Only the replicas of shard 0 export the metrics. Sums of each node's own shards would jump at each failover, which `increase` takes for a reset. Cluster totals on every node would take nodes times shards requests.
+
+## Cost
+
+These are shares of the samples of `perf record -g` over three nodes with 6 shards, on 4 cores of a shared host, for 60 s. There was one tenant, with 30,000 services and a quota, and every node was scraped every 5 s. Each row is one run.
+
+| Load | `count_received` | `make_outgoing_batch`, with its other work | Quota | Reading indexes for the metrics |
+|---|--:|--:|--:|--:|
+| 150,000 lines/s from 1,000 agents, stored figures every 30 s | 0.17% | 0.02% | 0.14% | **2.84%** |
+| The same, stored figures every 10 minutes | 0.11% | 0.07% | 0.10% | none in the run |
+| 10,000 one-line requests a second, stored figures every 30 s | 0.02% | 0.17% | 0.4% | 0.43% |
+
+The target for counting was 0.5%. The first version of the metrics missed it, because nearly every inserted part lived long enough for its index to be read. At 10 minutes, the cost should be about a twentieth, plus the merged
+parts; that was not measured. The store's cost for the larger entries, about 15 bytes and the name for each tenant of a block, was not measured either.

@@ -17,6 +17,12 @@ Task<Result<bool>> run_command(RetentionChange change, NodeProcess& process) {
   co_return !change.is_shortening(*outcome->old_map);
 }
 
+// Of the last SetRetention up to `entry`.
+uint64_t find_logged_version(const ModelEntry* entry) {
+  while (entry != nullptr && entry->entry.type != EntryType::kSetRetention) entry = entry->previous;
+  return entry != nullptr ? entry->entry.retention->version : 0;
+}
+
 struct ShardReport {
   UsageByTenant usage;
   std::shared_ptr<const Snapshot> snapshot;
@@ -81,6 +87,8 @@ void TenantChecker::check_entry(ShardId shard, ChainPoint point) {
   const ModelEntry& added = *promises_.get_model(shard).find_entry(point);
   const LogEntry& entry = added.entry;
   if (entry.type == EntryType::kCreatePart) check_received_totals(added);
+  if (entry.retention && entry.retention->version < find_logged_version(added.previous))
+    promises_.report_violation("retention: position {} uses a setting that the log has replaced", point.position);
   if (entry.type == EntryType::kMaskRows && entry.retention) check_masks(shard, added);
   if (entry.type != EntryType::kDropRange || cluster_.get_options().tenant_retentions.empty()) return;
   for (const ModelBlock* block = added.last_block; block != nullptr; block = block->previous) {
