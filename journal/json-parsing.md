@@ -156,3 +156,22 @@ Old and new ran at once on one processor, at a load average of about 100. Figure
 
 NDJSON with our own names stayed at 280 ns, and OTLP JSON at about 800. gzip adds about 420 ns to any of them. In a cluster, a one-line
 request costs 66 to 72 µs, and a nested event of 2 KB or a stack trace of 3 KB about 16 µs. Their profiles are flat, and we changed nothing for them.
+
+## An index of string stops after all
+
+On Zen 5, a third of the scanner's samples lay on one chain: load 64 bytes, compare, move the mask to a register, count zeros, and only then know where the next
+member starts. That is about 35 cycles a member. `StringStopIndex` now compares each 32 KiB chunk once, and the scanner reads its bits, which takes about 12.
+The same commit drops the page checks for texts that are padded anyway, and a copy of each row's description that stalled store forwarding. They were not measured apart.
+
+Median ns a line of `ingest_decode`, both builds on one processor, one run at a load average of 58:
+
+| Input | Before | After |
+|---|--:|--:|
+| `incident` | 282 | 220 |
+| `incident` as `_bulk` | 361 | 321 |
+| `standard` | 179 | 165 |
+| `nested` | 2,168 | 1,854 |
+| `stack-trace` | 936 | 959 |
+
+In `part_benchmark`, whose bodies are less often in the cache, `incident` gains 13 to 17% in six runs, and 13% with AVX2. A stack trace is compared twice now, because it is unescaped later.
+The study's prototype of cached line skeletons had gained a tenth. We first took that as proof that the scanner was at its limit.

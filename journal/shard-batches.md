@@ -66,7 +66,7 @@ Its profile is flat: waking workers and peers 11%, copies 5%, the polling of pau
 
 - **Slowed time as a model of 600 shards.** A part interval of 9 s at 1M lines/s needs 175 MB in flight between two nodes, and a writer's credit ends at 64 MB. Both releases refused thousands of requests.
   `measure_shard_counts.py` now takes the difference between two rates in real time.
-- **A limit of 256 KiB for a message** would leave about 7 rows to a batch if a node writes 100 shards. It is now 64 KiB for each batch, from 256 KiB to 1 MiB. That is by arithmetic, and was not measured apart.
+- **A limit of 256 KiB for a message** would leave about 7 rows to a batch if a node writes 100 shards. It became 64 KiB for each batch, from 256 KiB to 1 MiB, by arithmetic, and [later 192 KiB](cost-of-an-incident-line.md#the-second-attempt).
 
 ### What remains
 
@@ -105,3 +105,67 @@ A batch that waits for a [key lookup](../docs/routing.md#retries-across-a-change
 
 `faults.py run rerouted-upgrade` kills and replaces each process of 0.3.0, and changes the group size ten times, each time while a node is killed. In one run, 638 retries repeated 59,909 stored lines.
 All 1,121,900 lines were stored once, and the 38,944 checks of exactly-once delivery in the recorded history passed.
+
+## 600 shards on a quiet machine
+
+`measure_shard_counts.py N --nodes 9 --seconds 7` on a 32-vCPU Zen 3, alternately. No run had a retry.
+
+| ns for a further line, without merges | Event loops and socket workers | Decoding on workers | Seals | Files | All | Acknowledgement p99, ms |
+|---|--:|--:|--:|--:|---|---|
+| 60 shards | 1,846 | 38 | 702 | 203 | 2,827; 2,754; 2,741 | 1,018; 1,018; 1,017 |
+| 600 shards | 2,856 | 222 | 931 | 336 | 4,322; 4,251; 4,324 | 1,079; 1,081; 1,065 |
+
+The stages are medians. **The ratio is 1.53 to 1.58, against a target of 1.3.** This overstates a real cluster, because a node here writes 67 shards, so a message of 1 MiB has under 50 rows for each, and
+a part has 2,000 rows. Shared batches and wider groups, above, were the two structural attempts.
+
+These runs include the following prefetches and lookups. The figures are from one profile each, of three nodes with 600 shards at 60,000 to 80,000 lines/s, scaled by the time of the JSON scanner:
+
+| ns a line | Before | After |
+|---|--:|--:|
+| The outbox prefetches the vectors of the fourth piece ahead | 178 | 134 |
+| The gather prefetches by rows instead of pieces | 150 | 115 |
+| Replicas are in a B-tree instead of a `std::map` | 110 | 51 |
+| The key index prefetches its tables | 57 | 50 |
+
+Each replica also scanned the read timers of all threads for every readiness probe and tick, which was 4% of an event loop with 600 replicas. One scan now serves 10 ms.
+
+## What limits one gateway
+
+The event loop was not the first limit, as we had concluded above.
+
+1. **The buffer.** Half of `--gateway-buffer` holds rows until their whole batch is acknowledged, which takes about a second. The default's 512 MiB are 2.6 million `standard` lines a second, and the best run had 2.4. The benchmark now passes 4 GiB.
+   The default stays, because it is part of a node's memory bound.
+2. **First touches of memory.** Reserving a body wrote its first byte on the event loop, and the fault of a huge page takes about 5 ms in these virtual machines. That was 30% of the loop in a cold start, and the delay made more bodies
+   pile up. The worker that reads a body now allocates it. The gain was not measured by itself.
+
+With both, `measure_one_gateway.py --rate 4e6 --duration 18` on the Zen 3, alternately. Rates are means of the first 24 s, and the best 3 s:
+
+| A writer's credit | Million lines a second | Best 3 s | Event loop, cores |
+|---|---|---|---|
+| 64 MiB; the rest is offered | 2.3, 2.7, 2.7 | 3.2, 3.3, 3.5 | 0.87, 0.85, 0.85 |
+| 256 MiB, so that nearly all rows are pushed | 2.9, 2.2, 2.9 | 3.5, 3.5, 3.7 | 0.87, 0.70, 0.88 |
+
+**4 million are still missed.** The larger credit is within the noise, and was not kept. All these runs were in overload, with 12,000 to 17,000 retries, so they do not show the highest rate that holds.
+With every transfer on workers, the loop took 200 ns a line at 1M lines/s on a Zen 5, including the parts of 60 replicas. A third of that was the kernel, and no function of ours had more than 6 ns.
+It needs 250 at most, with slack for a cold start, so the next design is an event loop for each group of connections.
+
+## Aligned seals
+
+Two clusters of nine nodes side by side, with 18 shards and 120,000 lines/s, twice, on four cores of a busy host:
+
+| Acknowledgement p50; p99, ms | Calm run | Run with stalls of the host |
+|---|---|---|
+| Each node has its own phase | 933; 1,092 | 998; 2,429 |
+| All nodes seal at once | 615; 1,112 | 741; 1,655 |
+
+In the load simulator, with `--shrink 3` and two seeds:
+
+| Phases spread over | `steady`, p99 | The overload of `burst`: goodput; p99 |
+|---|---|---|
+| 900 ms | 0.99, 0.99 s | 1.84, 1.90; 5.66, 1.74 s |
+| 270 ms | 0.99, 0.98 s | 1.92, 1.79; 5.47, 2.20 s |
+| 0 ms | 0.99, 0.99 s | 1.73, 1.77; 5.56, 3.36 s |
+
+Alignment shortens the median by a third, but not the p99 of a calm cluster, since some request always arrives just after a seal. It helps when one stall hits all nodes, which staggered requests each meet at
+some shard. Independent stalls, as on separate machines, hit as many requests either way. It also sends all of a gateway's last flushes through its link at once, and cost 6% of the goodput in overload.
+The phases therefore stay. Setting `kFlushesBetweenNodes` to 0 aligns them, which still has to be tried on separate machines.
