@@ -19,17 +19,19 @@ int get_severity(const Error& error) {
   return error.code == ErrorCode::kReplicaBehind ? 1 : 0;
 }
 
-// An old disk may hold the stub of a rewritten part, whose object has been deleted since.
-Status check_superseded_objects(const ShardCore& core, std::span<const VisiblePart> parts) {
+// An old disk may hold the stub of a rewritten part, whose object has been deleted since. Only a rewrite after
+// `start_position` is known to have found the stub here, which keeps the object.
+Status check_superseded_objects(const ShardCore& core, std::span<const VisiblePart> parts, Position start_position) {
   if (core.parts.get_missing_parts().empty()) return Ok{};
   const ShardState& state = core.log.get_state();
   for (const auto& [first_block, missing] : core.parts.get_missing_parts()) {
     const auto held = std::ranges::lower_bound(parts, first_block, {},
                                                [](const VisiblePart& visible) { return visible.part.blocks.first; });
     for (auto source = held; source != parts.end() && missing.part.blocks.contains(source->part.blocks); ++source) {
-      if (!source->part.is_remote() ||
-          std::ranges::count(state.tier.obsolete_objects, source->part.id, &ObsoleteObject::id) > 0)
-        continue;
+      const auto is_kept = [&](const ObsoleteObject& object) {
+        return object.id == source->part.id && object.position > start_position;
+      };
+      if (!source->part.is_remote() || std::ranges::any_of(state.tier.obsolete_objects, is_kept)) continue;
       return make_error(ErrorCode::kReplicaBehind, "node {} has yet to fetch the rewrite of part {} of shard {}",
                         core.context.node, format_part_name(source->part), core.shard);
     }
@@ -106,7 +108,10 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     if (!snapshot) return snapshot.get_error();
     snapshot->parts = list_visible_parts(snapshot->blocks);
     if (const Status status = core_.masks.attach_current_masks(snapshot->parts); !status) return status.get_error();
-    if (const Status status = check_superseded_objects(core_, snapshot->parts); !status) return status.get_error();
+    if (!start_position_ && core_.log.is_current()) start_position_ = core_.log.get_position();
+    const Position start_position = start_position_.value_or(core_.log.get_position());
+    if (const Status status = check_superseded_objects(core_, snapshot->parts, start_position); !status)
+      return status.get_error();
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
       const WriterSessions& sessions = core_.log.get_state().writer_sessions;

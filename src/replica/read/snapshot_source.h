@@ -38,6 +38,8 @@ class SnapshotSource {
   std::shared_ptr<Snapshot> snapshot_;
   // The leading parts of the last snapshot that are still current. Copying thousands would cost as much as a query.
   std::vector<VisiblePart> unchanged_parts_;
+  // The log's position at the first snapshot after it became current.
+  std::optional<Position> start_position_;
   uint64_t snapshot_revision_ = 0;
   // The last block that was ever visible, and the generation of the log then. A gap before it is damage, not lag.
   std::pair<uint64_t, BlockNumber> highest_visible_;
