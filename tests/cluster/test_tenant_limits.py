@@ -5,6 +5,7 @@ import json
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 from local_cluster import make_lines, wait_until
@@ -188,6 +189,11 @@ def test_every_protocol_gets_429_and_stores_nothing(cluster):
             assert 5 < int(response.headers["Retry-After"]) <= len(large_body) / 10_000
     insert_body(cluster, "unlimited", large_body).require_success()
     assert cluster.read_metric('wintrail_tenant_quota_refusals_total{tenant="limited"}') == 5
+    # rsyslog's omelasticsearch ignores the status, and resends only after a broken connection.
+    with closing(cluster.open_connection()) as connection, pytest.raises(ConnectionError):
+        connection.request("POST", "/_bulk", b'{"create":{}}\n{"message":"refused"}\n', {
+            "X-Scope-OrgID": "limited", "Accept": "*/*", "Content-Type": "application/json; charset=utf-8"})
+        connection.getresponse()
     assert read_usage(cluster)["limited"]["stored_lines"] == 3000
 
     # The command waits for longer than its retry timeout.
