@@ -106,7 +106,7 @@ median, and three in the mean. None of these causes was profiled.
 | Cache | Verdict |
 |---|---|
 | Decoded granules | Removed, as above. |
-| Counts by granule, and the timestamps of a rare level | Kept. They serve a query whose step or length has changed, and the edge of an instant query at arbitrary times. |
+| Counts by granule, and the timestamps of a rare level | Kept. They serve a query whose step or length has changed, and the edge of an instant query at arbitrary times. The timestamps have since moved to a [cache that no query owns](steady-mix.md). |
 | [Template summaries](query-template-cache.md) | Kept, since a new word has no last result. |
 | Part indexes | Kept. |
 

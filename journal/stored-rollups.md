@@ -66,20 +66,50 @@ The ingest share is that of `perf` samples in nodes and etcd at 100,000 lines/s 
 ## Wrong guesses
 
 - **The cache of accepted timestamps looked redundant, and is not.** A window that slides by less than a minute cuts the same granules again, and a test caught its removal. The cache of counts by
-  granule stays for the same reason. Only the template cache went.
+  granule stays for the same reason, also for unmerged parts. Only the template cache went.
 - **The size limit first ignored the directory**, which outgrew the rollups with one tenant for each row.
 - **The first property test that compared rollups with the stages found a bug in the columns instead**: a field hid a parsed label whose non-ASCII name folds to the same.
 
+## Second round
+
+One shard held 120M lines in four parts, and took 33,333 lines/s where a mix ran. Old and new ran at the same time or alternately, at a load of 50 to 85. [steady-mix.md](steady-mix.md) has the cache of decoded data.
+
+| Measure | `458ca2e8` | Now | Target |
+|---|--:|--:|--:|
+| A shard request with `--count-cache 0`, ms | 10.8 | 7.4 | 10 |
+| The same with `--new-queries`, aligned | | 9.5 | |
+| The same, unaligned; neither had a failed query | 33.2 | 17.9 | |
+| A word in all services just after a restart, CPU ms | 156 | 121; four more runs took 116 to 225, with a median of 130 | 150 |
+| All services' errors from empty caches, with 2 ms for each read from the disk, elapsed ms | 530 to 720 | 200 to 255 | 1,000 |
+
+| Change | Measure | Before | After |
+|---|---|--:|--:|
+| **Move rows**: a minute that a step divides is counted whole in one bucket, and only its shorter side is scanned and subtracted | A request with `--new-queries`, ms | 22.6 | 16.1 |
+| | Its samples for status by route; errors by host; percentiles | 2,450; 1,840; 3,090 | 1,060; 570; 2,050 |
+| Prefetch index pages, rollups, and the footers of the next 64 parts | The elapsed time above, with the cache of decoded data | 530 to 720 | 200 to 255 |
+| Count all services from the rollups without listing granules | Reads from empty caches: errors; a word | 740; 830 | 510; 540 |
+| | Warm CPU, ms: errors; a word | 18; 100 | 13; 95 |
+| Prefer a scan where whole granules are counted by their templates | A count by a parsed key over 3,000 small services, ms | 32 | 8 |
+
+The last was a regression that rollups had brought: with 30 rows for each service and minute, a table has nearly a count for each row.
+
+**Why errors took 2.7 s after a failover.** A preloaded library delayed each read of a page that had been neither read nor advised by 2 ms. The query then made about 600 reads, one after another, on six minutes of lines.
+After 400 ms with little CPU time, its replica counted as starved, so the gateway also asked the next replica, which was as cold. The second run of the query took 500 ms again, and so did the third, on the last replica.
+With prefetching the first run stays below that limit, and the second takes 7 ms. This was not run on separate machines, and prefetching does not help a disk whose requests per second are the limit. A search for a word or a
+filter on a field still takes 370 to 480 ms there, in the granules of unmerged parts.
+
+A first run just after a restart varies by three times on this VM, mostly in the kernel's clearing of new pages. Without huge pages the word took 151 to 187 ms, so they are not the cause.
+
 ## What stands in the way
 
-- **Building** has a flat profile: interning fragments 10%, refining groups 7%, interning values 5%, words of stack traces 5%. Tables are over half of it. The next step is to take the field
-  columns from the encoder, which has just transposed them, instead of decoding them.
-- **The uncached mix** spends 20% in rollups. Label filters on granules take 21%, mostly in unmerged parts, where a filter on one key decompresses whole records. Counts from index pages and
-  timestamps take 12%, and log queries 10%. Rollups in inserted parts would cost the first merge's price again.
-- **Window edges.** A small service has one run in a large part, so each cut minute decodes a fifth of the part's rows: top errors took 66 ms instead of 18, and a word 193 instead of 67.
-  A range query whose steps are all unaligned cuts every minute, and gains nothing. Untried: slots of 15 s in the cells alone, and cutting the granules of small services by time.
-- **A cold search** costs over twice a warm one. That difference, which includes decoding index pages and the first use of each thread's memory, was not profiled.
+- **Building takes 165 ns a line, about 8% of ingest, against a target of 6%.** Its roofline is estimated at 40 ns: one hash probe for each fragment of a new template, and one increment for each table. Tables take 60%: reading and
+  interning columns 30%, grouping 23%, and listing keys 8%. Fragments take 13%, and words of stack traces 6%. Interning fragments and values in batches, with vector code for tuples, changed the share of a merge from 33 and 31% to 31 and 33%.
+  Tables only in the second merge would meet the target by that profile, but would leave up to 25 minutes of each shard to scans; that was not built. The next step is to take the field columns from the encoder.
+- **Bytes** are unchanged: 2.2% of a part of the second level, which is what a shard keeps, and 3.7 to 5.2% of one of the first.
+- **Window edges.** A small service has one run in a large part, so a cut minute decodes a fifth of the part's rows. Only the timestamps of a rare level are cached for that. Top statuses take about 30 ms at an unaligned time instead of 13.
+  Moving rows needs three granules a minute, and exact subtraction, so sums, extremes and byte counts do not get it.
+- **Queries on fields** miss both targets. On `json`, `logfmt` and real logs at 3M lines, before the last change above, ClickHouse's CPU over ours was 2.05 warm and 1.54 cold, and 0.63 at worst. The other inputs were not run again.
+  The worst rows group by 50,000 parsed values, at 85 ns a line: 29 to look up the series, 15 to build keys and add counts, 15 to decode and render the value, and 5 to merge tables. ClickHouse takes 44. One table
+  instead of four saved 13%, at 1.5 times the latency. Hashing and comparing are only 6%. Keys of packed numbers remain untried. `pattern` on real logs spends a third rendering variables, and a fifth each in matching templates and in zstd.
 - **Coverage.** A key on under an eighth of a service's rows gets no table. Neither does a pair such as a route and a duration. One source that lacks a service's table or fragments removes them
   from the merged part, where building that service from its rows could keep them. A word of a stack trace's frames scans each service that has it.
-
-No second design has been built for the missed targets, and the alternatives named here are unmeasured.

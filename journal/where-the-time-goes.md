@@ -112,7 +112,7 @@ On one machine, alternately, [this code takes about 3% more CPU](../docs/perform
 ### What stands in the way
 
 - **Rollups did not make the steady mix cheaper.** They cover merged parts, and a shard request's time goes to up to 48 unmerged parts and to the edges of its window. Errors of all services still took seconds from
-  empty caches and after each failover, with only six to twelve minutes of lines. That was not profiled.
+  empty caches and after each failover, with only six to twelve minutes of lines. Both have since been profiled: see [steady-mix.md](steady-mix.md) and [stored-rollups.md](stored-rollups.md#second-round).
 - **A shard request's messages cost 0.66 ms on the storage nodes' event loops.** On one host with 100 shards a node, an id lookup cost 0.35 ms a shard: about a third for one id page of each unmerged part, a quarter
   for waking threads, and the rest in a flat profile of the request and its freshness probe. A request for each node would not help here, where a node has one replica. A read lease would remove the probe, but
   every acknowledgement would then wait for the lease's holder. Neither was built. With 2,400 shards on six nodes, ten id lookups a second still saturate the event loops, before and after:
