@@ -145,3 +145,14 @@ One of the fixes briefly [quarantined live lines without consent](bug-map-meets-
 So more bugs are likely, most of all in replica moves, in the recovery of given-up machines, in retries across upgrades, and in selectors of a `service_name` field.
 
 Three original cases give no verdict, because a fix changed their set-up: the two of rsyslog's `omelasticsearch`, and that of a superseded process. Tests of the project replace them.
+
+## The cases at `a0ee8940`
+
+Of the 125 scripts that show earlier bugs, 119 passed in one run. `retries_outlast_deduplication` passed on a later commit.
+
+| Script | Result | With an adapted copy |
+|---|---|---|
+| `fluent_bit_whole_second_retry` | It sends no `Idempotency-Key`, and stores the batch twice. | Passes with the header that the manual now gives. |
+| `abandoned_deletion_deletes_later_lines` | Its deletion has no `scope`, and is refused. | Passes with one. |
+| `removed_given_up_machine_is_not_recovered` | Its give-up is refused for a missing part, probably because a temporary replica has joined meanwhile. | Passes without temporary replicas. |
+| `collector_outage_loses_lines`, `loki_client_outage_loses_lines`, `newer_etcd_member_stops_store` | Not run: they need `otelcol`, `promtail` and a newer etcd. | |

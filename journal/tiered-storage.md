@@ -135,7 +135,21 @@ An asynchronous client would need every scan to be resumable.
 | 7, three runs | 8.0 to 8.2 s | 8.9 to 9.3 s | 309 to 324 MB |
 | 21 | Over the time limit of 30 s, on a host with a load average of 100 | | |
 
+A deletion from 30 parts took 12.1 to 12.5 s. Scanning 16 at a time gave 7.0 s, because the dry run had a loop of its own, and 1.4 s once both shared one. A backup of 900 parts took over 90 s, and takes 24 s with four at a time.
+
 The Python proxy of the tests passes too few requests for this, so the measurement uses a relay that parses nothing.
+
+## What later seeds found
+
+Tenants' expiry put masks and rewrites into every kind of round, and 30,000 seeds then had six failures.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A fresh read named a deleted object | A node on an old disk served the masked stub of a part whose rewrite it had yet to fetch. | A superseded stub is read only if this process saw its rewrite. The first fix trusted the log's list of obsolete objects, which still has an object whose deletion is unconfirmed. |
+| No replica had a mask, in four seeds | Replicas took a returning holder's entries up to its routing change, and it had deleted their files since. | An exchange with a refused routing change is refused whole. An exchange holds a limited number of entries, so a longer prefix can still do this. The shard then needs `--allow-data-loss`. |
+| Lines from before a growth were not visible | A plain `restore-log` on the returning holder rewrote a shard with its routing, while one with `--allow-data-loss` recorded a give-up without it. The shard then restarted empty, as documented for such logs. | **None.** Why the first run did not write the holder's map was not found, and whether the lines were in the quarantine was not checked. It was seed 42752 just before "Free the space of merged parts in a rebuild on a full disk again", and passes since the seeds shifted. |
+
+A lost request for a mask also stopped one replica's reads for 30 s. Its timeout now follows the file's size.
 
 ## Results
 
@@ -145,7 +159,7 @@ A checked load of 100,000 lines a second for 100 s, with tiering after 25 s, gav
 
 ## What remains
 
-1. Measure cold queries with parts of production size.
+1. Measure cold queries with parts of production size, and a restore to objects at scale or against S3. Its tests use a directory.
 2. Run both fuzz targets in the sanitizer tree. They ran without sanitizers: 5.9 million stubs and 1.0 million credentials, without a failure.
 3. Test Amazon S3 and a real token service. Only SeaweedFS and local mocks were used.
 

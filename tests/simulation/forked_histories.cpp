@@ -110,9 +110,14 @@ void ForkedHistories::run_with_empty_disk(NodeId node) {
   cluster_.print_trace("fault: node {} runs with an empty disk", node);
   cluster_.count_event("fault replace given-up disk");
   const DiskImage image = cluster_.get_disk(node).take_image();
+  const auto earlier_objects = cluster_.get_bucket().objects;
   cluster_.replace_disk(node);
   cluster_.start_node(node);
   cluster_.run_for(20s);
+  for (const auto& [name, object] : earlier_objects) {
+    if (!cluster_.get_bucket().objects.contains(name))
+      cluster_.get_checker().report_violation("objects: {} is deleted although a given-up disk can return", name);
+  }
   cluster_.replace_disk(node, image);
 }
 
