@@ -11,7 +11,9 @@ constexpr uint32_t kStepCount = 30;
 // This many of the first changes get field values.
 constexpr size_t kExplainedChangeCount = 3;
 // Each field costs a pass over the lines, so they are compared in a part of the range that has about this many.
-constexpr double kMaxFieldLineCount = 2e6;
+constexpr double kMaxFieldLineCount = 1e6;
+// In less time, the shares depend on when each sender has sent a batch.
+constexpr Duration kMinFieldPeriod = 10s;
 
 // A new pattern with fewer lines may be a rare one that the baseline lacks by chance. The first few of those are
 // searched for in a longer period.
@@ -53,13 +55,15 @@ TimeRange limit_time_range(const PatternComparison& comparison, std::string_view
                                                           ? grid.get_step_start_ns(last_step + 1) - 1
                                                           : grid.get_time_range().max_ns};
   const double fraction = kMaxFieldLineCount / static_cast<double>(std::max({line_count, baseline_count, uint64_t{1}}));
-  if (fraction >= 1) return range;
-  const Duration length(static_cast<int64_t>(fraction * grid.get_length_ns(first_step, last_step + 1)));
+  const double length_ns = grid.get_length_ns(first_step, last_step + 1);
+  const double limited_length_ns = std::max(fraction * length_ns, static_cast<double>(kMinFieldPeriod.count()));
+  if (limited_length_ns >= length_ns) return range;
+  const Duration length(static_cast<int64_t>(limited_length_ns));
   // Rollups answer for whole minutes.
   const auto end = std::chrono::floor<std::chrono::minutes>(Duration(range.max_ns) - 1min + 1ns) + 1min;
-  const Duration start = end - std::chrono::ceil<std::chrono::minutes>(length);
-  if (start.count() >= range.min_ns) return {start.count(), Duration(end).count() - 1};
-  return {range.max_ns - length.count(), range.max_ns};
+  const Duration start = end - std::chrono::round<std::chrono::minutes>(length);
+  if (start < end && start.count() >= range.min_ns) return {start.count(), Duration(end).count() - 1};
+  return {range.max_ns - length.count() + 1, range.max_ns};
 }
 
 // Compares the lines of `change` with the other lines of its service at the same time. That time ends with the last
