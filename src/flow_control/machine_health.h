@@ -57,6 +57,7 @@ class MachineHealth {
   // Returns responsive nodes of a few other machines in turn.
   std::optional<NodeId> select_remote_node();
   bool is_demoted(NodeId node) { return get_machine(node).score.is_demoted(runtime_.get_time()); }
+  bool is_refusing(ShardId shard, NodeId node, ReplicaUse use, TimePoint now) const;
   // False if this node is late, if the replica refuses queries, or if its machine has recently been slow.
   bool is_prompt(ShardId shard, NodeId node);
   // While this node is late, it cannot tell whether others are, and counts no sample as slow.
@@ -94,7 +95,6 @@ class MachineHealth {
   };
 
   Machine& get_machine(NodeId node) { return machines_[get_machine_index(node)]; }
-  bool is_refusing(ShardId shard, NodeId node, ReplicaUse use, TimePoint now) const;
   Task<> ping_node(NodeId node);
   void record_sample(Machine& machine, bool is_slow);
   bool is_slowness_widespread(TimePoint now) const;

@@ -56,7 +56,7 @@ bool is_final_error(const Error& error) {
 
 struct ShardClient::Attempt {
   NodeId node;
-  bool is_hedge = false;
+  bool is_hedge = false;  // Or an attempt after a refusal for overload.
   std::unique_ptr<ProgressMonitor::Watch> watch;
   std::optional<Result<ShardQueryReply>> result;
   TaskScope tasks;
@@ -68,7 +68,7 @@ Duration ShardClient::get_hedge_delay(NodeId node, bool is_urgent) {
          std::min(2 * context_.flow_control.health.get_expected_round_trip(node), ProgressMonitor::kMaxProbeInterval);
 }
 
-bool ShardClient::may_repeat_request(ShardId shard, NodeId node) {
+bool ShardClient::may_hedge_request(ShardId shard, NodeId node) {
   return hedge_count_ < kMaxHedgeCount && !context_.credits.has_backlog() &&
          context_.flow_control.health.is_prompt(shard, node);
 }
@@ -171,7 +171,11 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       }
       if (error.code == ErrorCode::kOverloaded) {
         const bool is_late = context_.runtime.get_time() > start_time + (context_.options.timeout / 2);
-        if (!untried.empty() && (is_late || !may_repeat_request(request.shard, untried.front()))) untried.clear();
+        // The alternative is to fail the query, so a slow replica is tried too, but none that has just refused.
+        std::erase_if(untried, [&](NodeId node) {
+          return is_late || hedge_count_ >= kMaxHedgeCount || context_.credits.has_backlog() ||
+                 health.is_refusing(request.shard, node, ReplicaUse::kQuery, context_.runtime.get_time());
+        });
       }
       attempt = attempts.erase(attempt);
     }
@@ -190,9 +194,10 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
     const bool may_be_stuck = context_.runtime.get_time() >= start_time + ProgressMonitor::kStallTimeout;
     if (!untried.empty() &&
         std::ranges::count(attempts, ProgressMonitor::State::kSlow, get_state) == std::ssize(attempts) &&
-        (attempts.empty() || may_be_stuck || may_repeat_request(request.shard, untried.front()))) {
+        (attempts.empty() || may_be_stuck || may_hedge_request(request.shard, untried.front()))) {
       Attempt& attempt = attempts.emplace_back();
-      attempt.is_hedge = attempts.size() > 1;
+      context_.statistics.hedged_request_count += attempts.size() > 1 ? 1 : 0;
+      attempt.is_hedge = attempts.size() > 1 || std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0;
       attempt.node = untried.front();
       untried.pop_front();
       request.request_id = context_.runtime.draw_random();
@@ -210,7 +215,6 @@ Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& requ
   const TimePoint start = context_.runtime.get_time();
   const bool is_bulk = is_bulk_request(request);
   const size_t hedge_count = attempt.is_hedge ? 1 : 0;
-  context_.statistics.hedged_request_count += hedge_count;
   hedge_count_ += hedge_count;
   const absl::Cleanup end_hedge = [this, hedge_count] { hedge_count_ -= hedge_count; };
   attempt.result =

@@ -45,8 +45,8 @@ class ShardClient {
   struct Attempt;
 
   Duration get_hedge_delay(NodeId node, bool is_urgent);
-  // False in a general overload, which a hedge or an attempt after a refusal at `node` would only multiply.
-  bool may_repeat_request(ShardId shard, NodeId node);
+  // False in a general overload, which a hedge at `node` would only multiply.
+  bool may_hedge_request(ShardId shard, NodeId node);
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
   Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, bool is_urgent,
                                                              std::optional<SnapshotState> first_state,

@@ -40,5 +40,14 @@ TEST_F(ReplicaOverloadTest, RefusalsCauseFewRetries) {
   EXPECT_LT(request_count, 1.2 * kQueryCount * TestCluster::kShardCount);
 }
 
+TEST_F(ReplicaOverloadTest, LateGatewayStillTriesAnotherReplicaAfterARefusal) {
+  cluster.get_node(0).refusal = ErrorCode::kOverloaded;
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+    cluster.get_node(index).flow_control.health.record_own_delay(10s);
+  }
+  EXPECT_TRUE(cluster.run_query(start_query("{}")));
+  EXPECT_GT(cluster.get_gateway_statistics().failover_count, 0);
+}
+
 }  // namespace
 }  // namespace wintrail
