@@ -126,6 +126,8 @@ is fast. So a thread holds one of as many permits as there are cores, except whi
 
 The first version also waited for a permit after each request, for up to 5 s. A tester showed a convoy: that thread can hold a lock on which every permit holder blocks, and each timeout overdrew the count.
 Thirty clients got 255 to 4,201 answers in 25 s instead of 11,400. Now only the start of a slice waits, for at most 40 ms.
+Under lasting overload that bounds nothing: with 512 threads on four shared cores, 65% of reads timed out and the kernel took 62% of the CPU time. So the count is 16 for each core, from 64 to 512.
+That passed the same two acceptance scenarios on four cores. Overload was not tested on more cores, and the table below is for 512 threads.
 An asynchronous client would need every scan to be resumable.
 
 | Concurrent lookups on one node, 3,300 GETs each | Time | Node's CPU time | Resident memory |
@@ -147,7 +149,7 @@ Tenants' expiry put masks and rewrites into every kind of round, and 30,000 seed
 |---|---|---|
 | A fresh read named a deleted object | A node on an old disk served the masked stub of a part whose rewrite it had yet to fetch. | A superseded stub is read only if this process saw its rewrite. The first fix trusted the log's list of obsolete objects, which still has an object whose deletion is unconfirmed. |
 | No replica had a mask, in four seeds | Replicas took a returning holder's entries up to its routing change, and it had deleted their files since. | An exchange with a refused routing change is refused whole. An exchange holds a limited number of entries, so a longer prefix can still do this. The shard then needs `--allow-data-loss`. |
-| Lines from before a growth were not visible | A plain `restore-log` on the returning holder rewrote a shard with its routing, while one with `--allow-data-loss` recorded a give-up without it. The shard then restarted empty, as documented for such logs. | **None.** Why the first run did not write the holder's map was not found, and whether the lines were in the quarantine was not checked. It was seed 42752 just before "Free the space of merged parts in a rebuild on a full disk again", and passes since the seeds shifted. |
+| Lines from before a growth were not visible | A plain `restore-log` on the returning holder rewrote a shard with its routing, while one with `--allow-data-loss` recorded a give-up without it. The shard then restarted empty, as documented for such logs. | **None.** The holder had a read error on its saved map, so the store's map stood in. The shard's blocks were quarantined, though not checked line by line. `restore-log` could refuse while the saved map is unreadable, or `check_consent` could compare routings even when all nodes answer. It was seed 42752 just before "Free the space of merged parts in a rebuild on a full disk again", and passes since the seeds shifted. |
 
 A lost request for a mask also stopped one replica's reads for 30 s. Its timeout now follows the file's size.
 
@@ -159,7 +161,7 @@ A checked load of 100,000 lines a second for 100 s, with tiering after 25 s, gav
 
 ## What remains
 
-1. Measure cold queries with parts of production size, and a restore to objects at scale or against S3. Its tests use a directory.
+1. Measure cold queries with parts of production size, and a restore to objects at scale. Its tests use a directory, and one manual restore to SeaweedFS passed.
 2. Run both fuzz targets in the sanitizer tree. They ran without sanitizers: 5.9 million stubs and 1.0 million credentials, without a failure.
 3. Test Amazon S3 and a real token service. Only SeaweedFS and local mocks were used.
 
@@ -168,7 +170,7 @@ Known limits, roughly by their cost to a user:
 - No command lists the objects that no log names. Only a deletion that they block names them. The objects of a shard that a give-up has removed are not listed at all.
 - After a give-up, the collection also keeps objects that were uploaded since, which no given-up disk can name.
 - A shard rewrites one tiered part at a time, at `--object-bandwidth`. A deletion completes only after the rewrites of every earlier mask, including those of a tenant's expiry.
-- A node that reads more than eight shards shares its 512 threads among them.
+- A node's shards share its 16 threads per core, and each lookup can use 64. A small node with many shards misses the 15 s.
 - A label filter reads the granules that have aliases or escaped ids from the object, because the stub lacks that state.
 - A backup retries a lost object for two minutes before it fails, as it would an unreachable node.
 - The cache is in memory only.

@@ -59,8 +59,9 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kDeferredHandshake:
       return {"tls-deferred", WorkPriority::kBackground, core_count / 2};
     case WorkClass::kRemoteRead:
-      // An id lookup over 30 days takes 3,300 round trips on each shard. ComputePermits bounds their use of the cores.
-      return make_blocking_policy("remote-read", WorkPriority::kBackground, 512);
+      // An id lookup over 30 days takes 3,300 round trips on each shard. More threads per core thrash under overload.
+      return make_blocking_policy("remote-read", WorkPriority::kBackground,
+                                  std::clamp<size_t>(16 * core_count, 64, 512));
     case WorkClass::kObjectTransfer:
       return make_blocking_policy("object-transfer", WorkPriority::kBackground, 32);
     case WorkClass::kLargeMerge:
