@@ -3,6 +3,7 @@ project(wintrail VERSION 0.4.0 LANGUAGES CXX)
 
 set(WINTRAIL_SANITIZERS "" CACHE STRING "Value of -fsanitize; empty for none")
 option(WINTRAIL_FUZZ "Build the libFuzzer targets instead of the other tests" OFF)
+set(WINTRAIL_PROFILE use CACHE STRING "Profile-guided optimization: use, generate or none")
 option(BUILD_TESTING "Build the tests" ON)
 
 include(cmake/toolchain.cmake)

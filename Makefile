@@ -3,12 +3,17 @@
 PYTHON := /usr/bin/python3
 FUZZ_SECONDS ?= 60
 
-.PHONY: build deb demo test test-quick lint format fuzz test-sanitizers test-cluster-sanitizers acceptance clean test-dependencies
+.PHONY: build profile deb demo test test-quick lint format fuzz test-sanitizers test-cluster-sanitizers acceptance clean test-dependencies
 
 # build/release/bin/wintrail and wintrail-bench
 build:
 	@scripts/install-dependencies
 	@scripts/build release wintrail wintrail-bench
+
+# Renews cmake/wintrail.profdata, which guides the compiler. Run it before a release.
+profile: build test-dependencies
+	@scripts/build profile wintrail
+	@tools/compare/train_profile.py cmake/wintrail.profdata --bin-directory build/profile/bin
 
 # build/release/package/wintrail_<version>_<architecture>.deb
 deb: build

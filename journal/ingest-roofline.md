@@ -61,7 +61,7 @@ Nanoseconds per line again, one profile each. The Zen 5 was oversubscribed; the 
 | One buffer per batch | 1 to 3% | Kept; `transport.md` |
 | Sparse flushes; gathering writes | None measurable | Kept; `transport.md` |
 | ThinLTO | 456, 443, 506 to 434, 447, 514 thousand lines per CPU-second | Dropped |
-| ThinLTO with a profile of two workloads | The same to 434, 411, 477 | Dropped. We had expected 10%, and lost 5 to 7%; the cause was not found. |
+| ThinLTO with a profile of two workloads | The same to 434, 411, 477 | Dropped. We had expected 10%, and lost 5 to 7%; [the likely cause](profile-guided-optimization.md) was found later. |
 
 The largest finding was an accident. The quiet machine was slower than the busy one, and its decode stage twice as slow:
 all tuning had been done with AVX-512, and the portable path copied each short text to the stack before loading it. The

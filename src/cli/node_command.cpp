@@ -11,6 +11,9 @@
 #include "part/key_window.h"
 #include "server/node.h"
 
+// Null unless the build is instrumented. quick_exit would skip it.
+extern "C" [[gnu::weak]] int __llvm_profile_write_file();  // NOLINT
+
 namespace wintrail {
 namespace {
 
@@ -175,6 +178,7 @@ ExitCode run_node(const NodeOptions& options) {
   node.run_until_shutdown();
   spdlog::info("stopped");
   std::move(flush_log).Invoke();
+  if (&__llvm_profile_write_file != nullptr) __llvm_profile_write_file();
   // The data on disk is consistent at every instant, and destruction would wait for running merges.
   std::quick_exit(0);
 }
