@@ -84,6 +84,31 @@ Kernels were compared with `part_benchmark`, all builds on one processor and one
 
 The same round added 2 B to an inserted line, with smaller granules for queries, and a usage count to each piece.
 
+### Result before profile-guided optimization
+
+Two clusters side by side, each with six shards on three nodes and 200,000 lines/s for 70 s, on four cores of the busy Zen 5. A batch has only three pieces there, so shared batches save nothing.
+
+| Two runs | `ebc1ab7` | After the changes above |
+|---|---|---|
+| Thousand lines per CPU-second | 333, 342 | 314, 329 |
+| Decode and gather, ns a line | 367, 364 | 377, 352 |
+| Event loop with sockets and TLS | 1,029, 992 | 984, 897 |
+| Seal | 508, 492 | 520, 492 |
+| First merge | 390, 373 | 568, 566, of which rollups are about 145 |
+| Bytes per line | 42.9, 43.1 | 44.4, 43.9 |
+
+**Net of the rollups, a line costs what it did in 0.3.0, so the target of 1.35 times is missed again.**
+
+Against ClickHouse, one run each with three nodes on the same cores:
+
+| Input | Shards, seconds | MB per CPU-second | ClickHouse | Ratio | Target | Bytes per line | ClickHouse |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `incident`, with a retention of 180 s | 9, 600 | 158 | 56 | **2.85** | 4 | 35.8 | 42.3 |
+| `nested` | 6, 60 | 105 | 66 | **1.59** | 2.5 | 317 | 309 |
+| `stack-trace` | 6, 60 | 171 | 101 | **1.70** | 2.5 | 163 | 124 |
+
+The run of 600 s had an acknowledgement p99 of 1,075 ms. 6,000 one-line requests a second cost 94 µs each, handshakes and etcd included. Only the scanner changed for these inputs, and nothing for gzip.
+
 ### What stands in the way
 
 - **The kernels are bound by instructions and latency, not by one function.** Under callgrind with AVX2, decoding a line takes about 2,700 instructions. Of the seal and the merge, no function has more than 650.
