@@ -51,3 +51,27 @@ resolutions would close it, but would delay each by four minutes.
   arrived, the median 0.2 s and the last 1.2 s after its evaluation time, and no sample was missing. Its first run showed delays of 11.6 s, which vanished with a longer listen backlog in the test's own webhook.
 - That check's author found by reading that `$externalURL` in a label would change at a takeover, because it defaults to the node's own URL. Labels now see only an explicit `--external-url`.
 - A reload of all nodes at once made each evaluate every new rule: 2,798 evaluations of 1,000 rules in the first minute, on three nodes. With a delay of 0.5 s before a rule's first evaluation, there are 1,960, one at the load and one on schedule.
+
+## Cost
+
+The target was 1,000 rules a minute over five-minute windows at 2M lines a second, in under one core. It is not reliably met. These are the cores of the query workers in each minute after the
+rules were loaded, by `tools/rule-cost`. The load began two minutes earlier, so the windows are full from minute 4 on. Each row is one run, and all but the first shared a busy host.
+
+| Lines a second, shards | Retention | 1 | 2 | 3 | 4 | 5 |
+|---|---|--:|--:|--:|--:|--:|
+| 1.95M, 60 | 6m | 1.47 | 0.74 | 0.79 | 0.83 | 1.13 |
+| 195,000, 6 | 6m | 0.22 | 0.13 | 0.15 | 0.15 | 0.20 |
+| 195,000, 6 | 1h | 0.24 | 0.13 | 0.15 | 0.18 | 0.19 |
+| 97,000, 6 | 6m | 0.21 | 0.12 | 0.13 | 0.12 | |
+
+At the full rate, the event loops added at most 0.04 cores, so the ruler itself is negligible. The nodes' total CPU time did not rise measurably (8.9 cores without rules, 8.2 to 8.6 with).
+
+The rise in minute 5 is unexplained. The first guess was expiry, which starts then and discards a shard's cached results (`is_prefix_of` compares the first block). But the run with a retention of an hour
+rose as far, so it does not confirm that. No run was long enough to show where the cost settles.
+
+In the profile at 97,000 lines a second, two thirds of the workers' time is in `count_granule`, 27% in substring search and 9% in rollups. It hardly grows with the rate there, which suggests a fixed cost for each of the
+newest minute's small parts. Nothing was optimized. What to try, after a run of 20 minutes:
+
+- Keep a cached result when the expired parts lie before its times.
+- End windows at whole minutes, so that rollups answer for merged parts. All rules would then run at once.
+- Scan the new parts once for all rules that read every service.
