@@ -30,7 +30,7 @@ No fault scenario of the acceptance check had tiered parts. Its new flag `--tier
 - The epoch of a recreated shard was only read. Its window, before any replica has read the first log, was not reached on real processes.
 - Releases 0.3.0 and 0.4.0 ran together with `--reproduce-merges`, with a downgrade of one node, under a checked load of 1.95 million lines. Both releases compare a reproduced
   merge's checksum before they name its file, and fetch it otherwise. No part was reported as corrupt, and 1,898 answers were right.
-- After `FenceRecovery` and `--restore-tiering` had landed, 32 more such runs had a tenant with a retention of 1 s. Sixteen of them froze a node among the recoveries, or could, and ended
+- 32 more such runs had a tenant with a retention of 1 s. The last 16 ran with `FenceRecovery`, sometimes froze a node among the recoveries, and ended
   with a backup and a restore to objects. No line was lost or stored twice. In three, the returning holder did not repeat its deletion, because its branch had also expired rows, and the status
   named the deletion, as the guarantees say. Without a tenant's expiry that had happened in none.
 - `restore-node` was killed four times on two nodes at once, while the third was frozen until after a deletion. Parts of releases 0.1.0 to 0.3.0 were tiered, expired for a tenant and restored to objects. All answers were right.
@@ -65,7 +65,7 @@ then heard the symptoms of the misses, so **only the first run is blind**, and t
 | Run | Cause in the top three | Steady traffic | Misses and noise |
 |---|---|---|---|
 | Blind, three seeds | 23 of 30 | No pattern in 9 of 9; three rollouts listed their new pods. | A new error of low volume came fourth, behind its symptoms (3). A zone that vanished within the range was not reported (3). Five lines of a new error were not listed (1). |
-| Second, the same seeds | 29 of 30 | Nothing in 9 of 9 | A background error of two lines a period was listed as new in six runs. Once it narrowed the comparison of fields to its service, and so hid the cause. |
+| Second, the same seeds | 29 of 30 | Nothing in 9 of 9 | A background error of two lines a period was among the first three in five runs. Once it narrowed the comparison of fields to its service, and so hid the cause. |
 | Third, five seeds | 50 of 50; first in 47 | Nothing in 15 of 15 | |
 
 ## Alerts
@@ -85,7 +85,7 @@ the author, and one with Mimir's `evaluation_delay`. A label with `$externalURL`
 ## Access control
 
 The `metrics` right read nothing else, and requests with a cookie from another origin were refused. The audit log omitted the parameters of a form body, so a dry run looked like a deletion; it logged the text to be erased
-under a misspelled parameter; and a 403 lacked its tenant. All three were reported.
+under a misspelled parameter; and a 403 lacked its tenant. All three are fixed.
 
 ## Speed changes
 
