@@ -216,3 +216,4 @@ An independent tester (a model) read every removed or changed line under `tests`
 | `OnlyOneOfTwoThatBeginAtOnceMayInsert` | A run may be refused at its start. | As strict: exactly one must be valid. |
 | `test_frozen_bucket_fails_only_the_queries_that_need_it` | The status must name the failing reads, instead of being healthy. | As strict: every replica must be complete, with no other problem. |
 | `test_commands_for_all_tenants_refuse_a_tenant` | `set-retention --tenant` is now valid. | As strict: the variable alone is still refused, now even with `--yes`. |
+| `PromiseChecker::may_free_copy` | A replica that is not active, and whose disk was full in the round, may drop a block that two others hold. | **Weaker than the checker's own rule, and as strict as P1 and P8,** whose check is unchanged. The product already did this, in two tests that ran without any checks and now run with them. The exemption does not require that the disk is still full. |
