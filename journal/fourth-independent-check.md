@@ -44,19 +44,28 @@ No fault scenario of the acceptance check had tiered parts. Its new flag `--tier
 | 200 tenants with similar and long names in shared granules, 60 of them with their own retention | Exactly the right tenants expired, and the preview's count was exact. |
 | A quota of 300 kB/s at four gateways, in four protocols, with eight kills and freezes | 3,035 refused requests stored nothing, and the usage was exact to the byte. Five seconds took at most 1.31 times the rate, at a takeover. |
 | `expire_tenant_through_*` of the acceptance check | They pass. With `--tiering` they found the convoy below. |
+| One node's clock 40 days ahead or behind, with and without a restart, beside tiering and alerts | No line expired, and no alert changed, in 12 cases. |
+| The new commands at old and new nodes of a mixed cluster | Each was refused, and changed nothing. Six `upgrade_*` scenarios pass at `354401f5`. |
 
 A mistyped tenant in a lengthening succeeded silently, while the real tenant kept expiring. The command now warns.
 
-**Not tried on real processes:** a wrong clock or a full disk beside a tenant's expiry, and a quota in a split network.
+**Not tried on real processes:** a full disk beside a tenant's expiry, and a quota in a split network.
 
 ## The convoy of remote reads
 
 After all faults had ended, 70% of the reads of two tiered scenarios timed out for three minutes. A thread took its compute permit again after each request to the storage, possibly under a lock
 that the holders needed, and gave up only after 5 s. Thirty clients got 11,975 and 11,431 answers in 25 s at `458ca2e8`, and 4,201, 314 and 255 with the permits. The first report called it a deadlock, which was wrong.
 
+Shortening that wait to 40 ms was not enough. Both scenarios failed again, with 530 threads and 2.3 GB in each node, and 62% of a node's time in the kernel. With 16 threads for each core, the nodes
+had 90 threads and 0.7 GB, and both scenarios passed.
+
+**Open:** in that passing run, 60% of the reads still timed out for two minutes in the scenario with growth. It sends 25 queries a second over about 2,000 tiny uncached parts, on four saturated cores that other
+work shared, so it was not separated from plain overload. Those queries got no 503 within their 8 s. A node with 32 cores keeps 512 threads, and was not tested under overload. The convoy has no regression test
+other than these scenarios with `--tiering`.
+
 ## Patterns
 
-Five seeds of hostile lines had quotes, control characters, `<_>` and lines of 400 tokens. Each of 8,900 filters returned exactly its count, and no line matched two. The counts equalled those of the queries,
+Seven seeds of hostile lines had quotes, control characters, `<_>` and lines of 400 tokens. Each of 12,700 filters returned exactly its count, and no line matched two. The counts equalled those of the queries,
 and the patterns were the same before and after a merge, and with masks, tiered parts and a dead node. The command printed no control character but tabs.
 
 `tests/cluster/measure_incidents.py` plants ten incidents in a shop's logs. They were designed before the ranking's code was read, and their causes are model-labelled. The author
@@ -80,7 +89,7 @@ A real Alertmanager and Prometheus received the alerts and samples of rules with
 
 The last row first failed, with delays of 11.6 s, repeated notifications and a missed one. The test's webhook had a listen backlog of 5, so Alertmanager's connections waited for retransmissions. The first two rows
 were run with that backlog. A pending alert with `for: 5h` kept its start through 164 restarts and freezes in a row. Of 43 variants of rule files, three were refused with their line: two with names that Loki refuses too, according to
-the author, and one with Mimir's `evaluation_delay`. A label with `$externalURL` differed between nodes, which was found by reading and is fixed. A rolling upgrade with rules was not run.
+the author, and one with Mimir's `evaluation_delay`. A label with `$externalURL` differed between nodes, which was found by reading and is fixed. Ten alerts fired once each through a rolling upgrade from 0.3.0.
 
 ## Access control
 
@@ -93,6 +102,8 @@ The binary of `458ca2e8` was the reference, with the same requests sent to both.
 
 | Change | Compared | Differences |
 |---|---|--:|
-| The reply cache, the id filter, the shared columns of unmerged parts, and smaller granules | 8,700 random queries of nine line shapes and three tenants, with repetitions, deletions and tiering | 0 |
+| The reply cache, the id filter, the shared columns of unmerged parts, and smaller granules | 10,900 random queries of nine line shapes and three tenants, with repetitions, deletions and tiering | 0 |
 | Rows that move between a rollup's buckets | 2,800 unaligned range queries of busy services | 0 |
 | The JSON scanner | 780 odd and malformed bodies in five formats, with 209,000 lines | 0 |
+
+The search of many shards without link credit, the prefetching of small pieces and the profile-guided build landed last, and were not compared.

@@ -202,7 +202,7 @@ Each tester (a model) of these fixes also read the test lines that they removed 
 
 ## After `458ca2e8`
 
-An independent tester (a model) read every removed or changed line under `tests`, `tools/faults` and `tools/acceptance`. Renamed tests, removed marks and added checks are not listed.
+An independent tester (a model) read every removed or changed line under `tests`, `tools/faults` and `tools/acceptance`, up to `add409bb`. Renamed tests, removed marks and added checks are not listed.
 
 | Test | Change | Verdict |
 |---|---|---|
