@@ -123,8 +123,9 @@ def test_answers_and_cursors_stay_the_same_while_requests_are_delayed_and_droppe
     expected_page = query_old_lines(cluster, cursor=cursor).parse_json()["lines"]
     tier_all_parts(cluster, LOCATION)
     assert "cannot be changed" in set_tiering(cluster, "s3://logs/elsewhere", "6h", exit_code=1)
-    status = cluster.get_status()
-    assert all(0 < 5 * shard["bytes"] < shard["remote_bytes"] for shard in status["shards"])
+    # The status can lag behind the nodes' metrics.
+    wait_until(lambda: all(0 < 5 * shard["bytes"] < shard["remote_bytes"] for shard in cluster.get_status()["shards"]),
+               "the status shows only the stubs' bytes as local")
     assert f"in {LOCATION}, where lines go after 1s" in cluster.run_command("status").stdout.decode()
 
     proxy.request_counts.clear()
