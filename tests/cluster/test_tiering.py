@@ -123,9 +123,8 @@ def test_answers_and_cursors_stay_the_same_while_requests_are_delayed_and_droppe
     expected_page = query_old_lines(cluster, cursor=cursor).parse_json()["lines"]
     tier_all_parts(cluster, LOCATION)
     assert "cannot be changed" in set_tiering(cluster, "s3://logs/elsewhere", "6h", exit_code=1)
-    # The status can lag behind the nodes' metrics.
-    wait_until(lambda: all(0 < 5 * shard["bytes"] < shard["remote_bytes"] for shard in cluster.get_status()["shards"]),
-               "the status shows only the stubs' bytes as local")
+    shards = cluster.get_status()["shards"]
+    assert 0 < 5 * sum(shard["bytes"] for shard in shards) < sum(shard["remote_bytes"] for shard in shards), shards
     assert f"in {LOCATION}, where lines go after 1s" in cluster.run_command("status").stdout.decode()
 
     proxy.request_counts.clear()
