@@ -173,7 +173,7 @@ Known limits, roughly by their cost to a user:
 - A node's shards share its 16 threads per core, and each lookup can use 64. A small node with many shards misses the 15 s.
 - A label filter reads the granules that have aliases or escaped ids from the object, because the stub lacks that state.
 - A backup retries a lost object for two minutes before it fails, as it would an unreachable node.
-- In 4 of 45 runs of `test_tiering.py`'s first comparison, a shard kept more than a fifth of its bytes locally: 19 KB of 77 KB in the two inspected, against the usual 6 KB. The cause was not found. The test now sums the shards.
+- In about 4 of 54 runs of `test_tiering.py`'s first comparison, a shard kept more than a fifth of its bytes locally: 19 KB of 77 KB in the two inspected, against the usual 6 KB. The cause was not found. The test now sums the shards.
 - On overloaded cores, the tester's tiered growth scenario still times out reads with 16 threads per core.
 - The cache is in memory only.
 - The location cannot be changed, and nothing brings parts back to the disks.
