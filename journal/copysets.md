@@ -34,7 +34,7 @@ From the pure placement functions. "Moved" is the share of all replicas that the
 | 100; 600; 3 | 1,720 | 342 (0.199) | 342 | 52% | 367 |
 | 300; 3,000; 3 | 8,622 | 900 (0.10) | 900 | 57% | 958 |
 
-Unequal sites give unequal shares, and each remainder costs a further copyset: 25 machines miss the third.
+Unequal sites give unequal shares, and each remainder costs a further copyset: 25 machines miss the third. The site with nine of them needs 18 copysets, so even a perfect packing has 54 pairs, which is exactly a third; none was attempted.
 One added machine moves only its own share, because a rebalance regroups only above 1.25 times the pairs that it could reach. Without that tolerance, each
 added machine would move up to half of the data.
 

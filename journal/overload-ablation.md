@@ -68,3 +68,27 @@ With 32 hedges in progress, the last three had 9,608, 353 and 308; with 16, the 
 | Writers were handed over | Not reproduced there. Locally, two gateways demoted each other's machines, so every shard had two writers. | Beside a silent replica, a demotion moves no writer. With all replicas up, at most a fifth of the machines can still be demoted in an overload. |
 
 Unit tests cover these three. None was run on separate machines.
+
+## The stress scripts
+
+Three runs in a row with their defaults, on four to six cores of a host at load averages of 52 to 173. The first three scripts ran on `e905357`'s code, and the others on `ed7ec58`.
+
+| Script | Passed | Figures |
+|---|--:|---|
+| `two_machines_down` | 3 | No probe failed; goodput 100% |
+| `site_loss_and_reboot` | 3 | No shard refused 40 s after the reboot |
+| `slow_disk_and_restart` | 3 | Acknowledgements within 1.29 s, also at 500 ms |
+| `restart_with_client_timeouts` | 3 | Backlog gone after 12, 17 and 15 s |
+| `query_flood` | 3 | 1.53, 1.81 and 1.74 s |
+| `insert_overload` | **1** | 419,000, 383,000 and 274,000 lines/s; 0, **1 and 2** failed queries |
+| The same on `08a5553` | **0** | 449,000, 225,000 and 222,000 lines/s, which is 89, **65 and 61%** of the best 6 s; **4, 3 and 2** failed queries; backlog gone after **32, 33** and 25 s |
+
+**`insert_overload` is open.** A shortened run kept 92% of its peak, and failed no query. The host's speed varied twofold within a run, which that ratio cannot tell from a collapse, so it needs a quiet machine. No line was lost.
+
+- On one core, the failed queries were a single replica's `cannot start within 1s`, after which a late gateway tried no other. That was a regression of the retry budget's removal, and `08a5553` fixes it. The later failures, mostly after the
+  overload, were not traced, because the script prints only its first four problems. Suspect that refusal first: a starved replica also counts as refusing, and 12 attempts in progress end the failover too. Release 0.3.0 failed 2 to 6 queries there.
+- On one core, goodput is near zero for the first four seconds, while gateways admit at the speed of decoding until their first late round. Then the commit window's limit ends and returns every 5 to 15 s.
+- Not measured: starting no decode while a seal is queued, and keeping the window's limit until its requests are prompt.
+
+`floor` and `many-nodes` passed once each with the whole host, and `upload-flood` once on `458ca2e`. `long-absence` on `458ca2e` failed only its p99 ratios (0.6 to 2.0), while the p99 before a clone itself varied from 14 to 630 ms.
+[Its cause](bug-clone-slows-queries.md) is unchanged. `shard_ceiling` was not run with the hosts' shares, which should make its queries of 2,400 shards excess.

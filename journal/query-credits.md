@@ -108,3 +108,20 @@ The rows are single runs of the stress test's flood, shortened to 8 s, on a host
 - **What remained was the first second.** There 1,350 of 3,000 shard requests were hedges, to replicas with cold caches, which the retry budget had saved up for. [They are now bounded otherwise.](overload-ablation.md#the-retry-budget)
 - **A flood below its share** still fills the replicas' cores: in `other-host-query-flood`, 28 queries of another host failed. Multiplying the rank by the host's queries in progress left 2, because the estimated cost ranks first.
   Now one bit of the rank puts the cheap queries of hosts with 16 in progress into a flow of their own. None fails, and their p99 fell from 2,027 to 45 ms.
+
+With the hedges bounded, the stress script passed three times in a row at load averages of 66 to 90, with longest acknowledgements of 1.53, 1.81 and 1.74 s. Refusing excess queries from 64 waiters on (2.2, 1.3 s) and short time
+slices for insert workers (1.6 s) did not differ from the plain version (1.4, 1.9 s) in the shortened flood, and were not kept. The main job has not run with this mechanism, except as the `floor` scenario, which failed no query.
+
+### With TLS
+
+**The same flood over TLS still misses 2.5 s.** Its client opens a connection for each query that is due while its others are in their handshakes, and those run at the inserts' priority: 0.8 to 0.9 of the two cores in the first second.
+A host counts as a flood only once 64 of its connections have sent a query. One run each, at load averages of 85 to 105, with the generators on shared cores, so differences under a factor of three mean little.
+
+| Variant | Longest acknowledgement |
+|---|--:|
+| The product | 8.9 s |
+| Without the `DeferredPoller`; the refusal after the headers; the closing of connections | 4.1; 10.1; 13.5 s |
+| Excess queries refused from 32 waiters on; and without the `DeferredPoller` | 3.2; 13.8 s |
+| Those two, with background handshakes for a host that counts as a flood | 11.8; 8.9 s |
+
+So this ablation of the three mechanisms in the HTTP server decided nothing, and all stay. Next, on a quiet machine: repeat it, and give the background priority to the handshakes of any host with over 64 unfinished ones.

@@ -29,7 +29,7 @@ On three nodes with 16 replicas each, fsyncs also queued for the 32 disk threads
 fell from 2.56 to 1.92 s, in one run side by side. At 500 ms it was 27 and 23 s.
 
 A later trace of that case (14.9 s) showed acknowledgements steady at 2.0 to 2.4 s, until a busy host made each of the two nodes demote the other's machine for slow round trips. Every shard then had two writers, whose
-conflicts took the latency over 2.5 s, and the commit window held the load back. A demotion therefore no longer moves a writer while a replica is silent.
+conflicts took the latency over 2.5 s, and the commit window held the load back. A demotion therefore no longer moves a writer while a replica is silent. Two runs afterwards took 2.31 and 2.34 s, but on more cores than the traced one, so they may have had no demotion.
 
 ## Ways to save an fsync
 
