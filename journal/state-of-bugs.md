@@ -2,7 +2,7 @@
 
 An independent reader (a model) compared each bug with its journal files and tests on `b2e6b8f`, without running them. It found 89 fixed, 30 partly fixed and 2 open, and these verdicts are model-labelled.
 Bug 109 has been fixed since, and the rows of 1, 9, 31, 32, 43, 62 and 121 have their developers' later results.
-"No fix possible" is the journal's argument. The numbers are those of the first list of bugs. Bugs that were found later have their own `bug-*.md`, and the [README](../README.md#known-issues) lists all that are open.
+"No fix possible" is the journal's argument. The numbers are those of the first list of bugs. Bugs that were found later have their own `bug-*.md`, and [known-issues.md](../docs/known-issues.md) lists all that are open.
 [cost-of-fixes.md](cost-of-fixes.md) has the cost in speed, and the [changelog](../CHANGELOG.md) the changed behaviour.
 
 ## Not wholly fixed

@@ -1,4 +1,4 @@
-"""Tests of the README's known issues. Such a test must fail, and only in its last check.
+"""Tests of docs/known-issues.md. Such a test must fail, and only in its last check.
 
     @known_bug("what is wrong")
     def test_name(cluster):
