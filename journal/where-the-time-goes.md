@@ -119,3 +119,43 @@ On one machine, alternately, [this code takes about 3% more CPU](../docs/perform
   probes time out and fall back to the store, and now temporary replicas start as well.
 - **Inserts still wait for the last of 30 staggered seals.** Aligned phases were not tried on these machines.
 - **Compression moves the gateways' limit from their sending links to their processors,** which the tunnel already fills. It should yield when a gateway is short of CPU.
+
+## After the cheaper queries, the delayed wake-ups and the compiler's profile
+
+One run of a fifth of the shards and of the lines, with 200 queries a second. [The main job's journal](main-job.md#release-040-on-a-sixth-of-the-size) has its method, and release 0.3.0 on the same machines.
+The limits are those of the first table, scaled to 400,000 lines and 705 shard requests a second.
+
+| | Measured | Limit |
+|---|--:|--:|
+| Cores for ingest | 2.6 | 0.47 |
+| Further cores for the queries | 1.5 | 0.14 |
+| Acknowledgement, typical; slowest 1%, ms | 967; 1,344 | 480; 930 |
+| Newest-N, ms | 22; 266 | 8 |
+| All services' errors, ms | 37; 287 | 10 |
+
+| Cores, without; with queries | Gateways | Storage nodes |
+|---|--:|--:|
+| Event loops | 0.73; 0.88 | 0.49; 0.89 |
+| Compression and sockets on workers | 0.18; 0.21 | |
+| Decoding on workers; files and transfers | 0.13; 0.15 | 0.11; 0.16 |
+| Seals | | 0.27; 0.29 |
+| First merges | | 0.25; 0.37 |
+| Query workers | 0; 0.04 | 0.02; 0.88 |
+| etcd | | 0.2; 0.2 |
+
+| Share of a machine's time, with queries: the median; the last | Storage | Gateway |
+|---|--:|--:|
+| Computing, in our processes | 7; 10% | 13; 18% |
+| Sending and receiving, and other system work | 7% | 16% |
+| Idle with disk I/O pending | 1; 2% | 0% |
+| Taken by other tenants | 10; 26% | 13; 32% |
+| Idle | 77% | 46% |
+
+A typical insert waits 23 ms for its part to be built, 28 ms for the staging, 30 ms for the append and 7 ms for the confirmation, and the rest for the last shard's seal.
+
+### What stands in the way
+
+- **The event loops are 43% of the CPU time, and an idle one pays for each wake-up.** The same shard request costs a storage node's loop 0.57 ms here, and less than 0.16 ms on a host where 200 shards share a loop.
+- **A query of all shards still costs by shard.** With 200 shards a node, the loops' time is about a quarter each for the gateway's attempt, the replica's coroutines and the freshness probe, and most of it is cache misses in each shard's own state.
+  [Fewer wake-ups and cheaper waits](wake-ups.md) and an id filter in memory were tried. One request for each node, with one probe for each pair of nodes, was not built. By that profile it would save about half, and nothing where a node has one replica.
+- **The tails follow the gateway with the most stolen time.** Its event loop fell up to 0.4 s behind.
