@@ -21,7 +21,7 @@ No fault scenario of the acceptance check had tiered parts. Its new flag `--tier
 | An object that the operator had just repaired still counted as lost, and `--allow-data-loss` gave it up. | Fixed |
 | A PUT that arrived under 20 s after its successful retry recreated a deleted object, which blocked every later deletion. | Fixed |
 | No client ever got the documented code `object_lost`. | Fixed, with an assertion in `test_tiering.py` |
-| After a part is given up, a retry of its batch stores its deleted lines again, although the stub has the keys. | Open. It takes the loss of the object and `--allow-data-loss` within the deduplication window. |
+| After a part is given up, a retry of its batch stores its deleted lines again, although the stub has the keys. | [Open](bug-retry-after-lost-part.md), with a test that is expected to fail. It takes the loss of the object and `--allow-data-loss` within the deduplication window. |
 
 ## Recovery and the upgrade
 
@@ -61,7 +61,7 @@ had 90 threads and 0.7 GB, and both scenarios passed.
 
 **Open:** in that passing run, 60% of the reads still timed out for two minutes in the scenario with growth. It sends 25 queries a second over about 2,000 tiny uncached parts, on four saturated cores that other
 work shared, so it was not separated from plain overload. Those queries got no 503 within their 8 s. A node with 32 cores keeps 512 threads, and was not tested under overload. The convoy has no regression test
-other than these scenarios with `--tiering`.
+other than these scenarios with `--tiering`. The timeouts are in the [known issues](../docs/known-issues.md#under-overload).
 
 ## Patterns
 

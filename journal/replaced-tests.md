@@ -217,3 +217,9 @@ An independent tester (a model) read every removed or changed line under `tests`
 | `test_frozen_bucket_fails_only_the_queries_that_need_it` | The status must name the failing reads, instead of being healthy. | As strict: every replica must be complete, with no other problem. |
 | `test_commands_for_all_tenants_refuse_a_tenant` | `set-retention --tenant` is now valid. | As strict: the variable alone is still refused, now even with `--yes`. |
 | `PromiseChecker::may_free_copy` | A replica that is not active, and whose disk was full in the round, may drop a block that two others hold. | **Weaker than the checker's own rule, and as strict as P1 and P8,** whose check is unchanged. The product already did this, in two tests that ran without any checks and now run with them. The exemption does not require that the disk is still full. |
+
+The developer (a model) recorded this later change, and no tester has reviewed it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_answers_and_cursors_stay_the_same_while_requests_are_delayed_and_dropped` | `e28e6342` compared the sum of the shards' local bytes with a fifth of their remote bytes, instead of each shard's. | **Was weaker.** `test_local_bytes_of_each_shard_are_under_a_fifth_of_its_remote_bytes` has the original assertion, with and without a wait for the merge. Its batches share one time range and reach every shard, because [the bound does not hold otherwise](tiered-storage.md#a-stub-of-a-quarter-of-its-object). The first test keeps its lines, and checks no size. |

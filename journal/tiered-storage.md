@@ -153,6 +153,28 @@ Tenants' expiry put masks and rewrites into every kind of round, and 30,000 seed
 
 A lost request for a mask also stopped one replica's reads for 30 s. Its timeout now follows the file's size.
 
+Two seeds of a simulator that was built before "Take no entries before a refused routing change" were read later. Both pass now, which proves nothing, because their faults have changed.
+Seed 2432 is [the second row's bug](bug-entries-before-refused-routing.md). Seed 22292 is [an open bug of moves](bug-map-repair-forgets-move-target.md), unrelated to the tier.
+The third row is open too, and has no test. All three are in the [known issues](../docs/known-issues.md).
+
+## A stub of a quarter of its object
+
+In about 4 of 54 runs of `test_tiering.py`, one shard kept 19 KB locally for 77 KB of objects, instead of 6 KB. A lagging status was the first guess, and many unmerged parts the second. Both were wrong:
+an unmerged part's stub is 7.5% of its object.
+
+The test's eight batches are ten minutes apart, each has a row three hours in the future, and routing gives each to a random shard. If the idle merge ran before the upload, and one of a shard's batches was far later than
+its others, the merge classed that batch as a [later outlier](time-segments.md), like the future rows. They then shared granules, and a stub keeps every granule with a future row. With one shard and one merged part:
+
+| Batches | Future rows | Stub | Object |
+|---|---|--:|--:|
+| 0, 1, 2 | Yes | 5,244 | 62,361 |
+| 0, 1, 6 | Yes | **19,257** | **76,469** |
+| 0, 1, 6 | No | 5,070 | 61,452 |
+| 0, 5, 6 | Yes | 24,479 | 87,351 |
+
+That is the documented behaviour, with a bound of 16 MiB, so the test's precondition was wrong and the product is unchanged. The assertion also failed whenever a shard got no batch, in 1 of 128 runs by calculation.
+It now has [its own test](replaced-tests.md#after-458ca2e8).
+
 ## Results
 
 [tiering.md](../docs/tiering.md#measurements) has the figures. The first attempt at the p99, on a host with a load average of 100 and 100 queries a second, varied fourfold between equal runs.
@@ -173,7 +195,7 @@ Known limits, roughly by their cost to a user:
 - A node's shards share its 16 threads per core, and each lookup can use 64. A small node with many shards misses the 15 s.
 - A label filter reads the granules that have aliases or escaped ids from the object, because the stub lacks that state.
 - A backup retries a lost object for two minutes before it fails, as it would an unreachable node.
-- In about 4 of 54 runs of `test_tiering.py`'s first comparison, a shard kept more than a fifth of its bytes locally: 19 KB of 77 KB in the two inspected, against the usual 6 KB. The cause was not found. The test now sums the shards.
+- A merge puts rows that are far later than the part's others into the same granules as rows from the future, and [the stub then keeps both](#a-stub-of-a-quarter-of-its-object), up to 16 MiB.
 - On overloaded cores, the tester's tiered growth scenario still times out reads with 16 threads per core.
 - The cache is in memory only.
 - The location cannot be changed, and nothing brings parts back to the disks.

@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 from s3_proxy import run_s3_proxy
@@ -29,10 +30,11 @@ def make_trace_id(batch, line):
     return f"{random.Random(batch * 10_000 + line).getrandbits(64) | 1 << 63:x}"
 
 
-def insert_old_lines(cluster, batch_count):
+def insert_old_lines(cluster, batch_count, batch_offset_seconds=600):
     """They have two tenants, an alias and a wrong clock."""
     for batch in range(batch_count):
-        lines = [{"timestamp": START_TIME + batch * 600 + line // 3, "service": f"service-{line % 3}",
+        start_time = START_TIME + batch * batch_offset_seconds
+        lines = [{"timestamp": start_time + line // 3, "service": f"service-{line % 3}",
                   "level": "error" if line % 10 == 0 else "info", "host": f"host-{line % 7}", "duration": line,
                   "message": f"request {make_trace_id(batch, line)} took {line % 100} ms"} for line in range(1500)]
         lines[0]["service_name"] = "alias"
@@ -123,8 +125,6 @@ def test_answers_and_cursors_stay_the_same_while_requests_are_delayed_and_droppe
     expected_page = query_old_lines(cluster, cursor=cursor).parse_json()["lines"]
     tier_all_parts(cluster, LOCATION)
     assert "cannot be changed" in set_tiering(cluster, "s3://logs/elsewhere", "6h", exit_code=1)
-    shards = cluster.get_status()["shards"]
-    assert 0 < 5 * sum(shard["bytes"] for shard in shards) < sum(shard["remote_bytes"] for shard in shards), shards
     assert f"in {LOCATION}, where lines go after 1s" in cluster.run_command("status").stdout.decode()
 
     proxy.request_counts.clear()
@@ -173,6 +173,59 @@ def test_changed_credentials_apply_without_a_restart(cluster):
     wait_until(lambda: b"SignatureDoesNotMatch" in query_old_lines(cluster).body, "the old key is no longer used")
     write_credentials(cluster.credentials_path, SECRET_KEY)
     wait_until(lambda: query_old_lines(cluster).status == 200, "the new key is used")
+
+
+@pytest.mark.parametrize("waits_for_merge", [False, True])
+def test_local_bytes_of_each_shard_are_under_a_fifth_of_its_remote_bytes(tmp_path, waits_for_merge):
+    def get_shards():
+        return cluster.get_status()["shards"]
+
+    (tmp_path / "objects").mkdir()
+    with OperatedCluster(tmp_path / "data", DIRECTORY_BASE_PORT, OPTIONS, NODE_FLAGS) as cluster:
+        # All batches have one time range. A merge puts a batch that is far later than its shard's others into the
+        # granules of the future rows, which the stub keeps. Routing is random, so a shard may get none of 8 batches.
+        while not all(shard["rows"] for shard in get_shards()):
+            insert_old_lines(cluster, 8, batch_offset_seconds=0)
+            cluster.wait_until_settled()
+        if waits_for_merge:
+            wait_until(lambda: all(shard["part_count"] <= 2 for shard in get_shards()), "the idle merges complete")
+        tier_all_parts(cluster, f"file://{tmp_path}/objects")
+        shards = get_shards()
+        assert all(0 < 5 * shard["bytes"] < shard["remote_bytes"] for shard in shards), shards
+
+
+@known_bug("ReplaceLostPart drops the part's batch keys, so a retry stores the batch with its deleted lines")
+def test_retry_after_a_lost_object_is_given_up_stores_no_deleted_line(tmp_path):
+    def send_batch():
+        lines = [{"timestamp": START_TIME, "service": "api", "message": message} for message in ["kept", "deleted"]]
+        return cluster.send_request("POST", "/api/v1/insert", "\n".join(map(json.dumps, lines)).encode(),
+                                    {"Idempotency-Key": "batch"})
+
+    def count_lines(query):
+        return len(query_old_lines(cluster, query).require_success().parse_json()["lines"])
+
+    def has_given_up_object():
+        cluster.run_command("admin", "restore-log", "--allow-data-loss", expected_exit_code=None)
+        return query_old_lines(cluster).status == 200
+
+    (tmp_path / "objects").mkdir()
+    with OperatedCluster(tmp_path / "data", DIRECTORY_BASE_PORT, ["--shards", 1], NODE_FLAGS) as cluster:
+        send_batch().require_success()
+        cluster.run_command("admin", "delete", '{} |= "deleted"', "--yes", "--wait")
+        tier_all_parts(cluster, f"file://{tmp_path}/objects")
+        send_batch().require_success()
+        assert (count_lines("{}"), count_lines('{} |= "deleted"')) == (1, 0)
+
+        [object_path] = (tmp_path / "objects").glob("*/[0-9]*/*")
+        object_path.unlink()
+        assert query_old_lines(cluster).parse_json()["error"]["code"] == "object_lost"
+        wait_until(lambda: str(object_path) in "".join(cluster.get_status()["problems"]), "the status names the object")
+        wait_until(has_given_up_object, "the lost part is replaced")
+        assert count_lines("{}") == 0
+        wait_until(lambda: send_batch().status != 503, "the retry has a final result")
+        deleted_line_count = count_lines('{} |= "deleted"')
+        with expect_known_bug():
+            assert deleted_line_count == 0
 
 
 def test_deletion_backup_repair_restore_and_retention_with_a_directory(tmp_path):
