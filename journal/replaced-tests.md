@@ -218,7 +218,8 @@ An independent tester (a model) read every removed or changed line under `tests`
 | `test_commands_for_all_tenants_refuse_a_tenant` | `set-retention --tenant` is now valid. | As strict: the variable alone is still refused, now even with `--yes`. |
 | `PromiseChecker::may_free_copy` | A replica that is not active, and whose disk was full in the round, may drop a block that two others hold. | **Weaker than the checker's own rule, and as strict as P1 and P8,** whose check is unchanged. The product already did this, in two tests that ran without any checks and now run with them. The exemption does not require that the disk is still full. |
 
-The developer (a model) recorded this later change, and no tester has reviewed it.
+The developer (a model) recorded this later change. The tester read it, and did not run it: the bound is the same, but no test now bounds the stubs of batches that are far apart in time.
+Up to `2f6e5186`, no other check had changed.
 
 | Test | Change | Verdict |
 |---|---|---|
