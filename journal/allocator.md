@@ -106,7 +106,7 @@ One run of 40 s, on cores that other clusters also used:
 | Minimal caches | 6.0, 10.6 | 86, 58 | 84, 186 |
 
 So most resident memory is not live, and resident memory does not follow the data. Without caches, live memory still rose
-by 4.6 MiB for 12 million more lines. That was [traced later](bug-memory-grows-with-lines.md). The candidates all have a bound: the footers of open parts, the
+by 4.6 MiB for 12 million more lines. That was [traced later](bugs/bug-memory-grows-with-lines.md). The candidates all have a bound: the footers of open parts, the
 remaining 1 MiB of index cache, the deduplication window, and the buffers that threads keep.
 
 The peaks at 10x probably come from the eightfold load that stores the data: 30 s later, its free pages had not met a whole

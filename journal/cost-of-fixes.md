@@ -104,4 +104,4 @@ And of `a2c8b60` with `c4f3ae6`, whose ranges overlap in every row:
 | Newest-N p99, ms | 50; 27; 24 | 39; 28; 25 |
 | Id lookup median, ms | 10.3; 8.4; 7.6 | 10.8; 8.9; 10.3 |
 
-**Not measured:** the start of a tail, OTLP, several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bug-*.md` names its own cost.
+**Not measured:** the start of a tail, OTLP, several tenants, format 1 parts, TLS, `--word` searches, and the hour after a routing change. Each `bugs/bug-*.md` names its own cost.

@@ -21,7 +21,7 @@ No fault scenario of the acceptance check had tiered parts. Its new flag `--tier
 | An object that the operator had just repaired still counted as lost, and `--allow-data-loss` gave it up. | Fixed |
 | A PUT that arrived under 20 s after its successful retry recreated a deleted object, which blocked every later deletion. | Fixed |
 | No client ever got the documented code `object_lost`. | Fixed, with an assertion in `test_tiering.py` |
-| After a part is given up, a retry of its batch stores its deleted lines again, although the stub has the keys. | [Open](bug-retry-after-lost-part.md), with a test that is expected to fail. It takes the loss of the object and `--allow-data-loss` within the deduplication window. |
+| After a part is given up, a retry of its batch stores its deleted lines again, although the stub has the keys. | [Open](bugs/bug-retry-after-lost-part.md), with a test that is expected to fail. It takes the loss of the object and `--allow-data-loss` within the deduplication window. |
 
 ## Recovery and the upgrade
 
@@ -39,7 +39,7 @@ No fault scenario of the acceptance check had tiered parts. Its new flag `--tier
 
 | Tried | Result |
 |---|---|
-| Reading the expiry, before it landed | **A wrong answer.** Its `MaskRows` moved neither of the two values by which a later round of a query notices removed lines, so [an old bug](bug-expiry-during-read.md) was back. 38 of 6,520 pages had a gap, and none of 5,624 after the fix. `test_reads_during_tenant_expiry.py` failed twice in two runs without the fix. |
+| Reading the expiry, before it landed | **A wrong answer.** Its `MaskRows` moved neither of the two values by which a later round of a query notices removed lines, so [an old bug](bugs/bug-expiry-during-read.md) was back. 38 of 6,520 pages had a gap, and none of 5,624 after the fix. `test_reads_during_tenant_expiry.py` failed twice in two runs without the fix. |
 | Six runs of 110 s with five tenants, whose retentions changed every few seconds, beside deletions, retries, tiering, growth, drains, erased disks and rollbacks of the store, and then a restore | No line went before a retention that may have applied, and none came back. The usage was exact. Three of the runs also checked tails, paging, patterns and two counts in one query. |
 | 200 tenants with similar and long names in shared granules, 60 of them with their own retention | Exactly the right tenants expired, and the preview's count was exact. |
 | A quota of 300 kB/s at four gateways, in four protocols, with eight kills and freezes | 3,035 refused requests stored nothing, and the usage was exact to the byte. Five seconds took at most 1.31 times the rate, at a takeover. |

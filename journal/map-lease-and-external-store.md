@@ -10,7 +10,7 @@
 
 | Option | Result |
 |---|---|
-| Failed polls count (the former rule) | Stale reads after a give-up. `journal/bug-superseded-process.md` shows that the two old processes receive the same messages as in a harmless outage. |
+| Failed polls count (the former rule) | Stale reads after a give-up. `journal/bugs/bug-superseded-process.md` shows that the two old processes receive the same messages as in a harmless outage. |
 | A successful poll, or agreement of all replicas, renews a 5 s lease (the first plan) | Still stale, by reading. The third replica can agree with two old processes, learn their new addresses a moment later, and then let the new processes start while the old lease has 5 s left. The new processes wait 5 s from their registration, not from that agreement. |
 | A new process also waits 5 s after its peers agree | It would have to remember across restarts, for each shard, that it is new. Without the store it cannot know, so every restart in an outage would wait. |
 | **Agreement grants no lease, and is repeated for each read or confirmation** | Chosen. It deletes the state. Without the store, a read costs one more round trip, to both peers. |

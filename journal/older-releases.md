@@ -33,7 +33,7 @@ The writers are gone, so random tests can no longer make such parts. The readers
 
 ## Retirements without a record
 
-[Those of older releases](bug-retirement-without-record.md) are now covered by one file, with a position for each shard that the node does not hold.
+[Those of older releases](bugs/bug-retirement-without-record.md) are now covered by one file, with a position for each shard that the node does not hold.
 The plan was to write it at the raise, from the store. It is written at the first start instead, which is earlier and needs no gate, because 0.3.0 ignores the file. The position comes from a current replica, and only once two
 replicas have fsynced it: the store's head could be lost in a power cut, after which `restore-log` would ask for consent to a loss that never happened.
 

@@ -5,7 +5,7 @@ Two mechanisms gave a row a key that a later attempt could not find, and each fi
 ## Omitted rows that are lost
 
 After a routing change, a retry omits the rows that a former group holds. If that group then lost them, the next retry stored them as a batch of their own, under a derived key.
-Only the omitting piece led to that key, so [its loss](bug-second-loss-duplicates-lost-rows.md) or [its expiry](bug-retry-after-omitting-piece-expired.md) duplicated them.
+Only the omitting piece led to that key, so [its loss](bugs/bug-second-loss-duplicates-lost-rows.md) or [its expiry](bugs/bug-retry-after-omitting-piece-expired.md) duplicated them.
 Such a retry is now refused.
 
 | Status | What a shipper does | Verdict |

@@ -91,4 +91,4 @@ Three runs in a row with their defaults, on four to six cores of a host at load 
 - Not measured: starting no decode while a seal is queued, and keeping the window's limit until its requests are prompt.
 
 `floor` and `many-nodes` passed once each with the whole host, and `upload-flood` once on `458ca2e`. `long-absence` on `458ca2e` failed only its p99 ratios (0.6 to 2.0), while the p99 before a clone itself varied from 14 to 630 ms.
-[Its cause](bug-clone-slows-queries.md) is unchanged. `shard_ceiling` was not run with the hosts' shares, which should make its queries of 2,400 shards excess.
+[Its cause](bugs/bug-clone-slows-queries.md) is unchanged. `shard_ceiling` was not run with the hosts' shares, which should make its queries of 2,400 shards excess.

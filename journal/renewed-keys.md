@@ -3,7 +3,7 @@
 ## Problem
 
 A batch has a piece for each shard group. While one shard is down, its client retries the whole batch, and the healthy shards recognise their pieces only until the key leaves their window.
-So an outage of over an hour stored a further copy of every waiting batch each hour, although its client never paused. A retry that does pause is [another case](bug-retry-outlasts-window.md).
+So an outage of over an hour stored a further copy of every waiting batch each hour, although its client never paused. A retry that does pause is [another case](bugs/bug-retry-outlasts-window.md).
 
 ## Options
 

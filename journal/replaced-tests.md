@@ -198,7 +198,7 @@ Each tester (a model) of these fixes also read the test lines that they removed 
 | `LineIsFoundAfterItsAliasRowHasExpiredOnAFormerShard` | Its tail's cursor names two shards instead of one. | As strict: the old value was the bug. |
 | `load_simulation_known_bug_new-agents-full-size` | Seed 8 instead of 4, which no longer shows the open bug | As strict |
 | `GiveUpOfAddedShard` | `restore-log` must refuse first, and then gets consent. | As strict on the outcomes. It no longer requires success without consent. |
-| `tests/conftest.py` | [No full diffs in CI](bug-failure-report-stalls-ci.md) | No check changes. |
+| `tests/conftest.py` | [No full diffs in CI](bugs/bug-failure-report-stalls-ci.md) | No check changes. |
 
 ## After `458ca2e8`
 

@@ -5,7 +5,7 @@
 A line is stored under one service, but `service` and `service_name` could each mean a pushed value instead. A selector asked only the
 named service's group, so each batch with such a line also wrote an alias row to that group. The row and the line were in different
 shards, and therefore not atomic: a partly stored batch, expiry, a give-up, a backup and a late retry each separated them. Every fix
-added a horizon that estimated when a row might be missing (`bug-alias-*.md`). The estimates still missed lines, replayed some in tails,
+added a horizon that estimated when a row might be missing (`bugs/bug-alias-*.md`). The estimates still missed lines, replayed some in tails,
 and made ordinary selectors need every shard after any expiry or give-up. A stream `{service_name="x", service="y"}` was also displayed
 with `"service":"x"`, which `{service="x"}` did not match.
 

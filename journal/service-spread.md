@@ -97,4 +97,4 @@ version, and fences were compared by number, so three things failed:
 | The shards that a widening added had no fence, so its lines were appended where no query of the service asks | They are fenced too. |
 
 Checking each recovered row against the present routing was rejected, because both histories may have widened the same service onto the same shard with
-other keys. A kept log that has the fence of a lost change has [its own fix](bug-fence-without-routing-change.md).
+other keys. A kept log that has the fence of a lost change has [its own fix](bugs/bug-fence-without-routing-change.md).

@@ -43,7 +43,7 @@ took any later version for its record, although that may be an earlier, shorter 
 ## Wrong guesses
 
 - **"An expiry need not name its tenants, since it moves no cursor."** An independent tester (a model) read that `tenant_mask_positions` is also how a query of several rounds notices removed lines, so
-  [bug-expiry-during-read.md](bug-expiry-during-read.md) would have returned. The entry now lists the tenants' slots.
+  [bug-expiry-during-read.md](bugs/bug-expiry-during-read.md) would have returned. The entry now lists the tenants' slots.
 - **"Masks are rare."** While a replica loaded a new mask, its status was `lost` for some milliseconds. Seed 3498 showed a temporary replica that began to copy the history because of that. With deletions it had never been seen.
   The first fix called it active during any load, and seed 9774 then showed an active replica that had refused reads for 12 s. It now counts as active for half a second.
 - **"A deletion is pending only briefly."** While one was, a replica deleted no unlogged file unless its newest entry was known to be durable on two replicas. Under continuous expiry the third replica was always one entry behind, and
@@ -70,4 +70,4 @@ The last one needs a mask in flight for a whole lengthening if only ages are jud
 - Rewritten tiered parts are uploaded one by one, however small. A shard with a year's retention so has as many parts as if all tenants had it. Merging neighbours before that upload would fix this.
 - The cost of the rewrites at the main job's scale was not measured.
 - Expiry keeps the logs changing during the simulator's give-up rounds, and in a few of 10,000 seeds a shard then stays unavailable. In the traced case, the given-up machine returned during the command. The others took its next entries, whose
-  part and mask it had already replaced, and `restore-log` kept their log without `check_kept_parts`, because every node had answered. No answer was wrong. This has since been [narrowed](bug-entries-before-refused-routing.md).
+  part and mask it had already replaced, and `restore-log` kept their log without `check_kept_parts`, because every node had answered. No answer was wrong. This has since been [narrowed](bugs/bug-entries-before-refused-routing.md).

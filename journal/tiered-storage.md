@@ -154,7 +154,7 @@ Tenants' expiry put masks and rewrites into every kind of round, and 30,000 seed
 A lost request for a mask also stopped one replica's reads for 30 s. Its timeout now follows the file's size.
 
 Two seeds of a simulator that was built before "Take no entries before a refused routing change" were read later. Both pass now, which proves nothing, because their faults have changed.
-Seed 2432 is [the second row's bug](bug-entries-before-refused-routing.md). Seed 22292 is [an open bug of moves](bug-map-repair-forgets-move-target.md), unrelated to the tier.
+Seed 2432 is [the second row's bug](bugs/bug-entries-before-refused-routing.md). Seed 22292 is [an open bug of moves](bugs/bug-map-repair-forgets-move-target.md), unrelated to the tier.
 The third row is open too, and has no test. All three are in the [known issues](../docs/known-issues.md).
 
 ## A stub of a quarter of its object

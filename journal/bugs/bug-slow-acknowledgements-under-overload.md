@@ -1,6 +1,6 @@
 # Slow or missing answers under overload
 
-The runs of [the main job](main-job.md) and a model that compared the documents found these. [A flood of queries](bug-query-flood-closes-inserts.md) has its own entry.
+The runs of [the main job](../main-job.md) and a model that compared the documents found these. [A flood of queries](bug-query-flood-closes-inserts.md) has its own entry.
 
 ## Fixed: a large upload waited 20 s for its refusal
 

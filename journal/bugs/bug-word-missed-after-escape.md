@@ -19,7 +19,7 @@ endings. Older nodes scan instead.
 ## Cost
 
 An id search in any field makes up to six index lookups in each part instead of one, and `--word` makes 409. By the figures of
-[id-index.md](id-index.md), those pass about 5% of a full shard-hour's granules.
+[id-index.md](../id-index.md), those pass about 5% of a full shard-hour's granules.
 
 ## Test
 

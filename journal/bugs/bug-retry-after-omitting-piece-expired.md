@@ -5,7 +5,7 @@
 **How it showed.** It takes no loss of data, but a retention of less than an hour (the default is 30 days), a routing change and four attempts:
 
 1. The first attempt is stored in part (block 5 in the seed).
-2. After a routing change, the second stores the rest, with an [omission key](../docs/routing.md#retries-across-a-change) (block 58).
+2. After a routing change, the second stores the rest, with an [omission key](../../docs/routing.md#retries-across-a-change) (block 58).
 3. Retention drops the first piece. The third attempt finds the omission key, and stores the first piece's rows as a batch of lost rows (block 73).
 4. Retention drops the second piece. The fourth attempt finds no key, and stores the whole batch (block 100) while the third's rows are visible.
 
@@ -27,4 +27,4 @@ omitting piece's keys in the shard's state would need the keys of every expiring
 
 On `296567c`, seed 33128 passes and seed 90424 fails instead, with a retention of 16 s and a routed batch that is sent again after expiries. That fits this cause, but was not traced.
 
-**Later.** Batches of lost rows were removed, and this case with them: see [one key for each row](one-key-for-each-row.md).
+**Later.** Batches of lost rows were removed, and this case with them: see [one key for each row](../one-key-for-each-row.md).

@@ -20,7 +20,7 @@ index, by two machines' clocks and with a margin of a sixteenth of the window. A
 An age needs no agreement between the client's clock and the cluster's, which a timestamp would.
 
 A former group is asked too, even after it has reported that its old keys are gone. It needs only the blocks before its fence, whose time it takes from their merged parts. That can refuse a batch that was first sent
-soon after a routing change. [Renewal](renewed-keys.md) keeps a client that never pauses from being refused.
+soon after a routing change. [Renewal](../renewed-keys.md) keeps a client that never pauses from being refused.
 
 **A trap.** A seal stores one of several pieces with the same key, and acknowledges all of them. Refusing only the piece with the age would have acknowledged its copy without rows, so a key's pieces are refused together.
 

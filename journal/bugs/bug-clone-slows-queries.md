@@ -1,6 +1,6 @@
 # A clone slows the queries of its only source
 
-**Found by** the scenario `long-absence`: the p99 rose 1.76 times, against a limit of 1.2. **It is still open.** [query-latency.md](query-latency.md) has the trace and the earlier attempts.
+**Found by** the scenario `long-absence`: the p99 rose 1.76 times, against a limit of 1.2. **It is still open.** [query-latency.md](../query-latency.md) has the trace and the earlier attempts.
 
 **Cause.** Until the returning replica is current, its source has no peer that can prove a read fresh, and each read asks the store twice. In the simulation, with 5 ms for each request to the store,
 that took about a second, and the p99 rose from 0.93 to 13.7 ms. A read that must first acquire the store's lease took 1.1 s.

@@ -1,6 +1,6 @@
 # A rebuilt writer asked for all batch keys in one reply
 
-**Found by** the developers (models), in the run of [main-job.md](main-job.md).
+**Found by** the developers (models), in the run of [main-job.md](../main-job.md).
 
 **Symptom.** While a destroyed machine was rebuilt, both peers of its shards went silent, and acknowledgements took 19.7 s.
 

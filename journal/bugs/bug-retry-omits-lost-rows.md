@@ -20,4 +20,4 @@ group's window stores that group's rows again, as it would without a routing cha
 
 **Test.** `LostFirstAttempt.RetryStoresTheRowsThatAnEarlierRetryOmitted`, with and without a further routing change.
 
-**Later.** Batches of lost rows were removed, and this case with them: see [one key for each row](one-key-for-each-row.md).
+**Later.** Batches of lost rows were removed, and this case with them: see [one key for each row](../one-key-for-each-row.md).

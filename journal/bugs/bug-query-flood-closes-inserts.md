@@ -1,6 +1,6 @@
 # A flood of queries closed the new connections of inserts
 
-Found by the runs of [the main job](main-job.md). Inserts from the flood's address took over 20 s, and got no 503. **It remains** while a flood
+Found by the runs of [the main job](../main-job.md). Inserts from the flood's address took over 20 s, and got no 503. **It remains** while a flood
 opens connections faster than the gateway can shake hands, since an insert looks like a query until then.
 
 ## Cause

@@ -22,7 +22,7 @@ The other causes of a quarantine have no exact fix in the stored format. A part 
 key. Subtracting the rows of the kept block fails, because a line without a timestamp gets another one at each attempt, and
 equal lines of different batches would cancel. Once the kept history has dropped its keys, nothing tells whether it stored
 a retry. A moved service belongs to shards that never saw the block's keys. `tests/cluster/test_quarantine_recovery.py`
-has that case, and `tests/simulation/returning_block_test.cpp` the others; shared keys were [fixed later](shared-batch-keys.md). Appending only the rows that no deletion may cover
+has that case, and `tests/simulation/returning_block_test.cpp` the others; shared keys were [fixed later](../shared-batch-keys.md). Appending only the rows that no deletion may cover
 fails as well: with the block's keys, a retry would be acknowledged without the other rows, and without them it would be stored twice.
 
 Appending a block with a moved service anyway was tried. The retry in `ReturningBlockIsAppendedUnlessOneOfItsServicesHasMoved` then stored a piece twice, and queries for the service skipped the shard that held it.

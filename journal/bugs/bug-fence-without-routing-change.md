@@ -1,6 +1,6 @@
 # A restored log had a fence whose routing change was lost
 
-**Found by** a model, as an open case of [the routing's design](service-spread.md).
+**Found by** a model, as an open case of [the routing's design](../service-spread.md).
 
 **Cause.** A fence named only a version. If a give-up took shard 0's record of that change, and no node had saved the map,
 the shard stayed fenced at a version that another change could take.

@@ -1,6 +1,6 @@
 # Live memory rose by 4.6 MiB for 12 million lines
 
-Found by the measurements in [allocator.md](allocator.md), and not traced then. Most of it has a bound, so nothing was changed.
+Found by the measurements in [allocator.md](../allocator.md), and not traced then. Most of it has a bound, so nothing was changed.
 
 ## Trace
 

@@ -30,4 +30,4 @@ An independent tester (a model) of this fix showed two more cases on real proces
 **Test.** `SupersededReplicas.NodeRetiredByAnEarlierReleaseIsNoEmptyDiskInAForkOfTheMap`, which was expected to fail, and `DiskFromBeforeAMoveOntoItStartsAfterAPowerCutWithoutTheFormerReplica`.
 On real processes the queries got 503, also after a restart of the node, and `restore-log` kept all 81 lines once the successors ran.
 
-**Later.** [An upgraded node now infers its records](older-releases.md#retirements-without-a-record), and the three expected failures pass.
+**Later.** [An upgraded node now infers its records](../older-releases.md#retirements-without-a-record), and the three expected failures pass.

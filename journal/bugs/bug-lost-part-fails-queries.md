@@ -1,6 +1,6 @@
 # One lost part fails a shard's queries, even after `--allow-data-loss`
 
-**Found by** a model, as a limit of [the restore](second-history.md). These designs were at first rejected on reading.
+**Found by** a model, as a limit of [the restore](../second-history.md). These designs were at first rejected on reading.
 
 | Design | Why it fails |
 |---|---|
