@@ -1,4 +1,4 @@
-// The order in which clients' TLS handshakes get the CPU. See journal/bug-collapse-when-short-of-cpu.md.
+// The order in which clients' TLS handshakes get the CPU. See journal/bugs/bug-collapse-when-short-of-cpu.md.
 #pragma once
 
 #include <functional>

@@ -21,7 +21,7 @@ add_test(NAME load_simulation_small-gateways COMMAND wintrail-load-simulator sma
 add_test(NAME load_simulation_other-host-query-flood
          COMMAND wintrail-load-simulator other-host-query-flood --shrink 5 --shards-per-group 6)
 
-# Known issues of the README. Each test passes only if that phase misses its limit.
+# The bugs of docs/known-issues.md. Each test passes only if that phase misses its limit.
 add_test(NAME load_simulation_known_bug_saturated-processors
          COMMAND wintrail-load-simulator slow-gateways --shrink 5 --dedicated-gateways)
 set_tests_properties(load_simulation_known_bug_saturated-processors

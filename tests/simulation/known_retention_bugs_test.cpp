@@ -1,4 +1,4 @@
-// Lines that outlive the retention, as the README's known issues describe.
+// Lines that outlive the retention, as docs/known-issues.md describes.
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 

@@ -94,7 +94,7 @@ TEST_F(SettingsNegotiatorTest, UnreachableNodeHoldsTheRaiseBackUntilItIsRemoved)
 }
 
 // Nothing expires while the map has no retention. Two promises conflict; see
-// journal/bug-absent-node-suspends-expiry.md.
+// journal/bugs/bug-absent-node-suspends-expiry.md.
 TEST_F(SettingsNegotiatorTest, NewClusterHasARetentionWhileANodeIsAbsent) {
   start_new_node(0, 1h);
   // The bootstrap writes the current format version and no retention.
