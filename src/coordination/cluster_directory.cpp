@@ -202,9 +202,14 @@ Task<Status> ClusterDirectory::restore_map(std::vector<ClusterMap> peer_maps) {
   });
   if (descendant == peer_maps.end())
     co_return make_error(ErrorCode::kConflict, "a cluster map of another lineage has appeared; repeat the command");
+  // A node adopts no other map of its own version, so a fork needs a new version even if the merge is the store's map.
+  const bool has_fork =
+      stored->map && std::ranges::any_of(peer_maps, [&](const ClusterMap& other) {
+        return !is_older(other, *stored->map) && other != *stored->map && !supersedes_map(*stored->map, other);
+      });
   ClusterMap map = *descendant;
   for (ClusterMap& other : peer_maps) map = merge_maps(std::move(map), std::move(other));
-  if (stored->map == map && !stored->is_damaged) co_return Ok{};
+  if (stored->map == map && !stored->is_damaged && !has_fork) co_return Ok{};
   map.epoch = std::max(map.epoch, stored->map ? stored->map->epoch : Epoch(0)) + 1;
   ++map.version;
   const auto swapped = co_await swap_stored_map(make_map_swap(stored->version_value, map), map);

@@ -145,6 +145,16 @@ TEST_F(MapVerification, RestoreKeepsCompletedMoveAndSupersedesFork) {
   EXPECT_EQ(poll_as_other_node(make_fork()), *directory.get_map());
 }
 
+TEST_F(MapVerification, RestoreSupersedesForkThatDiffersOnlyInItsRecoveryRun) {
+  ClusterMap fork = live_map;
+  fork.quarantine_run_count += 2;
+  replace_stored_map(fork);
+  ASSERT_TRUE(runtime.run_task(directory.restore_map()));
+  EXPECT_FALSE(directory.is_store_behind());
+  EXPECT_EQ(directory.get_map()->quarantine_run_count, fork.quarantine_run_count);
+  EXPECT_EQ(poll_as_other_node(live_map), *directory.get_map());
+}
+
 TEST_F(MapVerification, RestoreRemovesNodeThatTookTheIdOfAReplica) {
   ClusterMap fork = make_fork();
   fork.nodes.push_back({"e", "e"});
