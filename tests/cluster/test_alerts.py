@@ -14,7 +14,7 @@ from types import SimpleNamespace
 import pytest
 from local_cluster import LocalCluster, send_request, wait_until
 
-BASE_PORT = 23100
+BASE_PORT = 11700
 ALERTMANAGER_URL, PROMETHEUS_URL, WEBHOOK_URL, ABSENT_URL = (f"http://127.0.0.1:{BASE_PORT + 20 + n}" for n in range(4))
 NODES = ["node-0", "node-1", "node-2"]
 INTERVAL_SECONDS = 2

@@ -11,7 +11,7 @@ import pytest
 from local_cluster import make_lines, wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 
-BASE_PORT, RESTORED_BASE_PORT = 23100, 23130
+BASE_PORT, RESTORED_BASE_PORT = 11600, 11630
 OPTIONS = ["--shards", 2, "--shards-per-group", 1]
 NODE_FLAGS = ["--part-interval", "100ms"]
 SERVICES = ["api", "web", "db", "cache"]
