@@ -8,7 +8,7 @@ from pathlib import Path
 
 from local_cluster import ROOT, TIMEOUT_SECONDS, WINTRAIL
 
-BASE_PORT = 11800
+BASE_PORT = 11900
 
 
 def test_the_tutorial_leads_from_the_alert_to_its_cause(tmp_path):
