@@ -97,7 +97,8 @@ Two clusters side by side, each with six shards on three nodes and 200,000 lines
 | First merge | 390, 373 | 568, 566, of which rollups are about 145 |
 | Bytes per line | 42.9, 43.1 | 44.4, 43.9 |
 
-**Net of the rollups, a line costs what it did in 0.3.0, so the target of 1.35 times is missed again.**
+**Net of the rollups, a line costs what it did in 0.3.0, so the target of 1.35 times is missed again.** With profile-guided optimization, the
+[main job with its queries](../docs/performance.md#ingest-with-queries-and-failures) has 1.19 times the lines per CPU-second. Ingest alone was not measured with it.
 
 Against ClickHouse, one run each with three nodes on the same cores:
 
