@@ -57,7 +57,7 @@ test-cluster-sanitizers: test-dependencies
 	@scripts/build tsan wintrail wintrail-bench
 	@$(PYTHON) scripts/run_tests.py --cluster-only asan tsan
 
-# The black-box check of docs/promises.md. Needs root, for namespaces and loop devices.
+# The black-box check of docs/internals/promises.md. Needs root, for namespaces and loop devices.
 acceptance: test-dependencies deb
 	@PYTHONPATH=tools $(PYTHON) -m acceptance run --binary build/release/bin/wintrail --output-directory build/acceptance
 	@PYTHONPATH=tools $(PYTHON) -m acceptance mutate build/acceptance/cut_power_everywhere/record.ndjson

@@ -8,7 +8,7 @@ for congestion, so a slow store throttled everyone. One storm still broke P9, at
 
 ## Design
 
-[architecture.md](../docs/architecture.md#byte-credits) has the three stages. Two choices matter:
+[architecture.md](../docs/internals/architecture.md#byte-credits) has the three stages. Two choices matter:
 
 - Credit is held until the writer has the rows, not until the acknowledgement. The seal and the store are then outside the loop.
 - The writer reads large pieces instead of granting them. It sets the pace chunk by chunk, so no grant needs a lifetime.

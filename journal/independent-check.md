@@ -4,7 +4,7 @@
 
 The simulator and the fault tests were written beside the code, so they share its assumptions. This check was written by
 a model that read only the requirements, the interface description, the manual and `--help`, and treated the binary as a
-black box. The list and the current results are in [docs/promises.md](../docs/promises.md).
+black box. The list and the current results are in [docs/internals/promises.md](../docs/internals/promises.md).
 
 ## Design
 

@@ -41,7 +41,7 @@ That run first showed no goodput at all. The model's store had taken each transa
 
 ## What grows with the cluster
 
-[docs/routing.md](../docs/routing.md#cost-of-size) has the measurements. An idle node's CPU time and messages are constant, because idle connections
+[docs/internals/routing.md](../docs/internals/routing.md#cost-of-size) has the measurements. An idle node's CPU time and messages are constant, because idle connections
 have no heartbeats. Three things still grow faster than the cluster:
 
 | What | Why it stays |

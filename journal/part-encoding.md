@@ -218,4 +218,4 @@ runs; the cause was not looked for.
 ## Where it stands
 
 Size meets the goal. CPU is about twice the roofline of this design, and most experiments on reference lines
-gain 2% or less. The largest item left is LZ4, at a fifth of the seal; the merge mostly waits for its sources' memory. The current figures are in `docs/part-format.md`.
+gain 2% or less. The largest item left is LZ4, at a fifth of the seal; the merge mostly waits for its sources' memory. The current figures are in `docs/internals/part-format.md`.

@@ -2,7 +2,7 @@
 
 The [first check](independent-check.md) passed P1 and P8 while acknowledged lines could still be lost: it injected one kind
 of fault at a time, and took the manual's caveats as given. This one was again written from the requirements and the manual,
-without the source or its tests. It treated each caveat as a suspect. [promises.md](../docs/promises.md) has the current result.
+without the source or its tests. It treated each caveat as a suspect. [promises.md](../docs/internals/promises.md) has the current result.
 
 ## What was added, and why
 

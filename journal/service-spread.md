@@ -79,7 +79,7 @@ the shared groups that happen to be full, and evening those out needs an own gro
 
 ## Narrowing, and skipping former groups
 
-Narrowing is useless while queries ask every former group, so shards report [horizons](../docs/routing.md#former-groups). Gateways learn them from
+Narrowing is useless while queries ask every former group, so shards report [horizons](../docs/internals/routing.md#former-groups). Gateways learn them from
 replies. A routing change that retires a group would need every shard's consent, and could not depend on a query's range.
 
 A period of an hour would narrow and widen each busy service daily, and the map keeps every change. So it is 25 hours. A narrowed service keeps a

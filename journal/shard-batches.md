@@ -99,7 +99,7 @@ Every batch that needed such a shard held its connection for 5 s, and each retry
 | Answer at once, and send the other pieces in the background | Rejected. Nothing would repeat a renewal that fails. |
 | After one timeout, one batch at a time probes the shard. The others store their remaining pieces, and the gateway then refuses their retries for up to 30 s without sending anything | Chosen |
 
-A batch that waits for a [key lookup](../docs/routing.md#retries-across-a-change) at a shard that is down still takes 5 s.
+A batch that waits for a [key lookup](../docs/internals/routing.md#retries-across-a-change) at a shard that is down still takes 5 s.
 
 ## The history across the upgrade
 

@@ -1,6 +1,6 @@
 # What became of the 24 mechanisms
 
-Release 0.1.0 had 24 mechanisms for flow control, hedging and throttling. The [five](../docs/architecture.md#overload) that replaced them
+Release 0.1.0 had 24 mechanisms for flow control, hedging and throttling. The [five](../docs/internals/architecture.md#overload) that replaced them
 left some in the code. One stays only if it bounds memory, if the upgrade needs it, or if it saves CPU and throttles nothing.
 
 | Mechanism of 0.1.0 | Fate |

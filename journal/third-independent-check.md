@@ -2,7 +2,7 @@
 
 Like the [second](second-independent-check.md), this one was written from the requirements and the manual, without the source. Its suspects were what had
 changed since `3036a39`: queries that skip former groups, new encodings, slow gateways, query credits, and the recovery of a stalled store.
-[promises.md](../docs/promises.md) has the current result.
+[promises.md](../docs/internals/promises.md) has the current result.
 
 ## What was added, and why
 

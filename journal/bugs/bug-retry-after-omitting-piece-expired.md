@@ -5,7 +5,7 @@
 **How it showed.** It takes no loss of data, but a retention of less than an hour (the default is 30 days), a routing change and four attempts:
 
 1. The first attempt is stored in part (block 5 in the seed).
-2. After a routing change, the second stores the rest, with an [omission key](../../docs/routing.md#retries-across-a-change) (block 58).
+2. After a routing change, the second stores the rest, with an [omission key](../../docs/internals/routing.md#retries-across-a-change) (block 58).
 3. Retention drops the first piece. The third attempt finds the omission key, and stores the first piece's rows as a batch of lost rows (block 73).
 4. Retention drops the second piece. The fourth attempt finds no key, and stores the whole batch (block 100) while the third's rows are visible.
 

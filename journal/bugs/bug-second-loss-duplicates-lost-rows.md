@@ -2,7 +2,7 @@
 
 **Found by** a model that read [the earlier fix](bug-retry-omits-lost-rows.md); reproduced on real processes.
 
-**How it showed.** A retry stored [lost rows](../../docs/routing.md#retries-across-a-change) as a batch of their own. Another shard then lost the piece with the omission keys. The next retry
+**How it showed.** A retry stored [lost rows](../../docs/internals/routing.md#retries-across-a-change) as a batch of their own. Another shard then lost the piece with the omission keys. The next retry
 stored the whole piece, and 384 lines had 432 copies. That takes a routing change, two losses of data and four attempts within one deduplication window.
 
 **Cause.** Only the omission keys lead a retry to the batch of lost rows, whose key selected any shard of the group.

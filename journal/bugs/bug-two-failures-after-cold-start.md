@@ -6,7 +6,7 @@
 Nothing is lost, and the status names the node.
 
 **Cause.** The replicas start on each other's evidence, seconds before the store is back. Each coordinator then begins an incarnation, and a node sees the last one at its next poll, up to a second later.
-Only then can two replicas record [the store's evidence](../../docs/replication.md#the-start-rule). Without it, the returning replica cannot rule out that it and the absent one confirmed an entry which its disk and the store have lost.
+Only then can two replicas record [the store's evidence](../../docs/internals/replication.md#the-start-rule). Without it, the returning replica cannot rule out that it and the absent one confirmed an entry which its disk and the store have lost.
 
 **Failed attempt.** Recording the evidence as soon as a replica is current, instead of at its next retry after 200 ms, closed the gap to under 5 ms in the simulation. On real processes 12 of 16 runs still stopped,
 because the replicas wait for the incarnation and not for their logs. It was removed.

@@ -1,5 +1,5 @@
 // Which shards hold a service's lines. Stored data depends on these functions, so they must never change.
-// See docs/routing.md.
+// See docs/internals/routing.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,5 +1,5 @@
 // Selects the shards that a query for a service must ask: its group, and those of its former groups that may still hold
-// lines in the query's time range. It learns that from the shards' replies. See docs/routing.md.
+// lines in the query's time range. It learns that from the shards' replies. See docs/internals/routing.md.
 #pragma once
 
 #include <map>

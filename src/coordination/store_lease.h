@@ -1,4 +1,4 @@
-// Proves that the store has not been rolled back. See docs/replication.md.
+// Proves that the store has not been rolled back. See docs/internals/replication.md.
 //
 // The store holds a heartbeat: a random incarnation id, and a sequence number that only a holder of the lease advances.
 // The store can lose a committed write only through a member that starts without a quorum to check its disk, and such a

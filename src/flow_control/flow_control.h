@@ -5,7 +5,7 @@
 
 namespace wintrail {
 
-// The overload control that a node's inserts and queries share. See "Overload" in docs/architecture.md.
+// The overload control that a node's inserts and queries share. See "Overload" in docs/internals/architecture.md.
 struct FlowControl {
   FlowControl(NodeId node, Runtime& runtime, Network& network, ClusterMapSource get_map)
       : health(node, runtime, network, std::move(get_map)), link(runtime, network, health) {}

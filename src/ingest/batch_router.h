@@ -1,5 +1,5 @@
 // Stores each row of a decoded batch exactly once, even if the routing changes during the request or before a retry.
-// For the event loop thread. See docs/routing.md.
+// For the event loop thread. See docs/internals/routing.md.
 #pragma once
 
 #include "ingest/key_finder.h"

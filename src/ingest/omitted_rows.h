@@ -1,5 +1,5 @@
 // Finds the rows that a stored piece omitted because a former group held them, which has since lost them. For any
-// thread. See docs/routing.md.
+// thread. See docs/internals/routing.md.
 #pragma once
 
 #include <span>

@@ -1,5 +1,5 @@
 // What restore-log does with one shard, as a pure function of the replicas' reports and the operator's consent.
-// See docs/replication.md.
+// See docs/internals/replication.md.
 #pragma once
 
 #include <memory>

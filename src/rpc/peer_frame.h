@@ -1,4 +1,4 @@
-// The frames of the peer protocol; see docs/wire-format.md. No I/O.
+// The frames of the peer protocol; see docs/internals/wire-format.md. No I/O.
 #pragma once
 
 #include <array>

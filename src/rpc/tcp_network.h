@@ -1,4 +1,4 @@
-// The production Network: multiplexed calls over TCP, optionally with mutual TLS. See docs/wire-format.md.
+// The production Network: multiplexed calls over TCP, optionally with mutual TLS. See docs/internals/wire-format.md.
 #pragma once
 
 #include <functional>

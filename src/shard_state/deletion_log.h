@@ -1,4 +1,4 @@
-// What a shard's log records about deletions. None of it holds a filter or a line. See docs/replication.md.
+// What a shard's log records about deletions. None of it holds a filter or a line. See docs/internals/replication.md.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // What a shard still holds from before a routing fence, so that queries can skip the groups that a service has left.
-// See docs/routing.md.
+// See docs/internals/routing.md.
 #pragma once
 
 #include <optional>

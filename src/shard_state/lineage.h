@@ -1,5 +1,5 @@
 // Orders the histories that give-ups create. A history replaces another only if it descends from it. The operator's
-// choice between two that are incomparable is a give-up too, which descends from both. See docs/replication.md.
+// choice between two incomparable ones is a give-up too, which descends from both. See docs/internals/replication.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The states of a replica between its start and full service. docs/replication.md has the table.
+// The states of a replica between its start and full service. docs/internals/replication.md has the table.
 #pragma once
 
 #include <cstdint>

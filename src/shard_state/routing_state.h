@@ -1,4 +1,4 @@
-// What a shard's log records about the routing of services to shards. See docs/routing.md.
+// What a shard's log records about the routing of services to shards. See docs/internals/routing.md.
 #pragma once
 
 #include <algorithm>

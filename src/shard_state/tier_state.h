@@ -1,4 +1,4 @@
-// What a shard's log records about objects that no target part names. See docs/replication.md.
+// What a shard's log records about objects that no target part names. See docs/internals/replication.md.
 #pragma once
 
 #include <optional>

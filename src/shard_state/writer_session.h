@@ -1,4 +1,4 @@
-// Proves which blocks two logs of a shard share, after their entries have been trimmed. See docs/replication.md.
+// Proves which blocks two logs of a shard share, even after trimming. See docs/internals/replication.md.
 #pragma once
 
 #include <vector>

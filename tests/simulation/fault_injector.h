@@ -1,5 +1,5 @@
-// Random faults for one round of a seed. The fault model is in docs/testing.md: any number of faults that destroy
-// nothing, and in each round at most one of these losses.
+// Random faults for one round of a seed. The fault model is in docs/internals/testing.md: any number of faults
+// that destroy nothing, and in each round at most one of these losses.
 #pragma once
 
 #include "part/service_key.h"

@@ -1,4 +1,4 @@
-// Failures of the write path that similar systems have had. docs/testing.md lists them.
+// Failures of the write path that similar systems have had. docs/internals/testing.md lists them.
 #include "simulation/scenario.h"
 
 namespace wintrail {

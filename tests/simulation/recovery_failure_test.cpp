@@ -1,4 +1,4 @@
-// Failures of disks, catch-up and rebuilds that similar systems have had. docs/testing.md lists them.
+// Failures of disks, catch-up and rebuilds that similar systems have had. docs/internals/testing.md lists them.
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"

@@ -1,1 +1,1 @@
-"""A black-box check of the promises in docs/promises.md, written from the requirements and the manual alone."""
+"""A black-box check of docs/internals/promises.md, written from the requirements and the manual alone."""

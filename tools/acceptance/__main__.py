@@ -1,4 +1,4 @@
-"""Command line: PYTHONPATH=tools python3 -m acceptance COMMAND. See docs/promises.md."""
+"""Command line: PYTHONPATH=tools python3 -m acceptance COMMAND. See docs/internals/promises.md."""
 
 import argparse
 import importlib

@@ -1,4 +1,4 @@
-"""docs/routing.md: a query may skip a service's former group, but no line in it, whatever happened to that group."""
+"""docs/internals/routing.md: a query may skip a service's former group but no line in it, whatever happened to it."""
 
 import itertools
 import json

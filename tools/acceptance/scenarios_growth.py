@@ -1,4 +1,4 @@
-"""docs/routing.md: `admin add-shards` under load, with retries and tails that span it, and with other faults."""
+"""docs/internals/routing.md: `admin add-shards` under load and faults, with retries and tails that span it."""
 
 import random
 import threading

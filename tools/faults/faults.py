@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Records and checks client histories, and injects faults. See docs/fault-testing.md."""
+"""Records and checks client histories, and injects faults. See docs/internals/fault-testing.md."""
 
 import sys
 from pathlib import Path

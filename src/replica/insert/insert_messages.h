@@ -1,4 +1,4 @@
-// What gateways and writers send each other. See "Payloads" in docs/wire-format.md.
+// What gateways and writers send each other. See "Payloads" in docs/internals/wire-format.md.
 #pragma once
 
 #include "common/checksum.h"

@@ -1,5 +1,5 @@
 // Decides when a replica that has started, or has lost its log, is current, and keeps the store's evidence for the next
-// start. Any one disk may be old, and the store may have been rolled back with it. See docs/replication.md.
+// start. Any one disk may be old, and the store may have been rolled back with it. See docs/internals/replication.md.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// Changes of the routing, which any node can carry out. See docs/routing.md.
+// Changes of the routing, which any node can carry out. See docs/internals/routing.md.
 #pragma once
 
 #include "flow_control/node_environment.h"

@@ -1,5 +1,5 @@
 // A replica's part in routing changes: it logs fences, tells which keys were stored before them, and on shard 0 records
-// the changes themselves. See docs/routing.md.
+// the changes themselves. See docs/internals/routing.md.
 #pragma once
 
 #include "replica/insert/key_renewer.h"

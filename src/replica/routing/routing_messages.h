@@ -1,4 +1,4 @@
-// The messages by which routing changes keep inserts exactly-once. See docs/routing.md.
+// The messages by which routing changes keep inserts exactly-once. See docs/internals/routing.md.
 #pragma once
 
 #include "rpc/network.h"

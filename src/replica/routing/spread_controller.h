@@ -1,5 +1,5 @@
 // Sums the gateways' traffic reports, and widens or narrows the services' groups accordingly. Every node has one,
-// and the gateways report to the first responsive replica of shard 0. See docs/routing.md.
+// and the gateways report to the first responsive replica of shard 0. See docs/internals/routing.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
