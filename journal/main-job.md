@@ -97,3 +97,9 @@ One storage machine lost power for 20 s, and another froze for 15 s. Each releas
 - The faults caused none of the longest waits. Those came when 800 senders connected to a cold cluster, which was not traced, and while one gateway's event loop was up to 0.4 s behind, on the machine with the most stolen time.
 - An id lookup has a limit of 10,000 lines, so with fewer than 24 shards each shard request waited for 300 kB of link credit, although its reply is nearly always empty. That explains why only this class took seconds.
   A first request to four or more shards now asks for no more lines than need no credit. The fix has not run on separate machines.
+
+## Release 0.4.0 for a full hour
+
+The question, which one host cannot answer because it holds neither an hour of lines at the full rate nor real links: with 7 billion lines stored, do queries from empty caches, a rebuild, and the loss of a site followed by
+a second machine stay within the limits? The only earlier hour, on `156d725`, missed them by 10 s for first queries and by 19.7 s during the rebuild. The rollups, the fragment counts and the paged batch keys that should
+remove those misses have run on at most 16 minutes of lines. The cluster has the main job's size, because the tails of a query of all shards depend on the number of machines.
