@@ -85,3 +85,20 @@ default bandwidth, which could not keep up with 2M lines/s below about 100 MB/s,
 During 55 s of a backup at 170 MB/s from 180 nodes (`5a25a2a`, 2M lines/s, 500 queries a second), against the 55 s before it, the p99 rose by
 1% for acknowledgements and 12% for the newest lines. It rose by over 20% for four of the twelve query kinds (id lookups 164 to 299 ms, scans of all services 3.1 to
 9.0 s), and fell by over 20% for four. One query failed. With a single pair of windows, that does not separate the backup from noise.
+
+## The effect on a running cluster, before release 0.4.0
+
+A backup costs the nodes about 0.9 CPU-seconds for each GB, with TLS. On machines without a spare core it slows queries,
+so lower `--bandwidth` there, and run the command on another machine.
+
+`tools/backup-latency --rounds 3 --duration 20s`, on one 8-core VM: three nodes take 200,000 lines and 200 queries a second,
+with and without full backups at the default bandwidth. Each figure is the median of six runs' p99.
+
+| Request | Without | With | Ratio |
+|---|--:|--:|--:|
+| Insert | 996 ms | 1,011 ms | 1.01 |
+| Newest lines | 20.0 ms | 23.2 ms | 1.16 |
+| Status by route | 23.9 ms | 29.6 ms | **1.24** |
+| Ten other kinds of query | | | 0.81 to 1.17 |
+
+The runs vary more than that: two halves of those without a backup have ratios of 0.54 to 2.7.

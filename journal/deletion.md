@@ -109,3 +109,18 @@ and 0.8 to 2.7.
 The floor is one repack of the touched granules, about 125 to 300 ns a row or 1 to 3 CPU-seconds here, and three copies of
 each part. Not tried: a duty cycle for scans and rewrites, voiding only the deleting tenant's cached results,
 and pacing the transfers as for merges at the head.
+
+## The effect on a running cluster, before release 0.4.0
+
+The scan and the rewrites compete with queries for processors and the disk. `tools/deletion-latency` deletes about 500 of 9M
+lines, which rewrites every part, under 100,000 lines/s and 100 queries/s. With three nodes on one 8-core VM, the
+acknowledgement took 0.4 to 0.5 s and the completion 16 to 24 s.
+
+| p99 in ms, three runs | Without | With | Ratio of medians |
+|---|---|---|--:|
+| Inserts | 1,020–1,022 | 1,025–1,033 | 1.01 |
+| Newest lines | 13–19 | 20–21 | 1.15 |
+| Id lookup | 13–21 | 17–29 | **1.75** |
+| Ten other kinds of query | | | 0.68–1.09 |
+
+A run has about 100 id lookups, so their p99 is the slowest one or two.

@@ -4,7 +4,7 @@
 
 Ingest CPU and stored bytes may be at most 10% worse than in 0.1.0, on any input. Microbenchmarks of decoding, sealing and
 merging had missed that by up to 18 points ([json-parsing.md](json-parsing.md)). `compare_ingest_builds.py` measures whole
-clusters side by side; its table is in [ingest.md](../docs/ingest.md#against-release-010). It was first missed on every input. The next
+clusters side by side; its table is in [the last section](#the-figures-before-release-040). It was first missed on every input. The next
 section has the result; the later ones describe that first state.
 
 ## Result
@@ -90,3 +90,59 @@ distinct records, a merge of 1.6 million lines still takes 10.4% more. These cho
 None was kept: they gain 1.6% at most, and that at the cost of queries. Listing rare keys once for several granules would
 need another format. [part-size.md](part-size.md) has the encodings that later met the limit, and
 [seal-and-merge-cost.md](seal-and-merge-cost.md) the work on CPU.
+
+## The figures before release 0.4.0
+
+
+All figures are from a shared 32-vCPU AMD EPYC VM (Zen 5) at a load average of 100 or more.
+
+Decoding covers decompression, parsing, routing, encoding and hashing. Each figure is the range of three runs of
+`build/release/bin/ingest_decode FILE 2000`, on 245 B lines of 3,000 services. Plain text has only their messages.
+
+| Protocol | Decoding, ns per line |
+|---|---|
+| NDJSON | 178–190 |
+| NDJSON with gzip | 438–494 |
+| Elasticsearch bulk | 181–263 |
+| OTLP protobuf | 283–309 |
+| OTLP JSON | 362–425 |
+| Loki protobuf, with snappy | 468–505 |
+| Loki JSON | 225–281 |
+| Plain text | 107–132 |
+
+`tools/compare/ingest_protocols.py FILE` compares the protocols through a local cluster.
+
+### Against release 0.1.0
+
+Two local clusters of three nodes and four shards receive each request at the same time: 267 requests a second for 12 s, and
+then nothing for 15 s, in which they merge. The lines are the generator's `standard` shape unless the table names another,
+from 2,000 services. A request has 500 of them, or about 125 kB of the last four shapes. Each cell has the sorted ratios of three
+runs, of this release to 0.1.0. Two clusters of one build differ by up to 7%.
+
+| Input | Node CPU | CPU of all processes | Stored bytes |
+|---|---|---|---|
+| NDJSON | 1.01, 1.02, 1.03 | 1.02, 1.03, 1.05 | 0.97, 0.98, 0.98 |
+| NDJSON without timestamps | 1.01, 1.01, 1.05 | 1.02, 1.04, 1.06 | 1.00, 1.00, 1.00 |
+| Elasticsearch bulk | 1.02, 1.04, 1.06 | 1.04, 1.07, 1.08 | 0.98, 0.98, 0.99 |
+| OTLP protobuf | 0.99, 1.03, 1.04 | 1.01, 1.03, 1.04 | 0.99, 1.00, 1.00 |
+| OTLP JSON | 1.00, 1.04, 1.05 | 1.03, 1.04, 1.05 | 0.99, 0.99, 1.00 |
+| Loki protobuf | 1.00, 1.04, **1.11** | 1.03, 1.03, **1.10** | 0.99, 0.99, 1.00 |
+| Loki JSON | 1.06, 1.06, **1.14** | 1.04, 1.07, 1.09 | 0.99, 1.00, 1.00 |
+| Plain text | 0.88, 0.92, 0.92 | 0.90, 0.94, 0.94 | 1.00, 1.00, 1.00 |
+| `incident`, NDJSON | 0.97, 1.02, 1.03 | 1.00, 1.03, 1.04 | 0.98, 0.99, 1.00 |
+| `incident`, Loki JSON | 1.06, 1.06, 1.07 | 1.04, 1.06, 1.08 | 1.00, 1.00, 1.00 |
+| `incident`, plain text | 0.98, 1.09, **1.13** | 0.99, **1.11**, **1.12** | 1.04, 1.04, 1.04 |
+| `container`, NDJSON | 0.96, 0.99, 0.99 | 0.98, 1.00, 1.03 | 0.92, 0.94, 0.95 |
+| `json`, NDJSON | 0.98, 0.99, 1.01 | 1.00, 1.00, 1.05 | 0.95, 0.95, 0.96 |
+| `nested`, NDJSON | 1.01, 1.02, 1.09 | 1.03, 1.04, 1.09 | 0.92, 0.95, 0.96 |
+| `stack-trace`, NDJSON | 1.00, 1.04, **1.11** | 1.02, 1.05, 1.09 | 0.79, 0.81, 0.81 |
+
+These are of commit `609e2aa`, at a load average of 40 to 200. **Bold** marks a run over the limit of 1.10. The nodes take 3.2 to
+4.5 µs for an NDJSON line in this test, for all three replicas. [performance.md](../docs/performance.md) compares the releases at 2 million
+lines a second.
+
+```sh
+build/release/bin/wintrail-bench generate --services 2000 --rate 133333 --lines 1600000 > lines.ndjson
+build/release/bin/ingest_decode lines.ndjson 500 loki_json bodies
+python3 tools/compare/compare_ingest_builds.py OTHER_BIN_DIRECTORY bodies/loki_json
+```

@@ -41,7 +41,7 @@ That run first showed no goodput at all. The model's store had taken each transa
 
 ## What grows with the cluster
 
-[docs/internals/routing.md](../docs/internals/routing.md#cost-of-size) has the measurements. An idle node's CPU time and messages are constant, because idle connections
+[The last section](#the-cost-of-size-before-release-040) has the measurements. An idle node's CPU time and messages are constant, because idle connections
 have no heartbeats. Three things still grow faster than the cluster:
 
 | What | Why it stays |
@@ -51,3 +51,36 @@ have no heartbeats. Three things still grow faster than the cluster:
 | Key lookups after a change: gateways times the shards that lost services | They end after an hour. |
 
 A node that has had one client keeps its connections to all writers for good. Closing them after a quiet hour was not built.
+
+## The cost of size, before release 0.4.0
+
+On one 32-vCPU host with a load average of 60 to 240, with TLS, and data on tmpfs. `tools/compare/measure_cluster_sizes.py nodes`, one run, with as many
+shards as nodes:
+
+| Nodes | 60 | 180 | 600 |
+|---|--:|--:|--:|
+| Cluster map, kB | 4.5 | 13.7 | 46.8 |
+| Median node's peer connections, if a tenth of the nodes take clients | 19 | 32 | 105 |
+| The same if all do | 118 | 358 | 1,198 |
+| Idle node's memory in that case, MiB | 40 | 44 | 63 |
+| Its share of a core | 0.10% | 0.10% | 0.11% |
+| The coordinators' share of a core for each node | 0.37% | 0.25% | 0.31% |
+| Its bytes a second to peers | 6 | 9 | 6 |
+
+Connections grow with gateways times nodes, so give a large cluster dedicated gateways.
+
+`measure_cluster_sizes.py quiet-query` repeats a quiet service's queries, which ask 2 shards at either size. CPU time in ms, as the median and range of seven alternating rounds:
+
+| Shards | Newest 100 lines | Count by level |
+|--:|---|---|
+| 60 | 0.86 (0.77 to 1.04) | 1.48 (0.63 to 1.92) |
+| 600 | 0.94 (0.82 to 1.05) | 1.33 (0.73 to 2.06) |
+
+`measure_many_parts.py` compares a shard that has [the 4,447 parts of 30 days](thirty-days.md) with one that has the 47 of an hour. One run without TLS, on
+a disk, with small parts:
+
+| | An hour | 30 days |
+|---|--:|--:|
+| From a restart with an empty page cache to the first answer and acknowledgement | 0.33 s | 0.46 s |
+| Live memory after that | 9.0 MiB | 16.1 MiB |
+| CPU time of four cached last-hour queries | 0.37 to 0.57 ms | 1.05 to 1.18 times that |
