@@ -218,4 +218,22 @@ runs; the cause was not looked for.
 ## Where it stands
 
 Size meets the goal. CPU is about twice the roofline of this design, and most experiments on reference lines
-gain 2% or less. The largest item left is LZ4, at a fifth of the seal; the merge mostly waits for its sources' memory. The current figures are in `docs/internals/part-format.md`.
+gain 2% or less. The largest item left is LZ4, at a fifth of the seal; the merge mostly waits for its sources' memory. The later figures are in the last section.
+
+## The cost of a line, before release 0.4.0
+
+Per line, on one vCPU of an AMD EPYC (Zen 5) VM with AVX-512, whose 32 vCPUs had a load average of 100. The merges wrote no rollups. Times are the range of
+three runs. Sizes include indexes and batch keys. Each input is 48 blocks from 3,000 services, merged into one part. The
+last column is the time to return one row of a merged granule.
+
+| Input | Rows in a block, piece | Decode, ns | Inserted part, ns | B | Merge, ns | B | Search, ns | One row, µs |
+|---|---|---|---|---|---|---|---|---|
+| `standard`, 246 B | 33,333, 50 | 260–263 | 330–360 | 38.2 | 297–352 | 21.1 | 10–11 | 153–170 |
+| `incident`, 459 B | 33,333, 50 | 451–476 | 652–703 | 74.8 | 700–919 | 33.2 | 25–30 | 177–263 |
+| `container`, 490 B | 17,000, 25 | 477–509 | 550–565 | 72.0 | 364–550 | 22.8 | 11–16 | 157–211 |
+| `json`, 620 B | 14,000, 25 | 505–552 | 580–638 | 77.2 | 453–567 | 29.9 | 4.1–4.5 | 108–164 |
+| `nested`, 2,008 B | 4,200, 30 | 2,600–2,710 | 2,950–3,100 | 507 | 4,580–5,890 | 227 | 25–27 | 470–735 |
+| `stack-trace`, 3,085 B | 2,700, 20 | 1,080–1,130 | 2,830–2,980 | 435 | 2,980–3,450 | 90.5 | 220–304 | 327–521 |
+
+One shard group's share of 30,000 `standard` services (`--groups 10`) takes 20.9 B after the first merge, and 20.5 B after
+the second, which costs about 140 ns. An id lookup in one of the table's parts takes 0.6 to 2.2 µs, with the file in memory.
