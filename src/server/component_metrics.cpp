@@ -191,7 +191,7 @@ void add_metrics(MetricSet& metrics, const QueryStatistics& statistics) {
   metrics.add_counter("wintrail_query_failovers_total", "Shard queries retried elsewhere", statistics.failover_count);
   metrics.add_counter("wintrail_shard_queries_total", "Shard queries served", statistics.shard_query_count);
   metrics.add_counter("wintrail_scanned_rows_total", "Lines that queries scanned", statistics.scanned_row_count);
-  metrics.add_gauge("wintrail_parked_queries", "Queries that have waited 2 s or more for CPU",
+  metrics.add_gauge("wintrail_parked_queries", "Queries that have waited 1 s or more for CPU",
                     statistics.parked_query_count);
   metrics.add_gauge("wintrail_running_queries", "Queries in progress", statistics.running_query_count);
   metrics.add_gauge("wintrail_running_tails", "Live tails in progress", statistics.running_tail_count);

@@ -54,16 +54,20 @@ WorkTag QueryQueue::Entry::select_tag() const {
   const TimePoint now = queue_.runtime_.get_time();
   const Duration predicted = queue_.history_.predict_cpu_time(shape_, now);
   const Duration cost = std::max(cpu_time_, predicted);
+  // A flow of their own, oldest first, or a slight overload would starve the worst ranks for as long as it lasts.
+  const auto make_parked_tag = [this](WorkClass work_class) {
+    return WorkTag(work_class, tenant_hash_ - 2, static_cast<uint64_t>(deadline_.time_since_epoch().count()));
+  };
   if (cost < kShortQueryCpuTime) {
     // Within a shape of known cost, requests that have begun go first. Otherwise none would finish in a flood.
     const bool is_known = queue_.history_.has_answers(shape_, now);
+    // A request of an unknown shape that has begun may be a scan, and a flood of those would fill that flow.
+    if (is_parked_ && (is_known || cpu_time_ == 0s)) return make_parked_tag(WorkClass::kQuery);
     const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * (is_known ? predicted : cost) / kMinSliceLength)) +
                            (is_known && cpu_time_ == 0s ? 1 : 0);
     return {WorkClass::kQuery, tenant_hash_ + (rank_ >= kBusyHostRank ? 1 : 0), (level << kRankBits) + rank_};
   }
-  // A flow of their own, oldest first, or a slight overload would starve the worst ranks for as long as it lasts.
-  if (is_parked_)
-    return {WorkClass::kLongQuery, tenant_hash_ - 2, static_cast<uint64_t>(deadline_.time_since_epoch().count())};
+  if (is_parked_) return make_parked_tag(WorkClass::kLongQuery);
   // A request of an expensive shape may concern a quiet service, so first slices do not queue behind the long ones.
   if (cpu_time_ == 0s) return {WorkClass::kLongQuery, tenant_hash_ - 1, rank_};
   // Each eightfold range of cost is a flow, so that neither medium nor huge queries can starve the others. The rare
@@ -72,13 +76,12 @@ WorkTag QueryQueue::Entry::select_tag() const {
   return {WorkClass::kLongQuery, tenant_hash_ + (2 * level) + (predicted < kShortQueryCpuTime ? 1 : 0), rank_};
 }
 
-Status QueryQueue::Entry::park_query() {
+Status QueryQueue::Entry::park_query(size_t max_count) {
   if (is_parked_) return Ok{};
   auto& request_counts = queue_.parked_request_counts_;
-  if (request_counts.size() >= kMaxParkedQueryCount && !request_counts.contains(rank_)) {
-    return make_error(ErrorCode::kOverloaded,
-                      "the node is short of CPU: its limit of {} queries have waited for {} or more",
-                      kMaxParkedQueryCount, format_duration(kParkingDelay));
+  if (request_counts.size() >= max_count && !request_counts.contains(rank_)) {
+    return make_error(ErrorCode::kOverloaded, "the node is short of CPU: {} other queries have waited for {} or more",
+                      request_counts.size(), format_duration(kMaxStartDelay));
   }
   ++request_counts[rank_];
   is_parked_ = true;
@@ -99,7 +102,8 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
   WorkTag tag = select_tag();
   if (const Status status = is_parked_ ? check_deadline() : Ok{}; !status) co_return status;
   const bool is_cheap_start = cpu_time_ == 0s && tag.work_class == WorkClass::kQuery;
-  for (const TimePoint parking_time = runtime.get_time() + kParkingDelay;;) {
+  const size_t max_parked_count = is_cheap_start ? kMaxParkedCheapQueryCount : kMaxParkedQueryCount;
+  for (const TimePoint parking_time = runtime.get_time() + (is_cheap_start ? kMaxStartDelay : kParkingDelay);;) {
     const uint64_t finished_count = queue_.finished_slice_counts_[tag.work_class];
     const std::optional<Result<Duration>> cpu_time = co_await run_cancellable_work(
         runtime, tag, runtime.get_time() + kProgressPeriod, [function, length] { return function(length); });
@@ -116,15 +120,10 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
       ++progress_count_;
       co_return Ok{};
     }
-    const uint64_t overtaking_count = queue_.finished_slice_counts_[tag.work_class] - finished_count;
-    if (is_cheap_start && overtaking_count >= kMaxOvertakingSliceCount) {
-      co_return make_error(ErrorCode::kOverloaded, "the node is short of CPU: the query cannot start within {}",
-                           format_duration(kMaxStartDelay));
-    }
-    if (overtaking_count > 0) ++progress_count_;
+    if (queue_.finished_slice_counts_[tag.work_class] > finished_count) ++progress_count_;
     if (const Status status = check_deadline(); !status) co_return status;
     if (runtime.get_time() < parking_time) continue;
-    if (const Status status = park_query(); !status) co_return status;
+    if (const Status status = park_query(max_parked_count); !status) co_return status;
     tag = select_tag();
   }
 }

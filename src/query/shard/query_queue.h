@@ -26,9 +26,9 @@ class QueryQueue {
   // the memory and the gateway slots that a flood can hold.
   static constexpr Duration kParkingDelay = 2s;
   static constexpr size_t kMaxParkedQueryCount = 256;
-  // A cheap request is refused after kMaxStartDelay if this many slices have finished instead of its first.
+  // The same for the first slice of a cheap request. A flood of those leaves half of the limit to the others.
   static constexpr Duration kMaxStartDelay = 1s;
-  static constexpr uint64_t kMaxOvertakingSliceCount = 32;
+  static constexpr size_t kMaxParkedCheapQueryCount = kMaxParkedQueryCount / 2;
 
   // Of one shard request, once it reads objects.
   static constexpr uint64_t kMaxRemoteSliceCount = 64;
@@ -55,7 +55,7 @@ class QueryQueue {
    private:
     WorkTag select_tag() const;
     Status check_deadline() const;
-    Status park_query();
+    Status park_query(size_t max_count);
 
     QueryQueue& queue_;
     uint64_t tenant_hash_;

@@ -152,6 +152,30 @@ TEST_F(QueryQueueTest, AFloodOfCheapQueriesKeepsItsGoodputAndIsRefusedInTime) {
   EXPECT_LE(std::ranges::max(cheap.refusal_times), QueryQueue::kMaxStartDelay);
 }
 
+// As when inserts leave the queries a fraction of a core for some seconds.
+TEST_F(QueryQueueTest, ASlightOverloadFailsAndStarvesNoCheapQuery) {
+  cheap.make_query = [] { return "{}"; };
+  for (int tenth = 0; tenth < 100; ++tenth) {
+    start_queries(11, 10ms, cheap);
+    runtime.run_for(100ms);
+  }
+  runtime.run_for(2s);
+  ASSERT_EQ(cheap.answer_times.size(), 1100);
+  EXPECT_LT(std::ranges::max(cheap.answer_times), 2s);
+}
+
+TEST_F(QueryQueueTest, AFloodOfCheapQueriesFailsNoWaitingScan) {
+  cheap.make_query = [] { return "{}"; };
+  expensive.make_query = [] { return R"({a="b"})"; };
+  for (int hundredth = 0; hundredth < 1000; ++hundredth) {
+    start_queries(10, 10ms, cheap);
+    start_queries(hundredth == 200 ? 20 : 0, 200ms, expensive, "other");
+    runtime.run_for(10ms);
+  }
+  runtime.run_for(10s);
+  EXPECT_EQ(expensive.answer_times.size(), 20);
+}
+
 TEST_F(QueryQueueTest, ABusyHostsFloodOfEquallyCheapQueriesFailsNoOtherHost) {
   cheap.make_query = expensive.make_query = [] { return "{}"; };
   expensive.is_host_busy = true;
