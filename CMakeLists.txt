@@ -1,8 +1,14 @@
 cmake_minimum_required(VERSION 3.25)
 project(wintrail VERSION 0.4.0 LANGUAGES CXX)
 
+# Sanitizers report memory errors, undefined behaviour and data races. They are off because they make the programs
+# several times slower. Use the presets asan and tsan before each release. See journal/sanitizers-and-fuzzers.md.
 set(WINTRAIL_SANITIZERS "" CACHE STRING "Value of -fsanitize; empty for none")
+# Fuzzers find inputs that break a parser. This is off because such a build skips the checksums of parts, so it must
+# never be deployed. Use the preset fuzz after a change to a parser. See journal/sanitizers-and-fuzzers.md.
 option(WINTRAIL_FUZZ "Build the libFuzzer targets instead of the other tests" OFF)
+# `generate` records the execution counts that `use` reads. It is off because the counters slow every branch, and only
+# `make profile` needs it. See journal/profile-guided-optimization.md.
 set(WINTRAIL_PROFILE use CACHE STRING "Profile-guided optimization: use, generate or none")
 option(BUILD_TESTING "Build the tests" ON)
 

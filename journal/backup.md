@@ -102,3 +102,8 @@ with and without full backups at the default bandwidth. Each figure is the media
 | Ten other kinds of query | | | 0.81 to 1.17 |
 
 The runs vary more than that: two halves of those without a backup have ratios of 0.54 to 2.7.
+
+## Why `--verify` is off by default
+
+A backup compares only the sizes of the files that earlier backups stored, so it transfers only new files. `--verify` reads every reused file and
+replaces the damaged ones, which makes each backup read the whole repository. That cost follows from the design, and was not measured.

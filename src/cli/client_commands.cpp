@@ -123,6 +123,8 @@ void register_query_command(CLI::App& parent, const SharedConnection& connection
   command.add_option("-A,--after-context", options->after_count, "The same, only after");
   command.add_option("--step", options->step, "Interval between the points of a metric query");
   command.add_option("--min-positions", options->min_positions, "Positions that the result must reflect: 7:1042,9:77");
+  // These two get an answer while a shard lacks its quorum or all its replicas. They are off because that answer may
+  // omit acknowledged lines. Use them to investigate an outage. See journal/map-lease-and-external-store.md.
   command.add_flag("--allow-stale", options->allows_stale, "Skip the freshness check");
   command.add_flag("--allow-partial", options->allows_partial, "Warn about unavailable shards instead of failing");
   command.add_flag("--provenance", options->shows_provenance, "Add _shard and _block to each line");
@@ -213,6 +215,8 @@ void register_retention_command(CLI::App& parent, const SharedConnection& connec
 
 void register_tenant_commands(CLI::App& parent, const SharedConnection& connection) {
   const auto rate = std::make_shared<std::string>();
+  // A quota keeps one tenant from filling the disks. There is none by default because it refuses lines that the cluster
+  // could store. Set one for each tenant of a shared cluster. See journal/ingest-quotas.md.
   CLI::App& quota = add_client_command(parent, connection, "set-quota", "Limit what the --tenant may send");
   quota.add_option("--ingest-rate", *rate, "Bytes a second across the cluster, such as 50MB, or unlimited")->required();
   set_command_action(quota, [=] { return run_set_quota(*connection, *rate); });
@@ -225,6 +229,8 @@ void register_tenant_commands(CLI::App& parent, const SharedConnection& connecti
   set_command_action(usage, [=] { return run_usage(*connection, *options); });
 }
 
+// Tiering shrinks an old part on each local disk to a stub, which also shortens rebuilds. It is off because it needs a
+// bucket, and old lines read slower. Use it when the retention outgrows the disks. See journal/tiered-storage.md.
 void register_tiering_command(CLI::App& parent, const SharedConnection& connection) {
   const auto options = std::make_shared<TieringCommandOptions>();
   CLI::App& command = add_client_command(parent, connection, "set-tiering", "Move older lines to object storage");
@@ -255,6 +261,8 @@ void register_backup_commands(CLI::App& parent, const SharedConnection& connecti
     if (command != &list) add_transfer_options(*command, options->transfer);
     if (command != &verify) command->add_flag("--json", options->prints_json, "Print JSON, with positions");
   }
+  // It repairs files that were damaged at the location. It is off because it reads every reused file, whereas a backup
+  // otherwise transfers only new ones. Use it periodically, and when verify-backup fails. See journal/backup.md.
   backup.add_flag("--verify", options->verifies_reused_files,
                   "Read the files of earlier backups, and replace damaged ones");
   backup.add_option("--keep", options->kept_count, "Afterwards, remove all but this many backups")
@@ -276,6 +284,8 @@ void register_deletion_commands(CLI::App& parent, const SharedConnection& connec
   command
       .add_option("-w,--word", options->words, "Only lines with this whole word in the message or a field; repeatable")
       ->allow_extra_args(false);
+  // It is off because it may delete lines that lack the word, which cannot be undone. Use it when a secret must be gone
+  // even at that price. See journal/bugs/bug-word-in-embedded-json.md.
   command.add_flag("--ambiguous-escapes", options->includes_ambiguous_escapes,
                    "Also delete lines whose --word follows what may be an escape or a literal backslash");
   command.add_option_function<std::string>(
@@ -330,6 +340,8 @@ void register_quarantine_commands(CLI::App& admin, const SharedConnection& conne
   CLI::App& recover = add_client_command(admin, connection, "recover-quarantine",
                                          "Insert the lines of quarantined blocks that the cluster lacks");
   recover.add_option("files", options->paths, "Files in a node's quarantine directory")->required();
+  // It recovers lines that a deletion may not have matched. It is off because it may revive those that one did. Use it
+  // after reading the lines, or repeat the deletion afterwards. See journal/recover-quarantine.md.
   recover.add_flag("--include-possibly-deleted", options->includes_possibly_deleted,
                    "Also insert the lines in the tenant and time range of a deletion");
   recover.add_flag("--dry-run", options->is_dry_run, "Only show which lines are absent");
@@ -387,6 +399,8 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
           },
           "Keep this history where give-ups have left several; the refusal lists them")
       ->type_name("ID");
+  // It reopens a shard that has lost two replicas. It is off because only the operator knows that their disks are gone.
+  // Use it once they are. See journal/store-rollback.md.
   restore.add_flag_callback(
       "--allow-data-loss", [=] { parameters->emplace_back("allow_data_loss", "true"); },
       "Restore a shard from a single replica, which may lack acknowledged lines");

@@ -84,6 +84,8 @@ void register_local_commands(CLI::App& cluster) {
   up.add_option("--sites", options->site_count, "Sites to group the machines into");
   add_port_option(up, "--base-port", options->base_port, "Port of node-0; the cluster uses 2 * nodes + 6 ports from it")
       ->default_str("3100");
+  // It keeps the machine's other users out. It is off because each client then needs a token and a certificate file.
+  // Use it on a shared machine, or to measure what a deployment costs. See journal/tls-records.md.
   up.add_flag("--secure", options->is_secured, "Use TLS and tokens, as on real machines");
   up.add_flag("--detach", options->detaches, "Return when every shard takes inserts, and leave the cluster running");
   add_duration_option(up, "--timeout", options->timeout, "How long to wait for that");

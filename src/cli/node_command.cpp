@@ -25,6 +25,8 @@ void add_identity_options(CLI::App& command, NodeOptions& options) {
   command.add_option("--data-dir", options.data_directory, "Directory of this node's replicas")->required();
   command.add_option("--machine", options.record.machine, "Failure domain of a joining node (default: host name)");
   command.add_option("--site", options.record.site, "Failure domain above the machine");
+  // It keeps clients' bodies and handshakes off the links and cores of writers, which doubled the modeled goodput in an
+  // overload. It is off because it needs further machines. Use it in a large cluster. See journal/byte-credits.md.
   command.add_flag("--gateway-only", options.record.is_gateway_only,
                    "A joining node serves clients and takes no replica");
 }
@@ -93,6 +95,7 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
                                         "Of the rows that a gateway sends to another site")
       ->check(CLI::IsMember({"none", "lz4", "zstd"}))
       ->default_str("lz4");
+  // ReplicaOptions::reproduces_merges explains why this is off.
   command.add_flag("--reproduce-merges", replica.reproduces_merges, "Repeat merges instead of fetching their results");
   add_duration_option(command, "--repair-after", options.repair.repair_after,
                       "Absence after which a machine's replicas move; 0 turns repair off");

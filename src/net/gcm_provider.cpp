@@ -244,6 +244,7 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*handle*/, const OSSL_DISPATCH*
   return 1;
 }
 
+// part/codec/simd.cpp explains WINTRAIL_DISABLE_AVX512.
 bool is_provider_useful() {
   return OPENSSL_version_major() == 3 && OPENSSL_version_minor() == 0 &&
          OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr) == 1 &&

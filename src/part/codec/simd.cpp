@@ -8,7 +8,8 @@ namespace {
 InstructionSet detect_instruction_set() {
 #if defined(__x86_64__)
   __builtin_cpu_init();
-  // Lets a machine with AVX-512 measure the kernels that most servers run. See journal/ingest-roofline.md.
+  // WINTRAIL_DISABLE_AVX512 lets a machine with AVX-512 run the kernels that other servers use. It is unset by default
+  // because those are slower. Set it only to measure or test them. See journal/ingest-roofline.md.
   const bool allows_avx512 = std::getenv("WINTRAIL_DISABLE_AVX512") == nullptr;  // NOLINT(concurrency-mt-unsafe)
   if (allows_avx512 && __builtin_cpu_supports("x86-64-v4") && __builtin_cpu_supports("avx512vbmi") &&
       __builtin_cpu_supports("avx512vbmi2")) {
