@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "common/result.h"
+#include "ingest/batch_decoder.h"
 #include "part/row_batch.h"
 #include "support/part_model.h"
 
@@ -27,6 +28,21 @@ void check_round_trip(const Rows& rows, std::string_view substring) {
   const BuiltPart merged = merge_in_memory(std::vector(2, build_block(rows)));
   WINTRAIL_CHECK(OpenPart(merged.bytes).read_all_rows() == compute_expected_rows(std::vector(2, rows)), "rows changed");
   check_search(merged.bytes, substring);
+}
+
+// recover-quarantine sends a row batch as the body of a request.
+void decode_as_recovered_rows(std::string body) {
+  static const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(2)});
+  InsertRequest request{.format = BodyFormat::kRecoveredRows,
+                        .body = std::move(body),
+                        .idempotency_key = "key",
+                        .format_version = kClusterFormatVersion};
+  const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 16); });
+  if (!batch) return;
+  for (const DecodedPiece& piece : batch->pieces) {
+    const KeyedRows rows{{}, piece.rows.encode_rows()};
+    build_part({&rows, 1}, 0);
+  }
 }
 
 Rows split_into_rows(std::string_view text) {
@@ -60,6 +76,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   WINTRAIL_CHECK(static_cast<bool>(status) == static_cast<bool>(part), "the two readers of a row batch disagree");
   if (part)
     WINTRAIL_CHECK(OpenPart(part->bytes).read_all_rows() == compute_expected_rows({&decoded, 1}), "rows changed");
+
+  for (const std::string& body : {text, batch, std::string(encode_batch(rows).get_view())})
+    decode_as_recovered_rows(body);
 
   // A piece table comes from the network too.
   BlockRows block{{hostile.rows}};
