@@ -93,6 +93,20 @@ TEST_F(QueryCreditsTest, ASaturatedEventLoopThrottlesEveryShapeOfTheFloodingHost
   EXPECT_EQ(other_host.start_delays.size(), 4000);
 }
 
+// The share of a host is measured in shard requests, not in queries.
+TEST_F(QueryCreditsTest, ASaturatedEventLoopStartsEveryQueryOfAHostThatSendsManyNarrowOnes) {
+  runtime.is_saturated = true;
+  QueryKind other_host{.host_hash = 1000, .request_count = 2};
+  for (int step = 0; step < 1000; ++step) {
+    start_queries(flood, 40);
+    start_queries(cheap, 10);
+    start_queries(other_host, 10);
+    runtime.run_for(10ms);
+  }
+  EXPECT_LT(cheap.start_delays.size(), 1000);
+  EXPECT_EQ(other_host.start_delays.size(), 10'000);
+}
+
 TEST_F(QueryCreditsTest, ThrottlingEndsWithTheFloodAlthoughTheLoopStaysSaturated) {
   runtime.is_saturated = true;
   for (int step = 0; step < 1500; ++step) {
