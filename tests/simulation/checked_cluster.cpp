@@ -84,6 +84,10 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
                 get_entry_type_name(entry.type), format_part_name(entry.part), fmt::join(entry.replicas, " "));
     count_event(fmt::format("entry {}", get_entry_type_name(entry.type)));
     if (is_checking_) tenant_checker_.check_entry(shard, encoded.point);
+    if (!get_options().tenant_retentions.empty()) {
+      if (!is_checking_) checker_.refresh_inventory();
+      tenant_checker_.record_entry(entry);
+    }
     if (entry.type == EntryType::kMaskRows && entry.retention) count_event("tenant expiry");
     if (is_checking_) deletion_checker_.check_entry(shard, encoded);
     if (is_checking_) object_checker_.check_entry(shard, encoded.point);

@@ -139,7 +139,7 @@ void FaultInjector::stop_faults() {
     MemoryFileSystem& disk = cluster_.get_disk(node);
     if (!disk.is_halted()) disk.resume_operations();
     disk.set_fault_hook({});
-    disk.set_capacity(std::nullopt);
+    free_disk(node);
     cluster_.set_work_delays(node, {});
     cluster_.set_wall_clock_offset(node, 0s);
     cluster_.resume_node(node);
@@ -293,7 +293,12 @@ void FaultInjector::fill_disk() {
   MemoryFileSystem& disk = cluster_.get_disk(node);
   disk.set_capacity(disk.get_used_bytes() +
                     random_.draw_index(2 * cluster_.get_options().replica.reserved_disk_bytes + 1));
-  undo_later([&disk] { disk.set_capacity(std::nullopt); });
+  undo_later([this, node] { free_disk(node); });
+}
+
+void FaultInjector::free_disk(NodeId node) {
+  cluster_.get_disk(node).set_capacity(std::nullopt);
+  cluster_.get_checker().record_freed_disk(node);
 }
 
 void FaultInjector::degrade_store() {

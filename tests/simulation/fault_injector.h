@@ -58,6 +58,7 @@ class FaultInjector {
   void delay_work();
   void fail_disk_operations();
   void fill_disk();
+  void free_disk(NodeId node);
   void degrade_store();
   void damage_store_values();
   void lose_quorum();

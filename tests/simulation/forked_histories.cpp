@@ -285,7 +285,7 @@ std::optional<std::string> ForkedHistories::find_changed_piece(const History& re
     const size_t count = pieces->count(id);
     const size_t expected_count = common_pieces_.count(id);
     if (count > expected_count || (count < expected_count && !may_expire &&
-                                   !cluster_.get_tenant_checker().may_expire(id) && !excused_pieces.contains(id)))
+                                   !cluster_.get_tenant_checker().may_have_expired(id) && !excused_pieces.contains(id)))
       return fmt::format("piece {} is visible {} times, but {} times before the give-ups", id, count, expected_count);
   }
   return std::nullopt;

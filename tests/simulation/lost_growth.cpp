@@ -97,7 +97,7 @@ std::optional<std::string> LostGrowth::find_problem(bool is_holder_given_up) {
   for (const NodeId node : cluster_.get_nodes())
     quarantined_pieces.merge(cluster_.get_checker().list_quarantined_pieces(node));
   const auto has_expired = [&](PieceId id) {
-    return !visible_pieces->contains(id) && cluster_.get_tenant_checker().may_expire(id);
+    return !visible_pieces->contains(id) && cluster_.get_tenant_checker().may_have_expired(id);
   };
   for (const PieceId id : common_pieces_) {
     if (visible_pieces->count(id) != 1 && !has_expired(id))

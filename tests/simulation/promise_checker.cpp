@@ -92,7 +92,8 @@ void PromiseChecker::check_shown_blocks(ShardId shard) {
   }
   for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
     block.showing_nodes &= ~excused_nodes;
-    for (const NodeId node : full_nodes_) {
+    for (const auto& [node, deadline] : full_disk_deadlines_) {
+      if (cluster_.get_time() > deadline) continue;
       if ((block.showing_nodes & ~block.part_holders & get_node_bit(node)) != 0 && may_free_copy(node, block))
         block.showing_nodes &= ~get_node_bit(node);
     }
@@ -482,10 +483,22 @@ void PromiseChecker::record_disk_loss(NodeId node) {
   }
 }
 
+void PromiseChecker::record_freed_disk(NodeId node) {
+  // A replica frees space every 3 s, by the result of its last fetch.
+  constexpr Duration kMaxReactionTime = 5s;
+  if (const auto entry = full_disk_deadlines_.find(node); entry != full_disk_deadlines_.end())
+    entry->second = std::min(entry->second, cluster_.get_time() + kMaxReactionTime);
+}
+
+bool PromiseChecker::may_have_lost_keys() const {
+  const ReplicaOptions& options = cluster_.get_options().replica;
+  return has_consent_ || options.retention < 1h || options.deduplication_time < 1h;
+}
+
 void PromiseChecker::record_repair() {
   check_quarantines();
   damaged_nodes_.clear();
-  full_nodes_.clear();
+  full_disk_deadlines_.clear();
   given_up_nodes_.clear();
   recoverable_blocks_.clear();
   for (ShardId shard; shard.value < shards_.size(); shard = shard + 1) {

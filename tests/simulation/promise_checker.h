@@ -69,15 +69,20 @@ class PromiseChecker {
   // Silent damage: the disk counts as holding everything, because its replicas may confirm what they cannot read.
   void record_disk_damage(NodeId node) { damaged_nodes_.insert(node); }
   bool is_damaged(NodeId node) const { return damaged_nodes_.contains(node); }
+  void record_full_disk(NodeId node) { full_disk_deadlines_[node] = kNoDeadline; }
+  void record_freed_disk(NodeId node);
+  // True if a shard may have forgotten a batch key that another still knows.
+  bool may_have_lost_keys() const;
   // Ends every excuse. Call this once the cluster has repaired itself.
   void record_repair();
 
   const DiskInventory& get_inventory() const { return inventory_; }
+  // For rounds without checks.
+  void refresh_inventory() { inventory_.refresh_disks(); }
   const std::set<NodeId>& get_given_up_nodes() const { return given_up_nodes_; }
 
   // For the DeletionChecker. From here on, merges and recovered blocks may leave the piece out.
   void record_deletion_attempt(PieceId id) { deletable_pieces_.insert(id); }
-  void record_full_disk(NodeId node) { full_nodes_.insert(node); }
   bool may_be_deleted(PieceId id) const { return deletable_pieces_.contains(id); }
   // True if an acknowledged block holds the piece.
   bool is_protected(PieceId id) {
@@ -130,8 +135,8 @@ class PromiseChecker {
   std::set<PieceId> deletable_pieces_;
   std::set<NodeId> damaged_nodes_;
   std::set<NodeId> given_up_nodes_;
-  // Those whose disk has been full since the last repair.
-  std::set<NodeId> full_nodes_;
+  // Until when each node may act on a write that its full disk has refused.
+  std::map<NodeId, TimePoint> full_disk_deadlines_;
   // The operator has given up a node or begun a recover-quarantine, in this round or an earlier one.
   bool has_consent_ = false;
   // The acknowledged blocks that each given-up node must recover.

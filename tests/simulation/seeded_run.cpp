@@ -400,6 +400,9 @@ class SeededRun {
       if (receipt) break;
       const bool is_final = receipt.get_error().code == ErrorCode::kRetryIncomplete;
       if (is_final) cluster_.count_event("incomplete retry");
+      if (is_final && !cluster_.get_checker().may_have_lost_keys())
+        cluster_.get_checker().report_violation(
+            "P3: the retry of piece {} is refused for good, although no key was lost", pieces.front().id);
       if (is_final || !is_persistent) co_return;
       co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, backoff));
     }

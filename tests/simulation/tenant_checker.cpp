@@ -1,6 +1,5 @@
 #include "simulation/tenant_checker.h"
 
-#include "replica/removal/mask_cache.h"
 #include "replica/removal/retention_admin.h"
 #include "replica/usage/usage_messages.h"
 
@@ -21,6 +20,13 @@ Task<Result<bool>> run_command(RetentionChange change, NodeProcess& process) {
 uint64_t find_logged_version(const ModelEntry* entry) {
   while (entry != nullptr && entry->entry.type != EntryType::kSetRetention) entry = entry->previous;
   return entry != nullptr ? entry->entry.retention->version : 0;
+}
+
+std::vector<PieceId> list_masked_pieces(std::string_view file_contents, const RowMask& mask) {
+  std::vector<PieceId> pieces;
+  std::ranges::set_difference(read_part_pieces(file_contents), read_part_pieces(file_contents, &mask),
+                              std::back_inserter(pieces));
+  return pieces;
 }
 
 struct ShardReport {
@@ -65,11 +71,28 @@ Task<Status> TenantChecker::set_retention(NodeId node, std::string tenant, std::
   co_return Ok{};
 }
 
-bool TenantChecker::may_expire(PieceId id) const {
-  const auto owner = owners_.find(id);
-  return std::ranges::any_of(bounds_, [&](const auto& bound) {
-    return bound.second.lowest < 1h && (owner == owners_.end() || owner->second.tenant == bound.first);
-  });
+bool TenantChecker::may_have_expired(PieceId id) const {
+  const auto tenant = masked_piece_tenants_.find(id);
+  return tenant != masked_piece_tenants_.end() && bounds_.contains(tenant->second) &&
+         bounds_.at(tenant->second).lowest < 1h;
+}
+
+void TenantChecker::record_entry(const LogEntry& entry) {
+  if (entry.part.summary.byte_count > 0) logged_parts_[entry.part.id] = entry.part;
+  if (entry.type != EntryType::kMaskRows || !entry.retention) return;
+  // An append may arrive after the disks that held its file were replaced. No replica can then apply the masks.
+  if (promises_.get_inventory().find_written_part(entry.part.summary.checksum) == nullptr) return;
+  const MaskFile masks = read_masks(entry);
+  for (const MaskChange& change : entry.deletion->changes) {
+    const std::string& contents = get_contents(logged_parts_.at(change.part_id));
+    const auto owners = read_piece_owners(contents);
+    for (const PieceId id : list_masked_pieces(contents, masks.at(change.part_id)))
+      masked_piece_tenants_[id] = owners.at(id).tenant;
+  }
+}
+
+MaskFile TenantChecker::read_masks(const LogEntry& entry) const {
+  return decode_value<MaskFile>(std::string_view(get_contents(entry.part)).substr(1));
 }
 
 const std::string& TenantChecker::get_contents(const LoggedPart& part) const {
@@ -108,12 +131,10 @@ void TenantChecker::check_expiry(PieceId id, const ModelBlock& block) {
 }
 
 void TenantChecker::check_masks(ShardId shard, const ModelEntry& added) {
-  const auto masks = decode_value<MaskFile>(std::string_view(get_contents(added.entry.part)).substr(1));
+  const MaskFile masks = read_masks(added.entry);
   for (const MaskChange& change : added.entry.deletion->changes) {
     const std::string& contents = get_contents(promises_.get_model(shard).find_part(change.part_id).front().part);
-    std::vector<PieceId> masked_pieces;
-    std::ranges::set_difference(read_part_pieces(contents), read_part_pieces(contents, &masks.at(change.part_id)),
-                                std::back_inserter(masked_pieces));
+    const std::vector<PieceId> masked_pieces = list_masked_pieces(contents, masks.at(change.part_id));
     for (const ModelBlock* block = added.last_block; block != nullptr; block = block->previous) {
       if (!change.blocks.contains({block->number, block->number})) continue;
       for (const PieceId id : block->pieces) {

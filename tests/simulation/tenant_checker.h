@@ -1,6 +1,7 @@
 // Changes the retentions of tenants, and judges their expiry and their usage.
 #pragma once
 
+#include "replica/removal/mask_cache.h"
 #include "simulation/promise_checker.h"
 
 namespace wintrail {
@@ -15,8 +16,11 @@ class TenantChecker {
   void record_give_up() { has_given_up_ = true; }
   // True once an entry that check_entry has accepted masks the piece.
   bool has_expired(PieceId id) const { return expired_pieces_.contains(id); }
-  // For rounds without checks: true unless the piece's tenant has never had a short retention.
-  bool may_expire(PieceId id) const;
+  // For rounds without checks: true if an expiry has masked the piece, and its tenant has had a short retention.
+  bool may_have_expired(PieceId id) const;
+
+  // Call this for every entry, also without checks, once the inventory is current.
+  void record_entry(const LogEntry& entry);
 
   // No entry expires a row before its tenant's retention, and an insert counts exactly its own rows.
   void check_entry(ShardId shard, ChainPoint point);
@@ -34,6 +38,7 @@ class TenantChecker {
 
   RetentionBound& get_bound(const std::string& tenant);
   const std::string& get_contents(const LoggedPart& part) const;
+  MaskFile read_masks(const LogEntry& entry) const;
   const PieceOwner& get_owner(PieceId id, const ModelBlock& block);
   void check_expiry(PieceId id, const ModelBlock& block);
   void check_masks(ShardId shard, const ModelEntry& added);
@@ -44,6 +49,9 @@ class TenantChecker {
   std::map<std::string, RetentionBound> bounds_;
   std::map<PieceId, PieceOwner> owners_;
   std::set<PieceId> expired_pieces_;
+  std::map<PartId, LoggedPart> logged_parts_;
+  // The tenant of each piece that an expiry has masked, on any fork.
+  std::map<PieceId, std::string> masked_piece_tenants_;
   bool has_given_up_ = false;
 };
 
