@@ -56,6 +56,21 @@ Refusing at once later cost one simulated request 3.0 s, a second of it for `Ret
 On separate machines, a query flood then demoted one of two gateways, because its loop never slept, and the other got every client: inserts took 25 s.
 A demotion now needs two fast gateways.
 
+## A gateway with a slow link
+
+When 2M lines/s began on 87 idle machines, acknowledgements took up to 43 s for 100 s. Of the twelve gateways, we examined four, and only one had refused inserts. Other tenants took 2.2 of its 4 cores,
+so its pings were late, and its link window stayed at the minimum of 128 KiB. The guaranteed rate was zero, because no traffic had flowed unthrottled yet. Its event loop used a quarter of a core and was prompt, so it never demoted itself.
+
+| Option | Verdict |
+|---|---|
+| Let the guaranteed rate rise to the throttled throughput | Not built. With its headroom of a quarter, it would grow beyond a link that is really full. |
+| Count the time since the link's queue was last empty | Not built. A long export would demote a gateway whose uploads do not wait. |
+| **Count the age of the oldest upload that waits for link credit as the gateway's delay** | Chosen. The comparison with the other gateways is unchanged. |
+
+In the simulator's `slow-gateway-link`, one gateway's packets are 60 ms late when uploads of 500 kB begin. Before, the longest acknowledgement was 20 s, and 110 inserts had no response at the end. Now the gateway
+demotes itself after 1.4 s, the longest takes 5.6 s, and the limits hold from the sixth second on. The 5.6 s are uploads that already waited at the demotion: they are refused after 3.5 s and repeated a second later.
+Ending their wait early would need them to queue again, which changes their order under overload. The change has not run on separate machines.
+
 ## The store's leader
 
 | Option | Verdict |

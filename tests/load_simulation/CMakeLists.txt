@@ -8,6 +8,8 @@ endforeach()
 # A third of the cluster reaches a fifth more goodput, which would hide a miss.
 add_test(NAME load_simulation_new-agents-full-size COMMAND wintrail-load-simulator new-agents)
 add_test(NAME load_simulation_slow-gateway COMMAND wintrail-load-simulator slow-gateway --shrink 2 --dedicated-gateways)
+add_test(NAME load_simulation_slow-gateway-link
+         COMMAND wintrail-load-simulator slow-gateway-link --shrink 2 --dedicated-gateways)
 add_test(NAME load_simulation_slow-writers
          COMMAND wintrail-load-simulator slow-writers --shrink 5 --queries 5 --dedicated-gateways)
 # With groups of one shard, a third of the storm still exceeds the link of its writer.

@@ -185,6 +185,17 @@ void run_slow_gateway(LoadScenario& scenario) {
   scenario.run_phase("after", 2s, kNormalLimits);
 }
 
+// Uploads begin while one gateway's packets are late, so that its link admits few of them. Its event loop stays prompt.
+void run_slow_gateway_link(LoadScenario& scenario) {
+  scenario.get_cluster().get_gateway(0).runtime.get_machine().added_link_delay = 60ms;
+  scenario.start_clients({.client_count = scenario.get_options().agent_count / 8,
+                          .batch_bytes = 4 * LoadScenario::kAgentBatchBytes,
+                          .is_ordinary = true});
+  // An upload that waits when the gateway demotes itself is refused after 3.5 s, and repeated a second later.
+  scenario.run_phase("late packets", 6s, {.insert_maximum = 6s});
+  scenario.run_phase("  continued", kOverloadTime, {.insert_p99 = 1200ms, .insert_maximum = 2500ms});
+}
+
 // Stamps log messages with the seconds of the --timeline.
 class VirtualTimeFormatter final : public spdlog::formatter {
  public:
@@ -213,6 +224,7 @@ int run_load_simulator(int argument_count, char** arguments) {
       {"query-flood", run_query_flood},
       {"slow-store", run_slow_store},
       {"slow-gateway", run_slow_gateway},
+      {"slow-gateway-link", run_slow_gateway_link},
       {"bad-machines", run_bad_machines},
       {"slow-network", run_slow_network},
       {"burst-and-storm", run_burst_and_storm},
