@@ -9,8 +9,8 @@ import shutil
 import pytest
 
 # A worker runs whole files, so one of several minutes that started last would leave the other workers idle.
-SLOW_FILE_PATTERNS = ["faults/test_*_scenarios.py", "faults/test_random_faults.py", "cluster/test_backup.py",
-                      "cluster/test_coordinators.py", "cluster/test_diverged_store.py",
+SLOW_FILE_PATTERNS = ["faults/test_*_scenarios.py", "faults/test_random_faults.py", "faults/test_soak.py",
+                      "cluster/test_backup.py", "cluster/test_coordinators.py", "cluster/test_diverged_store.py",
                       "cluster/test_store_recovery.py", "cluster/test_tail_completeness.py", "ui/test_outages.py",
                       "ui/test_sessions.py"]
 

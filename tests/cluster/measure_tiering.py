@@ -22,7 +22,8 @@ from pathlib import Path
 from delaying_relay import run_relay
 from local_cluster import WINTRAIL
 from operated_cluster import NODES, OperatedCluster
-from s3_server import run_s3_server
+from harness.s3_server import run_s3_server
+from seaweedfs import require_seaweedfs
 
 DAY_SECONDS = 86400
 END_TIME = int(time.time()) // 3600 * 3600 - DAY_SECONDS
@@ -141,7 +142,7 @@ def main():
     parser.add_argument("--rounds", type=int, default=2, help="of four runs each")
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory, run_s3_server(Path(directory)) as server:
+    with tempfile.TemporaryDirectory() as directory, run_s3_server(require_seaweedfs(), Path(directory)) as server:
         with run_relay(server.url) as relay:
             flags = ["--part-interval", "10ms", "--max-part-size", "1", "--object-cache", "0", "--scrub-bandwidth", "0"]
             cluster = OperatedCluster(Path(directory, "data"), 19560, ["--shards", 1, "--shards-per-group", 1], flags)

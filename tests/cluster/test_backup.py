@@ -15,7 +15,8 @@ import pytest
 from deployed_cluster import make_deployment
 from local_cluster import TIMEOUT_SECONDS, wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
-from s3_server import run_s3_server
+from harness.s3_server import run_s3_server
+from seaweedfs import require_seaweedfs
 
 BASE_PORT, RESTORED_BASE_PORT, LOADED_BASE_PORT, DEPLOYMENT_BASE_PORT = 8800, 8820, 8840, 8860
 SHARD_OPTIONS = ["--shards", 4, "--shards-per-group", 2]
@@ -96,7 +97,7 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def s3_server(cluster, tmp_path_factory):
-    with run_s3_server(tmp_path_factory.mktemp("s3")) as server:
+    with run_s3_server(require_seaweedfs(), tmp_path_factory.mktemp("s3")) as server:
         cluster.environment |= server.environment
         yield server
 

@@ -11,7 +11,8 @@ from known_bugs import expect_known_bug, known_bug
 from local_cluster import wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 from s3_proxy import run_s3_proxy
-from s3_server import ACCESS_KEY, SECRET_KEY, run_s3_server
+from harness.s3_server import ACCESS_KEY, SECRET_KEY, run_s3_server
+from seaweedfs import require_seaweedfs
 
 S3_BASE_PORT, DIRECTORY_BASE_PORT, RESTORED_BASE_PORT = 19500, 19520, 19540
 OPTIONS = ["--shards", 2, "--shards-per-group", 2]
@@ -83,7 +84,7 @@ def write_credentials(path, secret_key):
 
 @pytest.fixture(scope="module")
 def proxy(tmp_path_factory):
-    with run_s3_server(tmp_path_factory.mktemp("s3")) as server, run_s3_proxy(server.url) as proxy:
+    with run_s3_server(require_seaweedfs(), tmp_path_factory.mktemp("s3")) as server, run_s3_proxy(server.url) as proxy:
         yield proxy
 
 

@@ -202,3 +202,18 @@ class Deployment(SimulatedCluster):
         self._recorder.expect_at_most(promise, "seconds until the cluster is healthy", seconds, 60)
         if seconds > 60:
             raise RuntimeError(f"not healthy after 60 s: {self.run_client('status').stdout} {self.get_store_members()}")
+
+    def wait_for_temporary_voters(self, absent_index: int) -> list[list[int]]:
+        """Returns the machine indexes of the voters of each shard of the node, with the temporary replica last."""
+        name = f"node-{absent_index}"
+        voters: list[list[int]] = []
+
+        def has_temporary_voters() -> bool:
+            shards = self.client.get_status([self.get_url((absent_index + 1) % 3)], timeout=5).get("shards", [])
+            affected = [shard for shard in shards if name in [shard["absent"], *shard["placement"]]]
+            voters[:] = [[int(node.removeprefix("node-")) for node in shard["placement"]] for shard in affected]
+            return bool(affected) and all(replica.get("voting") for shard in affected for replica in shard["replicas"])
+
+        self._recorder.expect_at_most("OP11", f"seconds until each shard of {name} has three voters",
+                                      poll_until(has_temporary_voters, 30), 30)
+        return voters

@@ -4,8 +4,6 @@ import signal
 import time
 from typing import Callable
 
-from harness import poll_until
-
 from .deployment import COORDINATORS
 from .scenario import TENANTS, Environment, FaultRun, register_faults, register_on_request
 from .scenarios_backup import check_backup, start_backup
@@ -18,7 +16,6 @@ _register_with_deletions = register_faults("OP11 DEL1", machine_count=5, node_fl
 
 
 def _make_node_absent(run: FaultRun, index: int) -> list[list[int]]:
-    """Returns the machine indexes of the voters of each shard of the node, with the temporary replica last."""
     cluster, name = run.cluster, f"node-{index}"
     choice = run.generator.randrange(3)
     if choice == 0:
@@ -27,17 +24,7 @@ def _make_node_absent(run: FaultRun, index: int) -> list[list[int]]:
         cluster.kill(name)
     else:
         cluster.disconnect(index, list(range(len(cluster.machines))))
-    voters: list[list[int]] = []
-
-    def has_temporary_voters() -> bool:
-        shards = cluster.client.get_status([cluster.get_url((index + 1) % 3)], timeout=5).get("shards", [])
-        affected = [shard for shard in shards if name in [shard["absent"], *shard["placement"]]]
-        voters[:] = [[int(node.removeprefix("node-")) for node in shard["placement"]] for shard in affected]
-        return bool(affected) and all(replica.get("voting") for shard in affected for replica in shard["replicas"])
-
-    run.recorder.expect_at_most("OP11", f"seconds until each shard of {name} has three voters",
-                                poll_until(has_temporary_voters, 30), 30)
-    return voters
+    return cluster.wait_for_temporary_voters(index)
 
 
 def _restore_machines(run: FaultRun) -> None:

@@ -17,8 +17,13 @@ def read_process_status(pid: int | str) -> list[str]:
     return [] if state in "ZX" and thread_count <= 1 else fields
 
 
+def list_group_pids(group_id: int) -> list[int]:
+    return [int(path.name) for path in Path("/proc").glob("[0-9]*")
+            if read_process_status(path.name)[2:3] == [str(group_id)]]
+
+
 def is_group_running(group_id: int) -> bool:
-    return any(read_process_status(path.name)[2:3] == [str(group_id)] for path in Path("/proc").glob("[0-9]*"))
+    return bool(list_group_pids(group_id))
 
 
 def has_signal_handler(pid: int, signal_number: int) -> bool:

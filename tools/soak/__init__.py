@@ -1,0 +1,1 @@
+"""Runs a small cluster under faults while its lines are tiered, expired and deleted many times over."""
