@@ -1,6 +1,6 @@
-# A repair of the cluster map forgets a move's target
+# A repair of the cluster map forgot a move's target
 
-Open. Seed 22292 of an earlier simulator failed with "shard 0 has an unfinished move". The seed has other faults now, and passes. The cause below is from its trace and from the code, which is unchanged;
+Fixed. Seed 22292 of an earlier simulator failed with "shard 0 has an unfinished move". The seed has other faults now, and passes. The cause below is from its trace and from the code;
 the trace does not print `incoming_replica`.
 
 **Cause.**
@@ -13,6 +13,7 @@ the trace does not print `incoming_replica`.
 A shard that is moving can start a move only off its `incoming_replica` (`PlacementPlanner::can_start_move`, `plan_redirections`, `start_move`). So nothing redirects the move, and it waits for node 3.
 The three logged replicas stayed active, and no line was lost.
 
-**Possible fix, not tried.** The repair could keep an `incoming_replica` that the log still lacks, but the other joining node can die as well. So `incoming_replica` should pass to the next placed node that the log lacks once it has joined.
+**Fix.** The repair could have kept an `incoming_replica` that the log still lacks, but the other joining node can die as well. So a map now counts as behind the log whenever its `incoming_replica` is not the node that the log's next change adds (`find_joining_node`).
+The existing repair then passes the role on, once the first node has joined.
 
-**Test.** None.
+**Test.** `MoveToADeadTargetIsRedirectedAfterARepairOfTheMap` starts from the map of step 2. Without the fix, it ends with the seed's "shard 0 has an unfinished move".

@@ -766,6 +766,21 @@ TEST_F(SupersededReplicas, ReplicaReturnsToItsSourceWhenTheTargetDies) {
   expect_convergence(kNodeD);
 }
 
+// The log has followed a reverted move from D to A, and the map has since started a move from B to E.
+TEST_F(SupersededReplicas, MoveToADeadTargetIsRedirectedAfterARepairOfTheMap) {
+  constexpr NodeId kDeadNode{4};
+  options.node_count = 5;
+  options.repair = {.repair_after = 6s, .temporary_replica_after = 0s};
+  start_cluster();
+  insert_pieces(kNodeA, 5);
+  cluster->kill_node(kDeadNode);
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [&](ClusterMap& map) {
+    map.shards[0] = {
+        .replicas = {kNodeD, kDeadNode, kNodeC}, .retiring_replicas = {kNodeB}, .incoming_replica = kDeadNode};
+  })));
+  expect_convergence(kDeadNode);
+}
+
 TEST_F(SupersededReplicas, NodeThatNeverStartedAfterTheBootstrapCanBeGivenUp) {
   cluster.emplace(options);
   cluster->kill_node(kNodeC);

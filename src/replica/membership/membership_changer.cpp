@@ -22,12 +22,20 @@ ReplicaSet list_unplaced_replicas(const ClusterMap& map, ShardId shard, const Sh
   return nodes;
 }
 
+// The node that the log's next change adds. The log and `placement` must differ in their replicas.
+NodeId find_joining_node(const ShardPlacement& placement, const ShardState& state) {
+  return *std::ranges::find_if(placement.replicas, [&](NodeId node) { return !contains_node(state.replicas, node); });
+}
+
 // True if the log has followed a version of the map that `map` does not descend from. A store that was wiped or rolled
 // back can take the only copy of that version with it.
 bool is_map_behind_log(const ClusterMap& map, ShardId shard, const ShardState& state) {
   if (shard.value >= map.shards.size()) return false;
-  if (have_same_nodes(map.shards.at(shard.value).replicas, state.replicas)) return map.version < state.map_version;
-  return map.version <= state.map_version || !list_unplaced_replicas(map, shard, state).empty();
+  const ShardPlacement& placement = map.shards.at(shard.value);
+  if (have_same_nodes(placement.replicas, state.replicas)) return map.version < state.map_version;
+  // A repair can leave the log two moves away. Only the move to the incoming replica can be redirected if it stalls.
+  return map.version <= state.map_version || !list_unplaced_replicas(map, shard, state).empty() ||
+         (placement.is_moving() && placement.incoming_replica != find_joining_node(placement, state));
 }
 
 // Only a process that has seen the raise appends it. Every replica runs at that time.
@@ -87,13 +95,14 @@ Task<> MembershipChanger::repair_map() {
         if (!is_map_behind_log(map, shard, logged)) return;
         map.version = std::max(map.version, logged.map_version + 1);
         ShardPlacement& placement = map.shards.at(shard.value);
-        for (const NodeId node : list_unplaced_replicas(map, shard, logged)) {
-          // The log may be more than one move away, and only a permanent move can follow it.
-          placement.absent_replica.reset();
-          placement.retiring_replicas.push_back(node);
-          placement.incoming_replica = *std::ranges::find_if(
-              placement.replicas, [&](NodeId placed) { return !contains_node(logged.replicas, placed); });
-        }
+        if (have_same_nodes(placement.replicas, logged.replicas)) return;
+        const ReplicaSet unplaced_nodes = list_unplaced_replicas(map, shard, logged);
+        const NodeId joining_node = find_joining_node(placement, logged);
+        if (unplaced_nodes.empty() && (!placement.is_moving() || placement.incoming_replica == joining_node)) return;
+        // The log may be more than one move away, and only a permanent move can follow it.
+        placement.absent_replica.reset();
+        std::ranges::copy(unplaced_nodes, std::back_inserter(placement.retiring_replicas));
+        placement.incoming_replica = joining_node;
       });
   if (!status) spdlog::warn("shard {}: cannot repair the cluster map: {}", core_.shard, status.get_error().message);
 }
