@@ -54,6 +54,20 @@ class ShardStart : public Scenario {
   }
 };
 
+TEST_F(ShardStart, NodeThatReadsTheMapDuringTheBootstrapAsksForNoRestore) {
+  cluster.emplace(options);
+  StoreImage image = cluster->get_store().get_image();
+  std::erase_if(image, [](const auto& pair) { return pair.first.ends_with("/000000"); });
+  cluster->get_store().restore_image(image, 0s);
+  cluster->run_for(5s);
+  EXPECT_FALSE(get_status(kNodeA).needs_restore);
+  // The bootstrap was interrupted.
+  cluster->run_for(15s);
+  EXPECT_TRUE(get_status(kNodeA).needs_restore);
+  ASSERT_TRUE(cluster->run_call(initialize_cluster(cluster->get_store(), cluster->get_initial_map())));
+  expect_convergence();
+}
+
 TEST_F(ShardStart, RestoreLeavesAShardWhoseNodesHaveNotOpenedIt) {
   add_unstarted_shard();
   EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));

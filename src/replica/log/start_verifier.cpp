@@ -15,6 +15,8 @@ constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kPeerTimeout = 1s;
 constexpr Duration kCheckpointTimeout = 5s;
 constexpr Duration kSaveTimeout = 30s;
+// A bootstrap writes the cluster map first, and then the logs, in a transaction for every few shards.
+constexpr Duration kBootstrapTimeout = 15s;
 // A delayed write can replace the evidence with that of an earlier incarnation, so it is recorded again, ever less
 // often.
 constexpr Duration kMinEvidenceCheckDelay = 5s;
@@ -40,7 +42,8 @@ StartVerifier::StartVerifier(NodeContext& context, ShardLog& log, LogFollower& f
       log_(log),
       follower_(follower),
       store_(context.store, log.get_shard()),
-      run_id_(context.runtime.draw_random() | 1) {}
+      run_id_(context.runtime.draw_random() | 1),
+      creation_time_(context.get_time()) {}
 
 void StartVerifier::start_verifying(EpochPosition retirement, ShardRecovery& recovery) {
   recovery_ = &recovery;
@@ -306,6 +309,8 @@ Task<Status> StartVerifier::install_genesis() {
   // A log that was restored from a backup has no genesis.
   if (!*genesis && !co_await check_seeded(store_, context_.directory.get_map(), log_.get_shard()))
     co_return make_error(ErrorCode::kConflict, "the store's log of shard {} starts at a backup", log_.get_shard());
+  if (!*genesis && !context_.directory.get_loaded_map() && context_.get_time() < creation_time_ + kBootstrapTimeout)
+    co_return make_error(ErrorCode::kReplicaStarting, "the store has no log of shard {} yet", log_.get_shard());
   if (!*genesis) co_return follower_.record_store_mismatch("it is missing");
   // restore-log may have started an epoch before the shard's first start, from a log that has been lost since.
   const auto slice = co_await store_.read_entries_after(Position(0));

@@ -68,6 +68,7 @@ class StartVerifier {
   LogStore store_;
   EpochPosition retirement_;
   uint64_t run_id_;
+  TimePoint creation_time_;
   ReplicaSet recorded_replicas_;
   ReplicaSet awaited_nodes_;
   bool lacks_evidence_ = false;
