@@ -5,6 +5,8 @@
 #include "ingest/omitted_rows.h"
 #include "ingest/piece_splitter.h"
 
+#include "ingest/retry_refusal.h"
+
 namespace wintrail {
 namespace {
 
@@ -112,7 +114,7 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
     status = co_await split_batch(batch, {});
   }
   // An earlier attempt may have stored every row, so no client may take this one for a refusal.
-  may_have_stored |= status.get_error().code == ErrorCode::kRetryTooOld;
+  may_have_stored |= is_retry_refusal(status.get_error());
   co_return Error{status.get_error().code, status.get_error().message, may_have_stored};
 }
 

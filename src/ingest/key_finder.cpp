@@ -2,6 +2,8 @@
 
 #include "replica/insert/insert_messages.h"
 
+#include "ingest/retry_refusal.h"
+
 namespace wintrail {
 namespace {
 
@@ -67,7 +69,7 @@ Task<Status> KeyFinder::store_position(KeyLookup lookup, TimePoint deadline, std
         position = result->position;
         co_return Ok{};
       }
-      if (result && result->error->code == ErrorCode::kRetryTooOld) co_return *result->error;
+      if (result && is_retry_refusal(*result->error)) co_return *result->error;
       if (result) last_error = result->error->message;
       if (runtime.get_time() >= deadline) {
         co_return make_error(ErrorCode::kNotEnoughReplicas,

@@ -8,6 +8,8 @@
 
 #include "replica/replica_status.h"
 
+#include "ingest/retry_refusal.h"
+
 namespace wintrail {
 namespace {
 
@@ -263,7 +265,7 @@ class PieceSender::Delivery final : public AttemptObserver {
       final_error_ = std::make_unique<Error>(error);
       deadline_ = runtime_.get_time();
     }
-    if (error.code == ErrorCode::kRetryTooOld && !final_error_) final_error_ = std::make_unique<Error>(error);
+    if (is_retry_refusal(error) && !final_error_) final_error_ = std::make_unique<Error>(error);
     // Another replica would only add to the overload. An earlier attempt may have succeeded, though.
     if (error.code == ErrorCode::kOverloaded && !retry.may_be_stored && !final_error_) {
       final_error_ = std::make_unique<Error>(make_shard_error(retry.shard, &error));

@@ -1,6 +1,7 @@
 #include "common/result.h"
 #include "common/time.h"
 #include "part/codec/radix_sort.h"
+#include "part/empty_part.h"
 #include "part/part.h"
 #include "part/part_writer.h"
 #include "part/row_batch_format.h"
@@ -394,9 +395,11 @@ BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::option
   return {summary, share_bytes(writer.take_bytes())};
 }
 
-BuiltPart build_empty_part(uint32_t block_count, int64_t window_end_ns, uint64_t salt) {
+BuiltPart build_empty_part(uint32_t block_count, std::span<const BlockKeys> block_keys, int64_t window_end_ns,
+                           uint64_t salt) {
   columnar::PartWriter writer(nullptr, salt, columnar::kBuildOptions);
-  writer.begin_batch_keys();
+  columnar::BatchKeyWriter& key_writer = writer.begin_batch_keys();
+  for (const BlockKeys& block : block_keys) key_writer.add_block(block);
   const PartSummary summary = writer.finish(block_count, window_end_ns);
   return {summary, share_bytes(writer.take_bytes())};
 }

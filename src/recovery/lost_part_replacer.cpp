@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "part/empty_part.h"
 #include "shard_state/lost_parts.h"
 
 namespace wintrail {
@@ -12,7 +13,8 @@ constexpr Duration kRetryDelay = 2s;
 
 }  // namespace
 
-LostPartReplacer::LostPartReplacer(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
+LostPartReplacer::LostPartReplacer(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
+    : core_(core), quorum_(quorum), deduplicator_(deduplicator) {
   tasks_.spawn_task(replace_parts());
 }
 
@@ -94,11 +96,13 @@ Task<Status> LostPartReplacer::replace_part(LoggedPart lost) {
   NodeContext& context = core_.context;
   if (const Status status = co_await check_object_loss(lost); !status) co_return status;
   if (const Status status = co_await check_other_holders(lost.blocks); !status) co_return status;
+  auto loss_keys = co_await deduplicator_.read_loss_keys(lost);
+  if (!loss_keys) co_return loss_keys.get_error();
   const PartId id(context.runtime.draw_random());
-  const auto built =
-      co_await run_work(context.runtime, WorkClass::kTransfer,
-                        std::bind_front(build_empty_part, lost.blocks.last.value + 1 - lost.blocks.first.value,
-                                        lost.min_insert_time_ns, id.value));
+  const auto built = co_await run_work(context.runtime, WorkClass::kTransfer, [lost, id, keys = std::move(*loss_keys)] {
+    return build_empty_part(lost.blocks.last.value + 1 - lost.blocks.first.value, keys, lost.min_insert_time_ns,
+                            id.value);
+  });
   if (!built) co_return built.get_error();
   Proposal proposal{describe_empty_replacement(lost, id, built->summary), built->bytes};
   if (const Status status = co_await quorum_.stage_part(proposal, context.get_time() + kStageTimeout); !status)

@@ -2,6 +2,7 @@
 // BranchRecovery handles any copy that turns up. Both sides are here.
 #pragma once
 
+#include "replica/insert/deduplicator.h"
 #include "replica/quorum.h"
 
 namespace wintrail {
@@ -18,7 +19,7 @@ struct CheckLostPartRequest {
 
 class LostPartReplacer {
  public:
-  LostPartReplacer(ShardCore& core, Quorum& quorum);
+  LostPartReplacer(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
 
   Task<Result<bool>> serve_check(NodeId sender, CheckLostPartRequest request);
 
@@ -32,6 +33,7 @@ class LostPartReplacer {
 
   ShardCore& core_;
   Quorum& quorum_;
+  Deduplicator& deduplicator_;
   TaskScope tasks_;
 };
 

@@ -22,7 +22,7 @@ class ShardComponents final : public ShardRecovery {
         quarantine_(quarantine),
         comparison_(core),
         branch_recovery_(core, quorum, deduplicator, comparison_, quarantine),
-        lost_part_replacer_(core, quorum),
+        lost_part_replacer_(core, quorum, deduplicator),
         deletion_replay_(core, quorum, snapshots, comparison_, quarantine) {}
 
   Task<std::optional<BranchPoint>> locate_branch(const LogChain& kept) override {

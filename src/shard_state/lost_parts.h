@@ -12,6 +12,11 @@ inline bool is_loss_accepted(const ShardState& state, BlockRange blocks) {
   });
 }
 
+// True if a retry of one of the batches of `part` may have lines that a deletion has removed.
+inline bool may_have_deleted_lines(const ShardState& state, const LoggedPart& part) {
+  return part.get_deleted_row_count() > 0 && !state.deletion_log.deletions.empty();
+}
+
 inline bool is_inside_lost_part(const ShardState& state, BlockRange blocks) {
   return std::ranges::any_of(state.lost_parts, [&](const LoggedPart& lost) { return lost.blocks.contains(blocks); });
 }

@@ -108,7 +108,8 @@ auto erase_target_parts(ShardState& state, BlockRange range) {
 void mark_deletion_guards(ShardState& state, BlockRange range) {
   for (auto& [key, renewed] : state.renewed_keys) {
     const BlockRange block{renewed.block, renewed.block};
-    if (!range.contains(block) || find_lost_part(state, renewed.block) != nullptr) continue;
+    const LoggedPart* const lost = find_lost_part(state, renewed.block);
+    if (!range.contains(block) || (lost != nullptr && !may_have_deleted_lines(state, *lost))) continue;
     renewed.guards_deletion = std::ranges::any_of(find_target_parts(state, block), &LoggedPart::get_deleted_row_count);
   }
 }

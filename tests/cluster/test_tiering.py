@@ -7,7 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 from s3_proxy import run_s3_proxy
@@ -195,7 +194,6 @@ def test_local_bytes_of_each_shard_are_under_a_fifth_of_its_remote_bytes(tmp_pat
         assert all(0 < 5 * shard["bytes"] < shard["remote_bytes"] for shard in shards), shards
 
 
-@known_bug("ReplaceLostPart drops the part's batch keys, so a retry stores the batch with its deleted lines")
 def test_retry_after_a_lost_object_is_given_up_stores_no_deleted_line(tmp_path):
     def send_batch():
         lines = [{"timestamp": START_TIME, "service": "api", "message": message} for message in ["kept", "deleted"]]
@@ -224,9 +222,9 @@ def test_retry_after_a_lost_object_is_given_up_stores_no_deleted_line(tmp_path):
         wait_until(has_given_up_object, "the lost part is replaced")
         assert count_lines("{}") == 0
         wait_until(lambda: send_batch().status != 503, "the retry has a final result")
-        deleted_line_count = count_lines('{} |= "deleted"')
-        with expect_known_bug():
-            assert deleted_line_count == 0
+        response = send_batch()
+        assert (response.status, response.parse_json()["error"]["code"]) == (409, "retry_incomplete")
+        assert count_lines('{} |= "deleted"') == 0
 
 
 def test_deletion_backup_repair_restore_and_retention_with_a_directory(tmp_path):

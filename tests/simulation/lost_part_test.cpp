@@ -3,6 +3,7 @@
 
 #include "coordination/placement.h"
 #include "replica/log/log_messages.h"
+#include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -324,6 +325,105 @@ TEST_F(LostPart, NewWriterRefusesInsertsUntilTheLossIsAccepted) {
   EXPECT_FALSE(replies.get_error().is_outcome_unknown);
   EXPECT_THAT(replies.get_error().message, testing::HasSubstr("no replica holds the batch keys"));
   accept_loss();
+  insert_pieces(kNodeA, 1);
+}
+
+// One part holds `deleted_batch` and `kept_piece`, and a deletion has removed the first of them.
+class LostPartWithDeletion : public Scenario {
+ protected:
+  void start_with_deletion() {
+    options.max_shard_count = 2;
+    options.replica.merge_policy.fan_in = 2;
+    start_cluster();
+    cluster->disable_checks();
+    deleted_batch = {cluster->make_piece()};
+    deleted_batch[0].service = "a";
+    ASSERT_TRUE(retry_batch());
+    kept_piece = cluster->make_piece();
+    insert_piece(kNodeA, kept_piece);
+    cluster->run_for(5s);
+    delete_pieces(kNodeA, "", {deleted_batch[0].id});
+    cluster->run_for(30s);
+    ASSERT_EQ(get_status(kNodeA).target_part_count, 1);
+  }
+
+  void lose_object() {
+    options.tiering_age = 3s;
+    start_with_deletion();
+    ASSERT_EQ(
+        std::erase_if(cluster->get_bucket().objects, [](const auto& pair) { return !pair.first.ends_with("/marker"); }),
+        1);
+    const PartId id = cluster->get_replica_status(kNodeA, {}, StatusDetail::kParts)->parts.at(0).id;
+    for (const NodeId node : cluster->get_nodes()) cluster->find_process(node)->host->report_suspect_part({}, id);
+    cluster->run_for(10s);
+    accept_loss();
+    ASSERT_THAT(*read_pieces(kNodeA), testing::IsEmpty());
+  }
+
+  void accept_loss() {
+    ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+    cluster->run_for(20s);
+  }
+
+  void restart_nodes() {
+    for (const NodeId node : cluster->get_nodes()) restart_node(node);
+    cluster->run_for(10s);
+  }
+
+  Result<BatchReceipt> retry_batch() { return cluster->run_call(send_routed_batch(*cluster, kNodeA, deleted_batch)); }
+
+  void expect_refused_retry() {
+    const Result<BatchReceipt> receipt = retry_batch();
+    ASSERT_FALSE(receipt);
+    EXPECT_EQ(receipt.get_error().code, ErrorCode::kRetryIncomplete);
+    EXPECT_TRUE(receipt.get_error().is_outcome_unknown);
+    EXPECT_EQ(read_cluster_pieces(*cluster)->count(deleted_batch[0].id), 0);
+  }
+
+  std::vector<TestPiece> deleted_batch;
+  TestPiece kept_piece;
+};
+
+TEST_F(LostPartWithDeletion, RetryIsRefusedByEveryWriterAndAfterAMerge) {
+  lose_object();
+  expect_refused_retry();
+  restart_nodes();
+  expect_refused_retry();
+  insert_pieces(kNodeA, 8);
+  cluster->run_for(20s);
+  restart_nodes();
+  expect_refused_retry();
+}
+
+TEST_F(LostPartWithDeletion, RetryIsRefusedFromAKeyFile) {
+  options.replica.key_files_per_window = 3600;
+  options.replica.min_keys_per_file = 1;
+  lose_object();
+  insert_pieces(kNodeA, 8);
+  restart_nodes();
+  insert_pieces(kNodeA, 8);
+  expect_refused_retry();
+}
+
+TEST_F(LostPartWithDeletion, RetryIsRefusedAfterItsServiceHasMoved) {
+  lose_object();
+  ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, 1)));
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, "a", ShardId(1), 1)));
+  restart_nodes();
+  // The gateway requests the shard's key filter after some lookups.
+  for (int attempt = 0; attempt < 20 && !HasFailure(); ++attempt) expect_refused_retry();
+}
+
+TEST_F(LostPartWithDeletion, PartWithUnreadableKeysIsReplacedOnlyAfterTheDeduplicationWindow) {
+  options.replica.deduplication_time = 5min;
+  start_with_deletion();
+  for (const NodeId node : cluster->get_nodes()) cluster->get_disk(node).remove_path(find_part_path(node, 1));
+  restart_nodes();
+  accept_loss();
+  restart_nodes();
+  EXPECT_FALSE(retry_batch());
+  cluster->run_for(5min);
+  EXPECT_THAT(*read_pieces(kNodeA), testing::IsEmpty());
   insert_pieces(kNodeA, 1);
 }
 

@@ -38,6 +38,10 @@ Task<Result<ClusterMap>> wait_for_map(RoutingVersion version, NodeProcess& proce
 
 }  // namespace
 
+Task<Result<BatchReceipt>> send_routed_batch(CheckedCluster& cluster, NodeId gateway, std::vector<TestPiece> pieces) {
+  return cluster.run_on_node<BatchReceipt>(gateway, std::bind_front(send_batch, std::move(pieces)));
+}
+
 std::vector<TestPiece> RoutedClient::make_batch(const std::vector<std::string>& services) {
   std::vector<TestPiece> pieces;
   for (const std::string& service : services) {
@@ -52,7 +56,7 @@ Task<Result<BatchReceipt>> RoutedClient::insert_batch(NodeId gateway, std::vecto
   const TimePoint start_time = cluster_.get_time();
   cluster_.print_trace("client: sends routed pieces {} to {} to node {}", pieces.front().id, pieces.back().id, gateway);
   for (const TestPiece& piece : pieces) checker_.record_attempt(piece);
-  const auto receipt = co_await cluster_.run_on_node<BatchReceipt>(gateway, std::bind_front(send_batch, pieces));
+  const auto receipt = co_await send_routed_batch(cluster_, gateway, pieces);
   cluster_.print_trace("client: routed pieces {} to {}: {}", pieces.front().id, pieces.back().id,
                        receipt ? "acknowledged" : receipt.get_error().message);
   if (receipt) cluster_.count_event("routed batch acknowledged");

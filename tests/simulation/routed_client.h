@@ -36,6 +36,8 @@ class RoutedClient {
   ServiceLocator locator_;
 };
 
+// Like RoutedClient::insert_batch, without its checks.
+Task<Result<BatchReceipt>> send_routed_batch(CheckedCluster& cluster, NodeId gateway, std::vector<TestPiece> pieces);
 Task<Status> add_shards_on_node(CheckedCluster& cluster, NodeId node, uint32_t shard_count,
                                 std::optional<uint32_t> shards_per_group = {});
 // Gives `service` the shards from `first_shard` on, as many of `shard_count` as that node's routing has.

@@ -6,6 +6,7 @@
 #include <limits>
 #include <ranges>
 
+#include "replica/insert/insert_messages.h"
 #include "replica/tier/object_work.h"
 #include "shard_state/lost_parts.h"
 
@@ -42,6 +43,14 @@ uint64_t append_part_keys(FileSystem& file_system, const KeyRead& read, const Ke
     blocks.push_back(std::move(block));
   }
   return key_count;
+}
+
+BatchKey make_loss_key(const BatchKey& key) { return make_omission_key(key, "lost part"); }
+
+// The expiry of a lost part's replacement moves its loss keys to `expired_keys`.
+bool may_have_loss_keys(const ShardState& state) {
+  return !state.expired_keys.empty() ||
+         std::ranges::any_of(state.lost_parts, std::bind_front(may_have_deleted_lines, std::cref(state)));
 }
 
 }  // namespace
@@ -85,6 +94,9 @@ Task<Status> Deduplicator::complete_index() {
 
 Task<Status> Deduplicator::search_archive(std::vector<BatchKey> keys, ArchivedKeys& archived) {
   const std::weak_ptr<Index> index = index_;
+  if (may_have_loss_keys(core_.log.get_state())) {
+    for (const BatchKey& key : std::vector(keys)) keys.push_back(make_loss_key(key));
+  }
   const Status status = co_await archive_.search_keys(std::move(keys), archived);
   if (status) co_return status;
   // The parts have every key too.
@@ -93,12 +105,18 @@ Task<Status> Deduplicator::search_archive(std::vector<BatchKey> keys, ArchivedKe
                        core_.context.node, core_.shard, status.get_error().message);
 }
 
-std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key, const ArchivedKeys& archived) const {
+std::optional<BlockNumber> Deduplicator::find_indexed_block(const BatchKey& key, const ArchivedKeys& archived) const {
   const ShardState& state = core_.log.get_state();
   std::optional<BlockNumber> block = index_->keys.find_block(key);
   if (!block) block = archive_.find_block(key, archived);
   if (const auto renewed = state.renewed_keys.find(key); !block && renewed != state.renewed_keys.end())
     block = renewed->second.block;
+  return block;
+}
+
+std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key, const ArchivedKeys& archived) const {
+  const ShardState& state = core_.log.get_state();
+  const std::optional<BlockNumber> block = find_indexed_block(key, archived);
   // The rows of a dropped or lost block are gone, so a retry must store them again, unless some had been deleted.
   if (block && *block >= state.blocks.first && find_lost_part(state, *block) == nullptr) return block;
   if (const auto guard = state.renewed_keys.find(key);
@@ -106,6 +124,24 @@ std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key, const A
     return guard->second.block;
   const auto expired = state.expired_keys.find(key);
   return expired == state.expired_keys.end() ? std::nullopt : std::optional(expired->second.block);
+}
+
+Status Deduplicator::check_lost_batch(const BatchKey& key, const ArchivedKeys& archived) const {
+  const ShardState& state = core_.log.get_state();
+  if (!may_have_loss_keys(state)) return Ok{};
+  // An index from before the replacement has the batch key itself.
+  const std::optional<BlockNumber> block = find_indexed_block(key, archived);
+  const LoggedPart* const lost = block ? find_lost_part(state, *block) : nullptr;
+  const BatchKey loss_key = make_loss_key(key);
+  if ((lost == nullptr || !may_have_deleted_lines(state, *lost)) && !find_indexed_block(loss_key, archived) &&
+      !state.expired_keys.contains(loss_key)) {
+    return Ok{};
+  }
+  return Error{ErrorCode::kRetryIncomplete,
+               fmt::format("shard {} stored this batch in a part that was given up, and a deletion may have removed "
+                           "some of its lines; under a new Idempotency-Key, every line is stored again",
+                           core_.shard),
+               /*is_outcome_unknown=*/true};
 }
 
 BlockNumber Deduplicator::get_first_known_block() const {
@@ -116,10 +152,9 @@ BlockNumber Deduplicator::get_first_known_block() const {
 }
 
 KeyFilter Deduplicator::build_filter(size_t max_key_count) const {
-  if (!archive_.empty()) return {};
+  if (!archive_.empty() || may_have_loss_keys(core_.log.get_state())) return {};
   KeyFilter filter = index_->keys.build_filter(max_key_count);
   if (filter.bits.empty()) return filter;
-  for (const auto& [key, expired] : core_.log.get_state().expired_keys) filter.add_key(key);
   for (const auto& [key, renewed] : core_.log.get_state().renewed_keys) filter.add_key(key);
   return filter;
 }
@@ -135,7 +170,7 @@ int64_t Deduplicator::get_insert_time_ns(BlockNumber block) const {
 }
 
 bool Deduplicator::covers_blocks_after(BlockNumber block) const {
-  // The replacement of a lost part has no key to index.
+  // The replacement of a lost part has no batch key to index.
   while (const LoggedPart* const lost = find_lost_part(core_.log.get_state(), block + 1)) block = lost->blocks.last;
   return get_first_indexed_block() <= block + 1;
 }
@@ -209,6 +244,32 @@ Task<Result<std::map<BatchKey, BlockNumber>>> Deduplicator::search_stored_keys(B
 
 Task<Result<HeldKeys>> Deduplicator::read_recent_keys(BlockRange range, int64_t min_insert_time_ns) {
   return collect_keys(std::vector(1, range), {range.last + 1, min_insert_time_ns});
+}
+
+Task<Result<std::vector<BlockKeys>>> Deduplicator::read_loss_keys(LoggedPart lost) {
+  std::vector<BlockKeys> blocks;
+  if (!may_have_deleted_lines(core_.log.get_state(), lost)) co_return blocks;
+  const int64_t min_insert_time_ns = get_window().min_insert_time_ns;
+  for (BlockRange range = lost.blocks; !range.empty() && lost.max_insert_time_ns >= min_insert_time_ns;) {
+    auto page = co_await read_recent_keys(range, min_insert_time_ns);
+    if (!page && get_remaining_key_time(lost) > 0s) co_return page.get_error();
+    if (!page) break;
+    for (BlockKeys& block : page->blocks) {
+      // The blocks of an earlier loss have loss keys already.
+      if (find_lost_part(core_.log.get_state(), BlockNumber(block.block_index)) == nullptr)
+        std::ranges::transform(block.keys, block.keys.begin(), make_loss_key);
+      block.block_index -= lost.blocks.first.value;
+      blocks.push_back(std::move(block));
+    }
+    range.first = page->last_block.value_or(range.last) + 1;
+  }
+  std::ranges::sort(blocks, {}, &BlockKeys::block_index);
+  co_return blocks;
+}
+
+Duration Deduplicator::get_remaining_key_time(const LoggedPart& part) const {
+  return Duration(part.max_insert_time_ns - core_.log.get_time_bounds().min_time_ns) +
+         core_.context.options.deduplication_time;
 }
 
 Task<Result<HeldKeys>> Deduplicator::serve_keys(NodeId sender, ReadKeysRequest request) {
@@ -353,10 +414,10 @@ Task<Result<std::vector<BlockKeys>>> Deduplicator::salvage_keys(BlockRange range
       }
     }
     // A copy may yet return, and any batch may be a retry of one in it. The window itself advances only with appends,
-    // so the clocks end the wait.
-    const Duration remaining_time = Duration(part.max_insert_time_ns - core_.log.get_time_bounds().min_time_ns) +
-                                    core_.context.options.deduplication_time;
-    if (remaining_time > 0s && !is_loss_accepted(core_.log.get_state(), part.blocks)) {
+    // so the clocks end the wait. The consent to the part's loss is none to the return of its deleted lines.
+    const ShardState& state = core_.log.get_state();
+    const Duration remaining_time = get_remaining_key_time(part);
+    if (remaining_time > 0s && (!is_loss_accepted(state, part.blocks) || may_have_deleted_lines(state, part))) {
       co_return make_error(ErrorCode::kNotEnoughReplicas,
                            "no replica holds the batch keys of blocks {} to {} of shard {}, so it cannot recognise "
                            "retries until a copy returns or {} s have passed",

@@ -25,10 +25,12 @@ class Deduplicator {
   Task<Status> complete_index();
   // Older keys are on the disk. So find_block needs a search for its key, after which has_searched must still hold.
   bool has_searched(const ArchivedKeys& archived) const { return archive_.has_searched(archived); }
-  // Also searches the omission key without a source of each of `keys`. A failure resets the index.
+  // Also searches the loss key and the omission key without a source of each of `keys`. A failure resets the index.
   Task<Status> search_archive(std::vector<BatchKey> keys, ArchivedKeys& archived);
   // For these, the index must be complete.
   std::optional<BlockNumber> find_block(const BatchKey& key, const ArchivedKeys& archived) const;
+  // For a key that find_block does not know. Fails with kRetryIncomplete if it was in a lost part with deleted lines.
+  Status check_lost_batch(const BatchKey& key, const ArchivedKeys& archived) const;
   void prefetch_key(const BatchKey& key) const { index_->keys.prefetch_key(key); }
   BlockNumber get_first_indexed_block() const;
   // Returns 0 for a block that is not indexed.
@@ -50,6 +52,9 @@ class Deduplicator {
   Task<Result<std::map<BatchKey, BlockNumber>>> search_stored_keys(BlockRange range, std::set<BatchKey> keys);
   // Yields the first page of the keys that `range` has had since `min_insert_time_ns`, from the parts.
   Task<Result<HeldKeys>> read_recent_keys(BlockRange range, int64_t min_insert_time_ns);
+  // Yields the keys for the empty replacement of `lost`, by which check_lost_batch recognises its batches. They differ
+  // from the batch keys, so that nothing takes the lost rows for stored. Fails while keys are unreadable and in use.
+  Task<Result<std::vector<BlockKeys>>> read_loss_keys(LoggedPart lost);
   Task<Result<HeldKeys>> serve_keys(NodeId sender, ReadKeysRequest request);
 
  private:
@@ -63,6 +68,9 @@ class Deduplicator {
     std::deque<std::pair<BlockNumber, int64_t>> insert_times;
   };
 
+  std::optional<BlockNumber> find_indexed_block(const BatchKey& key, const ArchivedKeys& archived) const;
+  // The time until the batch keys of `part` may be forgotten, by the clocks alone.
+  Duration get_remaining_key_time(const LoggedPart& part) const;
   Task<Status> read_peer_clock();
   std::vector<BlockRange> list_window_ranges(BlockRange range, const KeyWindow& window) const;
   Task<Result<HeldKeys>> read_held_keys(ReadKeysRequest request);

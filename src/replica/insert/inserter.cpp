@@ -359,12 +359,16 @@ bool Inserter::has_renewed_key(const Pieces& pieces) const {
 
 bool Inserter::remove_duplicates(Pieces& pieces) {
   std::map<BlockNumber, Pieces> duplicates_by_block;
+  bool had_lost_batch = false;
   for (size_t index = 0; index < pieces.size(); ++index) {
     if (index + kPrefetchDistance < pieces.size()) deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].key);
     if (const auto block = deduplicator_.find_block(pieces[index].key, archived_keys_)) {
       pieces[index].has_omitted_rows =
           deduplicator_.find_block(make_omission_key(pieces[index].key), archived_keys_) == block;
       duplicates_by_block[*block].push_back(std::exchange(pieces[index], {}));
+    } else if (const Status status = deduplicator_.check_lost_batch(pieces[index].key, archived_keys_); !status) {
+      had_lost_batch = true;
+      fail_pieces({std::exchange(pieces[index], {})}, status.get_error());
     }
   }
   std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
@@ -374,7 +378,7 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
   for (auto& [block, duplicates] : duplicates_by_block) {
     tasks_.spawn_task(confirm_pieces(std::move(duplicates), {block, block}, true));
   }
-  return had_old_retries || !duplicates_by_block.empty();
+  return had_old_retries || had_lost_batch || !duplicates_by_block.empty();
 }
 
 bool Inserter::refuse_old_retries(Pieces& pieces) {

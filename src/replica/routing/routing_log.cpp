@@ -76,6 +76,8 @@ Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<Key
       advance_retry_age(lookups[index].retry_age, core_.context.get_time() - start_time);
       if (is_too_old(lookups[index]))
         results[index].error = deduplicator_.make_old_retry_error(lookups[index].retry_age);
+      if (const Status status = deduplicator_.check_lost_batch(lookups[index].key, archived); !block && !status)
+        results[index].error = status.get_error();
       continue;
     }
     results[index].position = core_.log.get_position();
