@@ -70,4 +70,4 @@ The last one needs a mask in flight for a whole lengthening if only ages are jud
 - Rewritten tiered parts are uploaded one by one, however small. A shard with a year's retention so has as many parts as if all tenants had it. Merging neighbours before that upload would fix this.
 - The cost of the rewrites at the main job's scale was not measured.
 - Expiry keeps the logs changing during the simulator's give-up rounds, and in a few of 10,000 seeds a shard then stays unavailable. In the traced case, the given-up machine returned during the command. The others took its next entries, whose
-  part and mask it had already replaced, and `restore-log` kept their log without `check_kept_parts`, because every node had answered. No answer was wrong. This has since been [narrowed](bugs/bug-entries-before-refused-routing.md).
+  part and mask it had already replaced, and `restore-log` kept their log without `check_kept_parts`, because every node had answered. No answer was wrong. This has since been [fixed](bugs/bug-entries-before-refused-routing.md).

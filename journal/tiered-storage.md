@@ -148,14 +148,15 @@ Tenants' expiry put masks and rewrites into every kind of round, and 30,000 seed
 | Failure | Cause | Fix |
 |---|---|---|
 | A fresh read named a deleted object | A node on an old disk served the masked stub of a part whose rewrite it had yet to fetch. | A superseded stub is read only if this process saw its rewrite. The first fix trusted the log's list of obsolete objects, which still has an object whose deletion is unconfirmed. |
-| No replica had a mask, in four seeds | Replicas took a returning holder's entries up to its routing change, and it had deleted their files since. | An exchange with a refused routing change is refused whole. An exchange holds a limited number of entries, so a longer prefix can still do this. The shard then needs `--allow-data-loss`. |
-| Lines from before a growth were not visible | A plain `restore-log` on the returning holder rewrote a shard with its routing, while one with `--allow-data-loss` recorded a give-up without it. The shard then restarted empty, as documented for such logs. | **None.** The holder had a read error on its saved map, so the store's map stood in. The shard's blocks were quarantined, though not checked line by line. `restore-log` could refuse while the saved map is unreadable, or `check_consent` could compare routings even when all nodes answer. It was seed 42752 just before "Free the space of merged parts in a rebuild on a full disk again", and passes since the seeds shifted. |
+| No replica had a mask, in four seeds | Replicas took a returning holder's entries up to its routing change, and it had deleted their files since. | An exchange with a refused routing change is refused whole. A reply that ends before the change now carries it too. |
+| Lines from before a growth were not visible | A plain `restore-log` on the returning holder rewrote a shard with its routing, while one with `--allow-data-loss` recorded a give-up without it. The shard then restarted empty, as documented for such logs. | `check_consent` now compares the routings even when all nodes answer. The holder had a read error on its saved map, so the store's map stood in. A refusal while the saved map is unreadable would have missed a map that is damaged, or overwritten after a minute. It was seed 42752 just before "Free the space of merged parts in a rebuild on a full disk again", and passes since the seeds shifted. |
 
 A lost request for a mask also stopped one replica's reads for 30 s. Its timeout now follows the file's size.
 
 Two seeds of a simulator that was built before "Take no entries before a refused routing change" were read later. Both pass now, which proves nothing, because their faults have changed.
-Seed 2432 is [the second row's bug](bugs/bug-entries-before-refused-routing.md). Seed 22292 is [an open bug of moves](bugs/bug-map-repair-forgets-move-target.md), unrelated to the tier.
-The third row is open too, and has no test. All three are in the [known issues](../docs/known-issues.md).
+Seed 2432 is [the second row's bug](bugs/bug-entries-before-refused-routing.md). Seed 22292 is [a bug of moves](bugs/bug-map-repair-forgets-move-target.md), unrelated to the tier.
+`PlainRestoreWithoutTheSavedMapLeavesAUsableLogToAConcurrentGiveUp` scripts the third row, and shows the empty shard without the fix. It also showed that the holder never opened its directory of the given-up shard,
+whose lines so stayed out of the quarantine until a restart. A node now lists its directories again after each restore.
 
 ## A stub of a quarter of its object
 

@@ -144,8 +144,8 @@ Status check_consent(const ShardSurvey& survey, const RestoreConsent& consent, c
   if (is_routed(survey) && (!is_store_log_initial(survey, plan) || nodes.empty())) {
     if (const Status status = plan.check_log_count(); !status) return status;
   }
-  if (nodes.empty()) return Ok{};
-  if (const Status status = plan.check_kept_parts(); !status) return status;
+  if (const Status status = nodes.empty() ? Ok{} : plan.check_kept_parts(); !status) return status;
+  // Even a node that answers may lack its saved map. A give-up could then reject every copy of the rewritten log.
   const RoutingState& routing = plan.get_kept_chain().get_state().routing;
   if (!contradicts_routing(map, routing)) return Ok{};
   return make_error(

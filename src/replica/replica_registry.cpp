@@ -169,10 +169,14 @@ Task<Status> ReplicaRegistry::prepare_removal(ShardId shard, EpochPosition repla
 }
 
 Task<> ReplicaRegistry::remove_retired_replicas() {
+  uint32_t listed_restore_count = context_->directory.get_map()->restore_count;
   co_await open_leftover_replicas();
   has_listed_directories_ = true;
   while (true) {
     co_await context_->tick.wait_for_notification(kNoDeadline);
+    // A node that could not read its saved map has not opened the shards that only that map had.
+    const uint32_t restore_count = context_->directory.get_map()->restore_count;
+    if (std::exchange(listed_restore_count, restore_count) != restore_count) co_await open_leftover_replicas();
     for (const ShardId shard : list_shards()) {
       if (context_->is_placed_here(shard)) continue;
       bool is_obsolete =

@@ -1,4 +1,6 @@
 // The holder of a given-up history returns at an inconvenient time, and no line may be lost or hidden.
+#include <gmock/gmock.h>
+
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 
@@ -10,7 +12,7 @@ constexpr ShardId kAddedShard{1};
 class ReturningHolder : public Scenario {
  protected:
   // Leaves C stopped with the only map that has the added shard. A has missed that, and B has lost its disk.
-  void lose_growth() {
+  void lose_growth(size_t earlier_piece_count = 0) {
     options.max_shard_count = 2;
     start_cluster();
     cluster->disable_checks();
@@ -19,6 +21,7 @@ class ReturningHolder : public Scenario {
     cluster->run_for(5s);
     const StoreImage old_store = cluster->get_store().get_image();
     cluster->kill_node(kNodeA);
+    insert_pieces(kNodeB, earlier_piece_count);
     ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeB, 2, 1)));
     cluster->run_for(5s);
     insert_pieces(kNodeC, 1);
@@ -107,6 +110,47 @@ TEST_F(ReturningHolder, LineOfTheRemainingReplicaStaysVisibleAfterItHasCopiedThe
   start_holder_briefly();
   give_up_holder();
   EXPECT_TRUE(std::ranges::count(*read_pieces(kNodeA), common_piece.id) == 1);
+}
+
+TEST_F(ReturningHolder, NoEntryIsTakenFromAReplyThatEndsBeforeTheRefusedRoutingChange) {
+  options.replica.log_retention_entries = 5000;
+  options.replica.part_interval = 10ms;
+  lose_growth(/*earlier_piece_count=*/1100);
+  const Position position = get_status(kNodeA).log_position;
+  start_holder_briefly();
+  EXPECT_EQ(get_status(kNodeA).log_position, position);
+  give_up_holder();
+  EXPECT_EQ(std::ranges::count(*read_pieces(kNodeA), common_piece.id), 1);
+}
+
+TEST_F(ReturningHolder, PlainRestoreWithoutTheSavedMapLeavesAUsableLogToAConcurrentGiveUp) {
+  lose_growth();
+  cluster->get_disk(kNodeC).set_fault_hook([](FileOperation operation, const std::string& path) {
+    const bool fails = operation == FileOperation::kRead && path.ends_with("/cluster_map");
+    return fails ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+  });
+  // The give-up has surveyed the shard without C, and its record reaches the store after the plain restore.
+  bool is_recording = false;
+  cluster->intercept_transactions([&](NodeId node, const Transaction& transaction) {
+    const bool is_record = node == kNodeA && std::ranges::count(transaction.puts, "map", &KeyValue::key) > 0;
+    is_recording |= is_record;
+    return is_record ? TransactionDelays{std::nullopt} : TransactionDelays{};
+  });
+  TaskScope give_up;
+  give_up.spawn_task([](CheckedCluster& checked) -> Task<> {
+    (void)co_await checked.restore_logs(kNodeA, {.allows_data_loss = true});
+  }(*cluster));
+  wait_until([&] { return is_recording; });
+  cluster->start_node(kNodeC);
+  cluster->run_for(1s);
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeC));
+  EXPECT_THAT(status ? "" : status.get_error().message, testing::HasSubstr("which the cluster map lacks"));
+  cluster->intercept_transactions({});
+  wait_until([&] { return give_up.get_task_count() == 0; });
+  cluster->get_disk(kNodeC).set_fault_hook({});
+  cluster->run_for(60s);
+  EXPECT_EQ(std::ranges::count(*read_pieces(kNodeA), common_piece.id), 1);
+  EXPECT_TRUE(is_stored_or_quarantined(added_piece));
 }
 
 }  // namespace

@@ -232,6 +232,15 @@ LogExchange ShardLog::make_request_exchange(NodeId peer) const {
 
 LogExchange ShardLog::make_reply_exchange(const LogExchange& request) const {
   LogExchange reply = make_exchange(request.head.position, request.epoch == get_epoch() ? kMaxReplyEntryCount : 0);
+  // The receiver cannot apply these yet, but needs them for may_take_peer_entries.
+  if (reply.entries.size() == kMaxReplyEntryCount) {
+    const auto& entries = chain_.get_recent_entries();
+    const auto first = std::ranges::upper_bound(entries, request.head.position, {},
+                                                [](const EncodedEntry& encoded) { return encoded.point.position; });
+    for (const EncodedEntry& encoded : std::ranges::subrange(first + kMaxReplyEntryCount, entries.end())) {
+      if (encoded.entry.routing) reply.entries.push_back(encoded.bytes);
+    }
+  }
   reply.addresses = compute_address_checksums(*context_.directory.get_map(), list_logged_nodes(get_state()));
   return reply;
 }
