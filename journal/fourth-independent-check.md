@@ -21,7 +21,7 @@ No fault scenario of the acceptance check had tiered parts. Its new flag `--tier
 | An object that the operator had just repaired still counted as lost, and `--allow-data-loss` gave it up. | Fixed |
 | A PUT that arrived under 20 s after its successful retry recreated a deleted object, which blocked every later deletion. | Fixed |
 | No client ever got the documented code `object_lost`. | Fixed, with an assertion in `test_tiering.py` |
-| After a part is given up, a retry of its batch stores its deleted lines again, although the stub has the keys. | [Fixed later](bugs/bug-retry-after-lost-part.md), with a test that is expected to fail. It takes the loss of the object and `--allow-data-loss` within the deduplication window. |
+| After a part is given up, a retry of its batch stores its deleted lines again, although the stub has the keys. | [Fixed later](bugs/bug-retry-after-lost-part.md). It takes the loss of the object and `--allow-data-loss` within the deduplication window. |
 
 ## Recovery and the upgrade
 

@@ -65,14 +65,14 @@ std::optional<TierSetting> select_tiering(const ClusterMap& map, const RestoreOp
 class NodeSeeder {
  public:
   NodeSeeder(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
-             const std::string& data_directory, const TransferOptions& options)
+             const std::string& data_directory, const TransferOptions& options, const ObjectStoreOpener& open_store)
       : specification_(specification),
         file_system_(file_system),
         temporary_directory_(data_directory + "/restored_parts"),
         options_(options),
-        repository_(open_object_store(specification.location), options.retry_timeout),
+        repository_(open_store(specification.location), options.retry_timeout),
         manifest_(repository_.read_manifest(specification.backup)),
-        tier_(specification, options.retry_timeout) {
+        tier_(specification, options.retry_timeout, open_store) {
     tier_.check_location(data_directory);
     const ClusterMap& map = specification.map;
     for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
@@ -277,8 +277,9 @@ Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecificatio
 }
 
 std::vector<std::vector<LoggedPart>> read_restored_stubs(const Manifest& manifest,
-                                                         const RestoreSpecification& specification) {
-  const RestoredTier tier(specification, TransferOptions().retry_timeout);
+                                                         const RestoreSpecification& specification,
+                                                         const ObjectStoreOpener& open_store) {
+  const RestoredTier tier(specification, TransferOptions().retry_timeout, open_store);
   tier.check_location("");
   std::vector<std::vector<LoggedPart>> shard_stubs;
   for (ShardId shard; shard.value < manifest.shards.size(); shard = shard + 1) {
@@ -295,8 +296,9 @@ std::vector<std::vector<LoggedPart>> read_restored_stubs(const Manifest& manifes
 }
 
 TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
-                           const std::string& data_directory, const TransferOptions& options) {
-  return NodeSeeder(specification, node, file_system, data_directory, options).seed_replicas();
+                           const std::string& data_directory, const TransferOptions& options,
+                           const ObjectStoreOpener& open_store) {
+  return NodeSeeder(specification, node, file_system, data_directory, options, open_store).seed_replicas();
 }
 
 }  // namespace wintrail

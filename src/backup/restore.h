@@ -9,6 +9,8 @@
 
 namespace wintrail {
 
+using ObjectStoreOpener = std::function<std::unique_ptr<ObjectStore>(const std::string& location)>;
+
 struct RestoreOptions {
   std::string location;
   std::optional<uint32_t> backup_number;  // The newest by default.
@@ -41,10 +43,12 @@ Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecificatio
                              std::span<const LoggedPart> stubs = {});
 // Returns the stubs of each shard for make_restored_log. Throws unless the nodes have uploaded all of their objects.
 std::vector<std::vector<LoggedPart>> read_restored_stubs(const Manifest& manifest,
-                                                         const RestoreSpecification& specification);
+                                                         const RestoreSpecification& specification,
+                                                         const ObjectStoreOpener& open_store = open_object_store);
 
 // Skips what an earlier call has written, and any replica that already has a log.
 TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
-                           const std::string& data_directory, const TransferOptions& options);
+                           const std::string& data_directory, const TransferOptions& options,
+                           const ObjectStoreOpener& open_store = open_object_store);
 
 }  // namespace wintrail

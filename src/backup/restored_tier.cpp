@@ -14,8 +14,9 @@ namespace {
 
 constexpr Duration kStallTimeout = 10s;
 
-ObjectClient make_client() {
-  return {{.cache_bytes = 0}, [] { return TimePoint(std::chrono::steady_clock::now().time_since_epoch()); }};
+ObjectClient make_client(const ObjectStoreOpener& open_store) {
+  return {{.open_store = open_store, .cache_bytes = 0},
+          [] { return TimePoint(std::chrono::steady_clock::now().time_since_epoch()); }};
 }
 
 // Returns false if the object is missing.
@@ -27,25 +28,27 @@ bool read_if_present(Duration retry_timeout, const std::function<void()>& read_o
 
 }  // namespace
 
-RestoredTier::RestoredTier(const RestoreSpecification& specification, Duration retry_timeout)
+RestoredTier::RestoredTier(const RestoreSpecification& specification, Duration retry_timeout,
+                           ObjectStoreOpener open_store)
     : cluster_directory_(format_cluster_directory(specification.map.cluster_id, specification.map.bootstrap_id)),
-      retry_timeout_(retry_timeout) {
+      retry_timeout_(retry_timeout),
+      open_store_(std::move(open_store)) {
   if (!specification.map.tiering) return;
   location_ = specification.map.tiering->location;
   tier_time_ns_ = specification.tier_time_ns;
-  store_ = open_object_store(location_);
+  store_ = open_store_(location_);
 }
 
 void RestoredTier::write_marker() const {
   if (!store_) return;
   check_location_root(*store_, cluster_directory_ + "/restore", "");
-  make_client().write_marker({location_, cluster_directory_});
+  make_client(open_store_).write_marker({location_, cluster_directory_});
 }
 
 void RestoredTier::check_location(const std::string& data_directory) const {
   if (!store_) return;
   check_location_root(*store_, cluster_directory_ + "/probes", data_directory);
-  make_client().check_marker({location_, cluster_directory_});
+  make_client(open_store_).check_marker({location_, cluster_directory_});
 }
 
 bool RestoredTier::is_due(const LoggedPart& part) const {
@@ -58,7 +61,9 @@ LoggedPart RestoredTier::upload_part(ShardId shard, const ShardState& state, con
   const std::string record_name = fmt::format("{}-{:016x}", shard, part.id);
   if (const auto record = read_record(record_name)) return record->at(0);
   const absl::Cleanup remove_file = [&] { (void)capture_failure([&] { file_system.remove_path(temporary_path); }); };
-  download_part(*file_system.create_file(temporary_path, WriteMode::kCached));
+  // It is never synced, so closing it may discard bytes.
+  const std::unique_ptr<WritableFile> file = file_system.create_file(temporary_path, WriteMode::kCached);
+  download_part(*file);
   const PartInput input(part.summary.salt, file_system, temporary_path);
   const std::atomic<bool> is_cancelled = false;
   ObjectPlan plan = plan_object(input, part.summary, select_stub_options(state, part, {}, INT64_MAX), is_cancelled);

@@ -23,7 +23,8 @@ class RestoredTier {
   // Passes the bytes of a part to the file.
   using PartDownload = std::function<void(WritableFile& output)>;
 
-  RestoredTier(const RestoreSpecification& specification, Duration retry_timeout);
+  RestoredTier(const RestoreSpecification& specification, Duration retry_timeout,
+               ObjectStoreOpener open_store = open_object_store);
 
   // For the machine that plans the restore. Every node then finds the marker, which shows that it has the same
   // location.
@@ -55,6 +56,7 @@ class RestoredTier {
   std::string cluster_directory_;
   int64_t tier_time_ns_ = INT64_MIN;
   Duration retry_timeout_;
+  ObjectStoreOpener open_store_;
   std::unique_ptr<ObjectStore> store_;
 };
 

@@ -1,8 +1,9 @@
 add_library(wintrail_simulation STATIC checked_cluster.cpp convergence.cpp data_loss_faults.cpp deletion_checker.cpp
             disk_inventory.cpp fault_injector.cpp forked_histories.cpp late_retry_client.cpp log_model.cpp
-            lost_growth.cpp machine_outage.cpp object_checker.cpp promise_checker.cpp routed_client.cpp
-            recovery_client.cpp row_search_client.cpp seeded_run.cpp simulated_cluster.cpp tenant_checker.cpp test_pieces.cpp)
-target_link_libraries(wintrail_simulation PUBLIC wintrail_ingest wintrail_recovery wintrail_test_support)
+            lost_growth.cpp machine_outage.cpp object_checker.cpp promise_checker.cpp quota_client.cpp
+            recovery_client.cpp restored_cluster.cpp routed_client.cpp row_search_client.cpp seeded_run.cpp
+            simulated_cluster.cpp tenant_checker.cpp test_pieces.cpp)
+target_link_libraries(wintrail_simulation PUBLIC wintrail_backup wintrail_ingest wintrail_recovery wintrail_test_support)
 
 add_executable(wintrail-simulator simulator_main.cpp)
 target_link_libraries(wintrail-simulator wintrail_simulation ${WINTRAIL_ALLOCATOR})

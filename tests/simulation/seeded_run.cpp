@@ -11,7 +11,9 @@
 #include "simulation/late_retry_client.h"
 #include "simulation/lost_growth.h"
 #include "simulation/machine_outage.h"
+#include "simulation/quota_client.h"
 #include "simulation/recovery_client.h"
+#include "simulation/restored_cluster.h"
 #include "simulation/routed_client.h"
 #include "simulation/row_search_client.h"
 
@@ -87,6 +89,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
     options.tenant_retentions["red"] = draw_tenant_retention(tenant_random);
     if (tenant_random.draw_bool(0.5)) options.tenant_retentions["blue"] = draw_tenant_retention(tenant_random);
   }
+  options.has_quotas = SeededRandom(options.seed + 4).draw_bool(0.3);
   return options;
 }
 
@@ -158,6 +161,7 @@ class SeededRun {
     if (retry_random_.draw_bool(0.15)) generators_.spawn_task(recovery_client_.generate_runs());
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
     if (has_tenant_retentions() && tenant_random_.draw_bool(0.7)) generators_.spawn_task(generate_retention_changes());
+    if (cluster_.get_options().has_quotas) generators_.spawn_task(quota_client_.generate_calls(calls_));
     if (cluster_.get_options().replica.deduplication_time < 1min) {
       generators_.spawn_task(generate_long_retries());
       generators_.spawn_task(late_retry_client_.generate_attempts(calls_));
@@ -184,6 +188,7 @@ class SeededRun {
     row_search_client_.check_exact_counts();
     check_service();
     if (!has_failed()) check_tenants();
+    if (!has_failed() && cluster_.get_options().has_quotas) quota_client_.check_accepted_rate();
     if (is_tiered() && !has_failed() && bucket_random_.draw_bool(0.3)) check_bucket_independence();
   }
 
@@ -251,7 +256,7 @@ class SeededRun {
 
   Task<> generate_bucket_faults() {
     if (bucket_random_.draw_bool(0.5))
-      cluster_.get_bucket().on_write = std::bind_front(&SeededRun::pause_uploader, this);
+      cluster_.get_bucket().on_write = [this](NodeId node, const std::string& /*name*/) { pause_uploader(node); };
     const auto draw_probability = [this] { return bucket_random_.draw_element({0.0, 0.0, 0.0, 0.2, 1.0}); };
     while (true) {
       const BucketFaults& faults = cluster_.get_bucket().faults = {draw_probability(), draw_probability(),
@@ -313,6 +318,8 @@ class SeededRun {
     } else if (cluster_.get_nodes().size() == 3 && cluster_.get_options().replica.retention >= 1h &&
                random_.draw_bool(0.2)) {
       LostGrowth(cluster_, injector_, random_.draw_bits()).run_round();
+    } else if (cluster_.get_options().replica.retention >= 1h && random_.draw_bool(0.3)) {
+      RestoredCluster(cluster_, injector_, random_.draw_bits()).run_round();
     }
   }
 
@@ -481,6 +488,7 @@ class SeededRun {
   LateRetryClient late_retry_client_{cluster_, routed_client_, retry_random_.draw_bits()};
   RowSearchClient row_search_client_{cluster_, retry_random_.draw_bits()};
   RecoveryClient recovery_client_{cluster_, routed_client_, retry_random_.draw_bits()};
+  QuotaClient quota_client_{cluster_, cluster_.get_options().seed + 5};
   std::vector<std::vector<TestPiece>> sent_batches_;
   Positions acknowledged_positions_;
   std::map<ShardId, ReadRequirement> tail_cursors_;

@@ -129,6 +129,7 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   process.sender = std::make_unique<PieceSender>(process.get_environment(), options_.replica.part_interval,
                                                  options_.replica.deduplication_time);
   process.batch_router = std::make_unique<BatchRouter>(process.get_environment(), *process.sender);
+  if (options_.has_quotas) process.quotas = std::make_unique<IngestQuotas>(process.get_environment());
   if (options_.repair) {
     process.self_repair =
         std::make_unique<SelfRepair>(process.node, process.runtime, *process.network, directory, *options_.repair,

@@ -7,6 +7,7 @@
 
 #include "coordination/self_repair.h"
 #include "ingest/batch_router.h"
+#include "ingest/ingest_quotas.h"
 #include "replica/replica_host.h"
 #include "support/memory_file_system.h"
 #include "support/node_runtime.h"
@@ -41,6 +42,8 @@ struct ClusterOptions {
   std::optional<Duration> tiering_age;
   // Of the first map.
   TenantRetentions tenant_retentions;
+  // Every node runs IngestQuotas.
+  bool has_quotas = false;
 
   uint32_t get_max_shard_count() const { return std::max(shard_count, max_shard_count); }
 };
@@ -64,6 +67,7 @@ struct NodeProcess {
   std::unique_ptr<ReplicaHost> host;
   std::unique_ptr<PieceSender> sender;
   std::unique_ptr<BatchRouter> batch_router;
+  std::unique_ptr<IngestQuotas> quotas;
   std::unique_ptr<SelfRepair> self_repair;
   TaskScope tasks;
 };
@@ -85,6 +89,8 @@ class SimulatedCluster {
   MemoryFileSystem& get_disk(NodeId node) { return machines_.at(node.value)->disk; }
   const std::vector<NodeId>& get_nodes() const { return nodes_; }
   const ClusterMap& get_initial_map() const { return initial_map_; }
+  // For a restore from a backup. Nodes that start from now on belong to the cluster of `map`.
+  void set_initial_map(ClusterMap map) { initial_map_ = std::move(map); }
   // Null while the node is down, or has no cluster map yet.
   NodeProcess* find_process(NodeId node) const;
   // Over all processes that have ended or are running.

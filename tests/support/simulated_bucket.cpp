@@ -28,7 +28,7 @@ class SimulatedBucket::Connection final : public ObjectStore {
     std::string bytes;
     while (bytes.size() < byte_count) bytes += source();
     WINTRAIL_CHECK(bytes.size() == byte_count, "{} has {} bytes; expected {}", name, bytes.size(), byte_count);
-    if (bucket_.on_write) bucket_.on_write(node_);
+    if (bucket_.on_write) bucket_.on_write(node_, name);
     if (bucket_.draw_fault(bucket_.faults.damaged_write_probability)) {
       if (bucket_.draw_fault(0.5)) return;
       // Two adjacent bits, so that a read that flips one cannot return the intended bytes.

@@ -45,7 +45,7 @@ class SimulatedBucket {
   // Called when a node sends a deletion.
   DeletionObserver on_deletion;
   // Called when a node has sent the bytes of an object.
-  std::function<void(NodeId node)> on_write;
+  std::function<void(NodeId node, const std::string& name)> on_write;
   uint64_t read_count = 0;
   uint64_t read_byte_count = 0;
 
