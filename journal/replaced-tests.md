@@ -200,6 +200,46 @@ Each tester (a model) of these fixes also read the test lines that they removed 
 | `GiveUpOfAddedShard` | `restore-log` must refuse first, and then gets consent. | As strict on the outcomes. It no longer requires success without consent. |
 | `tests/conftest.py` | [No full diffs in CI](bugs/bug-failure-report-stalls-ci.md) | No check changes. |
 
+## From `ebc1ab7` to `458ca2e8`
+
+This is an independent review by someone who did not write the changes (a model). It covers every removed or changed line of `tools/faults`, `tools/acceptance`, `tests/faults`,
+`tests/load_simulation`, the simulator's checkers, injector and models, and the scripted simulations. It also covers the changed lines of `tests/cluster`, except those of the input and word search tests
+and of two deleted files of known bugs. It does not cover the unit tests. The verdicts come from reading unless a run is named.
+
+**No limit, rate, duration or seed of a fault scenario or an acceptance scenario was relaxed.** CI runs 2,000 seeds instead of 200.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `scenarios_upgrade.py` | The previous release is 0.3.0 instead of 0.1.0, and the model client also sends `unwrap` queries. | Stricter, with the same faults and waits. A rolling upgrade from 0.1.0 is no longer promised, and two new scenarios check its refusal. |
+| `upgrade_scenario.py`, `recorder.py` | The load gains percentile queries. The recorder no longer gives a key to bodies that a gateway of 0.1.0 would take for retries. | Stricter. The new `rerouted-upgrade` has no limit on failed queries or on latency, but replaces nothing. |
+| `contract_formats.py`, `contract_values.py`, `contract_tenants.py` | The cluster's format version is 4. Two waits for it now fail after their timeout. | Stricter. The Hello test still tries the versions on both sides. |
+| `contract_placement.py` | A temporary replica counts as the absent node. | Stricter for the wait, which a temporary replica would have ended early. The site of a temporary replica is not checked here. |
+| `contract_protocols.py`, `contract_deletion.py`, `model_client.py` | Labels are stream labels only, and a deletion carries the scope of a dry run. | As strict: the lists are now exact, and the mistaken deletions have a valid scope, so each is still refused for its own cause. |
+| `experiment.py`, `cluster.py` | A layout may pin the servers to some cores. | No change for the earlier scenarios, which pin nothing. |
+| `health_checks.py` | A node that reports recent insert failures may claim that a shard accepts inserts, if that shard acknowledges one at least every 6 s. | **Narrower, because the status has a new field.** Such a node must not report `healthy`. One gap is new: a shard that never acknowledges through that node in the whole run is not judged while the count is above 0. |
+| `load_simulation_known_bug_new-agents-full-size` | `b96b9c4d` deleted it with the fix. Its comment asked to try other seeds first, and no such run is recorded. | NEWAGENTS |
+| `SeededRun::send_routed_batch` | A client stops retrying after `retry_incomplete`, whatever its cause. | **Was weaker:** a wrong final refusal would have passed. It is now a violation unless the seed has a give-up, a short retention or a short deduplication window. No seed of 2,000 reaches the refusal, so only `LostFirstAttempt` and `test_lost_rows.py` exercise it. |
+| `LostFirstAttempt`, `test_lost_rows.py`, `RetryAfterTheOmittingPieceHasExpired…` | A retry whose omitted rows were lost gets 409, where it stored them. | Narrower, because the promise changed. The stored lines are still compared exactly. |
+| Convergence | A deletion may wait for a bucket that is down, or for an object that no log names. An external store needs no evidence. `inferred_retirements` is no garbage. | Accepted. The first two concern a new feature. The third follows the removal of that evidence, and `external_store_test.cpp` checks the refusals. |
+| `DiskInventory`, `list_durable_files` | A synced temporary file whose name has its checksum counts as a copy. | Accepted, because a start adopts it. The planted bugs `discard-pushed-files` and `skip-push-directory-fsync` cover both halves. |
+| `PromiseChecker` | An acknowledged block may survive a restore as pieces of other blocks, and a reduced part keeps the age of its original. | As strict: every piece must be found. The other changes [narrow its excuses](checker-exemptions.md). |
+| Simulator's operator | It chooses a lineage, resumes the expiry after a give-up, runs `restore-log` for an external store after a machine's loss, and ends a rebalance when a machine is gone. | Accepted. The first three follow the manual. Self-repair does the last after `--repair-after`, which most seeds do not reach. |
+| `AddressChange`, `test_pause_in_store_outage.py`, `test_external_store.py`, `test_first_start.py`, `heartbeat_test.cpp` | Two replicas without the store and the third refuse fresh reads, and an external store proves nothing. | **Less availability is required,** in return for stale reads that were expected failures and now pass. [The journal](map-lease-and-external-store.md) has the reason. |
+| `known_rollback_bugs_test.cpp` | It was deleted, with the simulator's saved machines. | Two cases became ordinary tests, and one concerned release 0.1.0. **A process that is restored with its memory has no test now.** It remains a limit. |
+| Some expected failures, such as `BlockIsAppendedAfterALongFailure` | They became ordinary tests of the opposite outcome: a quarantine, a report or a refusal. | Accepted: each asserts the documented outcome exactly, and none accepts a silent loss. They are limits that were accepted, not bugs that were fixed. |
+| `ShardStart` | The operator also gives up the node that cannot save the give-up's record. | Follows the new rule, which `NoShardIsRewrittenUntilEveryRunningNodeHasSavedTheRecord` tests. |
+| Tests of alias horizons, of downgrades and of releases before 0.3.0 | They were deleted with their mechanisms. | Accepted. `test_lost_alias_rows.py` still requires complete answers. |
+
+### Three tests that were known to be weaker
+
+The next section lists them. The same reviewer restored what the product allows, and 2,000 seeds pass.
+
+| Test | Now |
+|---|---|
+| The other host's 400 queries a second | **It cannot return to 1,000.** Each query has 6 shard requests of 195 µs, so 1,000 a second need 117% of the event loop. The host's share is half of the loop, or 427 a second, so 400 is within 7% of the bound. A second test has the old rate with queries of 2 requests, and all 10,000 must start. |
+| `may_free_copy` | It applies only while the disk is full and for 5 s more, instead of until the end of the round. It cannot be removed, because a rebuild on a full disk has no other way to make room. |
+| `ForkedHistories`, `LostGrowth` | A missing piece is excused only if a logged expiry has masked that very piece, and its tenant has had a short retention. The age at the expiry is still not judged there, because these rounds set most clocks wrong by an hour. |
+
 ## After `458ca2e8`
 
 An independent tester (a model) read every removed or changed line under `tests`, `tools/faults` and `tools/acceptance`, up to `add409bb`. Renamed tests, removed marks and added checks are not listed.
