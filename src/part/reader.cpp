@@ -292,6 +292,8 @@ const PartInput& PartReader::get_file() const { return state_->file; }
 
 struct GranuleReader::State {
   std::shared_ptr<const Granule> granule;
+  // Noted at the opening, because a ColumnProvider owns its granule's location, and the reader outlives it.
+  bool has_large_buffers = false;
   GranuleDecoder decoder;
   ByteBuffer message;
   RowSearch search;
@@ -323,7 +325,8 @@ ColumnProvider& GranuleReader::exchange_columns(ColumnProvider& columns) {
 
 void GranuleReader::open_file_granule(const PartInput& file, std::shared_ptr<const Granule> granule) {
   // A reader that is reused must not keep the buffers of an exceptionally large row.
-  if (state_->granule != nullptr && state_->granule->location->weight > 4 * kFullGranuleWeight) *state_ = {};
+  if (state_->has_large_buffers) *state_ = {};
+  state_->has_large_buffers = granule->location->weight > 4 * kFullGranuleWeight;
   state_->granule = std::move(granule);
   state_->decoder.open_granule(file, *state_->granule);
   state_->column_reader.open_granule(state_->decoder);
