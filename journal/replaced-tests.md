@@ -217,7 +217,7 @@ and of two deleted files of known bugs. It does not cover the unit tests. The ve
 | `contract_protocols.py`, `contract_deletion.py`, `model_client.py` | Labels are stream labels only, and a deletion carries the scope of a dry run. | As strict: the lists are now exact, and the mistaken deletions have a valid scope, so each is still refused for its own cause. |
 | `experiment.py`, `cluster.py` | A layout may pin the servers to some cores. | No change for the earlier scenarios, which pin nothing. |
 | `health_checks.py` | A node that reports recent insert failures may claim that a shard accepts inserts, if that shard acknowledges one at least every 6 s. | **Narrower, because the status has a new field.** Such a node must not report `healthy`. One gap is new: a shard that never acknowledges through that node in the whole run is not judged while the count is above 0. |
-| `load_simulation_known_bug_new-agents-full-size` | `b96b9c4d` deleted it with the fix. Its comment asked to try other seeds first, and no such run is recorded. | NEWAGENTS |
+| `load_simulation_known_bug_new-agents-full-size` | `b96b9c4d` deleted it with the fix. Its comment asked to try other seeds first, and no such run is recorded. | The test `new-agents-full-size` still runs seed 1. Seed 8 was not run again in this review. |
 | `SeededRun::send_routed_batch` | A client stops retrying after `retry_incomplete`, whatever its cause. | **Was weaker:** a wrong final refusal would have passed. It is now a violation unless the seed has a give-up, a short retention or a short deduplication window. No seed of 2,000 reaches the refusal, so only `LostFirstAttempt` and `test_lost_rows.py` exercise it. |
 | `LostFirstAttempt`, `test_lost_rows.py`, `RetryAfterTheOmittingPieceHasExpired…` | A retry whose omitted rows were lost gets 409, where it stored them. | Narrower, because the promise changed. The stored lines are still compared exactly. |
 | Convergence | A deletion may wait for a bucket that is down, or for an object that no log names. An external store needs no evidence. `inferred_retirements` is no garbage. | Accepted. The first two concern a new feature. The third follows the removal of that evidence, and `external_store_test.cpp` checks the refusals. |
