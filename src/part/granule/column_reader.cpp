@@ -170,6 +170,12 @@ std::optional<Column> ColumnReader::read_column(const ColumnKey& key) {
   return state.column = Column{EntryKind::kTemplate, patterns->get_template_patterns(), state.values};
 }
 
+size_t ColumnReader::read_min_value_count(const ColumnKey& key) {
+  if (key.source != ColumnSource::kFields || is_hex_field(key)) return 0;
+  ColumnTable* const table = open_table(EntryKind::kRecord);
+  return table != nullptr ? table->read_value_count(key.index) : 0;
+}
+
 std::optional<MatchColumn> ColumnReader::match_column(const ColumnKey& key, std::string_view value) {
   KeyState& state = find_state(key);
   if (has_variables(read_patterns(key, state)))

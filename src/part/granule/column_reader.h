@@ -34,6 +34,8 @@ class ColumnReader final : public ColumnProvider {
   // call of find_columns, list_message_keys or read_key_templates.
   std::span<const ColumnKey> list_message_keys();
   std::span<const uint32_t> read_key_templates(uint32_t key_index);
+  // At most the number of values that read_column would list beside the absent one. It formats no value.
+  size_t read_min_value_count(const ColumnKey& key);
 
  private:
   // What has been decoded of one key.

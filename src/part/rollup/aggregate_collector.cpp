@@ -102,7 +102,7 @@ void AggregateCollector::count_run_keys(const ServiceRun& run, EntryKind kind) {
   }
 }
 
-AggregateCollector::NamedColumns& AggregateCollector::read_columns(const GranuleKey& key) {
+AggregateCollector::NamedColumns& AggregateCollector::find_columns(const GranuleKey& key) {
   const auto [entry, is_new] = named_columns_.try_emplace({key.source, key.name});
   NamedColumns& named = entry->second;
   if (!is_new) return named;
@@ -114,13 +114,24 @@ AggregateCollector::NamedColumns& AggregateCollector::read_columns(const Granule
     const auto is_same = [&](const ColumnKey& other) {
       return other.path == column_key.path && other.type == column_key.type;
     };
-    const std::optional<Column> column = columns_->read_column(column_key);
-    named.is_readable = column && std::ranges::count_if(keys, is_same) == 1;
-    if (!named.is_readable) break;
+    named.is_readable = std::ranges::count_if(keys, is_same) == 1;
+    named.value_count += columns_->read_min_value_count(column_key);
+    named.columns.push_back({column_key, std::string(column_key.path)});
+  }
+  return named;
+}
+
+AggregateCollector::NamedColumns& AggregateCollector::read_columns(const GranuleKey& key) {
+  NamedColumns& named = find_columns(key);
+  if (std::exchange(named.is_read, true) || !named.is_readable) return named;
+  named.value_count = 0;
+  for (StoredColumn& stored : named.columns) {
+    const std::optional<Column> column = columns_->read_column(stored.key);
+    named.is_readable = column.has_value();
+    if (!column) break;
     named.value_count += column->values.size() - 1;
-    const bool is_by_row = column->entry_kind == EntryKind::kRow;
-    named.columns.push_back({column_key, std::string(column_key.path), *column,
-                             is_by_row ? std::span<const uint32_t>() : columns_->read_row_entries(column->entry_kind)});
+    stored.column = *column;
+    if (column->entry_kind != EntryKind::kRow) stored.row_entries = columns_->read_row_entries(column->entry_kind);
   }
   return named;
 }
@@ -142,10 +153,16 @@ bool AggregateCollector::has_few_values(const NamedColumns& named, const Service
 
 bool AggregateCollector::is_worth_adding(const GranuleKey& key, const ServiceRun& run) {
   const uint32_t granule_row_count = decoder_->get_granule().row_count;
-  return tables_.accepts_new_keys() && !key.is_hex && key.run_row_count * kMaxRowsPerKeyRow >= run.row_count &&
-         key.row_count >= std::min(kFrequentRowCount, granule_row_count / kMaxRowsPerKeyRow) &&
-         read_columns(key).value_count <= std::max<size_t>(kFreeValueCount, key.row_count / kMinRowsPerValue) &&
-         (&run == &decoder_->get_granule().runs.back() || has_few_values(read_columns(key), run));
+  if (!tables_.accepts_new_keys() || key.is_hex || key.run_row_count * kMaxRowsPerKeyRow < run.row_count ||
+      key.row_count < std::min(kFrequentRowCount, granule_row_count / kMaxRowsPerKeyRow)) {
+    return false;
+  }
+  // Durations and sizes fail this before their numbers are formatted.
+  const size_t max_value_count = std::max<size_t>(kFreeValueCount, key.row_count / kMinRowsPerValue);
+  if (find_columns(key).value_count > max_value_count) return false;
+  const NamedColumns& named = read_columns(key);
+  return named.is_readable && named.value_count <= max_value_count &&
+         (&run == &decoder_->get_granule().runs.back() || has_few_values(named, run));
 }
 
 // Returns false if the name of `key` cannot be covered.

@@ -36,6 +36,8 @@ class AggregateCollector {
   // The keys of a granule that have one source and one NameCode.
   struct NamedColumns {
     bool is_readable = true;
+    bool is_read = false;
+    // A lower bound until is_read.
     size_t value_count = 0;
     std::vector<StoredColumn> columns;
   };
@@ -53,6 +55,7 @@ class AggregateCollector {
   std::span<const uint32_t> get_entry_keys(EntryKind kind, uint32_t entry);
   uint32_t get_first_key(EntryKind kind) const { return kind == EntryKind::kRecord ? 0 : field_key_count_; }
   void count_run_keys(const ServiceRun& run, EntryKind kind);
+  NamedColumns& find_columns(const GranuleKey& key);
   NamedColumns& read_columns(const GranuleKey& key);
   bool has_few_values(const NamedColumns& named, const ServiceRun& run);
   bool is_worth_adding(const GranuleKey& key, const ServiceRun& run);

@@ -101,6 +101,7 @@ class ColumnPage {
   std::span<const uint32_t> get_value_indexes(size_t column) const {
     return value_indexes_.get_span(columns_[column].first_cell, columns_[column].cell_count);
   }
+  uint32_t get_value_count(size_t column) const { return columns_[column].value_count; }
   std::span<const std::string_view> list_values(size_t column);
   // Returns the padded value of the occurrence `rank` of the key in `entry`. A decimal is written to `text`.
   std::string_view find_value(size_t column, uint32_t entry, uint32_t rank, DecimalText& text);

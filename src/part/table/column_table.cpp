@@ -149,6 +149,11 @@ std::span<const uint32_t> ColumnTable::read_value_indexes(uint32_t key) {
   return page.get_value_indexes(column);
 }
 
+uint32_t ColumnTable::read_value_count(uint32_t key) {
+  const auto [page, column] = load_column(key);
+  return page.get_value_count(column);
+}
+
 ColumnValues ColumnTable::read_indexed_values(uint32_t key) {
   const auto [page, column] = load_column(key);
   const ColumnValues result{{}, page.get_value_indexes(column), page.list_values(column)};

@@ -42,6 +42,7 @@ class ColumnTable {
   void read_all_pages() { sections_->read_sections(first_page_section_, first_page_section_ + page_ends_.size()); }
   std::span<const uint32_t> read_entries(uint32_t key);
   std::span<const uint32_t> read_value_indexes(uint32_t key);
+  uint32_t read_value_count(uint32_t key);
   // For a key that is not a hex key. It omits the entries, which the shapes of a table imply.
   ColumnValues read_indexed_values(uint32_t key);
   // The same with the entries.

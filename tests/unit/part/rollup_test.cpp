@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "part/granule/limits.h"
 #include "part/rollup/rollup_format.h"
 #include "support/part_model.h"
 #include "support/rollup_model.h"
@@ -68,6 +69,20 @@ TEST(RollupTest, KeysAreChosenByTheirCardinality) {
     EXPECT_THAT(read_rollups(part.bytes).covered_paths["api"],
                 testing::IsSupersetOf({"request_id", "trace_id", "part"}));
   EXPECT_EQ(read_rollups(merge_in_memory(parts, kFromRollups).bytes).covered_paths["api"].size(), 3);
+}
+
+TEST(RollupTest, AFieldNeedsThreeRowsOfAGranuleForEachValue) {
+  constexpr int64_t kMaxValueCount = columnar::kMaxGranuleRows / 3;
+  Rows rows;
+  for (int64_t index = 0; std::cmp_less(index, 4 * columnar::kMaxGranuleRows); ++index) {
+    rows.push_back({index + 1,
+                    "api",
+                    "info",
+                    "text",
+                    {{"at_limit", std::to_string(index % kMaxValueCount)},
+                     {"over_limit", std::to_string(index % (kMaxValueCount + 1))}}});
+  }
+  EXPECT_THAT(read_rollups(build_merged_part(rows).bytes).covered_paths["api"], ElementsAre("at_limit"));
 }
 
 TEST(RollupTest, NothingOfOmittedRowsRemains) {
