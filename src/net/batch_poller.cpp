@@ -4,7 +4,6 @@
 
 #include "net/socket.h"
 #include "runtime/periodic.h"
-#include "common/experiment.h"
 
 namespace wintrail {
 namespace {
@@ -44,8 +43,6 @@ Task<> BatchPoller::run_polls() {
 }
 
 TimePoint BatchPoller::get_next_poll_time() const {
-  if (const int period_ms = WINTRAIL_EXPERIMENT(POLL_MS); period_ms != 0 && is_busy_)
-    return get_next_multiple(loop_.get_time(), period_ms * 1ms);
   if (!is_busy_ || !is_busy_()) return get_next_multiple(loop_.get_time(), kBatchPollPeriod);
   const Duration phase = (Duration(loop_.get_unix_time_ns()) + kBusyPollLead) % kBusyPollPeriod;
   return loop_.get_time() + (kBusyPollPeriod - phase);

@@ -11,7 +11,6 @@
 #include "common/result.h"
 #include "net/gcm_provider.h"
 #include "net/tls_key_exchange.h"
-#include "common/experiment.h"
 
 namespace wintrail {
 namespace {
@@ -29,7 +28,7 @@ std::shared_ptr<SSL_CTX> make_context(const SSL_METHOD* method, const TlsOptions
   // Every protocol above TLS delimits its own messages, so a missing close_notify cannot truncate one.
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
   // Releasing buffers keeps idle connections small.
-  if (WINTRAIL_EXPERIMENT(KEEP_TLS_BUFFERS) == 0) SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   if (has_certificate) {
     check_file_result(SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()), "certificate",

@@ -6,7 +6,6 @@
 #include "part/part_writer.h"
 #include "part/row_batch_format.h"
 #include "part/time_segments.h"
-#include "common/experiment.h"
 
 namespace wintrail {
 namespace columnar {
@@ -15,8 +14,7 @@ namespace {
 // An inserted part lives for seconds, and queries for a service's newest lines decode one granule of each. So its
 // granules are small and cheaply compressed.
 // A query of a small service decodes a whole granule of each unmerged part. See journal/steady-mix.md.
-const PartWriter::Options kBuildOptions{WINTRAIL_EXPERIMENT(ZSTD_INSERTS) != 0 ? Effort::kHigh : Effort::kLow,
-                                        size_t{512} << WINTRAIL_EXPERIMENT(GRANULE_SHIFT)};
+constexpr PartWriter::Options kBuildOptions{Effort::kLow, 512};
 
 size_t count_bytes(std::span<const SharedBytes> batches) {
   size_t byte_count = 0;
@@ -371,7 +369,6 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
 
 BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
   using namespace columnar;
-  is_building_part = true;
   PartWriter writer(nullptr, derive_salt(block, insert_time_ns), kBuildOptions);
   writer.reserve_bytes(count_bytes(block.batches) / 4);
   BlockShapes shapes(writer.get_encoder().get_fields());
@@ -395,7 +392,6 @@ BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::option
                                      std::ranges::any_of(block.batches, [](const SharedBytes& batch) {
                                        return has_id_after_escape(batch.get_view());
                                      });
-  is_building_part = false;
   return {summary, share_bytes(writer.take_bytes())};
 }
 

@@ -8,7 +8,6 @@
 #include "part/merge_source.h"
 #include "part/part.h"
 #include "part/time_segments.h"
-#include "common/experiment.h"
 
 namespace wintrail {
 namespace columnar {
@@ -145,14 +144,6 @@ class Merger {
     for (const SourceSegment& source : segment.sources)
       open_sources_.push_back(&sources.emplace_back(parts_[source.source_index], source.segment_index));
 
-    head_end_ns_ = INT64_MAX;
-    tail_start_ns_ = INT64_MIN;
-    for (const SourceSegment& source : segment.sources) {
-      const SegmentEntry& entry = parts_[source.source_index].footer.segments[source.segment_index];
-      head_end_ns_ = std::min(head_end_ns_, entry.rows.max_timestamp_ns);
-      tail_start_ns_ = std::max(tail_start_ns_, entry.rows.min_timestamp_ns);
-    }
-    cuts_edges_ = WINTRAIL_EXPERIMENT(EDGE_ROWS) != 0 && block_count_ == parts_.size() && !segment.is_outlying;
     while (select_active_sources()) merge_service();
     writer_.end_segment(segment.is_outlying, segment.sources);
   }
@@ -183,8 +174,6 @@ class Merger {
 
   void merge_service() {
     service_.clear();
-    head_row_count_ = 0;
-    next_cut_ns_ = cuts_edges_ ? INT64_MIN : INT64_MAX;
     service_.append(active_sources_[0]->get_service());
     writer_.begin_service(service_.get_view(), false);
     while (!active_sources_.empty()) {
@@ -241,19 +230,6 @@ class Merger {
   WINTRAIL_KERNEL void copy_rows(std::span<const DueRow> entries) {
     MergeSource* const* sources = active_sources_.data();
     for (const DueRow& entry : entries) {
-      if (entry.timestamp_ns > next_cut_ns_) [[unlikely]] {
-        if (next_cut_ns_ != INT64_MIN) {
-          writer_.end_granule();
-          next_cut_ns_ = INT64_MAX;
-        } else if (entry.timestamp_ns <= head_end_ns_) {
-          ++head_row_count_;
-        } else if (head_row_count_ >= WINTRAIL_EXPERIMENT(EDGE_ROWS)) {
-          writer_.end_granule();
-          next_cut_ns_ = tail_start_ns_;
-        } else {
-          next_cut_ns_ = INT64_MAX;
-        }
-      }
       GranuleEncoder& encoder = writer_.begin_row();
       if (encoder.get_row_count() == 0) [[unlikely]] {
         check_cancellation();
@@ -300,11 +276,6 @@ class Merger {
   std::vector<MergeSource*> active_sources_;
   ByteBuffer service_;
   DueRows due_rows_;
-  bool cuts_edges_ = false;
-  int head_row_count_ = 0;
-  int64_t head_end_ns_ = 0;
-  int64_t tail_start_ns_ = 0;
-  int64_t next_cut_ns_ = INT64_MAX;
 };
 
 }  // namespace

@@ -1,13 +1,10 @@
 #include "part/row_batch.h"
 
-#include <emmintrin.h>
-
 #include <string>
 
 #include "common/result.h"
 #include "part/row_batch_indexer.h"
 #include "part/row_fields_writer.h"
-#include "common/experiment.h"
 
 namespace wintrail {
 
@@ -307,24 +304,8 @@ std::vector<RowSelection> RowBatchBuilder::finish_groups(std::span<const uint32_
 
 SharedBytes RowBatchBuilder::take_bytes() {
   ByteBuffer& bytes = state_->bytes;
-  SharedBytes result;
-  if (bytes.size() > kMaxCopiedBytes) {
-    result = share_bytes(std::move(bytes));
-  } else if (WINTRAIL_EXPERIMENT(STREAMING_COPY) != 0 && bytes.size() >= 4096) {
-    ByteBuffer copy(bytes.size());
-    const size_t head_size = -reinterpret_cast<uintptr_t>(copy.data()) % 64;
-    size_t offset = head_size;
-    std::memcpy(copy.data(), bytes.data(), head_size);
-    for (; offset + 16 <= bytes.size(); offset += 16) {
-      _mm_stream_si128(reinterpret_cast<__m128i*>(copy.data() + offset),
-                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes.data() + offset)));
-    }
-    std::memcpy(copy.data() + offset, bytes.data() + offset, bytes.size() - offset);
-    _mm_sfence();
-    result = share_bytes(std::move(copy));
-  } else {
-    result = SharedBytes(std::string(bytes.get_view()));
-  }
+  SharedBytes result =
+      bytes.size() > kMaxCopiedBytes ? share_bytes(std::move(bytes)) : SharedBytes(std::string(bytes.get_view()));
   state_->bytes.clear();
   state_->row_entries.clear();
   state_->services.clear_texts();

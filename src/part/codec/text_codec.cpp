@@ -10,7 +10,6 @@
 #include "common/result.h"
 #include "part/codec/integer_codec.h"
 #include "part/codec/word_compressor.h"
-#include "common/experiment.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -135,7 +134,6 @@ WINTRAIL_KERNEL size_t scan_for_substring(std::string_view text, std::string_vie
 // Returns whether compression shrinks `bytes`, and writes nothing otherwise.
 bool try_write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort) {
   if (bytes.size() < kMinCompressedBytes) return false;
-  if (effort == Effort::kLow && is_building_part && WINTRAIL_EXPERIMENT(NO_LZ4) != 0) return false;
   // The bytes are compressed in place, after room for the longest header, because a large buffer is slow to allocate.
   constexpr size_t kMaxHeaderBytes = 1 + kMaxVarintBytes;
   const size_t capacity = effort == Effort::kLow ? LZ4_compressBound(bytes.size()) : ZSTD_compressBound(bytes.size());
@@ -197,7 +195,7 @@ void write_compressed_words(ByteBuffer& output, std::string_view text, Effort ef
   // Each lane of compress_words learns the words anew, and its list of matches can be larger than the text.
   constexpr size_t kMinTextBytes = 128 << 10;
   constexpr size_t kMaxWordTextBytes = 4 << 20;
-  if (WINTRAIL_EXPERIMENT(NO_LZ4) == 0 && effort == Effort::kLow && text.size() >= kMinTextBytes && text.size() <= kMaxWordTextBytes) {
+  if (effort == Effort::kLow && text.size() >= kMinTextBytes && text.size() <= kMaxWordTextBytes) {
     ByteBuffer compressed;
     compress_words(text, compressed);
     if (compressed.size() <= text.size() / 2) {

@@ -2,7 +2,6 @@
 
 #include "part/codec/integer_codec.h"
 #include "part/table/name_code.h"
-#include "common/experiment.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -24,7 +23,6 @@ bool is_structured(MessageFormat format) { return format == MessageFormat::kJson
 }  // namespace
 
 void AggregateCollector::open_granule(GranuleDecoder& decoder, ColumnReader& columns, const MessageRows& messages) {
-  if (WINTRAIL_EXPERIMENT(NO_TABLES) != 0) return;
   decoder_ = &decoder;
   columns_ = &columns;
   keys_.clear();
@@ -81,7 +79,7 @@ std::span<const uint32_t> AggregateCollector::get_entry_keys(EntryKind kind, uin
 void AggregateCollector::begin_service() {
   tables_.begin_service(writer_.get_aggregates());
   name_states_.clear();
-  is_service_dropped_ = WINTRAIL_EXPERIMENT(NO_TABLES) != 0;
+  is_service_dropped_ = false;
 }
 
 // Adds to run_keys_, and sets their run_row_count.
@@ -210,11 +208,6 @@ bool AggregateCollector::add_values(const GranuleKey& key, const ServiceRun& run
 void AggregateCollector::add_run(const ServiceRun& run, std::span<const MinuteSlot> slots,
                                  std::span<const uint32_t> classes) {
   if (is_service_dropped_) return;
-  if (std::cmp_less(writer_.get_service_row_count(), WINTRAIL_EXPERIMENT(MIN_TABLE_ROWS)) &&
-      &run != &decoder_->get_granule().runs.back()) {
-    is_service_dropped_ = true;
-    return;
-  }
   run_keys_.clear();
   count_run_keys(run, EntryKind::kRecord);
   if (has_structured_message_) count_run_keys(run, EntryKind::kTemplate);

@@ -1,7 +1,6 @@
 #include "part/rollup/fragment_collector.h"
 
 #include "part/codec/radix_sort.h"
-#include "common/experiment.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -127,7 +126,6 @@ void FragmentCollector::add_lines(const ServiceRun& run) {
        row != rows_->row_lines.end() && row->row < run.first_row + run.row_count; ++row) {
     for (const uint32_t line : row->lines) {
       if (std::exchange(line_runs_[line], run.first_row) == run.first_row) continue;
-      if (WINTRAIL_EXPERIMENT(NO_LINE_WORDS) != 0) return;
       const std::string_view text = rows_->lines[line];
       // A substring with a line feed must find a word even if the lines have none.
       if (!std::exchange(has_lines, true))

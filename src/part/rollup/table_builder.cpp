@@ -1,7 +1,6 @@
 #include "part/rollup/table_builder.h"
 
 #include "part/codec/integer_codec.h"
-#include "common/experiment.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -108,34 +107,6 @@ bool TableBuilder::refine_groups(Groups& groups, std::span<const uint32_t> value
   refined_groups_.resize(values.size());
   uint32_t* const refined_groups = refined_groups_.data();
   std::copy_n(row_groups, first_row, refined_groups);
-  if (WINTRAIL_EXPERIMENT(BRANCHLESS_GROUPS) != 0) {
-    uint32_t* const first_rows = groups.first_rows.reserve_tail(values.size() + 1) - old_count;
-    size_t group_count = old_count;
-    for (size_t row = first_row; row < values.size(); ++row) {
-      const uint32_t old_group = row_groups[row];
-      const uint64_t key = (uint64_t{old_group} << 32) | values[row];
-      size_t slot = (key * multiplier) >> (64 - slot_bits);
-      for (;; slot = (slot + 1) & slot_mask) {
-        uint32_t collides = uint32_t{refinements[slot].stamp == stamp} & uint32_t{refinements[slot].key != key};
-        asm("" : "+r"(collides));
-        if (collides == 0) [[likely]] break;
-      }
-      const uint32_t is_moved = values[row] != group_values[old_group];
-      uint32_t new_mask = 0 - uint32_t{refinements[slot].stamp != stamp};
-      uint32_t moved_mask = 0 - is_moved;
-      asm("" : "+r"(new_mask), "+r"(moved_mask));
-      const uint32_t new_group = old_group ^ ((old_group ^ group_count) & moved_mask);
-      const uint32_t group = refinements[slot].group ^ ((refinements[slot].group ^ new_group) & new_mask);
-      first_rows[group_count] = row;
-      group_count += is_moved & new_mask;
-      if (group_count > max_group_count) return false;
-      refinements[slot] = {key, group, stamp};
-      refined_groups[row] = group;
-    }
-    groups.first_rows.set_end(first_rows + group_count);
-    groups.row_groups.swap(refined_groups_);
-    return true;
-  }
   for (size_t row = first_row; row < values.size(); ++row) {
     const uint64_t key = (uint64_t{row_groups[row]} << 32) | values[row];
     size_t slot = (key * multiplier) >> (64 - slot_bits);
