@@ -42,11 +42,8 @@ const std::string& format_http_date(int64_t unix_time_ns) {
 
 bool HttpServerContext::has_backlog() const {
   // With few connections, each can wait for its turn.
-  static const bool kH = getenv("X_H");
-  if (kH && handshake_count >= 64) return true;
-  static const size_t kDiv = getenv("X_EARLY") ? 4 : 1;
-  if (hosts.get_connection_count() <= 4 * options.limits.max_handshake_count / kDiv / kDiv) return false;
-  return handshake_count >= options.limits.max_handshake_count / kDiv || deferred_poller.get_backlog_time() >= kMaxBacklogTime;
+  if (hosts.get_connection_count() <= 4 * options.limits.max_handshake_count) return false;
+  return handshake_count >= options.limits.max_handshake_count || deferred_poller.get_backlog_time() >= kMaxBacklogTime;
 }
 
 struct HttpSession::Exchange {
@@ -145,8 +142,7 @@ Task<bool> HttpSession::accept_tls(TimePoint deadline) {
   // A host's own flow already starts with its newest connection, and a flood would bury the other late ones.
   constexpr size_t kMaxLateConnectionCount = 64;
   const bool may_join_late_flow = host_.get_host_new_connection_count() <= kMaxLateConnectionCount;
-  static const bool kX = getenv("X_DEFER");
-  const bool is_deferred = (kX && !may_join_late_flow) || (server_.options.is_short_of_cpu && server_.options.is_short_of_cpu());
+  const bool is_deferred = server_.options.is_short_of_cpu && server_.options.is_short_of_cpu();
   try {
     co_await connection_.get_stream().accept_tls(
         *server_.options.tls, deadline, is_deferred ? WorkClass::kDeferredHandshake : WorkClass::kClientHandshake,
