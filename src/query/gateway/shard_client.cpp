@@ -19,6 +19,8 @@ constexpr Duration kPartialRetryPeriod = 200ms;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kMinOverloadBackoff = 250ms;
 constexpr Duration kMaxOverloadBackoff = 4s;
+// After a replica's refusal for overload, the other attempts are abandoned this long before the time limit.
+constexpr Duration kRefusalMargin = 200ms;
 // Hedges that help end at once. If this many are in progress, the other replicas are slow too.
 constexpr size_t kMaxHedgeCount = 12;
 // A longer reply would hold up inserts and cheap queries on the connection that they share.
@@ -207,7 +209,10 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
                                                                get_hedge_delay(attempt.node, is_urgent), changed);
       if (attempt.result) continue;
     }
-    co_await changed.wait_for_notification(kNoDeadline);
+    // A hedge or a failover starts late, and the error of the time limit would blame the query for that.
+    const bool was_refused = std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0;
+    if (!co_await changed.wait_for_notification(was_refused ? deadline - kRefusalMargin : kNoDeadline))
+      co_return std::nullopt;
   }
 }
 

@@ -4,10 +4,13 @@
 // The cheapest goes first, so a cheap query overtakes any number of expensive ones. Requests of similar cost run in the
 // order of their ranks, which is the same on every node, so under overload some queries finish instead of all timing
 // out. See journal/cpu-scheduler.md.
+//
+// Remote requests, which read objects, follow the same rules on the threads of WorkClass::kRemoteRead.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <functional>
 
 #include "query/messages.h"
@@ -22,8 +25,8 @@ class QueryQueue {
  public:
   // A request runs as WorkClass::kLongQuery from this cost on.
   static constexpr Duration kShortQueryCpuTime = 20ms;
-  // A query whose slice has not started within this time is parked, or refused if kMaxParkedQueryCount are. That bounds
-  // the memory and the gateway slots that a flood can hold.
+  // A query whose request has had no slice for this time is parked, or refused if kMaxParkedQueryCount are. That bounds
+  // the memory and the gateway slots that a flood can hold. Remote requests count apart, so they refuse no local one.
   static constexpr Duration kParkingDelay = 2s;
   static constexpr size_t kMaxParkedQueryCount = 256;
   // The same for the first slice of a cheap request. A flood of those leaves half of the limit to the others.
@@ -40,30 +43,33 @@ class QueryQueue {
   class Entry {
    public:
     // Increments `progress_count` for each finished slice, and each second that it waits while other requests advance.
-    Entry(QueryQueue& queue, const ShardQueryRequest& request, TimePoint deadline, uint64_t& progress_count);
+    // With `is_remote`, the slices run in a RemoteReadScope.
+    Entry(QueryQueue& queue, const ShardQueryRequest& request, TimePoint deadline, uint64_t& progress_count,
+          bool is_remote);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
 
     // Yields kOverloaded if the slice was refused, or was still waiting shortly before the deadline.
     Task<Status> run_slice(SliceFunction function);
-    // The same in WorkClass::kRemoteRead, in a RemoteReadScope. Its waits take no place from other queries.
-    Task<Status> run_remote_slice(SliceFunction function);
     void record_answer() const { queue_.history_.record_answer(shape_, queue_.runtime_.get_time()); }
     Duration get_cpu_time() const { return cpu_time_; }
 
    private:
     WorkTag select_tag() const;
+    Error make_overload_error(std::string_view reason) const;
     Status check_deadline() const;
     Status park_query(size_t max_count);
 
     QueryQueue& queue_;
+    bool is_remote_;
     uint64_t tenant_hash_;
     uint64_t shape_;
     uint64_t rank_;
     TimePoint deadline_;
     uint64_t& progress_count_;
     Duration cpu_time_{};
+    TimePoint last_slice_end_time_;
     bool is_parked_ = false;
   };
 
@@ -71,14 +77,14 @@ class QueryQueue {
 
   // Of all slices so far.
   Duration get_cpu_time() const { return cpu_time_; }
-  size_t get_parked_query_count() const { return parked_request_counts_.size(); }
+  size_t get_parked_query_count() const { return parked_request_counts_[0].size() + parked_request_counts_[1].size(); }
 
  private:
   Runtime& runtime_;
   CostHistory history_;
   std::shared_ptr<ComputePermits> remote_permits_;
-  // By rank, which identifies a query.
-  absl::flat_hash_map<uint64_t, size_t> parked_request_counts_;
+  // By Entry::is_remote_, and by rank, which identifies a query.
+  std::array<absl::flat_hash_map<uint64_t, size_t>, 2> parked_request_counts_;
   absl::flat_hash_map<WorkClass, uint64_t> finished_slice_counts_;
   Duration cpu_time_{};
 };

@@ -228,7 +228,8 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
     const std::optional<BatchKey> key = make_repetition_key(execution->get_request(), context_.options);
     if (key && leaders_.contains(*key)) co_return co_await wait_for_leader(leaders_[*key], progress, deadline);
   }
-  QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count);
+  QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count,
+                          execution->is_remote);
   TaskGroup<SliceOutcome> slices(context_.runtime);
   uint64_t running_count = 0;
   uint64_t wait_count = 0;
@@ -288,8 +289,7 @@ Task<ShardServer::SliceOutcome> ShardServer::run_slice(std::shared_ptr<Execution
     *outcome = execution->run_slice(length, is_alone);
     return outcome->cpu_time;
   };
-  const Status status =
-      co_await (execution->is_remote ? entry.run_remote_slice(run_steps) : entry.run_slice(run_steps));
+  const Status status = co_await entry.run_slice(run_steps);
   if (!status) outcome->error = status.get_error();
   co_return std::move(*outcome);
 }

@@ -363,6 +363,16 @@ TEST_F(OverloadTest, ScanThatGetsNoCpuIsRefusedBeforeTheTimeLimit) {
   EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
 }
 
+TEST_F(OverloadTest, QueryThatLosesItsTimeAfterARefusalIsNotBlamedForTheTimeLimit) {
+  for (const uint32_t index : {0, 1}) cluster.get_node(index).refusal = ErrorCode::kOverloaded;
+  cluster.get_network().set_interceptor([](const NetworkMessage& message) {
+    return message.type == MessageType::kShardQuery && message.is_reply && !message.error ? 1h : 0h;
+  });
+  const auto result = cluster.run_query(cluster.get_gateway().query_logs({.query = service_query, .limit = 1}, {}));
+  cluster.get_network().set_interceptor({});
+  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+}
+
 // When every machine's replies come late, the gateway itself is slow, and a hedge would only add to its load.
 TEST_F(OverloadTest, SlowGatewayHedgesLater) {
   MachineHealth& health = cluster.get_node(2).flow_control.health;

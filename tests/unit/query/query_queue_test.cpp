@@ -19,6 +19,7 @@ class OneCoreRuntime : public SimulatedRuntime {
   bool cancel_work(WorkId work) override { return scheduler_.remove_item(work).has_value(); }
   // For work items.
   Duration spend_cpu_time(Duration cpu_time) { return running_.back().cpu_time = cpu_time; }
+  void wait_for_storage(Duration duration) { running_.back().wake_time = SimulatedRuntime::get_time() + duration; }
 
  private:
   static constexpr Duration kTick = 100us;
@@ -27,21 +28,24 @@ class OneCoreRuntime : public SimulatedRuntime {
     StartedWork started;
     Duration cpu_time{};
     Duration received_time{};
+    TimePoint wake_time{};
     int get_weight() const { return get_cpu_weight(get_priority(started.tag.work_class)); }
   };
 
   void run_tick() {
     while (auto started = scheduler_.start_next_item()) running_.emplace_back(std::move(*started)).started.item.work();
     int total_weight = 0;
-    for (const RunningWork& work : running_) total_weight += work.get_weight();
+    const TimePoint now = SimulatedRuntime::get_time();
+    for (const RunningWork& work : running_) total_weight += work.wake_time <= now ? work.get_weight() : 0;
     running_.remove_if([&](RunningWork& work) {
+      if (work.wake_time > now) return false;
       work.received_time += kTick * work.get_weight() / total_weight;
       if (work.received_time < work.cpu_time) return false;
       scheduler_.finish_item(work.started.tag, work.cpu_time);
       work.started.item.on_done();
       return true;
     });
-    SimulatedRuntime::schedule_timer(SimulatedRuntime::get_time() + kTick, [this] { run_tick(); });
+    SimulatedRuntime::schedule_timer(now + kTick, [this] { run_tick(); });
   }
 
   WorkScheduler scheduler_{1};
@@ -57,12 +61,17 @@ class QueryQueueTest : public testing::Test {
     bool is_host_busy = false;
   };
 
+  static constexpr Duration kTimeLimit = 30s;
+
+  ShardQueryRequest make_request(const QueryKind& kind, const std::string& tenant) {
+    return {.log_scan = LogScan{.query = kind.make_query()},
+            .rank = draw_query_rank(runtime, 1, kind.is_host_busy),
+            .tenant = tenant};
+  }
   Task<> run_query(Duration cost, QueryKind& kind, std::string tenant) {
     const TimePoint start = runtime.get_time();
-    const ShardQueryRequest request{.log_scan = LogScan{.query = kind.make_query()},
-                                    .rank = draw_query_rank(runtime, 1, kind.is_host_busy),
-                                    .tenant = tenant};
-    QueryQueue::Entry entry(queue, request, start + 30s, progress_counts.emplace_back());
+    QueryQueue::Entry entry(queue, make_request(kind, tenant), start + kTimeLimit, progress_counts.emplace_back(),
+                            /*is_remote=*/false);
     while (entry.get_cpu_time() < cost) {
       const Duration remaining = cost - entry.get_cpu_time();
       const Status status = co_await entry.run_slice(
@@ -77,11 +86,34 @@ class QueryQueueTest : public testing::Test {
   void start_queries(int query_count, Duration cost, QueryKind& kind, const std::string& tenant = "") {
     for (int index = 0; index < query_count; ++index) scope.spawn_task(run_query(cost, kind, tenant));
   }
+  // As in ShardServer, each round trip doubles the requests in flight.
+  Task<> run_remote_query(uint64_t request_count, QueryKind& kind, Duration round_trip_time = 100ms) {
+    const TimePoint start = runtime.get_time();
+    QueryQueue::Entry entry(queue, make_request(kind, ""), start + kTimeLimit, progress_counts.emplace_back(),
+                            /*is_remote=*/true);
+    TaskGroup<Status> slices(runtime);
+    for (uint64_t started_count = 0, finished_count = 0; finished_count < request_count; ++finished_count) {
+      const uint64_t running_count = std::min(finished_count + 1, QueryQueue::kMaxRemoteSliceCount);
+      for (; started_count < std::min(finished_count + running_count, request_count); ++started_count) {
+        slices.spawn_task(entry.run_slice([this, round_trip_time](Duration) {
+          runtime.wait_for_storage(round_trip_time);
+          return runtime.spend_cpu_time(500us);
+        }));
+      }
+      const std::optional<Status> status = co_await slices.wait_for_result(start + kTimeLimit);
+      if (!status) ++timeout_count;
+      if (status && !*status) kind.refusal_times.push_back(runtime.get_time() - start);
+      if (!status || !*status) co_return;
+    }
+    entry.record_answer();
+    kind.answer_times.push_back(runtime.get_time() - start);
+  }
 
   OneCoreRuntime runtime;
   QueryQueue queue{runtime};
   std::deque<uint64_t> progress_counts;
   size_t shape_count = 0;
+  size_t timeout_count = 0;
   // By default no shape repeats, so that nothing can be predicted.
   QueryKind cheap{[this] { return std::string(++shape_count, 'a'); }};
   QueryKind expensive = cheap;
@@ -195,6 +227,51 @@ TEST_F(QueryQueueTest, OneTenantsScansCannotStarveAnotherTenant) {
   start_queries(2, 1s, cheap, "other");
   runtime.run_for(7s);
   EXPECT_EQ(cheap.answer_times.size(), 2);
+}
+
+TEST_F(QueryQueueTest, AFloodOfRemoteQueriesIsRefusedBeforeItsTimeLimitAndSomeOfItFinishes) {
+  expensive.make_query = [] { return "{}"; };
+  cheap.make_query = [] { return R"({a="b"})"; };
+  for (int fifth = 0; fifth < 300; ++fifth) {
+    for (int index = 0; index < 5; ++index) scope.spawn_task(run_remote_query(500, expensive));
+    scope.spawn_task(run_remote_query(3, cheap));
+    runtime.run_for(200ms);
+  }
+  // The 64 threads have had time for 75.
+  EXPECT_GT(expensive.answer_times.size(), 20);
+  EXPECT_LT(scope.get_task_count(), 2 * QueryQueue::kMaxParkedQueryCount);
+  runtime.run_for(kTimeLimit);
+  EXPECT_EQ(timeout_count, 0);
+  ASSERT_EQ(cheap.answer_times.size(), 300);
+  EXPECT_LT(std::ranges::max(cheap.answer_times), 2s);
+}
+
+TEST_F(QueryQueueTest, ParkedRemoteQueriesRefuseNoLocalQuery) {
+  QueryKind remote = cheap;
+  for (int index = 0; index < 400; ++index) scope.spawn_task(run_remote_query(1, remote, kTimeLimit));
+  runtime.run_for(3s);
+  EXPECT_EQ(queue.get_parked_query_count(), QueryQueue::kMaxParkedQueryCount);
+  start_queries(12, 1s, expensive);
+  runtime.run_for(15s);
+  EXPECT_EQ(expensive.answer_times.size(), 12);
+}
+
+TEST_F(QueryQueueTest, AParkedRequestIsRefusedEvenIfItsSliceRunsAtTheTimeLimit) {
+  for (int index = 0; index < 64; ++index) scope.spawn_task(run_remote_query(1, cheap, 20s));
+  runtime.run_for(1s);
+  scope.spawn_task(run_remote_query(1, expensive, 20s));
+  runtime.run_for(41s);
+  EXPECT_THAT(expensive.refusal_times, testing::ElementsAre(testing::Lt(kTimeLimit)));
+}
+
+TEST_F(QueryQueueTest, ASliceThatWaitsBehindItsOwnRequestDoesNotParkIt) {
+  for (int index = 0; index < 62; ++index) scope.spawn_task(run_remote_query(1, cheap, 20s));
+  runtime.run_for(1s);
+  scope.spawn_task(run_remote_query(300, expensive));
+  runtime.run_for(12s);
+  EXPECT_EQ(queue.get_parked_query_count(), 0);
+  runtime.run_for(4s);
+  EXPECT_EQ(expensive.answer_times.size(), 1);
 }
 
 }  // namespace
