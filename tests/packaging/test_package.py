@@ -1,6 +1,7 @@
 """The Debian package, unpacked outside the checkout."""
 
 import os
+import platform
 import re
 import subprocess
 import tomllib
@@ -36,6 +37,8 @@ def root(package, tmp_path, monkeypatch):
 def test_package_declares_its_dependencies(package):
     dependencies = run_command("dpkg-deb", "--field", package, "Depends")
     assert "etcd-server" in dependencies and "libssl3" in dependencies
+    assert ("x86-64-v2" in run_command("dpkg-deb", "--field", package, "Description")) == (
+        platform.machine() == "x86_64")
 
 
 def test_installed_manual_has_no_dead_link(root):
