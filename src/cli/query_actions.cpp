@@ -11,7 +11,7 @@
 #include "common/timestamp.h"
 #include "common/units.h"
 #include "query/logql/parser.h"
-#include "runtime/allocator.h"
+#include "server/allocator.h"
 
 namespace wintrail {
 namespace {

@@ -6,7 +6,7 @@
 #include "ingest/gateway.h"
 #include "query/options.h"
 #include "rpc/tcp_network.h"
-#include "runtime/allocator.h"
+#include "server/allocator.h"
 #include "server/metric_set.h"
 #include "server/node_status.h"
 #include "tier/object_client.h"

@@ -9,7 +9,7 @@
 #include "disk/spare_descriptors.h"
 #include "http/http_client.h"
 #include "recovery/block_quarantine.h"
-#include "runtime/allocator.h"
+#include "server/allocator.h"
 #include "server/component_metrics.h"
 #include "server/identity_file.h"
 #include "server/ingest_requests.h"

@@ -3,12 +3,11 @@
 import json
 import random
 import shutil
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import WINTRAIL, wait_until
+from local_cluster import wait_until
 from operated_cluster import COORDINATORS, NODES, OperatedCluster
 from s3_proxy import run_s3_proxy
 from harness.s3_server import ACCESS_KEY, SECRET_KEY, run_s3_server
@@ -166,24 +165,6 @@ def test_frozen_bucket_fails_only_the_queries_that_need_it(cluster, proxy):
     # No query tests the storage meanwhile.
     cluster.wait_until_settled()
     wait_until(lambda: query_old_lines(cluster).status == 200, "old lines are readable again")
-
-
-def test_threads_that_read_objects_keep_no_buffers(tmp_path):
-    def scan_lines(index):
-        cluster.send_request("GET", "/api/v1/query", local="true", shard=0,
-                             query=f'{{}} | line_format "{{{{__line__}}}}" |= "absent {index}"').require_success()
-
-    (tmp_path / "objects").mkdir()
-    flags = [*NODE_FLAGS, "--threads", "2", "--index-cache", "1MiB"]
-    with OperatedCluster(tmp_path / "data", DIRECTORY_BASE_PORT, ["--shards", 1], flags) as cluster:
-        cluster.run_command("insert", stdin=subprocess.check_output(
-            [f"{WINTRAIL}-bench", "generate", "--shape", "incident", "--lines", "40000", "--services", "100"]))
-        tier_all_parts(cluster, f"file://{tmp_path}/objects")
-        initial_bytes = cluster.read_metric("wintrail_memory_live_bytes")
-        with ThreadPoolExecutor(32) as executor:
-            list(executor.map(scan_lines, range(32)))
-        added_bytes = cluster.read_metric("wintrail_memory_live_bytes") - initial_bytes
-        assert added_bytes < 64 * 2**20, "over 1 MiB for each of the 64 threads"
 
 
 def test_changed_credentials_apply_without_a_restart(cluster):

@@ -27,9 +27,10 @@ struct ThreadReaders {
   GranuleReader service_labels;
 };
 
-thread_local std::optional<ThreadReaders> thread_readers;
-
-ThreadReaders& get_thread_readers() { return thread_readers ? *thread_readers : thread_readers.emplace(); }
+ThreadReaders& get_thread_readers() {
+  thread_local ThreadReaders readers;
+  return readers;
+}
 
 // Format version 1 wrote no alias rows, and selected a row only by its service, whatever its fields.
 bool is_alias(const PartReader& part, std::string_view service_key, const ColumnKey& key, std::string_view value) {
@@ -97,11 +98,6 @@ bool ScannedPart::is_filter_in_index(const ColumnFilter& filter, const GranuleMa
 std::unique_ptr<OpenGranule::ArenaBlock>& OpenGranule::get_spare_block() {
   thread_local std::unique_ptr<ArenaBlock> block;
   return block;
-}
-
-void OpenGranule::free_thread_buffers() {
-  thread_readers.reset();
-  get_spare_block().reset();
 }
 
 OpenGranule::OpenGranule(Slice& slice)

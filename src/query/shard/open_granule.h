@@ -93,9 +93,6 @@ class OpenGranule {
   OpenGranule& operator=(const OpenGranule&) = delete;
   ~OpenGranule();
 
-  // Frees what the calling thread keeps for its next slice. Only between slices.
-  static void free_thread_buffers();
-
   // Reads nothing. The arguments must outlive the calls that follow. The scan needs no row outside `rows`.
   void open(const ScannedPart& part, const GranuleMatch& match, RowRange rows);
   // For a granule that describes the rows of `columns`; see GranuleReader::open_columns.

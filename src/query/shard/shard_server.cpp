@@ -3,9 +3,7 @@
 #include "common/units.h"
 #include "query/pipeline/regex_limits.h"
 #include "query/removed_lines.h"
-#include "query/shard/open_granule.h"
 #include "query/shard/repetition_key.h"
-#include "runtime/allocator.h"
 
 namespace wintrail {
 namespace {
@@ -289,11 +287,6 @@ Task<ShardServer::SliceOutcome> ShardServer::run_slice(std::shared_ptr<Execution
   const auto outcome = std::make_shared<SliceOutcome>();
   const auto run_steps = [execution, outcome, is_alone](Duration length) {
     *outcome = execution->run_slice(length, is_alone);
-    // Hundreds of threads run such slices, and each would keep 6 MB or more, which no limit counts.
-    if (execution->is_remote) {
-      OpenGranule::free_thread_buffers();
-      flush_thread_cache();
-    }
     return outcome->cpu_time;
   };
   const Status status = co_await entry.run_slice(run_steps);

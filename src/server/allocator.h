@@ -14,8 +14,6 @@ struct AllocatorStatistics {
 uint64_t read_resident_bytes();
 // Takes jemalloc's locks, so it is for worker threads.
 AllocatorStatistics read_allocator_statistics();
-// Returns the free blocks that jemalloc keeps for the calling thread to the other threads.
-void flush_thread_cache();
 
 // Returns jemalloc's free pages to the kernel periodically while the node is quiet, and whenever there are many,
 // because main.cpp turns off its own gradual release. Never finishes, unless the program uses another allocator.

@@ -1,4 +1,4 @@
-#include "runtime/allocator.h"
+#include "server/allocator.h"
 
 #include <jemalloc/jemalloc.h>
 #include <unistd.h>
@@ -51,10 +51,6 @@ AllocatorStatistics read_allocator_statistics() {
   mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Refreshes the statistics.
   const size_t free_page_count = read_statistic(fmt::format("stats.arenas.{}.pdirty", MALLCTL_ARENAS_ALL));
   return {.live_bytes = read_statistic("stats.allocated"), .free_bytes = free_page_count * sysconf(_SC_PAGESIZE)};
-}
-
-void flush_thread_cache() {
-  if (&mallctl != nullptr) mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
 }
 
 Task<> release_free_memory(Runtime& runtime) {
