@@ -1,5 +1,7 @@
 #include "part/part_cache.h"
 
+#include "part/file/id_filter.h"
+
 namespace wintrail {
 namespace {
 
@@ -17,6 +19,10 @@ PartCache::~PartCache() = default;
 uint64_t PartCache::get_used_bytes() const {
   const std::scoped_lock lock(state_->mutex);
   return state_->used_bytes;
+}
+
+std::shared_ptr<const columnar::IdFilter> PartCache::find_id_filter(PartId id) const {
+  return std::static_pointer_cast<const columnar::IdFilter>(state_->find_value({id, State::kIdFilterSlot}));
 }
 
 std::shared_ptr<const void> PartCache::State::find_value(Key key) {

@@ -112,18 +112,12 @@ struct PartReader::State {
     return *footer;
   }
 
-  // Follows load_footer. Returns null until the part has had enough lookups.
+  // Follows load_footer. Returns null unless the lookups since the last filter have paid for one.
   std::shared_ptr<const IdFilter> load_id_filter() {
-    std::unique_lock lock(footer_mutex);
-    if (std::shared_ptr<const IdFilter> filter = id_filter.lock()) return filter;
     const std::optional<uint32_t> cost = IdFilter::estimate_lookup_cost(*footer);
     if (!cost || ++unfiltered_lookup_count <= *cost) return nullptr;
     unfiltered_lookup_count = 0;
-    lock.unlock();
-    auto filter = load_value(PartCache::State::kIdFilterSlot, [this] { return IdFilter(file, *footer); });
-    lock.lock();
-    id_filter = filter;
-    return filter;
+    return load_value(PartCache::State::kIdFilterSlot, [this] { return IdFilter(file, *footer); });
   }
 
   std::shared_ptr<const IndexPage> load_index_page(const IndexPageEntry& entry, auto on_miss) const {
@@ -199,9 +193,7 @@ struct PartReader::State {
   std::shared_ptr<const Footer> footer;
   // The id index has every token, and no granule passes without it.
   bool are_ids_decisive = false;
-  uint32_t unfiltered_lookup_count = 0;
-  // The cache owns it. Finding it there would cost more than using it.
-  std::weak_ptr<const IdFilter> id_filter;
+  std::atomic<uint32_t> unfiltered_lookup_count = 0;
 };
 
 PartReader::PartReader(PartCache& cache, PartId id, std::unique_ptr<PartInput> input)
@@ -227,10 +219,8 @@ std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter)
 bool PartReader::may_have_id_tokens(std::span<const std::string> tokens) const {
   const Footer& footer = state_->load_footer();
   if (!state_->are_ids_decisive || tokens.empty()) return true;
-  if (const std::shared_ptr<const IdFilter> filter = state_->load_id_filter()) {
-    return std::ranges::all_of(
-        tokens, [&](const std::string& token) { return filter->may_contain_hash(hash_id_token(token)); });
-  }
+  if (const std::shared_ptr<const IdFilter> filter = state_->load_id_filter())
+    return filter->may_have_id_tokens(tokens);
   const std::vector<std::string_view> views(tokens.begin(), tokens.end());
   return !find_indexed_granules(state_->file, footer, {.id_tokens = views}, {0, footer.granule_count})->empty();
 }

@@ -61,6 +61,7 @@ inline constexpr RowTraits kVersionOneTraits{.has_detected_level_key = true};
 
 struct GranuleLocation;
 namespace columnar {
+class IdFilter;
 class GranuleDecoder;
 struct RollupDirectory;
 }  // namespace columnar
@@ -137,6 +138,8 @@ class PartCache {
   ~PartCache();
 
   uint64_t get_used_bytes() const;
+  // Returns null unless PartReader::may_have_id_tokens has built the part's filter. It outlives that reader.
+  std::shared_ptr<const columnar::IdFilter> find_id_filter(PartId id) const;
 
  private:
   friend class PartReader;
@@ -156,7 +159,7 @@ class PartReader {
   // cover the service, the time range and the granules with the tokens.
   std::vector<GranuleMatch> find_granules(const GranuleFilter& filter) const;
   // False only if find_granules finds nothing with these GranuleFilter::id_tokens, or this id_substring, for any
-  // tenant. It is far cheaper, above all in a small part that is asked often.
+  // tenant. It is far cheaper. Try PartCache::find_id_filter first, which is cheaper still.
   bool may_have_id_tokens(std::span<const std::string> tokens) const;
   bool may_have_id_substring(const IdSubstring& substring) const;
   // These two start reading from the disk what find_granules will need, so that the waits for many parts overlap. The

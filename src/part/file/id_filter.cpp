@@ -1,8 +1,10 @@
 #include "part/file/id_filter.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "part/file/id_segment.h"
+#include "part/file/index_page.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -23,17 +25,28 @@ size_t count_pages(const Footer& footer) {
 
 std::optional<uint32_t> IdFilter::estimate_lookup_cost(const Footer& footer) {
   const size_t page_count = count_pages(footer);
-  return page_count <= kMaxPageCount ? std::optional<uint32_t>(kLookupsPerPage * page_count) : std::nullopt;
+  if (page_count > kMaxPageCount) return std::nullopt;
+  // A node may have more such parts than it keeps open, and then no reader would count a second lookup.
+  return page_count <= 1 ? 0 : kLookupsPerPage * page_count;
 }
 
 IdFilter::IdFilter(const PartInput& file, const Footer& footer)
-    : shift_(kIdHashBits - kBitsPerPageLog2 - std::countr_zero(std::bit_ceil(count_pages(footer)))),
+    : bounds_(decode_id_bounds(footer.trait_bits)),
+      shift_(kIdHashBits - kBitsPerPageLog2 - std::countr_zero(std::bit_ceil(count_pages(footer)))),
       words_((size_t{1} << (kIdHashBits - shift_)) / 64, 0) {
   IdSegmentReader reader(file, footer.format_version);
   for (const IdSegment& segment : footer.id_segments) {
     for (size_t page = 0; page < segment.page_bounds.size(); ++page)
       reader.mark_page_hashes(segment, page, shift_, words_);
   }
+}
+
+bool IdFilter::may_have_id_tokens(std::span<const std::string> tokens) const {
+  return std::ranges::all_of(tokens, [&](const std::string& token) { return may_contain_hash(hash_id_token(token)); });
+}
+
+bool IdFilter::may_have_id_substring(const IdSubstring& substring) const {
+  return !substring.is_indexed(bounds_) || may_have_id_tokens({&substring.token, 1});
 }
 
 }  // namespace wintrail::columnar

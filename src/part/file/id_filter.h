@@ -6,12 +6,13 @@
 
 #include "part/file/footer.h"
 #include "part/granule/id_hash.h"
+#include "part/id_substring.h"
 
 namespace wintrail::columnar {
 
 class IdFilter {
  public:
-  // Returns the number of lookups that cost as much as building the filter, or std::nullopt if the part is too large.
+  // Returns how many lookups should precede building the filter, or std::nullopt if the part is too large.
   static std::optional<uint32_t> estimate_lookup_cost(const Footer& footer);
 
   // The part must have a format version above 1, and a lookup cost.
@@ -21,9 +22,13 @@ class IdFilter {
     const uint32_t bit = hash >> shift_;
     return ((words_[bit / 64] >> (bit % 64)) & 1) != 0;
   }
+  // Like those of PartReader.
+  bool may_have_id_tokens(std::span<const std::string> tokens) const;
+  bool may_have_id_substring(const IdSubstring& substring) const;
   size_t get_byte_count() const { return words_.size() * sizeof(uint64_t); }
 
  private:
+  IdBounds bounds_;
   unsigned shift_ = 0;
   Buffer<uint64_t> words_;
 };

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <unordered_set>
 
+#include "part/file/id_filter.h"
 #include "part/service_key.h"
 #include "query/shard/address_filter.h"
 #include "query/shard/regex_filter.h"
@@ -23,6 +24,7 @@ constexpr size_t kMinAutomatonRowCount = 4;
 constexpr int kMinDenseCandidateCount = 56;
 // Rough costs, which only decide where slices end.
 constexpr uint64_t kLookupCostNs = 3000;
+constexpr uint64_t kIdFilterCostNs = 300;
 constexpr uint64_t kRunCostNs = 20;
 constexpr uint64_t kSearchRowCostNs = 10;
 constexpr uint64_t kStageCostNs = 150;
@@ -145,11 +147,16 @@ bool GranuleScanner::is_ruled_out_by_ids(const VisiblePart& visible) {
   if (visible.part.is_remote() || (!plan_.id_token_sets.empty() && may_index_miss_id(plan_, visible.part.summary)))
     return false;
   slice_.current_part = visible.part.id;
-  slice_.add_cost(kLookupCostNs * std::max(plan_.id_token_sets.size(), plan_.id_substrings.size()));
-  const std::shared_ptr<const PartReader> reader = slice_.context.caches->open_parts.open_part(visible);
-  if (plan_.id_token_sets.empty())
-    return std::ranges::none_of(plan_.id_substrings, [&](auto& text) { return reader->may_have_id_substring(text); });
-  return std::ranges::none_of(plan_.id_token_sets, [&](auto& tokens) { return reader->may_have_id_tokens(tokens); });
+  const auto is_ruled_out = [this](const auto& ids, uint64_t lookup_cost_ns) {
+    slice_.add_cost(lookup_cost_ns * std::max(plan_.id_token_sets.size(), plan_.id_substrings.size()));
+    if (plan_.id_token_sets.empty())
+      return std::ranges::none_of(plan_.id_substrings, [&](auto& text) { return ids.may_have_id_substring(text); });
+    return std::ranges::none_of(plan_.id_token_sets, [&](auto& tokens) { return ids.may_have_id_tokens(tokens); });
+  };
+  ScanCaches& caches = *slice_.context.caches;
+  const auto filter = caches.indexes.find_id_filter(visible.part.id);
+  return filter ? is_ruled_out(*filter, kIdFilterCostNs)
+                : is_ruled_out(*caches.open_parts.open_part(visible), kLookupCostNs);
 }
 
 std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedPart& part, TimeRange time_range,
