@@ -112,6 +112,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Returning a few rows of a granule](reading-rows.md)
 - [Scanning files that are not in the page cache](cold-reads.md)
 - [The storage nodes' CPU for the steady mix](steady-mix.md)
+- [A query of thousands of shards](node-queries.md)
 
 ## Indexes and caches
 

@@ -34,6 +34,7 @@ struct QueryEngine::State {
       : context{environment.node,    environment.runtime,      environment.file_system,
                 environment.network, environment.flow_control, options},
         server(context, {std::bind_front(&ReplicaHost::acquire_snapshot, &replicas),
+                         std::bind_front(&ReplicaHost::acquire_fresh_snapshots, &replicas),
                          std::bind_front(&ReplicaHost::report_suspect_part, &replicas)}),
         gateway(context, [&directory = environment.directory] { return directory.get_map(); }) {
     context.wait_for_routing = std::bind_front(&ClusterDirectory::wait_for_routing, &environment.directory);

@@ -7,6 +7,7 @@
 #include "replica/membership/retirement_record.h"
 #include "replica/parts/part_scrubber.h"
 #include "replica/read/backup_source.h"
+#include "replica/read/shared_probe.h"
 #include "replica/routing/spread_controller.h"
 #include "replica/tier/location_probe.h"
 
@@ -21,6 +22,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
                        ReadCheckpointRequest, FenceLogRequest, ChangeRoutingRequest, ReadKeyFilterRequest,
                        ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest, VerifyObjectRequest,
                        ListUnusedObjectsRequest, ShardUsageRequest>();
+  serve_requests<SyncLogsRequest>(context_->network, std::bind_front(&ReplicaHost::serve_sync_logs, this));
   serve_requests<ListObjectsRequest>(context_->network, [this](NodeId /*sender*/, ListObjectsRequest request) {
     return list_objects(*context_, std::move(request.directory));
   });
@@ -62,6 +64,10 @@ Task<Result<std::shared_ptr<const Snapshot>>> ReplicaHost::acquire_snapshot(Shar
   if (!replica) co_return replica.get_error();
   if (const Status status = context_->directory.check_lineage(); !status) co_return status.get_error();
   co_return co_await (*replica)->get_snapshots().acquire_snapshot(requirement);
+}
+
+Task<std::vector<std::shared_ptr<const Snapshot>>> ReplicaHost::acquire_fresh_snapshots(std::vector<ShardId> shards) {
+  return run_shared_probes(*context_, *registry_, std::move(shards));
 }
 
 void ReplicaHost::report_suspect_part(ShardId shard, PartId part) {
@@ -137,6 +143,16 @@ void ReplicaHost::serve_shard_requests() {
        context_->network,
        [this](NodeId sender, Requests request) { return serve_shard_request(sender, std::move(request)); }),
    ...);
+}
+
+Task<Result<SyncLogsRequest::Reply>> ReplicaHost::serve_sync_logs(NodeId sender, SyncLogsRequest request) {
+  SyncLogsRequest::Reply replies;
+  replies.reserve(request.requests.size());
+  for (SyncLogRequest& shard_request : request.requests) {
+    Result<LogExchange> reply = co_await serve_shard_request(sender, std::move(shard_request));
+    replies.push_back(reply ? std::optional(std::move(*reply)) : std::nullopt);
+  }
+  co_return replies;
 }
 
 Task<Result<ClusterMap>> ReplicaHost::serve_cluster_map(ClusterMapRequest request) {

@@ -24,7 +24,9 @@ class InsertServer;
 class ReplicaRegistry;
 class SpreadController;
 struct ClusterMapRequest;
+struct LogExchange;
 struct NodeContext;
+struct SyncLogsRequest;
 struct VerifyDeletionRequest;
 
 struct ShardDeletions {
@@ -46,6 +48,9 @@ class ReplicaHost {
   // Yields kReplicaBehind, kReplicaStarting, kReplicaLost, kLogDiverged or kDataUnavailable rather than a snapshot
   // that does not meet `requirement`. To follow a shard, ask for the position after the last one, with a long timeout.
   Task<Result<std::shared_ptr<const Snapshot>>> acquire_snapshot(ShardId shard, ReadRequirement requirement);
+  // The same with the default requirement, at the cost of one round trip to each peer. An element is null where that
+  // does not suffice, which acquire_snapshot then has to resolve.
+  Task<std::vector<std::shared_ptr<const Snapshot>>> acquire_fresh_snapshots(std::vector<ShardId> shards);
 
   // Call this when reading a part fails with an error that indicates_damage. The replica verifies the file, and
   // fetches it again if it is damaged.
@@ -75,6 +80,7 @@ class ReplicaHost {
   Task<Result<typename Request::Reply>> serve_shard_request(NodeId sender, Request request);
   template <class... Requests>
   void serve_shard_requests();
+  Task<Result<std::vector<std::optional<LogExchange>>>> serve_sync_logs(NodeId sender, SyncLogsRequest request);
   Task<Result<ClusterMap>> serve_cluster_map(ClusterMapRequest request);
   Task<Status> serve_verify_deletion(NodeId sender, VerifyDeletionRequest request);
   Task<> send_ticks();

@@ -31,6 +31,7 @@ enum class MessageType : uint8_t {
   kInsertPieces = 12,
   kAwaitOutcomes = 13,
   kReadRows = 14,
+  kSyncLogs = 15,
   kAppendBlock = 20,
   kFindKeys = 21,
   kChangeRouting = 22,
@@ -46,6 +47,7 @@ enum class MessageType : uint8_t {
   kShardTail = 33,
   kShardProgress = 34,
   kSnapshotLease = 35,
+  kNodeQuery = 36,
   // deletion/
   kDeleteLines = 44,
   kListDeletions = 45,

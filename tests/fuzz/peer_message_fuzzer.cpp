@@ -7,7 +7,7 @@
 #include "deletion/messages.h"
 #include "ingest/gateway_health.h"
 #include "ingest/ingest_quotas.h"
-#include "query/messages.h"
+#include "query/node_query.h"
 #include "recovery/abandoned_block.h"
 #include "recovery/block_comparison.h"
 #include "recovery/branch_recovery.h"
@@ -17,6 +17,7 @@
 #include "recovery/row_search.h"
 #include "replica/insert/insert_messages.h"
 #include "replica/parts/part_messages.h"
+#include "replica/read/shared_probe.h"
 #include "replica/removal/deletion_verifier.h"
 #include "replica/removal/mask_cache.h"
 #include "replica/routing/routing_messages.h"
@@ -56,16 +57,17 @@ void check_requests(const SharedBytes& bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
   const SharedBytes bytes(std::string(reinterpret_cast<const char*>(data), size));
-  check_requests<
-      RuleCatalogRequest, RuleStateRequest, RuleListRequest, SyncLogRequest, ConfirmRequest, StagePartRequest,
-      FetchPartRequest, ReadKeysRequest, ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest,
-      InsertPiecesRequest, AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, GatewayHealthRequest,
-      ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, SnapshotLeaseRequest,
-      NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest, VerifyDeletionRequest, ListDeletionsRequest,
-      FindKeysRequest, ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest,
-      ReadDeletionBoundRequest, AcquireQuotaRequest, ShardUsageRequest, VerifyObjectRequest, ListUnusedObjectsRequest,
-      ListObjectsRequest, FenceRecoveryRequest, ProbeLocationRequest, AppendBlockRequest, CheckLostPartRequest,
-      CompareBlockRequest, NodeSettingsRequest, ReducePartRequest, ReplayDeletionRequest, SearchRowsRequest>(bytes);
+  check_requests<RuleCatalogRequest, RuleStateRequest, RuleListRequest, SyncLogRequest, ConfirmRequest,
+                 StagePartRequest, FetchPartRequest, ReadKeysRequest, ReadCheckpointRequest, FenceLogRequest,
+                 ReplicaStatusRequest, InsertPiecesRequest, AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest,
+                 GatewayHealthRequest, ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest,
+                 SnapshotLeaseRequest, NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest,
+                 VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest,
+                 ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest,
+                 AcquireQuotaRequest, ShardUsageRequest, VerifyObjectRequest, ListUnusedObjectsRequest,
+                 ListObjectsRequest, FenceRecoveryRequest, ProbeLocationRequest, AppendBlockRequest,
+                 CheckLostPartRequest, CompareBlockRequest, NodeSettingsRequest, ReducePartRequest,
+                 ReplayDeletionRequest, SearchRowsRequest, SyncLogsRequest, NodeQueryRequest>(bytes);
   check_messages<AdminPrecondition, BackupLease, BatchClaim, DeletionScope, MaskFile, QuarantineRun,
                  RestoreSpecification, StoreEvidence, TailRecord>(bytes);
   return 0;

@@ -241,6 +241,30 @@ Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, Shard
   co_return snapshot;
 }
 
+Task<Result<size_t>> CheckedCluster::read_all_shards(NodeId node) {
+  std::vector<ReadExpectation> expectations;
+  for (ShardId shard; shard.value < get_options().shard_count; shard = shard + 1)
+    expectations.push_back(checker_.make_expectation(shard, {}));
+  return run_on_node<size_t>(node,
+                             [=, this](NodeProcess& process) { return read_all_in_process(process, expectations); });
+}
+
+Task<Result<size_t>> CheckedCluster::read_all_in_process(NodeProcess& process,
+                                                         std::vector<ReadExpectation> expectations) {
+  std::vector<ShardId> shards;
+  while (shards.size() < expectations.size()) shards.emplace_back(shards.size());
+  const auto snapshots = co_await process.host->acquire_fresh_snapshots(shards);
+  for (const auto& snapshot : snapshots) {
+    count_event(snapshot ? "shared probe answered" : "shared probe declined");
+    if (!snapshot || !is_checking_) continue;
+    print_trace("client: reads shard {} at position {} on node {} after a shared probe", snapshot->shard,
+                snapshot->position, process.node);
+    checker_.check_snapshot(process.node, *snapshot, expectations[snapshot->shard.value]);
+    deletion_checker_.check_snapshot(process.node, *snapshot, expectations[snapshot->shard.value]);
+  }
+  co_return snapshots.size() - std::ranges::count(snapshots, nullptr);
+}
+
 void CheckedCluster::verify_pinned_files(NodeProcess& process, const Snapshot& snapshot) {
   for (const auto& [part, file, mask, running_max_timestamp_ns] : snapshot.parts) {
     const auto contents = get_disk(process.node).find_contents(file->path);

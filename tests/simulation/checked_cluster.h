@@ -55,6 +55,8 @@ class CheckedCluster : public SimulatedCluster {
   // Pins the snapshot for `read_time`, then verifies its files as a query would.
   Task<SnapshotResult> read_shard(NodeId node, ShardId shard, ReadRequirement requirement = {},
                                   Duration read_time = 0s);
+  // Reads every shard through shared probes, and yields how many had a snapshot.
+  Task<Result<size_t>> read_all_shards(NodeId node);
   // Checks what each replica reports as its visible parts.
   void check_visible_parts();
   Task<Status> update_map(NodeId node, std::function<void(ClusterMap&)> change);
@@ -97,6 +99,7 @@ class CheckedCluster : public SimulatedCluster {
                                    std::function<Task<InsertReplies>(NodeProcess&)> send_pieces);
   Task<SnapshotResult> read_in_process(NodeProcess& process, ShardId shard, ReadExpectation expectation,
                                        Duration read_time);
+  Task<Result<size_t>> read_all_in_process(NodeProcess& process, std::vector<ReadExpectation> expectations);
   void verify_pinned_files(NodeProcess& process, const Snapshot& snapshot);
   void observe_writes(NodeId node, const Transaction& transaction);
   void observe_map(const ClusterMap& map);

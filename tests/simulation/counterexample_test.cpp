@@ -97,10 +97,13 @@ TEST_F(Counterexample, RemovedReplicaDoesNotVouchForFreshness) {
   }
   insert_pieces(kNodeA, 1);
 
-  EXPECT_FALSE(read_pieces(kNodeB));
-  EXPECT_FALSE(read_pieces(kNodeC));
+  for (const NodeId node : {kNodeB, kNodeC}) {
+    EXPECT_EQ(*cluster->run_call(cluster->read_all_shards(node)), 0);
+    EXPECT_FALSE(read_pieces(node));
+  }
   heal_faults();
   expect_convergence();
+  EXPECT_EQ(*cluster->run_call(cluster->read_all_shards(kNodeA)), 1);
 }
 
 TEST_F(Counterexample, WipedReplicaRelearnsTheEntryThatItConfirmed) {

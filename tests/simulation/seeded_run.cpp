@@ -443,9 +443,13 @@ class SeededRun {
     while (true) {
       co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2 * mean_gap));
       calls_.spawn_task(read_once(draw_shard()));
+      // A probe spreads log entries, which would hide some faults, so most seeds have no further ones.
+      if (cluster_.get_options().seed % 4 == 1) calls_.spawn_task(read_all_shards());
       if (random_.draw_bool(0.3)) cluster_.check_visible_parts();
     }
   }
+
+  Task<> read_all_shards() { (void)co_await cluster_.read_all_shards(draw_node()); }
 
   Task<> read_once(ShardId shard) {
     ReadRequirement requirement{.allows_stale = random_.draw_bool(0.25),

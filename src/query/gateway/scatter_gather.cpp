@@ -217,7 +217,6 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (const Status status = co_await credits.acquire_credits(kCreditsPerQuery + requests.size()); !status)
       co_return status.get_error();
   }
-  TaskGroup<ShardResult> calls(context_.runtime);
   std::map<ShardId, int64_t> min_unread_times;
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;
@@ -227,13 +226,26 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     request.rank = rank_;
     request.timeout = deadline_ - context_.runtime.get_time();
     if (lease_) request.lease_id = lease_->add_shard(shard);
+  }
+  const size_t shard_count = requests.size();
+  ShardReplies shared_replies;
+  if (!options_.is_local) shared_replies = co_await client_.query_nodes(requests);
+  TaskGroup<ShardResult> calls(context_.runtime);
+  for (ShardQueryRequest& request : requests) {
+    const ShardId shard = request.shard;
+    request.timeout = deadline_ - context_.runtime.get_time();
     calls.spawn_task(attach_shard(
-        shard, client_.query_shard(std::move(request), options_, requests.size(), coverage_.positions.contains(shard),
+        shard, client_.query_shard(std::move(request), options_, shard_count, coverage_.positions.contains(shard),
                                    removed_lines_.find_first_state(shard))));
   }
   ShardReplies replies;
-  while (!calls.empty()) {
-    std::optional<ShardResult> result = co_await calls.wait_for_result(deadline_);
+  for (auto shared = shared_replies.begin(); shared != shared_replies.end() || !calls.empty();) {
+    std::optional<ShardResult> result;
+    if (shared != shared_replies.end()) {
+      result = std::move(*shared++);
+    } else {
+      result = co_await calls.wait_for_result(deadline_);
+    }
     if (!result) co_return make_time_limit_error(context_.options);
     credits.release_credits(1);
     auto& [shard, reply] = *result;

@@ -12,8 +12,6 @@
 
 namespace wintrail {
 
-using ShardReplies = std::vector<std::pair<ShardId, ShardQueryReply>>;
-
 size_t count_result_bytes(const ShardReplies& replies);
 
 class ScatterGather {

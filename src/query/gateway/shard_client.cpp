@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <list>
+#include <map>
 
 namespace wintrail {
 namespace {
@@ -26,6 +27,12 @@ constexpr size_t kMaxHedgeCount = 12;
 // A longer reply would hold up inserts and cheap queries on the connection that they share.
 constexpr uint32_t kMaxInteractiveLineCount = 2048;
 constexpr uint64_t kExpectedLineBytes = 300;
+// The single requests that follow cost several times as much, so a short timeout would make an overload worse.
+constexpr Duration kNodeQueryTimeout = 1s;
+
+bool needs_link_credit(const ShardQueryRequest& request) {
+  return request.log_scan && request.log_scan->limit > kMaxUnpacedLineCount;
+}
 
 bool is_bulk_request(const ShardQueryRequest& request) {
   return request.log_scan && request.log_scan->limit > kMaxInteractiveLineCount;
@@ -85,7 +92,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     co_return co_await call_node(context_.network, context_.node, request,
                                  {.timeout = request.timeout + 1s, .cancels_handler = true});
   }
-  if (const std::optional<LogScan>& scan = request.log_scan; scan && scan->limit > kMaxUnpacedLineCount) {
+  if (const std::optional<LogScan>& scan = request.log_scan; needs_link_credit(request)) {
     const uint64_t byte_count =
         std::min(scan->limit * kExpectedLineBytes, scan->max_bytes == 0 ? UINT64_MAX : scan->max_bytes);
     if (!co_await context_.flow_control.link.wait_for_untimed_credit(make_query_flow(request.tenant), byte_count) &&
@@ -234,6 +241,55 @@ Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& requ
     context_.flow_control.health.record_round_trip(attempt.node, duration - (*attempt.result)->service_time);
   }
   changed.notify_all();
+}
+
+Task<ShardReplies> ShardClient::query_nodes(std::vector<ShardQueryRequest>& requests) {
+  ShardReplies replies;
+  if (requests.size() < context_.min_shared_request_count) co_return replies;
+  std::map<NodeId, std::vector<ShardQueryRequest>> requests_by_node;
+  for (ShardQueryRequest& request : std::exchange(requests, {})) {
+    const RankedReplicas replicas = context_.flow_control.health.rank_replicas(request.shard, ReplicaUse::kQuery);
+    const bool may_share =
+        !replicas.empty() && NodeQueryRequest::may_include_request(request) && !needs_link_credit(request);
+    (may_share ? requests_by_node[replicas.front()] : requests).push_back(std::move(request));
+  }
+  TaskGroup<Ok> calls(context_.runtime);
+  for (auto& [node, node_requests] : requests_by_node) {
+    if (node_requests.size() < context_.min_shared_request_count) {
+      std::ranges::move(node_requests, std::back_inserter(requests));
+      continue;
+    }
+    for (std::span remaining(node_requests); !remaining.empty();) {
+      const std::span shared = remaining.first(std::min(remaining.size(), NodeQueryRequest::kMaxRequestCount));
+      remaining = remaining.subspan(shared.size());
+      NodeQueryRequest request{{std::move_iterator(shared.begin()), std::move_iterator(shared.end())}};
+      calls.spawn_task(yield_ok(call_shared_node(node, std::move(request), replies, requests)));
+    }
+  }
+  while (co_await calls.wait_for_result()) {
+  }
+  co_return replies;
+}
+
+Task<> ShardClient::call_shared_node(NodeId node, NodeQueryRequest request, ShardReplies& replies,
+                                     std::vector<ShardQueryRequest>& unanswered) {
+  const TimePoint start = context_.runtime.get_time();
+  const Duration timeout = std::min(kNodeQueryTimeout, request.requests.front().timeout / 4);
+  // A node of release 0.3.0 yields kUnsupported.
+  auto reply = co_await call_node(context_.network, node, request, {.timeout = timeout, .cancels_handler = true});
+  const TimePoint now = context_.runtime.get_time();
+  MachineHealth& health = context_.flow_control.health;
+  if (reply) health.record_round_trip(node, now - start - reply->service_time);
+  if (!reply && reply.get_error().code == ErrorCode::kTimeout) health.record_missed_reply(node);
+  for (size_t index = 0; index < request.requests.size(); ++index) {
+    ShardQueryRequest& shard_request = request.requests[index];
+    if (reply && index < reply->replies.size() && reply->replies[index]) {
+      outcomes_.record_success(shard_request.shard, now);
+      replies.emplace_back(shard_request.shard, std::move(*reply->replies[index]));
+    } else {
+      unanswered.push_back(std::move(shard_request));
+    }
+  }
 }
 
 Task<> ShardClient::send_lease_end(NodeId node, uint64_t lease_id) {

@@ -19,6 +19,8 @@ namespace wintrail {
 // A request for more lines first waits for link credit.
 inline constexpr uint32_t kMaxUnpacedLineCount = 512;
 
+using ShardReplies = std::vector<std::pair<ShardId, ShardQueryReply>>;
+
 // True if the query itself is at fault, so that another replica would say the same.
 bool is_final_error(const Error& error);
 
@@ -32,6 +34,9 @@ class ShardClient {
   // lease, a replica that has removed lines since `first_state` answers only if no other can.
   Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options, size_t shard_count,
                                             bool is_continuation, std::optional<SnapshotState> first_state);
+  // Sends NodeQueryRequests to the nodes that are the best replicas for many of `requests`, without a failover. Yields
+  // their answers, and leaves the other requests in `requests`, which must outlive the call.
+  Task<ShardReplies> query_nodes(std::vector<ShardQueryRequest>& requests);
 
   // Returns once a replica of `shard` has passed `position` or failed, or after `timeout`.
   Task<> wait_for_shard(ShardId shard, Position position, Duration timeout);
@@ -52,6 +57,8 @@ class ShardClient {
                                                              std::optional<SnapshotState> first_state,
                                                              std::vector<Error>& errors);
   Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
+  Task<> call_shared_node(NodeId node, NodeQueryRequest request, ShardReplies& replies,
+                          std::vector<ShardQueryRequest>& unanswered);
   Task<> send_lease_end(NodeId node, uint64_t lease_id);
 
   QueryContext& context_;

@@ -21,6 +21,40 @@ constexpr Duration kIdlePartTimeout = 2s;
 constexpr Duration kMinStarvationTime = 400ms;
 constexpr int kStarvationRatio = 5;
 constexpr size_t kMaxRunningRequestCount = 65'536;
+// A request of a NodeQueryRequest gets one slice of this length. Beside more work, its own messages would cost little.
+constexpr Duration kSharedSliceLength = 2ms;
+// One expensive shard may be an exception. After a second, the query is taken to be expensive.
+constexpr size_t kMaxUnfinishedSharedCount = 2;
+constexpr size_t kMaxSharedResultBytes = size_t{1} << 20;
+
+std::shared_ptr<const Snapshot> select_leased_snapshot(LeasedSnapshots& leases, const ShardQueryRequest& request,
+                                                       std::shared_ptr<const Snapshot> newest) {
+  if (request.lease_id == 0) return newest;
+  // The gateway renews the lease only after the first page.
+  return leases.select_snapshot(request.lease_id, std::move(newest), request.requirement.min_position,
+                                request.timeout + SnapshotLeaseRequest::kDuration);
+}
+
+ShardQueryReply make_reply(const Snapshot& snapshot, const ShardQueryRequest& request, ScanResults scanned) {
+  ShardQueryReply reply{.position = snapshot.position,
+                        .last_block = snapshot.blocks.last,
+                        .results = std::move(scanned.results),
+                        .statistics = scanned.statistics,
+                        .unconfirmed_hash = snapshot.unconfirmed_hash,
+                        .fence_version = snapshot.fence_version,
+                        .unconfirmed_session = snapshot.unconfirmed_session};
+  if (request.label_rules == logql::LabelRules::kCurrent) {
+    reply.fence_horizons = snapshot.fence_horizons;
+  } else {
+    // A gateway of release 0.3.0 then asks every shard too. It must not skip a former shard either, whose remote alias
+    // rows stand for lines of any time.
+    reply.alias_horizon_ns = INT64_MAX;
+  }
+  reply.fence_restore_count = snapshot.fence_restore_count;
+  reply.lineage_id = snapshot.lineage_id;
+  if (request.log_scan) describe_removable_lines(snapshot, request.tenant, reply);
+  return reply;
+}
 
 }  // namespace
 
@@ -99,6 +133,40 @@ class ShardServer::Execution {
   std::unique_ptr<ScanJob> job_;
 };
 
+// The scans of a NodeQueryRequest, for one worker thread at a time. One that fails or does not finish is abandoned.
+struct ShardServer::ExecutionList {
+  struct Item {
+    size_t request_index = 0;
+    std::optional<BatchKey> cache_key;
+    std::unique_ptr<Execution> execution;
+  };
+
+  bool has_more_steps() const {
+    return started_count < items.size() && unfinished_count < kMaxUnfinishedSharedCount &&
+           result_bytes < kMaxSharedResultBytes;
+  }
+
+  // A QueryQueue::SliceFunction.
+  Duration run_slice(Duration length) {
+    Duration cpu_time{};
+    while (has_more_steps() && cpu_time < length) {
+      Execution& execution = *items[started_count++].execution;
+      const SliceOutcome outcome = execution.run_slice(kSharedSliceLength, /*is_alone=*/true);
+      cpu_time += outcome.cpu_time;
+      scanned_row_count += outcome.scanned_row_count;
+      unfinished_count += execution.is_finished() ? 0 : 1;
+      for (const SharedBytes& result : execution.results) result_bytes += result.size();
+    }
+    return cpu_time;
+  }
+
+  std::vector<Item> items;
+  size_t started_count = 0;
+  size_t unfinished_count = 0;
+  size_t result_bytes = 0;
+  uint64_t scanned_row_count = 0;
+};
+
 ShardServer::ShardServer(QueryContext& context, ShardAccess source)
     : context_(context),
       source_(std::move(source)),
@@ -106,6 +174,8 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
       queue_(context.runtime) {
   Network& network = context.network;
   serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
+  serve_requests<NodeQueryRequest>(network,
+                                   [this](NodeId, auto request) { return serve_node_query(std::move(request)); });
   serve_requests<ShardProgressRequest>(network,
                                        [this](NodeId, auto request) { return serve_progress(std::move(request)); });
   serve_requests<ShardTailRequest>(network, [this](NodeId, auto request) { return serve_tail(request); });
@@ -151,11 +221,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
       snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
     }
     if (!snapshot) co_return snapshot.get_error();
-    if (request.lease_id != 0) {
-      // The gateway renews the lease only after the first page.
-      *snapshot = leases_.select_snapshot(request.lease_id, *snapshot, request.requirement.min_position,
-                                          request.timeout + SnapshotLeaseRequest::kDuration);
-    }
+    *snapshot = select_leased_snapshot(leases_, request, *snapshot);
     progress.is_scanning = true;
     if (scan->empty() || *snapshot != *present)
       scan.emplace(context_.runtime).spawn_task(scan_snapshot(*snapshot, request, progress, deadline, may_restart));
@@ -165,30 +231,60 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   }
 }
 
+Task<Result<NodeQueryReply>> ShardServer::serve_node_query(NodeQueryRequest request) {
+  std::vector<ShardQueryRequest>& requests = request.requests;
+  if (requests.empty() || !std::ranges::all_of(requests, NodeQueryRequest::may_include_request))
+    co_return make_error(ErrorCode::kBadRequest, "a node query needs requests with the default requirement");
+  const TimePoint start = context_.runtime.get_time();
+  const TimePoint deadline = start + requests.front().timeout;
+  uint64_t progress_count = 0;
+  QueryQueue::Entry entry(queue_, requests.front(), deadline, progress_count);
+  std::vector<ShardId> shards(requests.size());
+  std::ranges::transform(requests, shards.begin(), &ShardQueryRequest::shard);
+  auto snapshots = co_await source_.acquire_fresh_snapshots(std::move(shards));
+
+  NodeQueryReply reply;
+  reply.replies.resize(requests.size());
+  const auto scans = std::make_shared<ExecutionList>();
+  const absl::Cleanup stop_worker = [&scans] {
+    for (const ExecutionList::Item& item : scans->items) item.execution->context.is_cancelled = true;
+  };
+  for (size_t index = 0; index < requests.size(); ++index) {
+    std::shared_ptr<const Snapshot>& snapshot = snapshots[index];
+    if (!snapshot || find_tenant_mask_position(*snapshot, requests[index].tenant) > snapshot->position) continue;
+    snapshot = select_leased_snapshot(leases_, requests[index], snapshot);
+    const std::optional<BatchKey> key = replies_.make_key(requests[index]);
+    if (const ScanResults* known = key ? replies_.find_results(*snapshot, *key) : nullptr) {
+      reply.replies[index] = make_reply(*snapshot, requests[index], *known);
+    } else {
+      scans->items.push_back(
+          {index, key, std::make_unique<Execution>(context_, caches_, snapshot, std::move(requests[index]), deadline)});
+    }
+  }
+  if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
+  while (scans->has_more_steps()) {
+    const Status status = co_await entry.run_slice(std::bind_front(&ExecutionList::run_slice, scans));
+    if (!status) co_return status.get_error();
+  }
+  if (scans->started_count > scans->unfinished_count) entry.record_answer();
+  for (const auto& [index, key, execution] : std::span(scans->items).first(scans->started_count)) {
+    if (execution->is_finished())
+      reply.replies[index] = make_reply(*snapshots[index], execution->get_request(), take_results(*execution, key));
+  }
+  context_.statistics.scanned_row_count += scans->scanned_row_count;
+  context_.statistics.shard_query_count +=
+      std::ranges::count_if(reply.replies, [](const auto& shard_reply) { return shard_reply.has_value(); });
+  reply.service_time = context_.runtime.get_time() - start;
+  co_return reply;
+}
+
 Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const Snapshot> snapshot,
                                                          const ShardQueryRequest& request, RunningRequest& progress,
                                                          TimePoint deadline, bool may_restart) {
   if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
   Result<ScanResults> scanned = co_await load_results(snapshot, request, progress, deadline, may_restart);
   if (!scanned) co_return scanned.get_error();
-  ShardQueryReply reply{.position = snapshot->position,
-                        .last_block = snapshot->blocks.last,
-                        .results = std::move(scanned->results),
-                        .statistics = scanned->statistics,
-                        .unconfirmed_hash = snapshot->unconfirmed_hash,
-                        .fence_version = snapshot->fence_version,
-                        .unconfirmed_session = snapshot->unconfirmed_session};
-  if (request.label_rules == logql::LabelRules::kCurrent) {
-    reply.fence_horizons = snapshot->fence_horizons;
-  } else {
-    // A gateway of release 0.3.0 then asks every shard too. It must not skip a former shard either, whose remote alias
-    // rows stand for lines of any time.
-    reply.alias_horizon_ns = INT64_MAX;
-  }
-  reply.fence_restore_count = snapshot->fence_restore_count;
-  reply.lineage_id = snapshot->lineage_id;
-  if (request.log_scan) describe_removable_lines(*snapshot, request.tenant, reply);
-  co_return reply;
+  co_return make_reply(*snapshot, request, std::move(*scanned));
 }
 
 Task<Result<ScanResults>> ShardServer::load_results(std::shared_ptr<const Snapshot> snapshot,
@@ -208,11 +304,16 @@ Task<Result<ScanResults>> ShardServer::load_results(std::shared_ptr<const Snapsh
     if (status) break;
     if (is_remote || status.get_error().code != ErrorCode::kNeedsRemoteRead) co_return status.get_error();
   }
-  if (key && !execution->context.reads_clock) {
-    const uint64_t line_count = request.log_scan ? execution->context.statistics.matched_line_count : 0;
-    replies_.insert_results(*snapshot, *key, {execution->results, {.matched_line_count = line_count}});
+  co_return take_results(*execution, key);
+}
+
+ScanResults ShardServer::take_results(Execution& execution, std::optional<BatchKey> key) {
+  const ScanContext& context = execution.context;
+  if (key && !context.reads_clock) {
+    const uint64_t line_count = execution.get_request().log_scan ? context.statistics.matched_line_count : 0;
+    replies_.insert_results(*context.snapshot, *key, {execution.results, {.matched_line_count = line_count}});
   }
-  co_return ScanResults{std::move(execution->results), execution->context.statistics};
+  return {std::move(execution.results), context.statistics};
 }
 
 Task<Error> ShardServer::wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline) {

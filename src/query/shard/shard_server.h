@@ -9,6 +9,7 @@
 #include "coordination/service_locator.h"
 #include "flow_control/flow_control.h"
 #include "query/gateway/query_credits.h"
+#include "query/node_query.h"
 #include "query/shard/leased_snapshots.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/reply_cache.h"
@@ -20,6 +21,7 @@ namespace wintrail {
 // The part of ReplicaHost that queries use.
 struct ShardAccess {
   std::function<Task<Result<std::shared_ptr<const Snapshot>>>(ShardId, ReadRequirement)> acquire_snapshot;
+  std::function<Task<std::vector<std::shared_ptr<const Snapshot>>>(std::vector<ShardId>)> acquire_fresh_snapshots;
   std::function<void(ShardId, PartId)> report_suspect_part;
 };
 
@@ -42,6 +44,8 @@ struct QueryContext {
   // See replica/routing/routing_admin.h.
   std::function<Task<Status>(Duration)> confirm_routing;
   LocatorCache locators;
+  // A query's requests for one node share a NodeQueryRequest if there are at least this many.
+  size_t min_shared_request_count = 16;
 };
 
 // The error of a query that has run for options.timeout.
@@ -56,6 +60,7 @@ class ShardServer {
 
  private:
   class Execution;
+  struct ExecutionList;
   struct SliceOutcome;
   struct Leader;
   struct RunningRequest {
@@ -75,6 +80,7 @@ class ShardServer {
   };
 
   Task<Result<ShardQueryReply>> serve_query(ShardQueryRequest request);
+  Task<Result<NodeQueryReply>> serve_node_query(NodeQueryRequest request);
   Task<Result<ShardProgressReply>> serve_progress(ShardProgressRequest request);
   Task<Result<Position>> serve_tail(ShardTailRequest request);
   Task<Result<bool>> serve_lease(SnapshotLeaseRequest request);
@@ -86,6 +92,8 @@ class ShardServer {
                                               TimePoint deadline, bool may_restart);
   Task<Result<ScanResults>> load_results(std::shared_ptr<const Snapshot> snapshot, const ShardQueryRequest& request,
                                          RunningRequest& progress, TimePoint deadline, bool may_restart);
+  // Also caches them, if there is a `key`.
+  ScanResults take_results(Execution& execution, std::optional<BatchKey> key);
   Task<Status> run_slices(std::shared_ptr<Execution> execution, RunningRequest& progress, TimePoint deadline);
   // Yields kRestartCode, or the error of the time limit.
   Task<Error> wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline);

@@ -285,11 +285,16 @@ Task<Status> SnapshotSource::probe_log() {
   }
 }
 
-// Any two replicas include one that knows each acknowledged entry, so one answer is enough.
-Task<Status> SnapshotSource::probe_peers() {
+ReplicaSet SnapshotSource::list_voting_peers() const {
   ReplicaSet peers = core_.log.list_peers();
   std::erase_if(peers, [this](NodeId peer) { return !contains_node(get_voters(core_.log.get_state()), peer); });
   std::ranges::partition(peers, [this](NodeId peer) { return peer == preferred_peer_; });
+  return peers;
+}
+
+// Any two replicas include one that knows each acknowledged entry, so one answer is enough.
+Task<Status> SnapshotSource::probe_peers() {
+  const ReplicaSet peers = list_voting_peers();
   TaskGroup<Status> calls(core_.context.runtime);
   Status failure = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no peer", core_.shard);
   for (auto next_peer = peers.begin(); next_peer != peers.end() || !calls.empty();) {
@@ -309,6 +314,29 @@ Task<Status> SnapshotSource::probe_peer(NodeId peer) {
   if (!reply->is_current) co_return make_error(ErrorCode::kReplicaStarting, "node {} is still catching up", peer);
   preferred_peer_ = peer;
   co_return Ok{};
+}
+
+std::optional<SnapshotSource::SharedProbe> SnapshotSource::start_shared_probe() const {
+  // Without the lease, LogFollower::sync_with_peer first verifies the addresses.
+  if (!check_readability() || !core_.log.is_current() || !core_.context.directory.has_map_lease()) return std::nullopt;
+  for (const NodeId peer : list_voting_peers()) {
+    if (core_.context.network.is_responsive(peer))
+      return SharedProbe{peer, core_.log.get_generation(), core_.log.get_state().replicas};
+  }
+  return std::nullopt;
+}
+
+Task<std::shared_ptr<const Snapshot>> SnapshotSource::finish_shared_probe(const SharedProbe& probe,
+                                                                          const LogExchange& reply) {
+  ShardLog& log = core_.log;
+  if (log.apply_peer_log_state(probe.peer, reply) != ChainRelation::kContained || !reply.is_current ||
+      !log.check_own_address(reply) || log.get_state().replicas != probe.replicas ||
+      log.get_generation() != probe.generation) {
+    co_return nullptr;
+  }
+  const auto snapshot = co_await acquire_snapshot(
+      {.min_position = log.get_position(), .allows_stale = true, .timeout = 0s, .purpose = ReadPurpose::kNotification});
+  co_return snapshot ? *snapshot : nullptr;
 }
 
 }  // namespace wintrail

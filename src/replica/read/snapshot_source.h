@@ -11,9 +11,21 @@ namespace wintrail {
 
 class SnapshotSource {
  public:
+  // A probe whose SyncLogRequest shares a message with those of other shards. See shared_probe.h.
+  struct SharedProbe {
+    NodeId peer;
+    uint64_t generation = 0;
+    ReplicaSet replicas;
+  };
+
   explicit SnapshotSource(ShardCore& core);
 
   Task<Result<std::shared_ptr<const Snapshot>>> acquire_snapshot(ReadRequirement requirement);
+  // Returns std::nullopt unless one exchange with a peer can prove the log fresh.
+  std::optional<SharedProbe> start_shared_probe() const;
+  // `reply` answers a request that was sent after start_shared_probe. Yields what a default acquire_snapshot would, or
+  // null where that would wait, send another message or fail.
+  Task<std::shared_ptr<const Snapshot>> finish_shared_probe(const SharedProbe& probe, const LogExchange& reply);
   // The blocks and position that a snapshot would have now, without its parts.
   Result<Snapshot> find_visible_point();
   Result<std::shared_ptr<const Snapshot>> get_snapshot();
@@ -31,6 +43,8 @@ class SnapshotSource {
   Task<Status> wait_for_probe(TimePoint deadline);
   Task<> run_probes();
   Task<Status> probe_log();
+  // The preferred one is first.
+  ReplicaSet list_voting_peers() const;
   Task<Status> probe_peers();
   Task<Status> probe_peer(NodeId peer);
 

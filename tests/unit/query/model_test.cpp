@@ -171,6 +171,7 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
  protected:
   // A third of the seeds never merge.
   ModelTest() {
+    if (GetParam() % 4 == 1) cluster.get_node(TestCluster::kNodeCount - 1).context.min_shared_request_count = 2;
     for (int batch = 0; batch < 10; ++batch) insert_batch();
   }
 

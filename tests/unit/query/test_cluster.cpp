@@ -37,6 +37,7 @@ TestNode::TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulat
       flow_control(id, runtime, *network, [this] { return map; }),
       context{id, runtime, file_system, *network, flow_control, options},
       server(context, {std::bind_front(&TestNode::acquire_snapshot, this),
+                       std::bind_front(&TestNode::acquire_fresh_snapshots, this),
                        [this](ShardId, PartId part) { suspect_parts.push_back(part); }}),
       gateway(context, [this] { return map; }) {
   context.wait_for_routing = [this, &stored_map](RoutingVersion /*version*/, TimePoint /*deadline*/) {
@@ -71,6 +72,15 @@ Task<Result<std::shared_ptr<const Snapshot>>> TestNode::acquire_snapshot(ShardId
   copy->fence_horizons = list_fence_horizons(state);
   last_snapshots[shard] = copy;
   co_return std::shared_ptr<const Snapshot>(copy);
+}
+
+Task<std::vector<std::shared_ptr<const Snapshot>>> TestNode::acquire_fresh_snapshots(std::vector<ShardId> shards) {
+  std::vector<std::shared_ptr<const Snapshot>> fresh_snapshots;
+  for (const ShardId shard : shards) {
+    const auto snapshot = co_await acquire_snapshot(shard, {.timeout = 0s});
+    fresh_snapshots.push_back(snapshot ? *snapshot : nullptr);
+  }
+  co_return fresh_snapshots;
 }
 
 TestCluster::TestCluster(uint64_t seed, const QueryOptions& options) : clock(seed), random(seed), map_(make_map()) {

@@ -43,6 +43,7 @@ struct TestNode {
 
   Task<Status> adopt_map(std::shared_ptr<const ClusterMap> stored_map);
   Task<Result<std::shared_ptr<const Snapshot>>> acquire_snapshot(ShardId shard, ReadRequirement requirement);
+  Task<std::vector<std::shared_ptr<const Snapshot>>> acquire_fresh_snapshots(std::vector<ShardId> shards);
 
   std::shared_ptr<const ClusterMap> map;
   NodeRuntime runtime;
