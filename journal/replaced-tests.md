@@ -264,3 +264,16 @@ Up to `2f6e5186`, no other check had changed.
 | Test | Change | Verdict |
 |---|---|---|
 | `test_answers_and_cursors_stay_the_same_while_requests_are_delayed_and_dropped` | `e28e6342` compared the sum of the shards' local bytes with a fifth of their remote bytes, instead of each shard's. | **Was weaker.** `test_local_bytes_of_each_shard_are_under_a_fifth_of_its_remote_bytes` has the original assertion, with and without a wait for the merge. Its batches share one time range and reach every shard, because [the bound does not hold otherwise](tiered-storage.md#a-stub-of-a-quarter-of-its-object). The first test keeps its lines, and checks no size. |
+
+## The scripts of earlier bugs, at `a64c9144`
+
+Of the 125 scripts, 119 passed in one run on a host with a load average of 90 to 250. `retries_outlast_deduplication` passed too: of 1,343,000 acknowledged lines none was lost or duplicated, and 57,000 further lines were not acknowledged.
+A model that wrote none of the replacing tests compared them with the other six scripts, by reading.
+
+| Script | Result | Replacement | Verdict |
+|---|---|---|---|
+| `fluent_bit_whole_second_retry` | It sends no `Idempotency-Key`, and 5,000 lines are stored as 10,000. A copy with the header of the manual passes. | `fluent_bit_replay` in `test_documented_setups.py` | As strict. It takes its headers from the manual, and loses the response to 5,000 lines with times in whole seconds. Without a key, such a batch equals a second event, so the product is unchanged. |
+| `abandoned_deletion_deletes_later_lines` | No verdict: a deletion without a `scope` is refused. A copy with one passes. | `test_late_deletion.py` | Stricter. It has the same pause, repetition and 20 later lines, through both APIs, and requires that the late request runs. |
+| `removed_given_up_machine_is_not_recovered` | No verdict: its 1,500 inserts take over 10 s, so a temporary replica joins. That replica has the whole log but not the first parts, and `--give-up` is rightly refused. Copies pass without temporary replicas, and with `--allow-data-loss`, after which all 1,500 lines return. | `test_removed_node_appends_its_lines_before_it_exits` | As strict. It has 20 lines, but no shutdown delay in which to append them, and it accepts no quarantine. |
+| `newer_etcd_member_stops_store` | Not run: Debian and conda-forge had no etcd after 3.4. | `test_etcd_version.py` | As strict on the refusal and on inserts. Its etcd only reports the later version, so it does not test the `--version` output of a real 3.6. |
+| `collector_outage_loses_lines`, `loki_client_outage_loses_lines` | Not run: neither source has `otelcol` or `promtail`. | `collector_replay` and `alloy_replay` | **Weaker.** They fail if the manual lacks the settings, but only model what the programs do with them. The setups `collector` and `promtail` run the real programs where those are installed. |

@@ -71,3 +71,18 @@ trace is unchanged up to that restart, and 30,000 seeds pass.
 At `5ce8be4`, four of 100,008 seeds failed: two gaps of the checker for deleted batches, a deletion that never completed, and a replica of a shard
 that was added twice. None lost a line. After those fixes, seeds 1 to 100,000 passed at `f4515b9`. The seeds use only the default tenant, so they missed the
 loss of other tenants' lines in branch recovery, which the [independent check](second-independent-check.md) found.
+
+## Quotas and the restore of a backup
+
+30% of the seeds run `set-quota` among their faults (`QuotaClient`), and about 15% end with a backup and its restore (`RestoredCluster`), four fifths of those with tiering. The restore's code blocks and uses threads, so the round
+calls it between events, with one worker and no retry. It replaces `create_backup`, `select_backup` and `initialize_restored_store`, which need HTTP, the real clock or a real event loop, by their steps. So the seeds do not cover a backup
+that runs during faults.
+
+The first run failed 10 of its 14 restores: `upload_part` closed the downloaded file without a sync, and then read it. `WritableFile` allows such bytes to be lost, and the simulated disk loses them. The cluster tests had never failed for that. The file now stays open.
+
+| Planted bug | First failing seed |
+|---|--:|
+| `refuse-charged-retry`, `grant-quota-locally` | 6 |
+| `restore-without-key-pages` | 14 |
+| `restore-stub-without-mask` | 16 |
+| `restore-unverified-object` | 41 |
