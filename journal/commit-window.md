@@ -46,7 +46,7 @@ for its size class, because it has arrived anyway. Neither change was measured o
 
 ## Results on real processes
 
-[performance.md](../docs/performance.md#ingest-with-queries-and-failures) has the main job: the longest acknowledgement fell from 10.7 to 13.7 s to 2.2 to 2.4 s. The stress scripts ran on four cores of a host with a load average of 50 to 95.
+[A later run](ingest-roofline.md#the-main-job-at-c54be4b) has the main job: the longest acknowledgement fell from 10.7 to 13.7 s to 2.2 to 2.4 s. The stress scripts ran on four cores of a host with a load average of 50 to 95.
 
 | Script | Before | After |
 |---|---|---|

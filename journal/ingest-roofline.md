@@ -210,9 +210,135 @@ The roofline of 461 ns assumes one pass in one process. The pipeline makes three
 - **Requests and pieces**, about 180 ns on Zen 5, with no function above 25. It is cache misses on state that waited a second.
 - **Kernel time per request**, about 14 µs for a response on loopback, where the sender also runs the client's TCP input.
 
+## Figures from between 156d725 and release 0.4.0
+
+They are from a 32-vCPU Zen 3, and of commit `156d725` on ext4 unless a section says otherwise. **Bold** marks a missed target.
+
+### The main job at c54be4b
+
+60 shards on 9 nodes take 2 million `incident` lines of 464 B and 500 queries a second for two minutes, with TLS on every link.
+One node and its coordinator are killed after 40 s, and another pair is frozen after 80 s, for 15 s each. The data is on tmpfs,
+so an fsync costs almost nothing. It needs about 30 GB.
+
+```sh
+make build
+tools/compare/measure_ingest.py incident --nodes 9 --shards 60 --duration 120 --query-rate 500 --faults \
+  --cluster-flags=--secure --without-clickhouse --scratch-directory /dev/shm --output-directory results
+```
+
+| Three runs each, alternately, on a 32-vCPU AMD EPYC VM (Zen 3) | `c54be4b` (0.4.0) | 0.3.0 | Target |
+|---|---|---|---|
+| Thousand lines per CPU-second, queries included | 147, 162, 180 | 108, 136, 138 | |
+| Bytes per line in each replica | 37.5, 37.8, 37.8 | 36.1, 36.2, 36.1 | |
+| Lines lost or duplicated, of 240 million a run, and wrong answers | 0, 0, 0 | 0, 0, 0 | 0 |
+| Failed queries, of 59,000 a run | 0, 0, 0 | 0, 0, 0 | 0 |
+| Acknowledgement p99, s | 1.44, 1.18, 1.08 | 16.5, 1.62, 1.41 | |
+| Acknowledgement maximum, s | 2.43, 2.12, 2.18 | **28.9, 10.7, 10.7** | 2.5 |
+| The same for requests whose own gateway failed, with the client's timeout | 2.85, 2.80, 2.71 | 15.7, 2.79, 2.79 | |
+| Inserts refused with 503, whose retries succeeded | 343, 176, 239 | 3,803, 2,135, 2,234 | |
+| Newest-N query p99, ms | **85**, 45, 44 | **538, 95, 90** | 50 |
+| One service's aggregation or search p99, ms | 117, 79, 66 | 623, 159, 131 | 1,000 |
+| Cross-service aggregation or lookup p99, ms | 355, 344, 293 | 994, 497, 516 | 1,000 |
+| Largest node, resident GB | 2.7, 2.9, 2.5 | 2.2, 1.9, 1.8 | |
+| Seconds that the vCPUs waited for the host | 198, 8, 1 | 490, 93, 10 | |
+
+By the medians, a CPU-second of 0.4.0 takes 1.19 times the lines of 0.3.0. It stores 4 to 5% more bytes. The host became quieter from run to run, and 0.3.0 ran first in each pair, so the pairs
+favour 0.4.0. The two runs with the most similar waits, 8 and 10 s, differ by 1.18 times. In its first run, 0.3.0 fell behind the load.
+
+### Lines of 250 B at 156d725
+
+60 shards on 6 nodes take 250 B lines from 4,000 agents, with TLS on every link and no queries.
+
+```sh
+scripts/install-dependencies && scripts/build release wintrail wintrail-bench
+tools/compare/measure_ingest.py standard --duration 60 --cluster-flags=--secure
+```
+
+For another commit, build its `wintrail` and add `--bin-directory`. Each table is one virtual machine, on which the two builds
+alternated, the older first. Runs are listed in order.
+
+| Against the first working version | `156d725` | `0abe5a7` | Target |
+|---|---|---|---|
+| Thousand lines per CPU-second | 427, 531, 532 | 319, 395, 359 | |
+| The same for ClickHouse | 252, 296, 293 | 237, 283, 266 | |
+| Ratio within each run, by bytes | **1.72, 1.82, 1.85** | **1.37, 1.42, 1.37** | 4 |
+| Acknowledgement p50, s | 0.93, 0.92, 0.92 | 0.84, 0.78, 0.83 | |
+| Acknowledgement p99, s | 1.04, 1.01, 1.01 | **1.28, 1.24, 1.26** | 1.2 |
+| Acknowledgement maximum, s | 1.41, 1.38, 1.41 | 1.40, 1.46, 1.38 | 2.5 |
+| Bytes per line in each replica | 24.6, 24.5, 24.6 | 21.8, 21.8, 21.8 | |
+| Largest node, resident MB | 548, 536, 536 | 361, 367, 378 | |
+| Seconds that the vCPUs waited for the host | 0.5, 0.2, 0.2 | 0.6, 0.2, 0.6 | |
+
+| Against release 0.1.0 | `156d725` | `bf096ee` | Target |
+|---|---|---|---|
+| Thousand lines per CPU-second | 489, 315, 339 | 520, 388, 441 | |
+| The same for ClickHouse | 282, 196, 207 | 290, 237, 253 | |
+| Ratio within each run, by bytes | **1.76, 1.63, 1.66** | **1.82, 1.66, 1.77** | 4 |
+| Acknowledgement p50, s | 0.92, 0.98, 0.96 | 0.99, 1.01, 1.00 | |
+| Acknowledgement p99, s | 1.04, **1.80, 2.30** | **1.25, 4.36**, 1.13 | 1.2 |
+| Acknowledgement maximum, s | 1.53, 2.09, **2.74** | 1.39, **13.4**, 1.30 | 2.5 |
+| Bytes per line in each replica | 24.6, 24.4, 24.7 | 25.9, 23.7, 25.9 | |
+| Largest node, resident MB | 511, 609, 677 | 439, 587, 372 | |
+| Seconds that the vCPUs waited for the host | 1.9, 155, 85 | 1.9, 34, 0.5 | |
+
+- **Efficiency is under half of the target.**
+- By pairs of runs, a CPU-second ingests 1.34, 1.35 and 1.48 times the lines of `0abe5a7`, and 0.94, 0.81 and 0.77 times those of
+  0.1.0. In the last two pairs the host withheld the vCPUs unequally. The ratio to ClickHouse, which shares each run's conditions,
+  is 2 to 6% below that of 0.1.0.
+- No run lost or duplicated a line.
+- ClickHouse stores a line in 29.9 bytes. Wintrail's figure includes the id index and the parts that are still unmerged, which
+  are larger. The target of 22 is for ten minutes, which was not measured again.
+- This processor lacks the instructions of the [faster cipher](tls-records.md), which halves the cost of TLS.
+
+`--profile FILE` records a profile, and `tools/compare/summarize_profile.py` divides it into stages.
+[The section on TLS](#the-target-with-tls) has the roofline and the cause of the miss.
+`WINTRAIL_DISABLE_AVX512=1` limits our vector kernels to AVX2.
+
+### Other inputs at 156d725
+
+With TLS, one run each.
+
+```sh
+port=3100
+for input in large container stack-trace direct nested; do  # At once, at about 100 MB/s each.
+  tools/compare/measure_ingest.py $input --shards 12 --nodes 3 --duration 45 --cluster-flags=--secure --base-port $port &
+  port=$((port + 400))
+done; wait
+tools/compare/measure_ingest.py one-line --duration 50 --cluster-flags=--secure --without-clickhouse
+```
+
+| Input | MB per CPU-second | ClickHouse | Ratio | Target | Bytes per line | ClickHouse | Acknowledgement p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 10 MB batches | 112 | 53 | **2.10** | 2.5 | 26 | 30 | 1.05 s |
+| Container logs, 500 B | 117 | 69 | **1.70** | 2.5 | 34 | 37 | 1.02 s |
+| Nested events, 2 KB | 83 | 52 | **1.62** | 2.5 | 356 | 313 | 1.02 s |
+| Stack traces, 3 KB | 115 | 82 | **1.40** | 2.5 | 205 | 135 | 1.01 s |
+| One sender per service | 71 | 54 | **1.33** | 2.5 | 24 | 30 | 1.19 s |
+
+- The bytes per line include unmerged parts. ClickHouse stores nested objects as text.
+- 60,000 one-line requests a second, from as many senders, cost 126 µs each, handshakes included. Their p99 was **6.1 s** and their
+  maximum **12.1 s**, counting the load generator's own lag (p99 5.2 s). Some were refused at a node's limit of 15,000
+  connections; the last line was acknowledged after 50.5 s.
+
+### Hundreds of nodes on one host
+
+The [fault scenarios](../docs/scale.md#on-one-host) kill three machines in turn, without TLS. One run each, on a 32-vCPU VM with the data on tmpfs.
+
+```sh
+scripts/install-dependencies test && scripts/build release wintrail wintrail-bench delay_packets
+tools/faults/faults.py run floor --bin-dir build/release/bin --output-dir /dev/shm/floor  # Likewise many-nodes.
+```
+
+| Scenario | Nodes, shards | Offered; acknowledged lines/s | Acknowledgement p50; p99; maximum | Failed queries | History checker |
+|---|---|---|---|---|---|
+| `floor` | 180, 60 | 2,000,000; 2,000,000 | 0.96; 1.26; 2.00 s | 0 | Passed |
+| `many-nodes` | 600, 600 | 50,000; 50,000 | 0.99; 1.28; 1.85 s | 0 | Passed |
+
+The p99 of newest-N queries was **55 and 53 ms**, against a limit of 50. Both scenarios need the whole machine, and have failed beside other work.
+
 ## Figures from between 0.1.0 and 156d725
 
-They are from the same kind of machine as the [current figures](../docs/performance.md). The current ratio to ClickHouse is lower,
+They are from the same kind of machine. The ratio to ClickHouse at `156d725` is lower,
 but comes from other lines and shorter runs; that of 0.1.0 is lower there too. Later plain runs are in [ingest-cost.md](ingest-cost.md).
 
 ### Ingest at 2 million lines a second

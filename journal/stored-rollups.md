@@ -105,6 +105,7 @@ A first run just after a restart varies by three times on this VM, mostly in the
 - **Building takes 165 ns a line, about 8% of ingest, against a target of 6%.** Its roofline is estimated at 40 ns: one hash probe for each fragment of a new template, and one increment for each table. Tables take 60%: reading and
   interning columns 30%, grouping 23%, and listing keys 8%. Fragments take 13%, and words of stack traces 6%. Interning fragments and values in batches, with vector code for tuples, changed the share of a merge from 33 and 31% to 31 and 33%.
   Tables only in the second merge would meet the target by that profile, but would leave up to 25 minutes of each shard to scans; that was not built. The next step is to take the field columns from the encoder.
+  [Four later attempts](cost-of-an-incident-line.md#rollups-and-stored-bytes) include the one without tables.
 - **Bytes** are unchanged: 2.2% of a part of the second level, which is what a shard keeps, and 3.7 to 5.2% of one of the first.
 - **Window edges.** A small service has one run in a large part, so a cut minute decodes a fifth of the part's rows. Only the timestamps of a rare level are cached for that. Top statuses take about 30 ms at an unaligned time instead of 13.
   Moving rows needs three granules a minute, and exact subtraction, so sums, extremes and byte counts do not get it.

@@ -74,7 +74,7 @@ One generator had only the busiest service, so that each of its batches went to 
 One run, with temporary replicas, shared row batches, rollups and LZ4 between sites. It lasted 930 s, and each site was a run of 20 machines. All 1.94 billion lines were stored once, and of 284,693 queries none failed or was wrong.
 
 **These machines were not the first run's, so the two columns do not compare the code.** Some processors were of an older kind, other tenants took more time, and seals, whose code barely changed, took 1.27 times the CPU.
-On one machine, alternately, [this code takes about 3% more CPU](../docs/performance.md#ingest-with-queries-and-failures) than release 0.3.0 without sites.
+On one machine, alternately, this code took about 3% more CPU than release 0.3.0 without sites.
 
 | | Before | After | After, divided by 1.27 | Limit |
 |---|--:|--:|--:|--:|
