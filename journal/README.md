@@ -175,6 +175,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Sanitizers and fuzzers before release 0.4.0](sanitizers-and-fuzzers.md)
 - [Five of 100,000 seeds of the widened simulator failed](widened-simulator-failures.md)
 - [The fault harness for real processes](fault-harness.md)
+- [An hour of tiering, expiry and deletion under faults](soak.md)
 - [One harness for the tests and tools](shared-harness.md)
 - [Checking every answer at two million lines a second](benchmark-checker.md)
 - [Tests that were replaced after 0.1.0](replaced-tests.md)

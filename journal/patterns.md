@@ -45,6 +45,22 @@ below it was in 50 of 50, and first in 47, but those runs were no longer blind. 
 | Restarted pods were listed | Their names are new values. | Values that replace as many others are left out. |
 | An incident that continued was shown as ended | With a small baseline, the evidence is greatest around the peak. | The steps are widened afterwards. |
 
+### A second blind run
+
+Another model wrote 30 incidents in a ride service's logs, and a rule for each cause, before it read the ranking, its documentation or the first set. The incidents and their labels are model-made. It ran
+`tests/cluster/measure_fleet_incidents.py 1` once on `082a2076`, and the ranking was not changed afterwards.
+
+**The cause was in the top three in 26 of 30 incidents, and first in 19.** Six runs of steady traffic listed no change. The incidents differ from the first set, and most have under six entries, so this is no measure of a gain over 23 of 30.
+
+| Miss | What the command printed |
+|---|---|
+| A few `Out of memory` errors of one service caused hundreds of refused connections. | Four symptoms, and not the cause, whose expected count was about three lines. |
+| A job that logs once a minute stopped. | Nothing about it, and one burst of an unrelated warning. |
+| A certificate expired. | The cause was first, but `x509`, for which the rule looked, had become `<_>`. |
+| One host went silent. | The host, under the field values. The rule looked only at numbered entries. |
+
+A user would have found the last two, but they count as misses. In five incidents the cause was third. When all traffic rose 2.5 times, the command listed 14 changes, with the cause second.
+
 ## Speed
 
 The targets were 15 ns a line for one service and 30 for all. **The first is about met on a small shard, and the second is missed.** The current figures are in docs/patterns.md.

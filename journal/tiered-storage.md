@@ -141,6 +141,28 @@ A deletion from 30 parts took 12.1 to 12.5 s. Scanning 16 at a time gave 7.0 s, 
 
 The Python proxy of the tests passes too few requests for this, so the measurement uses a relay that parses nothing.
 
+## Overload
+
+With 25 queries a second over 2,000 uncached parts on four shared cores, 60% timed out. Each query was a flow with an equal share, and a remote slice was never parked or refused. So in a flood every
+query advanced and none finished, and each ended with 400 `limit_exceeded`, which tells the client to narrow its query. Remote slices now take the path of local ones in `QueryQueue`, and the separate function is gone.
+
+The measurement sends 25 id lookups over 500 parts, and two queries of the newest lines, each second for a minute. It has one shard on three nodes with 64 threads each, and 100 ms for each GET. That is over six times
+their capacity. Each row is one run on four cores that a soak shared, at load averages of 90 to 260, so the numbers of answers vary with the host. Each row adds to the one before.
+
+| Change | Of 1,500 lookups: answered | 503 | Time limit | Of 125 short queries: answered |
+|---|--:|--:|--:|--:|
+| None | 0 | 0 | 1,500 | 5 |
+| Ranks, parking and the deadline; two runs | 33, 30 | 1,077, 1,092 | 390, 378 | 113, 106 |
+| The gateway answers 503 at the time limit if a replica has refused. Only this run also [freed the threads' buffers](soak.md#wrong-guess-a-leak-in-the-first-minutes). | 3 | 1,386 | 111 | 76 |
+| A parked request is refused even while its slice runs (`003cf84e`) | 10 | 1,488 | 2 | 94 |
+| Dropped: no hedge of a scan whose replica refuses others | 13 | 1,484 | 3 | 103 |
+
+- The unit test passed after the first step, and a quarter of the real queries still timed out. The gateway had hedged them late, and the hedge outlived the first replica's refusal.
+- A round trip counts as at least 2 ms, or a lookup that computes little would rank as cheap for dozens of requests.
+- A request waits only while none of its slices finishes. Otherwise its own 64 slices would park it.
+- Each refusal lowers its replica's rank for 2 s, which hedges the scans that run there. These runs had 7,000 to 9,500 hedges for 1,625 queries. Suppressing that cause removed only a quarter, and failed the test that a starved replica is overtaken.
+- Most refusals come after 28 s, because 256 queries may wait on each replica. A client with a shorter timeout still sees that timeout. The tester's scenario was not repeated.
+
 ## What later seeds found
 
 Tenants' expiry put masks and rewrites into every kind of round, and 30,000 seeds then had six failures.
@@ -197,6 +219,6 @@ Known limits, roughly by their cost to a user:
 - A label filter reads the granules that have aliases or escaped ids from the object, because the stub lacks that state.
 - A backup retries a lost object for two minutes before it fails, as it would an unreachable node.
 - A merge puts rows that are far later than the part's others into the same granules as rows from the future, and [the stub then keeps both](#a-stub-of-a-quarter-of-its-object), up to 16 MiB.
-- On overloaded cores, the tester's tiered growth scenario still times out reads with 16 threads per core.
+- In a flood of scans, [short queries of tiered lines still wait or are refused](#overload), and few scans finish.
 - The cache is in memory only.
 - The location cannot be changed, and nothing brings parts back to the disks.

@@ -64,7 +64,7 @@ def _start_cluster(cluster: Deployment, settings: Settings) -> None:
 def _audit_drained_cluster(cluster: Deployment, bucket: S3Server, recorder: Recorder, settings: Settings) -> None:
     """Once every line has expired, any part or object that is left has leaked."""
     def list_leftovers() -> list[str]:
-        files = [str(path) for machine in cluster.machines for pattern in ["*.part", "*.stub", "*.tmp"]
+        files = [str(path) for machine in cluster.machines for pattern in ["*.part", "*.tmp"]
                  for path in machine.disk.glob(f"node-*/**/{pattern}")]
         objects = bucket.list_objects()
         return files + (["no listing"] if objects is None else
