@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import time
 
-from harness import poll_until
+from harness import poll_until, wait_until
 
 from .client import Client
 from .deployment import COORDINATORS, Deployment
@@ -59,8 +59,9 @@ def raise_alerts(environment: Environment) -> None:
     cluster.start("node-1", "node-2")
     cluster.wait_until_healthy()
     cluster.save_data(*COORDINATORS)
-    for _ in range(10):
-        cluster.client.send("POST", cluster.urls[0], "/api/v1/insert", b"line\n")
+    for _ in range(10):  # A slow snapshot costs the store its quorum, and refused inserts would leave nothing to undo.
+        wait_until(lambda: cluster.client.send("POST", cluster.urls[0], "/api/v1/insert", b"line\n").is_ok, 30,
+                   "an insert is acknowledged")
     cluster.kill(*COORDINATORS)
     expect_alerts("StoreNoQuorum")
     cluster.roll_back_data(*COORDINATORS)

@@ -24,11 +24,14 @@ def lose_store_quorum(run: FaultRun) -> None:
     status = run.cluster.run_client("status")
     run.recorder.expect_equal("CLI4", "status without a quorum", [status.returncode, "UNAVAILABLE" in status.stdout],
                               [5, True])
-    with run.recorder.open_window("no store quorum, and one node down", ["queries_succeed"], [run.cluster.get_url(3)]):
-        run.cluster.kill("node-3")
-        time.sleep(4)
-        run.cluster.start("node-3")
-        time.sleep(4)
+    run.cluster.kill("node-3")
+    for url in run.cluster.urls[:3] * 3:  # A fresh query needs the store or all three replicas of each shard.
+        time.sleep(0.5)
+        run.recorder.expect_equal("M7", "a query with allow_stale, without a store quorum and one node",
+                                  run.cluster.client.get(url, "/api/v1/query", query="{}", allow_stale="true").status,
+                                  200)
+    run.cluster.start("node-3")
+    run.observe("no store quorum, and a node has restarted", 4, ["queries_succeed"], 3)
     run.cluster.start(*COORDINATORS)
 
 
