@@ -22,7 +22,12 @@ class Deployment(SimulatedCluster):
     def __init__(self, binary: Path, directory: Path, log_directory: Path, recorder: Recorder) -> None:
         super().__init__(binary, directory, log_directory)
         self.urls: list[str] = []
+        self.upgraded_node_flags: list[str] = []  # For the nodes that have no entry in `binaries`.
         self._recorder = recorder
+
+    def make_command(self, name: str, config_directory: Path) -> list[object]:
+        is_upgraded_node = name.startswith("node-") and name not in self.binaries
+        return [*super().make_command(name, config_directory), *self.upgraded_node_flags * is_upgraded_node]
 
     def create(self, machine_count: int, shard_count: int, node_flags: str, *init_flags: str) -> None:
         self.configure(machine_count, node_flags, "--shards", shard_count, "--shards-per-group", 2, *init_flags)

@@ -6,7 +6,7 @@ import time
 import traceback
 import urllib.parse
 from contextlib import contextmanager
-from typing import Any, Iterator
+from typing import Any, Iterator, Sequence
 
 from harness import Response, poll_until
 
@@ -45,13 +45,19 @@ class ModelClient:
                           headers: dict[str, str] | None = None) -> Response:
         deadline = time.monotonic() + _RETRY_SECONDS
         while True:
-            response = self.client.send(method, self._generator.choice(self.urls), target, body,
+            response = self.client.send(method, self._select_url(), target, body,
                                         {**self._headers, **(headers or {})})
             if 200 <= response.status < 300:
                 return response
-            if response.status not in (0, 503) or time.monotonic() > deadline:
+            if not self._is_retryable(response) or time.monotonic() > deadline:
                 raise RuntimeError(f"tenant {self._tenant!r}: {target} got {response.status} {response.get_error()}")
             time.sleep(0.1)
+
+    def _select_url(self) -> str:
+        return self._generator.choice(self.urls)
+
+    def _is_retryable(self, response: Response) -> bool:
+        return response.status in (0, 503)
 
     def _get_json(self, path: str, **parameters: Any) -> Any:
         return self.send_with_retries("GET", f"{path}?{urllib.parse.urlencode(parameters)}").parse_json()
@@ -206,7 +212,7 @@ class ModelClient:
 
 
 @contextmanager
-def run_model_clients(recorder: Recorder, clients: list[ModelClient]) -> Iterator[None]:
+def run_model_clients(recorder: Recorder, clients: Sequence[ModelClient]) -> Iterator[None]:
     """Runs each client in a process of its own during the block. Enter it before any thread has started."""
     context = multiprocessing.get_context("fork")
     is_stopping = context.Event()

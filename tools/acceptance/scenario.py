@@ -108,18 +108,21 @@ def register_exclusive(function: Scenario) -> Scenario:
 
 
 def run_faults(environment: Environment, cluster: Deployment, script: FaultScript,
-               model_clients: list[ModelClient]) -> None:
-    """Runs `script` under the standard workload and `model_clients`, and audits the cluster."""
+               model_clients: Sequence[ModelClient], insert_rate: float = 30, audit: FaultScript | None = None) -> None:
+    """Runs `script` under the standard workload and `model_clients`, and audits the cluster, lastly with `audit`."""
     recorder = environment.recorder
     workload = Workload(recorder, cluster.client, cluster.urls, environment.seed)
+    run = FaultRun(environment, cluster, workload, recorder, random.Random(environment.seed))
     try:
         with run_model_clients(recorder, model_clients):
-            workload.start()
+            workload.start(insert_rate)
             time.sleep(4)
-            script(FaultRun(environment, cluster, workload, recorder, random.Random(environment.seed)))
+            script(run)
             resume_object_work(cluster)
         workload.stop_and_audit()
         audit_objects(cluster, recorder)
+        if audit:
+            audit(run)
         cluster.record_crashes()
         recorder.expect_equal("NOCRASH", "processes that have exited", [
             name for name, process in cluster.processes.items() if process.poll() is not None], [])

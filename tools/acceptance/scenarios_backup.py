@@ -31,9 +31,13 @@ def restore_backup(environment: Environment, flags: str = "") -> LocalCluster:
 
 
 def check_backup(run: FaultRun, start: float, process: subprocess.Popen[bytes]) -> None:
-    """The newest backup must hold what was acknowledged before `start`, and retries must complete it exactly."""
     run.recorder.expect_equal("BK1", "exit status of the backup", process.wait(150), 0)
-    restored = restore_backup(run.environment)
+    check_restored_cluster(run, start)
+
+
+def check_restored_cluster(run: FaultRun, start: float, restore_flags: str = "") -> None:
+    """The newest backup must hold what was acknowledged before `start`, and retries must complete it exactly."""
+    restored = restore_backup(run.environment, restore_flags)
     end, batches = run.recorder.get_time(), [batch for batch, _ in run.workload.writers.acknowledged]
     _read_restored_cluster(run, restored, start)
     writers = Writers(Recorder(Path("/dev/null")), restored.client, restored.urls)

@@ -28,10 +28,10 @@ def _inject_random_fault(run: FaultRun, index: int) -> None:
         cluster.machines[index].fill_disk()
 
 
-def inject_random_faults(run: FaultRun) -> None:
+def inject_random_faults(run: FaultRun, round_count: int = 4) -> None:
     """Each round damages the data of at most one node, and gives any machine faults that keep its data."""
     cluster, generator, indexes = run.cluster, run.generator, range(len(run.cluster.machines))
-    for _ in range(4):
+    for _ in range(round_count):
         victim = f"node-{generator.choice(indexes)}"
         cluster.save_data(victim)
         for step in range(7):

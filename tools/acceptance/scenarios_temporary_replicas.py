@@ -15,7 +15,7 @@ _register_with_deletions = register_faults("OP11 DEL1", machine_count=5, node_fl
                                            deletion_probability=0.4)
 
 
-def _make_node_absent(run: FaultRun, index: int) -> list[list[int]]:
+def make_node_absent(run: FaultRun, index: int) -> list[list[int]]:
     cluster, name = run.cluster, f"node-{index}"
     choice = run.generator.randrange(3)
     if choice == 0:
@@ -27,7 +27,7 @@ def _make_node_absent(run: FaultRun, index: int) -> list[list[int]]:
     return cluster.wait_for_temporary_voters(index)
 
 
-def _restore_machines(run: FaultRun) -> None:
+def restore_machines(run: FaultRun) -> None:
     for machine in run.cluster.machines:
         machine.free_disk()
     run.cluster.send_signal(signal.SIGCONT, *run.cluster.processes)
@@ -38,10 +38,10 @@ def _run_rounds(run: FaultRun, round_count: int, inject_fault: Callable[[int, li
     """`inject_fault` gets the absent node and the voters of one of its shards."""
     for _ in range(round_count):
         absent_index = run.generator.randrange(len(run.cluster.machines))
-        voters = run.generator.choice(_make_node_absent(run, absent_index))
+        voters = run.generator.choice(make_node_absent(run, absent_index))
         time.sleep(run.generator.uniform(0, 3))
         inject_fault(absent_index, voters)
-        _restore_machines(run)
+        restore_machines(run)
         run.recover()
 
 
@@ -83,17 +83,17 @@ def roll_back_store_beside_temporary_replica(run: FaultRun) -> None:
         names = [*COORDINATORS, f"node-{generator.choice([0, 1, 2, 7 - absent_index])}"]
         if not is_saved_in_absence:
             cluster.save_data(*names)
-        _make_node_absent(run, absent_index)
+        make_node_absent(run, absent_index)
         if is_saved_in_absence:
             cluster.save_data(*names)
         time.sleep(3)
         if not is_rolled_back_in_absence:
-            _restore_machines(run)
+            restore_machines(run)
             time.sleep(generator.uniform(1, 6))
         cluster.roll_back_data(*names)
         cluster.start(*names)
         time.sleep(generator.uniform(0, 5))
-        _restore_machines(run)
+        restore_machines(run)
         time.sleep(4)
         run.run_admin("P8c", "restore-log")
         run.recover()
@@ -113,7 +113,7 @@ def administer_beside_temporary_replica(run: FaultRun) -> None:
                 "POST", run.cluster.get_url(voters[1]), f"/api/v1/admin/{target}", timeout=20)
             run.cluster.note_action(command, [target, response.status, response.body[:300].decode()])
             time.sleep(run.generator.uniform(0, 3))
-        _restore_machines(run)
+        restore_machines(run)
         time.sleep(run.generator.uniform(0, 4))
         if index is not None:
             run.run_admin("OP8", "undrain", f"node-{index}")
@@ -126,12 +126,12 @@ def administer_beside_temporary_replica(run: FaultRun) -> None:
 def back_up_beside_temporary_replica(run: FaultRun) -> None:
     """During the backup, one of the two replicas that have a shard's history fails."""
     time.sleep(6)
-    voters = run.generator.choice(_make_node_absent(run, 4))
+    voters = run.generator.choice(make_node_absent(run, 4))
     start, process = run.recorder.get_time(), start_backup(run.cluster, "--bandwidth", "2MB")
     time.sleep(1)
     run.cluster.kill(f"node-{voters[0]}")
     check_backup(run, start, process)
-    _restore_machines(run)
+    restore_machines(run)
     run.recover()
 
 
@@ -147,12 +147,12 @@ def upgrade_beside_temporary_replica(environment: Environment) -> None:
             upgrade_machine(cluster, index)
             run.recover()
         wait_for_format_version(cluster, environment)
-        _make_node_absent(run, 2)
+        make_node_absent(run, 2)
         time.sleep(3)
         cluster.roll_back_data(*COORDINATORS)
         cluster.start(*COORDINATORS)
         time.sleep(5)
-        _restore_machines(run)
+        restore_machines(run)
         time.sleep(4)
         run.run_admin("P8c", "restore-log")
         run.recover()
@@ -160,20 +160,24 @@ def upgrade_beside_temporary_replica(environment: Environment) -> None:
     run_upgrade(environment, upgrade)
 
 
-@register_faults("OP11 DEL1", machine_count=5, node_flags=_NODE_FLAGS, tenants=TENANTS[:1], deletion_probability=0.4)
-def flap_machines_on_lossy_links(run: FaultRun) -> None:
+def flap_machines(run: FaultRun) -> None:
     """One machine loses packets, while two others leave and return at intervals around --temporary-replica-after."""
     cluster, generator = run.cluster, run.generator
+    indexes = generator.sample(range(len(cluster.machines)), 3)
+    cluster.note_action("lose_packets", indexes[0])
+    cluster.machines[indexes[0]].drop_packets(["numgen random mod 100 < 5"], [])
+    for _ in range(12):
+        index = generator.choice(indexes[1:])
+        if cluster.is_running(f"node-{index}"):
+            cluster.cut_power(index)
+        else:
+            cluster.restore_power(index)
+        time.sleep(generator.uniform(0.3, 4))
+
+
+@register_faults("OP11 DEL1", machine_count=5, node_flags=_NODE_FLAGS, tenants=TENANTS[:1], deletion_probability=0.4)
+def flap_machines_on_lossy_links(run: FaultRun) -> None:
     for _ in range(3):
-        indexes = generator.sample(range(len(cluster.machines)), 3)
-        cluster.note_action("lose_packets", indexes[0])
-        cluster.machines[indexes[0]].drop_packets(["numgen random mod 100 < 5"], [])
-        for _ in range(12):
-            index = generator.choice(indexes[1:])
-            if cluster.is_running(f"node-{index}"):
-                cluster.cut_power(index)
-            else:
-                cluster.restore_power(index)
-            time.sleep(generator.uniform(0.3, 4))
-        _restore_machines(run)
+        flap_machines(run)
+        restore_machines(run)
         run.recover()

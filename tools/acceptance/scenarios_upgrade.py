@@ -14,12 +14,13 @@ from .tiering import enable_tiering
 _LINE_COUNT = 12
 
 
-def _create_previous_cluster(environment: Environment, node_flags: str, shard_count: int = 6) -> Deployment:
+def create_previous_cluster(environment: Environment, node_flags: str, shard_count: int = 6, machine_count: int = 3,
+                            *init_flags: str) -> Deployment:
     if environment.previous_binary is None:
         raise RuntimeError("this scenario needs --previous-binary")
     cluster = Deployment(environment.previous_binary, environment.scratch_directory, environment.log_directory,
                          environment.recorder)
-    cluster.create(3, shard_count, node_flags)
+    cluster.create(machine_count, shard_count, node_flags, *init_flags)
     cluster.binaries = dict.fromkeys(cluster.processes, environment.previous_binary)
     cluster.binary = environment.binary
     return cluster
@@ -41,7 +42,7 @@ def wait_for_format_version(cluster: Deployment, environment: Environment) -> No
 
 def run_upgrade(environment: Environment, script: FaultScript) -> None:
     environment.recorder.add("scenario", promises=["OP30"])
-    cluster = _create_previous_cluster(environment, "--merge-fan-in 4 --log-retention-entries 30")
+    cluster = create_previous_cluster(environment, "--merge-fan-in 4 --log-retention-entries 30")
     client, = environment.create_model_clients(cluster, [""])
     run_faults(environment, cluster, script, [client])
 
@@ -104,7 +105,7 @@ def upgrade_through_faults(environment: Environment) -> None:
 @register_on_request
 def upgrade_and_delete(environment: Environment) -> None:
     """Deletes lines from the parts of the previous release, and restores a backup that has parts of both."""
-    cluster = _create_previous_cluster(environment, "", shard_count=2)
+    cluster = create_previous_cluster(environment, "", shard_count=2)
     client, = environment.create_model_clients(cluster, [""], deletion_probability=1)
     for _ in range(15):
         client.insert_batch()
@@ -159,7 +160,7 @@ def _create_requests(tag: str) -> dict[str, tuple[str, bytes]]:
 @register_on_request
 def upgrade_between_retries(environment: Environment) -> None:
     """P6 across releases: each batch is sent in one stage of the upgrade, and retried in that and all later stages."""
-    cluster = _create_previous_cluster(environment, "", shard_count=12)
+    cluster = create_previous_cluster(environment, "", shard_count=12)
     requests: dict[str, tuple[str, bytes]] = {}
 
     def send_requests(stage: str, indexes: list[int]) -> None:
@@ -190,7 +191,7 @@ def upgrade_between_retries(environment: Environment) -> None:
 @register_on_request
 def refuse_older_release(environment: Environment) -> None:
     """`--previous-binary` is a build of 0.1.0 or 0.2.0. Two machines are upgraded by mistake, and then all at once."""
-    cluster = _create_previous_cluster(environment, "", shard_count=2)
+    cluster = create_previous_cluster(environment, "", shard_count=2)
     client, = environment.create_model_clients(cluster, [""])
     recorder = environment.recorder
 
@@ -232,7 +233,7 @@ def refuse_older_release(environment: Environment) -> None:
 @register_on_request
 def give_up_node_before_the_raise(environment: Environment) -> None:
     """`--previous-binary` is a build of 0.1.0, and one node never returns from the stop of the cluster."""
-    cluster = _create_previous_cluster(environment, "", shard_count=2)
+    cluster = create_previous_cluster(environment, "", shard_count=2)
     client, = environment.create_model_clients(cluster, [""])
     for _ in range(5):
         client.insert_batch()

@@ -11,11 +11,11 @@ TIERED_NODE_FLAGS = "--object-cache 256KiB"
 _COLLECTION_SECONDS = 100
 
 
-def enable_tiering(cluster: Deployment, recorder: Recorder) -> None:
+def enable_tiering(cluster: Deployment, recorder: Recorder, age: str = "2s") -> None:
     directory = cluster.directory / "objects"
     directory.mkdir(exist_ok=True)
     recorder.expect_at_most("TIER1", "seconds until set-tiering succeeds", poll_until(lambda: cluster.run_client(
-        "admin", "set-tiering", f"file://{directory}", "--after", "2s", "--yes").returncode == 0, 30), 30)
+        "admin", "set-tiering", f"file://{directory}", "--after", age, "--yes").returncode == 0, 30), 30)
 
 
 def resume_object_work(cluster: Deployment) -> None:
