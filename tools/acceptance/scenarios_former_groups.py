@@ -1,5 +1,6 @@
 """docs/internals/routing.md: a query may skip a service's former group but no line in it, whatever happened to it."""
 
+import dataclasses
 import itertools
 import json
 import time
@@ -43,8 +44,26 @@ def _widen_service(environment: Environment, cluster: Deployment, service: str, 
     environment.recorder.expect_at_most("CHECKER", "seconds until a service is widened", poll_until(is_widened, 60), 60)
 
 
+def _list_quarantined_files(cluster: Deployment) -> list[str]:
+    return sorted(map(str, cluster.get_data_directory("node-2").glob("quarantine/*.part")))
+
+
+def _recover_quarantine(environment: Environment, cluster: Deployment) -> None:
+    """Three runs overlap while a machine loses power. Each may fail, but a last one must succeed."""
+    command = ["admin", "recover-quarantine", "--yes", *_list_quarantined_files(cluster)]
+    with ThreadPoolExecutor(3) as executor:
+        for _ in range(3):
+            executor.submit(cluster.run_client, *command)
+            time.sleep(0.3)
+        cluster.cut_power(0)
+        cluster.restore_power(0)
+    cluster.wait_until_healthy()
+    _run_admin(environment, cluster, *command[1:])
+
+
 def _return_given_up_machine(environment: Environment, lost_group_sizes: list[int], new_group_sizes: list[int],
-                             loses_widening: bool = False, widens_other_service: bool = False) -> None:
+                             loses_widening: bool = False, widens_other_service: bool = False,
+                             recovers_quarantine: bool = False) -> None:
     """Periods -3 and 3 are only on the given-up machine. The other nodes are queried for them before it returns."""
     cluster = environment.create_deployment(3, 6, "--merge-fan-in 3 --spread-threshold 20kB")
     timeline = _create_timeline(environment, cluster)
@@ -90,16 +109,19 @@ def _return_given_up_machine(environment: Environment, lost_group_sizes: list[in
     timeline.batches.update(batches)
     if lost_group_sizes or new_group_sizes or loses_widening:  # Only a routing change may quarantine a block.
         timeline.forget_absent_batches(keys)
-        paths = sorted(map(str, cluster.get_data_directory("node-2").glob("quarantine/*.part")))
+        paths = _list_quarantined_files(cluster)
         exported = cluster.run_client("admin", "export-quarantine", *paths).stdout if paths else ""
         environment.recorder.expect_equal("OP32", "lines that are neither stored nor quarantined", [
             line for key in keys for line in batches[key]
             if line not in timeline.batches[key] and f'"{line["message"]}"' not in exported][:3], [])
     timeline.check_periods("OP35", "after the machine has returned", _PERIODS)
     timeline.batches.update(batches)
-    timeline.send_batches(keys)
+    if recovers_quarantine:
+        _recover_quarantine(environment, cluster)
+    else:
+        timeline.send_batches(keys)
     timeline.insert_period(-2)
-    timeline.check_periods("OP35", "after the batches were resent", _PERIODS)
+    timeline.check_periods("OP35", "after the lines were resent or recovered", _PERIODS)
     _run_admin(environment, cluster, "restore-log")
     cluster.wait_until_healthy()
     _regroup(environment, cluster, 6, 2)
@@ -132,6 +154,12 @@ def return_given_up_machine_after_repeated_regrouping(environment: Environment) 
 def return_given_up_machine_after_other_regrouping(environment: Environment) -> None:
     """The returning machine knows the current routing version with another meaning."""
     _return_given_up_machine(environment, lost_group_sizes=[1], new_group_sizes=[2])
+
+
+@register_scenario
+def recover_quarantine_beside_tiering(environment: Environment) -> None:
+    _return_given_up_machine(dataclasses.replace(environment, is_tiered=True), lost_group_sizes=[1],
+                             new_group_sizes=[2], recovers_quarantine=True)
 
 
 @register_scenario
