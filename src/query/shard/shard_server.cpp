@@ -238,7 +238,7 @@ Task<Result<NodeQueryReply>> ShardServer::serve_node_query(NodeQueryRequest requ
   const TimePoint start = context_.runtime.get_time();
   const TimePoint deadline = start + requests.front().timeout;
   uint64_t progress_count = 0;
-  QueryQueue::Entry entry(queue_, requests.front(), deadline, progress_count);
+  QueryQueue::Entry entry(queue_, requests.front(), deadline, progress_count, /*is_remote=*/false);
   std::vector<ShardId> shards(requests.size());
   std::ranges::transform(requests, shards.begin(), &ShardQueryRequest::shard);
   auto snapshots = co_await source_.acquire_fresh_snapshots(std::move(shards));
