@@ -27,9 +27,9 @@ def lose_store_quorum(run: FaultRun) -> None:
     run.cluster.kill("node-3")
     for url in run.cluster.urls[:3] * 3:  # A fresh query needs the store or all three replicas of each shard.
         time.sleep(0.5)
-        run.recorder.expect_equal("M7", "a query with allow_stale, without a store quorum and one node",
-                                  run.cluster.client.get(url, "/api/v1/query", query="{}", allow_stale="true").status,
-                                  200)
+        response = run.cluster.client.get(url, "/api/v1/query", query="{}", limit=10, allow_stale="true")
+        run.recorder.expect_equal("M7", "lines of a query with allow_stale, without a store quorum and one node",
+                                  len(response.parse_json()["lines"]) if response.is_ok else response.get_error(), 10)
     run.cluster.start("node-3")
     run.observe("no store quorum, and a node has restarted", 4, ["queries_succeed"], 3)
     run.cluster.start(*COORDINATORS)
