@@ -20,13 +20,13 @@ _FLOOD_QUERIES = ['{service="svc-0"}', "{}", 'sum by (batch) (count_over_time({}
 
 
 @contextmanager
-def _slow_down_nodes(run: FaultRun, *indexes: int) -> Iterator[None]:
-    """The nodes run for 30 ms of every 180 ms, as on a host that other tenants saturate."""
+def _slow_down_nodes(run: FaultRun, *indexes: int, pause_seconds: float = 0.6) -> Iterator[None]:
+    """The nodes run for 30 ms between pauses, as on a host that other tenants saturate."""
     is_stopping, process_ids = threading.Event(), [run.cluster.processes[f"node-{index}"].pid for index in indexes]
 
     def pause_repeatedly() -> None:
         while not is_stopping.is_set():
-            for signal_number, seconds in [(signal.SIGSTOP, 0.15), (signal.SIGCONT, 0.03)]:
+            for signal_number, seconds in [(signal.SIGSTOP, pause_seconds), (signal.SIGCONT, 0.03)]:
                 for process_id in process_ids:
                     os.kill(process_id, signal_number)
                 time.sleep(seconds)
@@ -48,6 +48,8 @@ def _list_ready_nodes(run: FaultRun) -> list[int]:
 @register_faults("OP36", machine_count=4, tenants=TENANTS[:1])
 def slow_down_gateways(run: FaultRun) -> None:
     """A slow gateway may send its clients away, but a load balancer must never be left without a node."""
+    with run.expect_service("a gateway below the demotion's 250 ms", 3), _slow_down_nodes(run, 3, pause_seconds=0.15):
+        time.sleep(15)
     with run.expect_service("one slow gateway", 3), _slow_down_nodes(run, 3):
         run.recorder.expect_at_most("OP36", "seconds until only the slow gateway fails /ready",
                                     poll_until(lambda: _list_ready_nodes(run) == [0, 1, 2], 30), 30)
