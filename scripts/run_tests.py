@@ -91,6 +91,7 @@ def run_pytest(totals: Totals, build_directory: Path, job_count: int, directorie
                "--dist=loadfile", f"--junitxml={reports}/pytest.xml", f"--basetemp={data_directory}", *directories]
     # A test need not notice a report of a server process, least of all one at its exit.
     environment = {f"{name}_OPTIONS": f"log_path={reports}/sanitizer" for name in ("ASAN", "UBSAN", "TSAN")}
+    environment["TSAN_OPTIONS"] += f":suppressions={ROOT}/tests/tsan.supp"
     environment["WINTRAIL_BIN_DIR"] = str(build_directory / "bin")
     run_suite(totals, f"pytest ({build_directory.name})", command, environment, reports)
     totals.failures += [f"sanitizer report {path}" for path in sorted(reports.glob("sanitizer.*"))]
