@@ -113,9 +113,6 @@ BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::option
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
                      std::optional<int64_t> window_end_ns = std::nullopt);
 
-// Encodes `block_count` blocks that have neither rows nor batch keys.
-BuiltPart build_empty_part(uint32_t block_count, int64_t window_end_ns, uint64_t salt);
-
 struct MergeOptions {
   // Empty, or for each source null or the rows to leave out. Nothing of them reaches the result, but their batch keys
   // stay.
