@@ -166,6 +166,7 @@ The [manual](../README.md#documentation) describes the present.
 - [20 million lines a second, with queries](peak-load.md)
 - [What broke with hundreds of nodes](large-clusters.md)
 - [Runs on separate machines, up to release 0.1.0](scale-of-release-0.1.0.md)
+- [Runs on separate machines, before release 0.2.0](scale-of-release-0.2.0.md)
 - [What the correctness fixes cost in speed](cost-of-fixes.md)
 
 ## Test methods

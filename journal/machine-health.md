@@ -69,7 +69,7 @@ so its pings were late, and its link window stayed at the minimum of 128 KiB. Th
 
 In the simulator's `slow-gateway-link`, one gateway's packets are 60 ms late when uploads of 500 kB begin. Before, the longest acknowledgement was 20 s, and 110 inserts had no response at the end. Now the gateway
 demotes itself after 1.4 s, the longest takes 5.6 s, and the limits hold from the sixth second on. The 5.6 s are uploads that already waited at the demotion: they are refused after 3.5 s and repeated a second later.
-Ending their wait early would need them to queue again, which changes their order under overload. The change has not run on separate machines.
+Ending their wait early would need them to queue again, which changes their order under overload. On the same 87 machines, [the next cold start](main-job.md#release-040-for-a-full-hour) took at most 4.1 s, but no gateway was as slow then, so that run does not show the gain.
 
 ## The store's leader
 

@@ -1,6 +1,6 @@
 # The main job on separate machines, with the incident mix
 
-[docs/scale.md](../docs/scale.md) has the method and the current figures. All runs are at 2M lines/s with TLS, one run each.
+[docs/scale.md](../docs/scale.md) has the method and the current figures, and [scale-of-release-0.2.0.md](scale-of-release-0.2.0.md) the tables that the first sections below refer to. All runs are at 2M lines/s with TLS, one run each.
 
 ## The way there
 
@@ -103,3 +103,27 @@ One storage machine lost power for 20 s, and another froze for 15 s. Each releas
 The question, which one host cannot answer because it holds neither an hour of lines at the full rate nor real links: with 7 billion lines stored, do queries from empty caches, a rebuild, and the loss of a site followed by
 a second machine stay within the limits? The only earlier hour, on `156d725`, missed them by 10 s for first queries and by 19.7 s during the rebuild. The rollups, the fragment counts and the paged batch keys that should
 remove those misses have run on at most 16 minutes of lines. The cluster has the main job's size, because the tails of a query of all shards depend on the number of machines.
+
+A second question for the same machines, once that run has been audited: does the cluster return by itself from a power cut on all machines with 9 billion lines stored, and does the release's last build,
+with the [fix for a gateway's slow link](machine-health.md#a-gateway-with-a-slow-link), take the full load from its first second?
+
+[docs/scale.md](../docs/scale.md) has the tables, and [where-the-time-goes.md](where-the-time-goes.md#a-full-hour-of-release-040) the profile. The machines were held for 90 minutes, or 412 core-hours.
+
+**The answer to the first question is no.** Nothing was lost, and no query failed in any fault, the loss of a site and a second machine included. But the run reached 72,000 lines per CPU-second, against a target of 110,000 and 68,000 for
+`156d725` on other machines, and it missed every latency limit in some phase.
+
+| Miss | Before | Now | What we know |
+|---|--:|--:|---|
+| Acknowledgements during a rebuild | 19.7 s | 6.0 s | The stall on batch keys, which lasted a minute, did not recur. The remaining delays were single seconds, were not traced, and resemble those without a fault. |
+| First queries of one service; of all services | 6.9; 10 s | 1.9; 9.0 s | In the first 30 s, the search for a new word had a median of 5.3 s, and 0.54 s over the run. Merged parts are read from the disks then: the reads rose from 800 to 1,200 MB/s. |
+| Failed queries | 1 | 5 | All were the same percentile of the eighth busiest service, in the first five seconds. They came from the generator that was starved of CPU, which may have added to their time. Not traced. |
+| Acknowledgements without a fault | 9.1 s | 43 s, then 8.4 s | The 43 s are [a gateway with a slow link](machine-health.md#a-gateway-with-a-slow-link), and were fixed. Of the later seconds over 2.5 s, most were at the generator of the busiest service, whose machine sent 130 MB/s through its tunnel. |
+| Acknowledgements after a site's loss | Not run | 15.9 s | The eight remaining gateways got 50% more uploads, of which the guaranteed rate covers 25%. The link windows of two fell to 128 KiB, and one refused 112 inserts. |
+| Newest-N p99 | 49 to 57 ms | 80 to 236 ms | The median was 21 to 29 ms, against 15 ms. A round trip took 3 ms instead of 2, and other tenants took up to 45% of a storage machine. We did not separate those causes from the code. |
+
+The answer to the second question is yes for the restart, which took 6 s. The cold start took 4.1 s at most, with no refusal, and no gateway sent its clients away. A third run repeated the site's loss on that build, to see whether
+the new demotions make the remaining gateways push their clients at each other. They did not: there were three demotions in 130 s, one of them before the loss, no insert was refused, and the longest took 7.1 s, with generators up to 4.1 s late.
+
+The first status after the bootstrap also said that the store had lost data, for a few seconds. A replica had read the cluster map before its shard's log existed. That is fixed.
+
+**The run of 600 shards was not made.** Its condition was a prediction that it meets the limits. One host gives an acknowledgement p99 of 1.08 s at 600 shards, but these machines give 1.39 s at 60, and 113 ms for newest-N.

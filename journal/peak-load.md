@@ -1,6 +1,6 @@
 # 20 million lines a second, with queries
 
-[docs/scale.md](../docs/scale.md#20-million-lines-a-second) has the method and the figures.
+[scale-of-release-0.2.0.md](scale-of-release-0.2.0.md#20-million-lines-a-second) has the method and the figures.
 
 ## The first attempt
 

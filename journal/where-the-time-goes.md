@@ -159,3 +159,51 @@ A typical insert waits 23 ms for its part to be built, 28 ms for the staging, 30
 - **A query of all shards still costs by shard.** With 200 shards a node, the loops' time is about a quarter each for the gateway's attempt, the replica's coroutines and the freshness probe, and most of it is cache misses in each shard's own state.
   [Fewer wake-ups and cheaper waits](wake-ups.md) and an id filter in memory were tried. One request for each node, with one probe for each pair of nodes, was not built. By that profile it would save about half, and nothing where a node has one replica.
 - **The tails follow the gateway with the most stolen time.** Its event loop fell up to 0.4 s behind.
+
+## A full hour of release 0.4.0
+
+One run of `c450b368` at the full size, on Zen 4 machines. [docs/scale.md](../docs/scale.md) has the method and the latencies. Unlike in the tables above, the queries cover a full hour. The limits are those of the first table.
+
+| | Measured | Limit |
+|---|--:|--:|
+| Cores for ingest | 13.2 | 2.3 |
+| Further cores for the queries, from empty caches; after 90 s | 17.9; 14.7 | 1.0 |
+| Acknowledgement, typical; slowest 1%, ms | 1,065; 1,393 | 480; 930 |
+| Newest-N, ms | 25; 113 | 8 |
+| All services' errors, and their slowest 1% from empty caches, ms | 78; 213; 2,130 | 10 |
+| Rebuild of a machine's three replicas, 14 GB, s | 62; 80; 132 | 67 |
+
+| Cores, without; with queries | Gateways | Storage nodes |
+|---|--:|--:|
+| Event loops | 3.46; 4.02 | 3.1; 5.99 |
+| Compression, sockets and decoding on workers | 0.77; 1.07 | |
+| Files and transfers | | 0.70; 0.95 |
+| Seals | | 1.45; 1.69 |
+| First merges; second merges | | 1.98; 1.95 and 0.86; 0.79 |
+| Query workers | 0; 0.31 | 0; 9.82 |
+| etcd | | 0.87; 0.81 |
+
+| Share of a machine's time, with queries | Storage | Gateway |
+|---|--:|--:|
+| Computing, in our processes | 12; 15; 25% | 11; 13; 15% |
+| Sending and receiving, and other system work, at the median | 9% | 18% |
+| Taken by other tenants | 10; 26; 45% | 12; 19; 27% |
+| Idle, at the median | 69% | 60% |
+
+A typical insert waits 23 ms for its part to be built, 26 ms for the staging, 36 ms for the append and 5 ms for the confirmation, and the rest for the last shard's seal.
+
+One storage machine and one gateway were also profiled, for 30 to 40 s each.
+
+| Profile | Largest shares |
+|---|---|
+| A storage machine's event loops, without queries | 52% in the kernel, of which `epoll_wait` is 22 points; copies 8%; LZ4 5% |
+| Its workers | Merges 47%, of which rollups are a quarter; seals 22% |
+| Its query workers, two minutes after the queries began | Reading files 35%; id indexes 22%; zstd 15%. These shares overlap. |
+| A gateway, without queries | LZ4 21%; JSON 15%; copies 9%; gathering rows 6%; the kernel 21% |
+
+### What stands in the way
+
+- **An hour of lines makes the queries cost more than the short runs showed.** A shard request takes 2.1 ms on the workers, against 1.2 ms with minutes of lines on other machines, and about 0.6 ms on the event loop as before.
+  The one-host benchmark holds two minutes of lines, so none of its gains in the workers addresses that. A third of the workers' time is in `pread`, and over a fifth in the id indexes.
+- **110,000 lines per CPU-second would allow 18.2 cores in all, and ingest alone takes 13.2.** The queries would have to cost a third of what they do.
+- **The machines are idle for two thirds of the time, and the tails follow the time that other tenants take.** Hedging hides one slow replica, but not a slow gateway or generator.
