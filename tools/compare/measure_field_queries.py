@@ -75,6 +75,7 @@ class Comparison:
     @contextlib.contextmanager
     def start_wintrail(self, directory: Path, *node_flags: object) -> Iterator[Cluster]:
         flags = ["--shards", 1, "--base-port", self.arguments.base_port, "--", "--query-timeout", "5m",
+                 "--shutdown-delay", "0s", "--scrub-bandwidth", "1kB",
                  "--part-interval", f"{PART_INTERVAL_SECONDS * 1000:.0f}ms", *node_flags]
         if self.dataset.measures_refreshes:
             flags += ["--merge-fan-in", 15, "--max-part-size", 4 * self.line_count]
