@@ -108,6 +108,7 @@ The [manual](../README.md#documentation) describes the present.
 
 - [Executing a query on a shard](query-execution.md)
 - [Field queries on columns](query-columns.md)
+- [The last gap to ClickHouse on fields](field-queries.md)
 - [Stages and regular expressions on templates](template-matching.md)
 - [Returning a few rows of a granule](reading-rows.md)
 - [Scanning files that are not in the page cache](cold-reads.md)
