@@ -277,3 +277,17 @@ A model that wrote none of the replacing tests compared them with the other six 
 | `removed_given_up_machine_is_not_recovered` | No verdict: its 1,500 inserts take over 10 s, so a temporary replica joins. That replica has the whole log but not the first parts, and `--give-up` is rightly refused. Copies pass without temporary replicas, and with `--allow-data-loss`, after which all 1,500 lines return. | `test_removed_node_appends_its_lines_before_it_exits` | As strict. It has 20 lines, but no shutdown delay in which to append them, and it accepts no quarantine. |
 | `newer_etcd_member_stops_store` | Not run: Debian and conda-forge had no etcd after 3.4. | `test_etcd_version.py` | As strict on the refusal and on inserts. Its etcd only reports the later version, so it does not test the `--version` output of a real 3.6. |
 | `collector_outage_loses_lines`, `loki_client_outage_loses_lines` | Not run: neither source has `otelcol` or `promtail`. | `collector_replay` and `alloy_replay` | **Weaker.** They fail if the manual lacks the settings, but only model what the programs do with them. The setups `collector` and `promtail` run the real programs where those are installed. |
+
+## From `c450b368` to release 0.4.0
+
+This is an independent review by someone who did not write the changes (a model). It covers the removed and changed lines of the fault tests, the acceptance scenarios, the harness and the simulator.
+The verdicts come from reading. The reviewer wrote `c2aca8bd`, which narrows three excuses of the simulator, and that commit has had no independent reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `lose_store_quorum` | Without a store quorum and with one node down, it requires `allow_stale` answers instead of fresh ones. Fresh answers must return when the node does. | **Narrower, because the guarantee changed.** The first version checked only the status of those answers, and now compares their lines. Any fresh answer in that time is still checked. |
+| `raise_alerts` | It waits until its inserts are acknowledged before the rollback. | Stricter |
+| `slow_down_gateways` | It expects the demotion at pauses of 600 ms instead of 150 ms. The shorter pauses remain as a phase with the same limits for the other nodes. | **Narrower, because a gateway now demotes itself only from a mean delay of 250 ms.** The phases with several slow nodes are harder. Nothing judges the clients of the gateway with the shorter pauses, although they now stay there. |
+| `test_retry_after_a_lost_object_is_given_up_stores_no_deleted_line` | The expected failure became an ordinary test, which also requires the 409. | Stricter |
+| `RemovedReplicaDoesNotVouchForFreshness` | It also reads through a shared probe. | Stricter |
+| Scenarios of temporary replicas, upgrades, backups and former groups | Helpers moved or gained parameters. | No limit, rate, duration or seed changed. The defaults are the old values. |
