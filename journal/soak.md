@@ -54,15 +54,24 @@ marks or slow leaks, but their counterparts on the other machine were flat from 
 **The run does not show the latency limits.** Queries of the last hour read objects here, so 2,328 of the benchmark's 36,800 failed. By the last fault before them, 951 belong to a frozen bucket and 486 to a disconnected
 machine, whose gateway still got queries. Nearly all of the other 891 fall in the minutes in which other experiments shared the cores, where reads of objects have the lowest priority. The longest acknowledgement took 5.6 s.
 
+## The second run
+
+It ran for 30 minutes with seed 2 on `003cf84e`, which changes how [reads of objects are scheduled](tiered-storage.md#overload), and passed. It had 46 faults, 9.1 million lines of the benchmark and 36,000 checked answers.
+No part and no object was left 260 s after the load. The nodes' allocated memory, descriptors and threads, the parts, the objects and the store's keys were flat. The coordinators' resident memory rose steadily, from 110 to 127 MB
+and from 118 to 132 MB. In the first run it had stopped rising at about 125 MB, which this run was too short to confirm.
+
+Little else ran on its cores. Of 770 failed queries, 621 belong to a frozen bucket and 145 to a disconnected machine. **The other four are unexplained.** Each failed within 10 s of the start of a node that had lost its power or its disk, and
+the benchmark keeps the text of only its first five failures. The longest acknowledgement took 4.1 s; the soak's clients also use the gateway of a disconnected machine.
+
 ## Wrong guess: a leak in the first minutes
 
 A node with 13 MiB of caches and 20 MB of files had allocated 750 MB after five minutes. The curve followed the number of threads. Each of the 64 threads for remote reads keeps about 3.3 MB of decoding buffers, and
-2.7 MB in jemalloc's thread cache, which is tuned for the event loop. That split is from one short run with `MALLOC_CONF=tcache:false`. In the soak, a thread came to about 10 MB.
+2.7 MB in jemalloc's thread cache, which is tuned for the event loop. That split is from one short run with `MALLOC_CONF=tcache:false`. In the soaks, a thread came to 10 to 14 MB.
 
 | After 60 scans of tiered parts, two runs each | Allocated MB | CPU seconds of 20 substring counts | Of 20 counts with a parser |
 |---|--:|--:|--:|
 | The threads keep their buffers | 269, 282 | 1.6, 2.0 | 2.7, 2.9 |
 | They free them after each slice (`bf30734a`) | 35, 30 | 2.6, 4.1 | 5.4, 8.3 |
 
-Twice the CPU time is too much for at most 160 MB a core, which returns 30 s after the last such query. So the threads keep their buffers, and [limits.md](../docs/limits.md#memory) now counts them. A shared pool was not built,
+Twice the CPU time is too much for at most 220 MB a core, which returns 30 s after the last such query. So the threads keep their buffers, and [limits.md](../docs/limits.md#memory) now counts them. A shared pool was not built,
 because a thread holds its buffers while it waits, so the peak would be the same.
