@@ -59,6 +59,12 @@ With both, the worst of the 37 rows was 0.74, against 0.61 and 0.54 without them
 gain. So it would have served this measurement and no user. The higher cost of tables doubles a query of the main job. At 4 ns a byte, single runs took 9.8 ms for that query and 11 ms for equality after `logfmt`, which was too little
 evidence for a change.
 
+## Ad-hoc queries on the same code
+
+`measure_adhoc.py --lines 40000000` had given 4.1 ns a line, against a target of 6. Two runs of the last code on five shared cores, at a load of 70 to 120, gave **6.6 and 6.1**. Real logs gave 106 and 86, against 57 before.
+The older code was not run beside them, so it is unknown whether the machine or the [compiler's profile](profile-guided-optimization.md) is the cause. That profile is newer than the 4.1, and its training has other queries.
+The slowest query took 2.0 and 1.5 CPU-seconds, which would be 6.1 and 4.5 at 120M lines.
+
 ## What stands in the way
 
 - **Cold:** a node could touch its workers' memory when it starts, but that only moves the cost out of the measurement. Fewer requests to the disk need a format that stores a column's sections together.

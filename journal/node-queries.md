@@ -34,3 +34,29 @@ cores at a load of 140 to 170.
 | | The median lookup, ms | 143 | 33 |
 
 **A wrong guess:** the first version excluded requests with a lease, as a rare case. Every query with a limit above 1,000 has one, and so did these lookups. The first row is that version, in which no message was shared.
+
+## At full size
+
+The stress script ran 2,400 shards on six nodes and nine cores: three loads without queries, and then 20,000 lines and ten id lookups a second. It passes if no query fails and every acknowledgement takes at most 2.5 s.
+The first six runs alternated on one machine, beside another measurement on other cores. The wait is the time for which that machine's processors waited for its host.
+
+| Code | Disturbance | Nodes' cores, without; with lookups | Longest acknowledgement, without; with lookups, s | Median lookup, ms | Failed lookups | Result |
+|---|---|--:|--:|--:|--:|---|
+| Before (`9cbfdc41`) | A wait of 12 s | 3.1; 7.1 | 1.4; 10.8 | 2,183 | 36 | Failed |
+| | 19 s | 3.1; 7.2 | 1.4; 3.7 | 2,494 | 25 | Failed |
+| | 3 s | 4.1; 6.6 | 3.0; 12.9 | 3,060 | 27 | Failed |
+| After | 316 s | 3.7; 5.0 | 10.8; 10.8 | 639 | 26 | Failed |
+| | 347 s | 3.9; 5.5 | 15.1; 13.9 | 4,891 | 93 | Failed |
+| | 0.2 s | 2.5; 3.6 | 1.3; 1.2 | 50 | 0 | **Passed** |
+| After (`4a511531`) | A load of 94 on shared cores | 3.5; 4.7 | 9.6; 2.6 | 835 | 2 | Failed |
+| | A load of 101 | 3.7; 5.2 | 8.8; 13.1 | 4,506 | 72 | Failed |
+
+The four disturbed runs of the new code had already failed before their first lookup. The one that passed also had the quietest host of all, so the two versions were never compared under equal conditions.
+In the table's CPU times, ten lookups a second cost 1.2 cores instead of 4.0, where the old code answered only about three quarters of them. That is about 50 µs for a shard.
+
+## What stands in the way
+
+- **A lookup still costs by shard,** though no longer in messages. At 150 shards the workers took 27 µs for one. Of that, 43% asked the parts' filters, and 30% parsed and planned the query again. One filter for a
+  shard's unmerged parts and one plan for a message would leave about 10 µs. Neither was built.
+- **The inserts alone take 3.7 to 5.4 of the nine cores,** with etcd, because each shard commits a part each second. So this size has little slack on a host that loses CPU time.
+- **The main job gains nothing from shared messages,** because its nodes are the first choice for at most seven shards. A lower threshold was not measured.
