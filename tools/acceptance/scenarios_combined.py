@@ -3,8 +3,11 @@
 import json
 import multiprocessing
 import random
+import re
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, Callable
 
 from harness import poll_until
@@ -114,11 +117,27 @@ def _roll_back_store_and_disk(run: FaultRun) -> None:
     _restore_log(run)
 
 
+def _remove_unnamed_objects(run: FaultRun, paths: set[Path]) -> None:
+    """Follows docs/tiering.md until the scenario ends, but only for `paths`, so that any other such object fails it."""
+    client = run.cluster.create_client()
+    poll_until(lambda: run.workload.get_status().get("health") == "healthy", _COMMAND_SECONDS, 1)
+    while True:
+        for tenant in [_PLAIN_TENANT, _EXPIRING_TENANT, _LIMITED_TENANT]:
+            time.sleep(1)
+            body = client.send("GET", random.choice(run.cluster.urls), "/api/v1/admin/deletions",
+                               headers={"X-Scope-OrgID": tenant}).body.decode()
+            names = re.findall(r"the log does not name[^;]*? such as ([\w/.-]+)", body)
+            for path in filter(Path.exists, paths & {run.cluster.directory / "bucket" / name for name in names}):
+                run.recorder.add("measurement", text=f"removed {path.name}, whose upload the give-up had interrupted")
+                path.unlink()
+
+
 def _give_up_machine(run: FaultRun) -> None:
     """One machine stays down after a power cut of all, and returns with its disk once it has been given up."""
     cluster, absent_index = run.cluster, run.generator.choice(_INDEXES)
     time.sleep(run.generator.uniform(0, 5))
     cluster.cut_power(*_INDEXES)
+    object_paths = set(cluster.directory.glob("bucket/*/*/*"))
     cluster.restore_power(*set(_INDEXES) - {absent_index})
     time.sleep(7)
     run.recorder.expect_at_most("P8a", "seconds until the give-up succeeds", poll_until(lambda: cluster.run_client(
@@ -126,6 +145,7 @@ def _give_up_machine(run: FaultRun) -> None:
     time.sleep(8)
     restore_machines(run)
     _send_command(run, run.generator, "set-retention?retention=30d&confirm=true")
+    threading.Thread(target=_remove_unnamed_objects, args=(run, object_paths), daemon=True).start()
 
 
 def _link_object_storage(run: FaultRun, target_name: str) -> None:
