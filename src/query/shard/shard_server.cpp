@@ -13,6 +13,16 @@ Duration get_max_match_time(const ShardQueryRequest& request, Duration timeout) 
   return request.log_scan && request.log_scan->keeps_oversized_lines ? timeout / 3 : timeout;
 }
 
+// A request that has waited for identical ones is refused at this time, since the error of the time limit would blame
+// its query. The margin covers the time by which the gateway's deadline is earlier.
+TimePoint get_refusal_time(TimePoint start_time, TimePoint deadline) {
+  return deadline - std::min<Duration>(2s, (deadline - start_time) / 10);
+}
+
+Error make_follower_error() {
+  return make_error(ErrorCode::kOverloaded, "the query has waited for identical queries until its time limit neared");
+}
+
 // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
 constexpr Duration kCpuTimePerParallelSlice = 5ms;
 constexpr Duration kIdlePartTimeout = 2s;
@@ -319,7 +329,8 @@ ScanResults ShardServer::take_results(Execution& execution, std::optional<BatchK
 Task<Error> ShardServer::wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline) {
   progress.awaited = leader;
   const absl::Cleanup stop_waiting = [&progress] { progress.awaited.reset(); };
-  if (!co_await leader->finished.wait_for_notification(deadline)) co_return make_time_limit_error(context_.options);
+  if (!co_await leader->finished.wait_for_notification(get_refusal_time(progress.start_time, deadline)))
+    co_return make_follower_error();
   co_return make_error(kRestartCode, "an identical request has ended");
 }
 
@@ -331,6 +342,10 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
   }
   QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count,
                           execution->is_remote);
+  const TimePoint now = context_.runtime.get_time();
+  // It has restarted with less than half of its time.
+  const bool is_late = !execution->context.may_restart && now - progress.start_time > deadline - now;
+  const TimePoint end_time = is_late ? get_refusal_time(progress.start_time, deadline) : deadline;
   TaskGroup<SliceOutcome> slices(context_.runtime);
   uint64_t running_count = 0;
   uint64_t wait_count = 0;
@@ -349,8 +364,8 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
   };
   while (!slices.empty() || !execution->is_finished()) {
     if (slices.empty()) start_slice(/*is_alone=*/true);
-    const std::optional<SliceOutcome> result = co_await slices.wait_for_result(deadline);
-    if (!result) co_return make_time_limit_error(context_.options);
+    const std::optional<SliceOutcome> result = co_await slices.wait_for_result(end_time);
+    if (!result) co_return is_late ? make_follower_error() : make_time_limit_error(context_.options);
     const SliceOutcome& outcome = *result;
     --running_count;
     context_.statistics.scanned_row_count += outcome.scanned_row_count;

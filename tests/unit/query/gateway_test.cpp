@@ -410,6 +410,17 @@ TEST_F(OverloadTest, IdenticalConcurrentQueriesScanOnce) {
   EXPECT_THAT(row_count, testing::AllOf(testing::Ge(kRowCount), testing::Lt(4 * kRowCount)));
 }
 
+TEST_F(OverloadTest, IdenticalQueriesThatWaitForEachOtherAreRefusedBeforeTheTimeLimit) {
+  cluster.insert_rows(std::vector<TestRow>(240'000, {0, "service-1", "info", std::string(100, 'x')}));
+  TestNode& node = cluster.get_node(0);
+  node.runtime.set_work_delays({.long_query_delay = 1h});
+  const std::string query = service_query + " | logfmt --strict | absent = `1`";
+  for (int index = 0; index < 12; ++index) {
+    clients.spawn_task(node.gateway.query_logs({.query = query, .limit = 1}, {.is_local = true}));
+  }
+  EXPECT_EQ(count_answers(), 0);
+}
+
 // Requests overtake each other in the queue, so one may start after another has cached a newer snapshot's counts.
 TEST_F(OverloadTest, OvertakenRequestDoesNotCountEverythingAgain) {
   constexpr size_t kRowCount = 20'000;
