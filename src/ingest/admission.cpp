@@ -41,7 +41,7 @@ Error make_buffer_error(std::string_view buffer_name) {
                     buffer_name);
 }
 
-Admission::Admission(NodeEnvironment environment, const IngestOptions& options, GatewayHealth& health)
+Admission::Admission(NodeEnvironment environment, const IngestOptions& options, const GatewayHealth& health)
     : runtime_(environment.runtime),
       link_(environment.flow_control.link),
       health_(health),
@@ -81,7 +81,7 @@ Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgr
                            .is_guaranteed = *request.is_upload_guaranteed,
                            .size_class = static_cast<size_t>(std::bit_width(upload_bytes))};
     if (is_first_step) options.timeout = deadline - runtime_.get_time();
-    has_credit = co_await health_.time_link_wait(link_.wait_for_untimed_credit(flow, progress.next_bytes, options));
+    has_credit = co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, options);
   }
   request.credit_wait_time += runtime_.get_time() - start_time;
   if (has_credit || !is_first_step) co_return Ok{};

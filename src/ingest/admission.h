@@ -28,7 +28,7 @@ class Admission {
     CommitWindow::Reservation commit;
   };
 
-  Admission(NodeEnvironment environment, const IngestOptions& options, GatewayHealth& health);
+  Admission(NodeEnvironment environment, const IngestOptions& options, const GatewayHealth& health);
 
   // See IngestGateway::wait_for_upload_credit.
   Task<Status> wait_for_upload_credit(InsertRequest& request, BodyProgress progress);
@@ -61,7 +61,7 @@ class Admission {
 
   Runtime& runtime_;
   LinkWindow& link_;
-  GatewayHealth& health_;
+  const GatewayHealth& health_;
   uint64_t max_request_bytes_;
   FairBudget body_budget_;
   FairBudget row_budget_;

@@ -49,7 +49,7 @@ struct ReportReservation {
 
 class IngestGateway::Pipeline {
  public:
-  Pipeline(NodeEnvironment environment, const IngestOptions& options, GatewayHealth& health)
+  Pipeline(NodeEnvironment environment, const IngestOptions& options, const GatewayHealth& health)
       : runtime_(environment.runtime),
         directory_(environment.directory),
         dated_keys_(runtime_, kDatedKeyDuration),

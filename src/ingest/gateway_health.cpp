@@ -35,12 +35,6 @@ void GatewayHealth::record_insert(bool is_saturated) {
   if (is_saturated) saturation_end_time_ = environment_.runtime.get_time() + kCommonSlownessPeriod;
 }
 
-Task<bool> GatewayHealth::time_link_wait(Task<bool> link_wait) {
-  const auto entry = link_wait_start_times_.insert(link_wait_start_times_.end(), environment_.runtime.get_time());
-  const absl::Cleanup end_wait = [&] { link_wait_start_times_.erase(entry); };
-  co_return co_await std::move(link_wait);
-}
-
 Status GatewayHealth::check_health() const {
   // Neither a store without a quorum nor a lost site counts by itself, or every node would be unready at once.
   if (is_isolated_ && !environment_.directory.has_quorum()) {
@@ -68,9 +62,8 @@ Task<> GatewayHealth::sample_delays() {
     co_await sleep_until(runtime, due_time);
     const TimePoint now = runtime.get_time();
     if (std::exchange(has_new_insert_, false)) client_end_time_ = now + kClientTimeout;
-    const Duration link_delay = link_wait_start_times_.empty() ? 0s : now - link_wait_start_times_.front();
     // A saturated loop still runs its timers soon, between slices of its backlog.
-    const Duration delay = std::max({now - due_time, runtime.get_busy_time(), link_delay});
+    const Duration delay = std::max(now - due_time, runtime.get_busy_time());
     mean_delay_ += (delay - mean_delay_) / 4;
     const bool is_slow = score_.record_sample(now, delay > kMaxDelay) && mean_delay_ > kMinDemotionDelay &&
                          has_clients() && !score_.is_demoted(now);
@@ -126,7 +119,7 @@ Task<> GatewayHealth::compare_with_peers(bool is_slow) {
       fast_count >= kMinFastPeerCount && slow_count <= MachineHealth::get_max_demoted_count(slow_count + fast_count);
   if (is_slow && may_demote && score_.start_demotion(runtime.get_time())) {
     demotion_start_time_ = runtime.get_time();
-    spdlog::warn("sending clients to other gateways for {} s: inserts wait {:.3f} s for the event loop or the link",
+    spdlog::warn("sending clients to other gateways for {} s: the event loop is {:.3f} s behind",
                  convert_to_seconds(score_.get_demotion_time()), convert_to_seconds(own_delay));
   }
   // Under a common cause, every gateway's questions would add to it.

@@ -1,17 +1,15 @@
 // The health score of this node as a gateway, which tells its clients when to use another. For the event loop thread.
 //
-// Requests queue at a gateway that is short of CPU or has a slow link, and clients cannot compare gateways as nodes
+// Requests queue unseen in the sockets of a gateway that is short of CPU, and clients cannot compare gateways as nodes
 // compare replicas. So a gateway compares itself with the others. See journal/machine-health.md.
 #pragma once
-
-#include <list>
 
 #include "flow_control/node_environment.h"
 
 namespace wintrail {
 
 struct GatewayHealthReply {
-  // How long the event loop or the link keeps inserts waiting. Absent if no client has inserted there recently.
+  // How long the event loop keeps work waiting. Absent if no client has inserted there recently.
   std::optional<Duration> mean_delay;
   // It is demoted, or has recently had no capacity for its own clients.
   bool is_overloaded = false;
@@ -28,8 +26,6 @@ class GatewayHealth {
 
   // `is_saturated` is true while inserts wait for this node's credit, whatever their flow.
   void record_insert(bool is_saturated);
-  // Yields the result of `link_wait`, an upload's wait for link credit, whose duration counts as this node's delay.
-  Task<bool> time_link_wait(Task<bool> link_wait);
   // Fails while this node is demoted, or cut off from the cluster.
   Status check_health() const;
   // The start of the current demotion, if there is one.
@@ -47,7 +43,6 @@ class GatewayHealth {
   NodeEnvironment environment_;
   HealthScore score_;
   Duration mean_delay_{};
-  std::list<TimePoint> link_wait_start_times_;  // Of the uploads that wait now, oldest first.
   TimePoint demotion_start_time_;
   bool has_new_insert_ = false;
   TimePoint client_end_time_;

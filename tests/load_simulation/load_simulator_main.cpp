@@ -191,7 +191,7 @@ void run_slow_gateway_link(LoadScenario& scenario) {
   scenario.start_clients({.client_count = scenario.get_options().agent_count / 8,
                           .batch_bytes = 4 * LoadScenario::kAgentBatchBytes,
                           .is_ordinary = true});
-  // An upload that waits when the gateway demotes itself is refused after 3.5 s, and repeated a second later.
+  // An upload that already waits is refused after 3.5 s, and repeated a second later.
   scenario.run_phase("late packets", 6s, {.insert_maximum = 6s});
   scenario.run_phase("  continued", kOverloadTime, {.insert_p99 = 1200ms, .insert_maximum = 2500ms});
 }
