@@ -104,8 +104,8 @@ The question, which one host cannot answer because it holds neither an hour of l
 a second machine stay within the limits? The only earlier hour, on `156d725`, missed them by 10 s for first queries and by 19.7 s during the rebuild. The rollups, the fragment counts and the paged batch keys that should
 remove those misses have run on at most 16 minutes of lines. The cluster has the main job's size, because the tails of a query of all shards depend on the number of machines.
 
-A second question for the same machines, once that run has been audited: does the cluster return by itself from a power cut on all machines with 9 billion lines stored, and does the release's last build,
-with the [fix for a gateway's slow link](machine-health.md#a-gateway-with-a-slow-link), take the full load from its first second?
+A second question for the same machines, once that run has been audited: does the cluster return by itself from a power cut on all machines with 9 billion lines stored, and does `4a511531`,
+with an [attempt at a gateway's slow link](machine-health.md#a-gateway-with-a-slow-link), take the full load from its first second?
 
 [docs/scale.md](../docs/scale.md) has the tables, and [where-the-time-goes.md](where-the-time-goes.md#a-full-hour-of-release-040) the profile. The machines were held for 90 minutes, or 412 core-hours.
 
@@ -117,7 +117,7 @@ with the [fix for a gateway's slow link](machine-health.md#a-gateway-with-a-slow
 | Acknowledgements during a rebuild | 19.7 s | 6.0 s | The stall on batch keys, which lasted a minute, did not recur. The remaining delays were single seconds, were not traced, and resemble those without a fault. |
 | First queries of one service; of all services | 6.9; 10 s | 1.9; 9.0 s | In the first 30 s, the search for a new word had a median of 5.3 s, and 0.54 s over the run. Merged parts are read from the disks then: the reads rose from 800 to 1,200 MB/s. |
 | Failed queries | 1 | 5 | All were the same percentile of the eighth busiest service, in the first five seconds. They came from the generator that was starved of CPU, which may have added to their time. Not traced. |
-| Acknowledgements without a fault | 9.1 s | 43 s, then 8.4 s | The 43 s are [a gateway with a slow link](machine-health.md#a-gateway-with-a-slow-link), and were fixed. Of the later seconds over 2.5 s, most were at the generator of the busiest service, whose machine sent 130 MB/s through its tunnel. |
+| Acknowledgements without a fault | 9.1 s | 43 s, then 8.4 s | The 43 s are [a gateway with a slow link](machine-health.md#a-gateway-with-a-slow-link), whose fix was later reverted. Of the later seconds over 2.5 s, most were at the generator of the busiest service, whose machine sent 130 MB/s through its tunnel. |
 | Acknowledgements after a site's loss | Not run | 15.9 s | The eight remaining gateways got 50% more uploads, of which the guaranteed rate covers 25%. The link windows of two fell to 128 KiB, and one refused 112 inserts. |
 | Newest-N p99 | 49 to 57 ms | 80 to 236 ms | The median was 21 to 29 ms, against 15 ms. A round trip took 3 ms instead of 2, and other tenants took up to 45% of a storage machine. We did not separate those causes from the code. |
 
