@@ -141,7 +141,7 @@ Four of those six read or write rows that are not in the cache.
 
 ### Four times ClickHouse
 
-The ratio was 2.85 over 600 s, so a line must become 29% cheaper. No function has that much, and these attempts therefore each remove a whole step.
+The ratio over 600 s was 2.85 above, and 2.81 with profile-guided optimization on this host, so a line must become 30% cheaper. No function has that much, and these attempts therefore each remove a whole step.
 
 | Attempt | Kernels, ns and bytes a line | Nodes' CPU in clusters side by side | Verdict |
 |---|---|---|---|
