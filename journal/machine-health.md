@@ -71,11 +71,14 @@ In the simulator's `slow-gateway-link`, one gateway's packets are 60 ms late whe
 demoted itself after 1.4 s, the longest took 5.6 s, and the limits held from the sixth second on. The 5.6 s are uploads that already waited at the demotion: they are refused after 3.5 s and repeated a second later.
 Ending their wait early would need them to queue again, which changes their order under overload. On the same 87 machines, [the next cold start](main-job.md#release-040-for-a-full-hour) took at most 4.1 s, but no gateway was as slow then, so that run does not show the gain.
 
-**`upload-flood` then showed the harm.** Its clients send three times the links' rate to two gateways, and know no others. The other four nodes had idle links, so they counted as fast gateways with room.
+**`upload-flood` then suggested a harm.** Its clients send three times the links' rate to two gateways, and know no others. The other four nodes had idle links, so they counted as fast gateways with room.
 Both loaded gateways demoted themselves, 16 times in all. A demoted gateway closes its connections and refuses after 1 s instead of 3.5 s, so the same bodies probably crossed the full links more often. Goodput was 25% of the links' rate,
-against a limit of 40% and 42 to 46% in earlier runs. The host also took 29% of the processors, so the change may not be the only cause. The load simulator had passed all of its scenarios.
+against a limit of 40% and 42 to 46% in earlier runs. The load simulator had passed all of its scenarios.
 
-A measured harm outweighed a simulated gain, so the change was reverted, and `slow-gateway-link` is an expected failure. A better comparison would count another gateway as fast only if it carries a similar rate of bytes. That needs a field in
+Our first guess, that the change made the scenario fail, was wrong. The host took 28% of the processors, and side by side the builds with and without it both failed, at 33% and 30%. But the build with it acknowledged
+11.7M lines instead of 14.2M, and demoted its gateways for up to 160 s instead of 10 s. That is one noisy pair.
+
+A possible harm on real processes outweighed a gain that was only simulated, so the change was reverted, and `slow-gateway-link` is an expected failure. A better comparison would count another gateway as fast only if it carries a similar rate of bytes. That needs a field in
 the health reply, and was not built.
 
 ## The store's leader
