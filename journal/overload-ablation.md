@@ -83,7 +83,7 @@ Three runs in a row with their defaults, on four to six cores of a host at load 
 | `insert_overload` | **1** | 419,000, 383,000 and 274,000 lines/s; 0, **1 and 2** failed queries |
 | The same on `08a5553` | **0** | 449,000, 225,000 and 222,000 lines/s, which is 89, **65 and 61%** of the best 6 s; **4, 3 and 2** failed queries; backlog gone after **32, 33** and 25 s |
 
-**`insert_overload` is open.** A shortened run kept 92% of its peak, and failed no query. The host's speed varied twofold within a run, which that ratio cannot tell from a collapse, so it needs a quiet machine. No line was lost.
+**`insert_overload` was open** ([its failed queries are traced below](#the-stress-scripts-on-release-040)). A shortened run kept 92% of its peak, and failed no query. The host's speed varied twofold within a run, which that ratio cannot tell from a collapse, so it needs a quiet machine. No line was lost.
 
 - On one core, the failed queries were a single replica's `cannot start within 1s`, after which a late gateway tried no other. That was a regression of the retry budget's removal, and `08a5553` fixes it. The later failures, mostly after the
   overload, were not traced, because the script prints only its first four problems. Suspect that refusal first: a starved replica also counts as refusing, and 12 attempts in progress end the failover too. Release 0.3.0 failed 2 to 6 queries there.
@@ -92,3 +92,36 @@ Three runs in a row with their defaults, on four to six cores of a host at load 
 
 `floor` and `many-nodes` passed once each with the whole host, and `upload-flood` once on `458ca2e`. `long-absence` on `458ca2e` failed only its p99 ratios (0.6 to 2.0), while the p99 before a clone itself varied from 14 to 630 ms.
 [Its cause](bugs/bug-clone-slows-queries.md) is unchanged. `shard_ceiling` was not run with the hosts' shares, which should make its queries of 2,400 shards excess.
+
+## The stress scripts on release 0.4.0
+
+[fault-testing.md](../docs/internals/fault-testing.md#results) has the runs. The hypervisor took 0 to 60% of the cores' time, changing by the minute, so each run records it. With about 50% stolen, two cores took 31,000 to 37,000 lines/s instead of 340,000.
+
+### The failed queries of `insert_overload`
+
+With every problem printed, the 503 was `cannot start within 1s` from a single replica. `QueryQueue` refused any cheap request whose first slice 32 others had overtaken for a second. That was meant for floods, but ranks are random, so it
+also hit the worst ranks in a slight overload. In a unit test at 110% of the capacity, it refused 88 of 1,100 queries. The gateway tried no other replica, since starved ones count as refusing.
+**Blaming the retry budget's removal was at most half right:** release 0.3.0 failed 2 to 6 queries with it.
+
+| Option | Verdict |
+|---|---|
+| Try more replicas after a refusal | Not built. All are equally starved, and the rank is the same on each. |
+| Refuse only the queries of busy hosts | Not built. One dashboard server with 20 queries a second is busy once they take a second. |
+| Park the request like a scan, with all its slices in the oldest-first flow | In a flood of scans of unknown shapes, their early slices filled that flow. Cheap queries took 1.2 s instead of under 0.1 s. |
+| **Park it, and put only first slices and known shapes in that flow; refuse it if 128 queries are parked** | Chosen (`f408b83a`). The count of overtaking slices is deleted, and a flood is still refused after a second. |
+
+Five runs since then failed no query. In the load simulator's `query-flood`, the replicas' refusals fell from 219 to 0, all failed attempts from 9,433 to 8,417, and timeouts among them rose from 717 to 964.
+
+### What still fails it
+
+The backlog was gone after 14 s on `f408b83a`, and then after 20, 31 and 28 s on `4a511531`, against a limit of 30 s. In the failed run, the goodput after the burst fell to 130,000 to 280,000 lines/s, of which the ordinary load takes 120,000.
+One more run sampled the nodes' CPU time by class. Its generator had one core, another script ran beside it, and its backlog outlasted the 40 s.
+
+| Cores | The burst's first 5 s | Its last 5 s | 25 to 30 s after it |
+|---|--:|--:|--:|
+| Query workers | 0.21 | 0.28 | 0.56 |
+| Merges | 0.07 | 0.22 | 0.29 |
+| Decoding and sealing | 0.51 | 0.40 | 0.28 |
+
+We expected merges alone. But the last-hour queries also grow with the burst's lines, and both take their time although inserts wait. The likely reason is that each node is a scheduling group of its own here, so a nice value
+does not yield to another node's inserts. That was not tested. Pausing small merges while a shard's commits are late was not tried.

@@ -125,3 +125,22 @@ A host counts as a flood only once 64 of its connections have sent a query. One 
 | Those two, with background handshakes for a host that counts as a flood | 11.8; 8.9 s |
 
 So this ablation of the three mechanisms in the HTTP server decided nothing, and all stay. Next, on a quiet machine: repeat it, and give the background priority to the handshakes of any host with over 64 unfinished ones.
+
+### Three more attempts
+
+`0a2a5c88` has their switches. The flood lasted 8 s. Each cell is the longest acknowledgement of one run, with the share of the CPU time that the hypervisor took. No quiet period was long enough for one series.
+
+| Variant | 50,000 lines/s | 100,000 lines/s | 20,000 lines/s and 3,000 queries a second |
+|---|--:|--:|--:|
+| The product | 15.2 s (41%) | 13.1 s (20%) | 34.9 s (55%), 31.4 s (50%) |
+| Background priority for the handshakes of a host with over 64 new connections | 6.6 s (2%) | | |
+| Queries refused at once from 64 unfinished handshakes on | | | 28.2 s (53%), 27.1 s (54%) |
+| That, and also after a backlog of the `DeferredPoller` from 64 connections on, instead of 1,024 | **2.2 s** (5%) | 32.2 s (46%) | 15.2 s (54%), 17.7 s (51%) |
+| The second and the fourth together | | 31.7 s (41%) | |
+
+- **A lower priority moves the wait.** Handshakes queued for longer, so 17,751 new connections were closed, against 403 with early refusals. An insert that needs a new connection cannot be told from the flood, and waits with it.
+- **Early refusals are the lead, but were not kept.** They help because the client then reuses its connections. But a refusal marks the host as flooding, and a few hundred closed-loop clients that repeat at once would keep the poller's backlog,
+  and so their own refusals, for good. That follows from the code and was not run. A dashboard's burst of 200 queries could get 503 too. The rule needs to rest on arrivals of new connections, as the hosts' shares do.
+- On the starved host, the longest waits came after the flood had ended, with goodput near zero for 10 s. That was not traced.
+
+The 4.6 s while 800 senders connected to a cold cluster were not reproduced here. [A gateway with a slow link](machine-health.md#a-gateway-with-a-slow-link) may explain them.
