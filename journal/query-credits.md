@@ -132,7 +132,7 @@ So this ablation of the three mechanisms in the HTTP server decided nothing, and
 
 | Variant | 50,000 lines/s | 100,000 lines/s | 20,000 lines/s and 3,000 queries a second |
 |---|--:|--:|--:|
-| The product | 15.2 s (41%) | 13.1 s (20%) | 34.9 s (55%), 31.4 s (50%) |
+| The product | 15.2 s (41%) | 13.1 s (20%), 25.5 s (30%), 51.0 s (38%) | 34.9 s (55%), 31.4 s (50%) |
 | Background priority for the handshakes of a host with over 64 new connections | 6.6 s (2%) | | |
 | Queries refused at once from 64 unfinished handshakes on | | | 28.2 s (53%), 27.1 s (54%) |
 | That, and also after a backlog of the `DeferredPoller` from 64 connections on, instead of 1,024 | **2.2 s** (5%) | 32.2 s (46%) | 15.2 s (54%), 17.7 s (51%) |
