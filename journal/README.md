@@ -189,4 +189,5 @@ The [manual](../README.md#documentation) describes the present.
 - [The second independent check](second-independent-check.md)
 - [The third independent check](third-independent-check.md)
 - [Fourth independent check: the tier, tenants, patterns and alerts](fourth-independent-check.md)
+- [Fifth independent check: all features in one history](fifth-independent-check.md)
 - [What became of the 121 bugs of `1eb9553`](state-of-bugs.md)
