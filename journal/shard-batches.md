@@ -129,6 +129,9 @@ These runs include the following prefetches and lookups. The figures are from on
 
 Each replica also scanned the read timers of all threads for every readiness probe and tick, which was 4% of an event loop with 600 replicas. One scan now serves 10 ms.
 
+The final code, with profile-guided optimization, gave [1.66 to 1.74](../docs/performance.md#number-of-shards) on a busier host. The two builds were not alternated, so we do not know whether the host or the profile, which
+was trained on few shards, raised the ratio. By the study's roofline of 1,165 ns, less 280 for merges and etcd, a line is 3.1 times its limit at 60 shards and 5.4 times at 600.
+
 ## What limits one gateway
 
 The event loop was not the first limit, as we had concluded above.
