@@ -289,5 +289,7 @@ The verdicts come from reading. The reviewer wrote `c2aca8bd`, which narrows thr
 | `raise_alerts` | It waits until its inserts are acknowledged before the rollback. | Stricter |
 | `slow_down_gateways` | It expects the demotion at pauses of 600 ms instead of 150 ms. The shorter pauses remain as a phase with the same limits for the other nodes. | **Narrower, because a gateway now demotes itself only from a mean delay of 250 ms.** The phases with several slow nodes are harder. Nothing judges the clients of the gateway with the shorter pauses, although they now stay there. |
 | `test_retry_after_a_lost_object_is_given_up_stores_no_deleted_line` | The expected failure became an ordinary test, which also requires the 409. | Stricter |
+| `load_simulation_slow-gateway-link` | It was added with a fix, and became an expected failure when that fix was undone. | Its limits and load are unchanged. The bug is open. |
+| The combined acceptance scenario | After a give-up, it removes an object that no log names, as `tiering.md` tells an operator to. | **It now needs an operator there.** Only objects that existed at the power cut are removed, so any other still fails it, and the lines are audited afterwards. |
 | `RemovedReplicaDoesNotVouchForFreshness` | It also reads through a shared probe. | Stricter |
 | Scenarios of temporary replicas, upgrades, backups and former groups | Helpers moved or gained parameters. | No limit, rate, duration or seed changed. The defaults are the old values. |
