@@ -126,4 +126,4 @@ the new demotions make the remaining gateways push their clients at each other. 
 
 The first status after the bootstrap also said that the store had lost data, for a few seconds. A replica had read the cluster map before its shard's log existed. That is fixed.
 
-**The run of 600 shards was not made.** Its condition was a prediction that it meets the limits. One host gives an acknowledgement p99 of 1.08 s at 600 shards, but these machines give 1.39 s at 60, and 113 ms for newest-N.
+**The run of 600 shards was not made.** Its condition was a prediction that it meets the limits. One host gives an acknowledgement p99 of 1.1 to 2.6 s at 600 shards and 1.7 times the CPU for a line, and these machines give 1.39 s at 60, and 113 ms for newest-N.
