@@ -281,7 +281,7 @@ A model that wrote none of the replacing tests compared them with the other six 
 ## From `c450b368` to release 0.4.0
 
 This is an independent review by someone who did not write the changes (a model). It covers the removed and changed lines of the fault tests, the acceptance scenarios, the harness and the simulator.
-The verdicts come from reading. The reviewer wrote `c2aca8bd`, which narrows three excuses of the simulator, and that commit has had no independent reader.
+The verdicts come from reading. The reviewer wrote `c2aca8bd`, which narrows three excuses of the simulator. A second reader found that it only removes excuses and adds a check.
 
 | Test | Change | Verdict |
 |---|---|---|
