@@ -71,3 +71,11 @@ The rest of the 37,000 lines that were added since `ebc1ab7` was not read.
 
 The tier was a directory, never S3. The rate that a quota admits was not measured. The combined scenario loses no last copy, so it quarantines nothing. No planted bug has shown that its checks of rules, patterns and usage can fail; `mutate` covers only the recorded
 client, and detected all 23 of its alterations. The suite was not repeated with `--tiering`.
+
+## The last build
+
+Three scenarios ran once more on the release's product code (`35654a47`), with seed 12. `slow_down_gateways` and `overload_of_scans_on_one_core` passed. The combined scenario acknowledged 3.2 million lines, and
+**failed one of its 43 checks**: in 12 readings from 371 s on, the `received_bytes` of one tenant was too low. The three that we looked at were each one byte short, of 2.7 to 2.9 million. Its `received_lines` and `stored_lines` were exact.
+
+We did not trace it. The gateway divides a request's bytes among its pieces and carries the remainders, so the shares of one split sum exactly. If some pieces are stored and a routing change then splits the rest differently,
+the shares come from two splits, whose roundings need not match. Giving each line a fixed share by its index in the request would remove that. The bug is open, and the scenario was neither changed nor run again.
