@@ -50,8 +50,9 @@ The first six runs alternated on one machine, beside another measurement on othe
 | | 0.2 s | 2.5; 3.6 | 1.3; 1.2 | 50 | 0 | **Passed** |
 | After (`4a511531`) | A load of 94 on shared cores | 3.5; 4.7 | 9.6; 2.6 | 835 | 2 | Failed |
 | | A load of 101 | 3.7; 5.2 | 8.8; 13.1 | 4,506 | 72 | Failed |
+| After (`35654a47`) | A load of 15, with short builds; the stolen time was not recorded | | 2.6; 7.4 | 1,520 | 4 | Failed |
 
-The four disturbed runs of the new code had already failed before their first lookup. The one that passed also had the quietest host of all, so the two versions were never compared under equal conditions.
+The five other runs of the new code had already failed before their first lookup. The one that passed also had the quietest host of all, so the two versions were never compared under equal conditions.
 In the table's CPU times, ten lookups a second cost 1.2 cores instead of 4.0, where the old code answered only about three quarters of them. That is about 50 µs for a shard.
 
 ## What stands in the way
