@@ -69,3 +69,6 @@ The slowest query took 2.0 and 1.5 CPU-seconds, which would be 6.1 and 4.5 at 12
 
 - **Cold:** a node could touch its workers' memory when it starts, but that only moves the cost out of the measurement. Fewer requests to the disk need a format that stores a column's sections together.
 - **Warm:** `pattern` on real logs is at 0.63, because nearly every line is a template of its own. [query-columns.md](query-columns.md#first-runs) has that profile.
+
+On a machine that ran nothing else, `measure_adhoc.py --lines 40000000` on `4a511531` then gave 5.64 ns a line with the compiler's profile (one run), and 5.98 and 6.04 without it. So the profile is not the cause of the rise from 4.1,
+which remains unexplained.

@@ -1,24 +1,25 @@
-# Two seeds that fail on release 0.4.0
+# The last two failing seeds of release 0.4.0
 
-Of seeds 1 to 100,000 on `4a511531`, 99,998 passed. The other two were noticed too late for a fix that could be checked by another run. Each is an expected failure in `tests/simulation/CMakeLists.txt`.
-A change to the simulator's schedule can make those seeds pass without a fix, so a fix needs a scripted test first.
+Of seeds 1 to 100,000 on `4a511531`, 99,998 passed. The first of the other two is fixed, and the second is an expected failure. Both are in `tests/simulation/CMakeLists.txt`.
+A change to the simulator's schedule can make either seed miss its bug, and neither has a scripted test.
 
 ## Seed 57955: an earlier, shorter retention returns
 
-**This loses lines.** The trace and the logged settings show these steps:
+**This lost lines.** The trace and the logged settings show these steps:
 
 | Time, s | Event |
 |--:|---|
 | 26.2 | The operator shortens a tenant's retention to 17.9 s. The shard's log does not record it yet. |
-| 28.6 | The round's loss of data follows, with nodes down. |
+| 26.4 | The store is lost. Only the node that wrote the change has it, in its saved cluster map. That node is later stopped. |
 | 32.7 | The operator sets the same tenant's retention to a day. The shard logs that setting with version 1, and the command succeeds. |
 | 35.6 | A node starts. |
 | 36.1 | The shard logs a setting with version 2, in which the tenant has 17.9 s, and drops the tenant's lines that are 24 s old. |
 
-We infer that version 2 is the first command's, that the loss removed it from the store, and that it survived in a node's saved cluster map. The second command then started from a map that lacked it, and got a lower version.
-So the version order contradicts the order of the commands. We did not trace which map held it, or why the second command kept version 1.
+A setting's version stays at most one above a logged version, so a change that a rollback hides can only tie with the next change, and a tie keeps the longer retention. A lengthening that sees no shard with the present version
+therefore keeps that version. But here version 1 had been logged, and the command only failed to see it, probably because of the broken links. So the hidden version 2 outranked it.
 
-Two settings of one version are combined to the longer retention. A fix could do the same for a setting whose map does not descend from the map of the logged one, so that only a descendant can shorten a retention. It was not tried.
+Such a command already waits until every shard has recorded its setting. It now repeats itself once after that, which gives the setting the next version, as an operator's repetition would. The hidden change then ties, and the longer retention stays.
+Refusing the command until a shard answers was the alternative, but a lengthening should take effect at once.
 
 ## Seed 80446: a restored object with other bytes
 

@@ -13,10 +13,8 @@ foreach(first_seed RANGE 1 2000 250)
 endforeach()
 add_test(NAME simulator_replay COMMAND wintrail-simulator --seed 1000 --seeds 20 --jobs 2 --check-replay)
 
-# The bugs of journal/bugs/bug-last-failing-seeds.md. Each test passes only if its seed fails in that way.
-add_test(NAME simulator_known_bug_returning-retention COMMAND wintrail-simulator --seed 57955)
-set_tests_properties(simulator_known_bug_returning-retention
-                     PROPERTIES PASS_REGULAR_EXPRESSION "seed 57955 failed: retention: [^\n]*before its 86400 s")
+# See journal/bugs/bug-last-failing-seeds.md. The second test passes only if its seed fails in that way.
+add_test(NAME simulator_returning-retention COMMAND wintrail-simulator --seed 57955)
 add_test(NAME simulator_known_bug_restored-object COMMAND wintrail-simulator --seed 80446)
 set_tests_properties(simulator_known_bug_restored-object
                      PROPERTIES PASS_REGULAR_EXPRESSION "seed 80446 failed: backup: [^\n]*fails its checksum")

@@ -147,7 +147,9 @@ Task<> commit_change(NodeEnvironment environment, std::shared_ptr<const ClusterM
                     "no shard has recorded the present retention yet; repeat the command once a shard accepts inserts");
     }
   }
+  SettingIdentity committed_setting;
   const auto edit_map = [&](ClusterMap& map) {
+    committed_setting = identify_setting(map);
     RetentionSetting setting = change.apply_to(map);
     if (identify_setting(map) != expected_setting) {
       if (setting == map.get_retention_setting()) return;
@@ -164,6 +166,7 @@ Task<> commit_change(NodeEnvironment environment, std::shared_ptr<const ClusterM
     setting.version = get_next_retention_version(map) - (is_recorded ? 0 : 1);
     map.assign_retention_setting(std::move(setting));
     if (change.is_resuming(map)) map.is_expiry_suspended = false;
+    committed_setting = identify_setting(map);
   };
   (co_await environment.directory.update_map(edit_map)).throw_if_error();
   co_await collect_cluster_maps(environment);
@@ -177,6 +180,11 @@ Task<> commit_change(NodeEnvironment environment, std::shared_ptr<const ClusterM
                   "if the store were rolled back; repeat the command once that shard accepts inserts",
                   *shards.begin());
   }
+  if (is_recorded) co_return;
+  // The kept version may have been logged unseen, and then a change that a rollback hides has the next one.
+  estimate.is_setting_recorded = true;
+  co_await commit_change(environment, environment.directory.get_map(), change, committed_setting, estimate,
+                         /*is_confirmed=*/false);
 }
 
 }  // namespace
