@@ -19,7 +19,7 @@ A setting's version stays at most one above a logged version, so a change that a
 therefore keeps that version. But here version 1 had been logged, and the command only failed to see it, probably because of the broken links. So the hidden version 2 outranked it.
 
 Such a command already waits until every shard has recorded its setting. It now repeats itself once after that, which gives the setting the next version, as an operator's repetition would. The hidden change then ties, and the longer retention stays.
-Refusing the command until a shard answers was the alternative, but a lengthening should take effect at once.
+Refusing the command until a shard answers was the alternative, but a lengthening should take effect at once. With the fix, seeds 1 to 2,000 and 50,001 to 66,000 pass.
 
 ## Seed 80446: a restored object with other bytes
 
