@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(wintrail VERSION 0.4.0 LANGUAGES CXX)
+project(wintrail VERSION 0.5.0 LANGUAGES CXX)
 
 # Sanitizers report memory errors, undefined behaviour and data races. They are off because they make the programs
 # several times slower. Use the presets asan and tsan before each release. See journal/sanitizers-and-fuzzers.md.

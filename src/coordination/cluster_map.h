@@ -16,7 +16,9 @@ namespace wintrail {
 
 // The newest ClusterMap::format_version that this binary reads. No cluster has version 3, which marks some data
 // directories of version 2.
-inline constexpr uint32_t kClusterFormatVersion = 4;
+inline constexpr uint32_t kClusterFormatVersion = 5;
+// That of the only earlier release that runs beside this one.
+inline constexpr uint32_t kPreviousClusterFormatVersion = 4;
 
 inline constexpr uint32_t kMaxShardCount = 10'000;
 
@@ -142,6 +144,8 @@ struct ClusterMap {
   bool operator==(const ClusterMap&) const = default;
   // False while a node of the previous release may be a member.
   bool has_newest_format() const { return format_version >= kClusterFormatVersion; }
+  // False until the raise of a cluster from before the previous release, whose nodes drop the later fields of the map.
+  bool has_supported_format() const { return format_version >= kPreviousClusterFormatVersion; }
   uint32_t get_initial_shard_count() const {
     return initial_shard_count > 0 ? initial_shard_count : static_cast<uint32_t>(shards.size());
   }

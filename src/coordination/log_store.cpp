@@ -186,7 +186,7 @@ void LogStore::add_log_reset(Transaction& transaction, const ClusterMap& map, Ep
                       .type = EntryType::kStartEpoch,
                       .epoch_start = {{.position = position,
                                        .has_unknown_deletions = skips_positions,
-                                       .lineage = map.has_newest_format() ? lineage : Lineage{}}}});
+                                       .lineage = map.has_supported_format() ? lineage : Lineage{}}}});
     head.point = entry.point;
     transaction.puts.push_back({make_entry_key(entry.point.position), entry.bytes});
     transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(entry.point.position)});

@@ -46,7 +46,7 @@ void enter_lineage(ClusterMap& map, Lineage lineage) {
   WINTRAIL_CHECK(lineage.descends_from(get_lineage(map)), "lineage {:016x} does not descend from {:016x}",
                  lineage.get_id(), get_lineage(map).get_id());
   map.lineage = std::move(lineage);
-  map.format_version = kClusterFormatVersion;
+  if (!map.has_supported_format()) map.format_version = kClusterFormatVersion;
   map.is_expiry_suspended = true;
 }
 
@@ -56,7 +56,7 @@ bool has_resumed_collection(const ClusterMap& map, GiveUpId id) {
 }
 
 void raise_restore_count(ClusterMap& map, uint32_t count) {
-  if (map.has_newest_format()) map.lineage = get_lineage(map);
+  if (map.has_supported_format()) map.lineage = get_lineage(map);
   map.restore_count = std::max(map.restore_count, count);
 }
 

@@ -173,7 +173,7 @@ void remove_node(ClusterMap& map, NodeId node) {
 
 void start_rebalance(ClusterMap& map, const std::set<NodeId>& unreachable_nodes) {
   map.is_rebalancing = true;
-  if (!map.has_newest_format() || has_planned_replicas(map)) return;
+  if (!map.has_supported_format() || has_planned_replicas(map)) return;
   MovePolicy policy = make_unthrottled_policy();
   policy.failed_nodes = unreachable_nodes;
   for (const ShardPlacement& shard : map.shards) {
@@ -192,7 +192,7 @@ std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& pol
   for (NodeId node; node.value < map.nodes.size(); node = node + 1) {
     if (map.nodes[node.value].state == NodeState::kDraining) planner.plan_evacuation(node);
   }
-  if (map.has_newest_format()) planner.plan_temporary_moves();
+  if (map.has_supported_format()) planner.plan_temporary_moves();
   if (map.is_rebalancing) has_planned_replicas(map) ? planner.plan_regrouping() : planner.plan_rebalance();
   return planner.get_moves();
 }

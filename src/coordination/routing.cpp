@@ -28,8 +28,7 @@ ShardGroup ShardRouter::Layout::make_group(uint32_t index) const {
           make_key_mask(version, 0)};
 }
 
-ShardRouter::ShardRouter(const ClusterMap& map)
-    : restore_count_(map.restore_count), needs_remote_alias_rows_(!map.has_newest_format()) {
+ShardRouter::ShardRouter(const ClusterMap& map) : restore_count_(map.restore_count) {
   Tables tables{.layouts = {{RoutingVersion(0), map.get_initial_shard_count(), map.shards_per_group}}};
   tables.fence_versions.resize(tables.layouts.back().shard_count);
   for (const RoutingChange& change : map.routing_changes) {

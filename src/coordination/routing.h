@@ -48,8 +48,6 @@ class ShardRouter {
     return get_version() == map.get_routing_version() && restore_count_ == map.restore_count;
   }
   uint32_t get_restore_count() const { return restore_count_; }
-  // The gateways of release 0.3.0 need them. See part/service_alias.h.
-  bool needs_remote_alias_rows() const { return needs_remote_alias_rows_; }
   // The map may have further shards, to which nothing is routed yet.
   uint32_t get_shard_count() const { return tables_->layouts.back().shard_count; }
   uint32_t get_shards_per_group() const { return tables_->layouts.back().shards_per_group; }
@@ -117,7 +115,6 @@ class ShardRouter {
   std::shared_ptr<const Tables> tables_;
   uint32_t shared_group_count_ = 0;
   uint32_t restore_count_ = 0;
-  bool needs_remote_alias_rows_ = false;
   bool has_spreads_ = false;
 };
 
@@ -129,8 +126,7 @@ Status check_routing_version(const ClusterMap& map, RoutingVersion fence_version
 class RouterCache {
  public:
   const ShardRouter& get_router(const ClusterMap& map) {
-    if (!router_ || !router_->matches_map(map) || router_->needs_remote_alias_rows() == map.has_newest_format())
-      router_.emplace(map);
+    if (!router_ || !router_->matches_map(map)) router_.emplace(map);
     return *router_;
   }
 

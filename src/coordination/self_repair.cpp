@@ -281,7 +281,7 @@ class SelfRepair::Implementation {
   Task<std::set<NodeId>> find_absent_nodes(std::set<NodeId> unreachable_nodes) {
     std::set<NodeId> suspects;
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
-    if (temporary_replica_after_ == 0s || !map->has_newest_format()) co_return suspects;
+    if (temporary_replica_after_ == 0s || !map->has_supported_format()) co_return suspects;
     for (const ShardPlacement& shard : map->shards) {
       for (const NodeId node : shard.replicas) {
         if (unreachable_nodes.contains(node)) suspects.insert(node);

@@ -13,10 +13,11 @@ constexpr Duration kRoundInterval = 200ms;
 }  // namespace
 
 Status check_format_version(const ClusterMap& map) {
-  if (map.format_version > 1) return Ok{};
+  if (map.has_supported_format()) return Ok{};
   return make_error(ErrorCode::kDataUnavailable,
-                    "the cluster has format version 1, and serves requests once every node runs this release; "
-                    "`wintrail status` names the nodes to upgrade or remove");
+                    "the cluster has format version {}, and serves requests once every node runs this release; "
+                    "`wintrail status` names the nodes to upgrade or remove",
+                    map.format_version);
 }
 
 SettingsNegotiator::SettingsNegotiator(NodeId local_node, Runtime& runtime, Network& network,

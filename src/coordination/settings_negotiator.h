@@ -15,7 +15,6 @@ namespace wintrail {
 struct NodeSettings {
   uint32_t max_format_version = 1;
   Duration retention{};
-  bool is_supported_release = true;  // See ReleaseProbeReply.
 };
 
 struct NodeSettingsRequest {
@@ -26,11 +25,10 @@ struct NodeSettingsRequest {
   bool prepares_raise = false;
   // The map after the change, so that nodes need not wait for their next poll.
   std::optional<ClusterMap> map;
-  // Release 0.3.0 does not send it.
-  uint32_t format_version = 2;
+  uint32_t format_version = kPreviousClusterFormatVersion;
 };
 
-// Fails for a map of release 0.1.0, in which no lines are inserted, read or deleted until the raise.
+// Fails unless ClusterMap::has_supported_format. Then no lines are inserted, read or deleted until the raise.
 Status check_format_version(const ClusterMap& map);
 
 class SettingsNegotiator {

@@ -99,11 +99,10 @@ PendingBatch& PieceOutbox::select_batch(HeldMessage& held, ShardTraffic& traffic
            other.piece_class == piece.piece_class && other.restore_count == batch.restore_count &&
            other.lineage_id == batch.lineage_id;
   };
-  bool is_shared = retry_age == 0s && batch.quarantine_run_id == 0 && piece.omission_keys.empty() &&
-                   piece.rows.size() <= kMaxSharingPieceBytes;
+  const bool is_shared = retry_age == 0s && batch.quarantine_run_id == 0 && piece.omission_keys.empty() &&
+                         piece.rows.size() <= kMaxSharingPieceBytes;
   if (is_shared && traffic.message == &held && may_join(batches[traffic.batch_index]))
     return batches[traffic.batch_index];
-  is_shared = is_shared && environment_.directory.get_map()->has_newest_format();
   traffic.message = &held;
   traffic.batch_index = (is_shared ? std::ranges::find_if(batches, may_join) : batches.end()) - batches.begin();
   if (traffic.batch_index < batches.size()) return batches[traffic.batch_index];

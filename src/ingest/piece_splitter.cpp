@@ -86,11 +86,8 @@ std::vector<DecodedPiece> select_rows(std::span<const DecodedPiece> pieces, cons
   }
   // A repeated alias row does no harm, so these are never left out.
   for (const std::string& key : alias_keys) {
-    const auto [alias_key, stored_key] = split_alias_key(key);
-    std::set groups{router.select_group(stored_key)};
-    if (router.needs_remote_alias_rows()) groups.insert(router.select_group(alias_key));
-    for (const uint32_t group : groups)
-      builders[group].rows.add_row({.timestamp_ns = kAliasTimestampNs, .service = key});
+    builders[router.select_group(split_alias_key(key).second)].rows.add_row(
+        {.timestamp_ns = kAliasTimestampNs, .service = key});
   }
   std::vector<DecodedPiece> new_pieces;
   new_pieces.reserve(builders.size());
@@ -108,11 +105,8 @@ std::vector<FormerGroup> filter_former_groups(std::span<const DecodedPiece> piec
   for (const DecodedPiece& piece : pieces) {
     for (const std::string_view service : piece.rows.list_services()) {
       if (held_groups.size() == groups.size()) return held_groups;
-      if (is_alias_key(service) && !router.needs_remote_alias_rows()) continue;
-      // The lookup also fences the group, which alone tells a gateway with an old map that the alias has moved.
-      const uint64_t service_hash =
-          is_alias_key(service) ? compute_checksum(split_alias_key(service).first) : compute_checksum(service);
-      for (const FormerGroup& former : router.list_former_groups_of_service(service_hash)) {
+      if (is_alias_key(service)) continue;
+      for (const FormerGroup& former : router.list_former_groups_of_service(compute_checksum(service))) {
         if (std::ranges::count(groups, former) > std::ranges::count(held_groups, former)) held_groups.push_back(former);
       }
     }

@@ -99,18 +99,8 @@ void RowSink::add_alias_rows(std::string_view label_value, std::string_view serv
   last_alias_service_ = service;
   const auto [key, is_new] = alias_keys_.insert(make_alias_key(tenant_, label_value, service));
   if (!is_new) return;
-  const Row row{.timestamp_ns = kAliasTimestampNs, .service = *key};
-  const auto add_to_group = [&](uint32_t group) {
-    builder_.add_row(row);
-    row_groups_.push_back(group);
-    groups_[group].has_alias_rows = true;
-  };
-  const uint32_t service_group = router_->select_group(write_service_key(service));
-  add_to_group(service_group);
-  if (router_->needs_remote_alias_rows()) {
-    const uint32_t label_group = router_->select_group(write_service_key(label_value));
-    if (label_group != service_group) add_to_group(label_group);
-  }
+  builder_.add_row({.timestamp_ns = kAliasTimestampNs, .service = *key});
+  groups_[row_groups_.emplace_back(router_->select_group(write_service_key(service)))].has_alias_rows = true;
   check_expansion(builder_.get_byte_count());
 }
 

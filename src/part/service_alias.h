@@ -2,7 +2,7 @@
 // value: its alias. The row's block then has an alias row, by which a shard finds the services that it must scan for an
 // alias. A value of over kMaxServiceBytes gets none, so a query for it scans every service.
 //
-// Until the cluster has format version 4, the alias's own shards get a remote copy, for gateways of release 0.3.0.
+// Parts from before format version 4 also have a remote copy in the alias's own shards.
 //
 // An alias row has only a key. The key belongs to a tenant that no client can name, so no scan returns it. Its
 // timestamp is the smallest one, so a part's time range tells whether it has any.

@@ -30,7 +30,7 @@ Task<Status> resume_collection(NodeEnvironment environment, GiveUpId lineage_id)
       throw_failure(ErrorCode::kConflict, "the cluster's lineage is {:016x}, not {:016x}; repeat the command",
                     get_lineage(map).get_id(), lineage_id);
     }
-    if (!map.has_newest_format())
+    if (!map.has_supported_format())
       throw_failure(ErrorCode::kConflict, "the cluster has no objects before every node is upgraded");
     map.collection_lineage_id = lineage_id;
   });

@@ -27,11 +27,11 @@ Task<std::map<NodeId, Result<typename Request::Reply>>> call_all_nodes(NodeEnvir
   co_return replies;
 }
 
-// The previous release would drop the lineage from the map, so a give-up raises the format version. A given-up node
-// does not hold that back: it is refused until it has been upgraded.
+// A map below format version 4 has no lineage, so a give-up raises its version. A given-up node does not hold that
+// back: it is refused until it has been upgraded.
 Task<Status> prepare_format_raise(NodeEnvironment environment, RestoreConsent consent,
                                   std::shared_ptr<const ClusterMap> map) {
-  if (map->has_newest_format()) co_return Ok{};
+  if (map->has_supported_format()) co_return Ok{};
   for (const bool prepares_raise : {false, true}) {
     const auto replies = co_await call_all_nodes(
         environment, map,
@@ -43,7 +43,7 @@ Task<Status> prepare_format_raise(NodeEnvironment environment, RestoreConsent co
           ErrorCode::kConflict,
           "a give-up completes the upgrade to format version {}, but {} {}, and repeat the command",
           kClusterFormatVersion, record.name,
-          reply ? "runs the previous release; upgrade it"
+          reply ? "runs an earlier release; upgrade it"
                 : fmt::format("does not answer; start it with this release, or add --give-up {}", record.machine));
     }
   }
@@ -113,7 +113,7 @@ Task<Status> record_lineage(NodeEnvironment environment, RestoreConsent consent,
   if (const Status status = co_await prepare_format_raise(environment, consent, known_map); !status) co_return status;
   co_return co_await environment.directory.update_map([&](ClusterMap& map) {
     if (get_lineage(map).descends_from(lineage)) return;
-    if (!lineage.descends_from(get_lineage(map)) || (!map.has_newest_format() && map.nodes != known_map->nodes))
+    if (!lineage.descends_from(get_lineage(map)) || (!map.has_supported_format() && map.nodes != known_map->nodes))
       throw_failure(ErrorCode::kConflict, "the cluster map changed during the restore; repeat the command");
     enter_lineage(map, lineage);
     map.restore_count += kRestoreCountPerGiveUp;

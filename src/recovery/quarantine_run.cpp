@@ -35,9 +35,9 @@ Task<Result<QuarantineRun>> begin_quarantine_run(NodeEnvironment environment) {
   const uint64_t random_step = 2 * (environment.runtime.draw_random() % (uint64_t{1} << 32));
   QuarantineRun run;
   const Status status = co_await environment.directory.update_map([&](ClusterMap& map) {
-    if (!map.has_newest_format())
+    if (!map.has_supported_format())
       throw_failure(ErrorCode::kConflict, "recover-quarantine needs format version {}; upgrade every node first",
-                    kClusterFormatVersion);
+                    kPreviousClusterFormatVersion);
     map.quarantine_run_count += random_step + (is_run_in_progress(map.quarantine_run_count) ? 2 : 1);
     run.id = map.quarantine_run_count;
   });

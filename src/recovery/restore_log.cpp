@@ -63,7 +63,7 @@ class ShardRestore {
         preview.unknown_lineages.push_back({lineage, get_node_name(map, node)});
       preview.may_lose_routing |= contradicts_routing(map, report.checkpoint.state.routing);
       preview.is_give_up |=
-          shard_ == ShardId(0) && map.has_newest_format() && !check_give_up_recorded(report.checkpoint.state, map);
+          shard_ == ShardId(0) && map.has_supported_format() && !check_give_up_recorded(report.checkpoint.state, map);
     }
     const Result<RestoreDecision> decision = co_await decide_shard(/*is_fenced=*/false);
     preview.may_lose_routing |= shard_ == ShardId(0) && (!decision || decision->may_lose_entries);
@@ -137,7 +137,7 @@ class ShardRestore {
     co_await reduce_overlapping_parts(plan);
     Checkpoint checkpoint = plan.make_checkpoint(
         {.epoch = epoch,
-         .lineage = survey_.map->has_newest_format() ? get_lineage(*survey_.map) : Lineage(),
+         .lineage = survey_.map->has_supported_format() ? get_lineage(*survey_.map) : Lineage(),
          .allows_data_loss = consent_.allows_data_loss,
          .has_rejected_history = decision.has_rejected_history,
          .unix_time_ms = static_cast<uint64_t>(Duration(environment_.runtime.get_unix_time_ns()) / 1ms)});
@@ -157,8 +157,6 @@ class ShardRestore {
                                       PartId(environment_.runtime.draw_random())};
       for (const NodeId node : overlapping.holders) {
         auto reduced = co_await call_node(environment_.network, node, request, {.timeout = kReductionTimeout});
-        // A holder of release 0.3.0 lacks the request, and quarantines the block.
-        if (!reduced && reduced.get_error().code == ErrorCode::kUnsupported) continue;
         if (*reduced) plan.replace_overlapping_part(overlapping, std::move(**reduced));
       }
     }

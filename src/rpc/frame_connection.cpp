@@ -40,7 +40,6 @@ Error PeerContext::make_too_large_error(size_t message_bytes) const {
 
 bool PeerContext::should_compress(NodeId peer, MessageType type, size_t byte_count) const {
   return options.codec_between_sites != PayloadCodec::kNone && is_worth_compressing(type, byte_count) &&
-         options.get_required_version() >= kMinCompressingVersion &&
          options.find_site(peer) != options.find_site(options.node) && !has_decode_backlog(loop);
 }
 

@@ -7,9 +7,6 @@
 
 namespace wintrail {
 
-// The first peer protocol version whose frames may be compressed.
-inline constexpr uint32_t kMinCompressingVersion = 4;
-
 // True for rows on their way to a writer. Parts are compressed already, and other messages are small or urgent.
 bool is_worth_compressing(MessageType type, size_t byte_count);
 

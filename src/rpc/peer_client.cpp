@@ -102,33 +102,17 @@ class PeerClient::Connection final : public FrameConnection {
     calls_.erase(call);
   }
 
-  // No queued request is sent before the peer has shown that it runs a supported release.
   void handle_handshake_frame(const Frame& frame) {
     if (frame.kind == FrameKind::kError) {
       const auto error = decode_value<Error>(frame.payload);
       if (error.code != ErrorCode::kUnsupported) throw Failure(error);
       throw_failure(error.code, "{}; {}", error.message, kUpgradeInstruction);
     }
-    if (frame.kind == FrameKind::kHeartbeat && has_sent_probe_) return;
-    if (const FrameKind expected = has_sent_probe_ ? FrameKind::kReply : FrameKind::kWelcome; frame.kind != expected) {
-      throw_failure(ErrorCode::kCorrupt, "expected a handshake frame of kind {}, but received kind {}", int(expected),
-                    int(frame.kind));
-    }
-    if (!has_sent_probe_) {
-      const auto welcome = decode_value<PeerWelcome>(frame.payload);
-      set_checksum_mode(welcome);
-      if (welcome.max_version == kOldestPeerProtocolVersion) return send_release_probe();
-    } else if (!decode_value<ReleaseProbeReply>(frame.payload).is_supported_release) {
-      throw_failure(ErrorCode::kUnsupported, "it runs release 0.2.0; {}", kUpgradeInstruction);
-    }
+    if (frame.kind != FrameKind::kWelcome)
+      throw_failure(ErrorCode::kCorrupt, "expected a welcome frame, but received kind {}", int(frame.kind));
+    set_checksum_mode(decode_value<PeerWelcome>(frame.payload));
     complete_handshake(peer_.node_);
     peer_.mark_responsive();
-  }
-
-  void send_release_probe() {
-    has_sent_probe_ = true;
-    write_handshake_frame(get_stream(),
-                          {FrameKind::kRequest, 0, SharedBytes(encode_value(ReleaseProbe{})), ReleaseProbe::kType});
   }
 
   void handle_input_bytes() override {
@@ -170,7 +154,6 @@ class PeerClient::Connection final : public FrameConnection {
   absl::flat_hash_map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
   int silent_tick_count_ = 0;
-  bool has_sent_probe_ = false;
   bool has_tls_session_ = false;  // Replacing it would repeat a TLS handshake.
 };
 

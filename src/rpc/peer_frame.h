@@ -10,12 +10,12 @@
 namespace wintrail {
 
 // The newest that this binary speaks. All versions have the same frames, but not the same messages.
-inline constexpr uint32_t kPeerProtocolVersion = 4;
-// That of release 0.3.0. Release 0.2.0 announces it too, so a peer of this version must answer a ReleaseProbe.
-inline constexpr uint32_t kOldestPeerProtocolVersion = 2;
+inline constexpr uint32_t kPeerProtocolVersion = 5;
+// That of the previous release.
+inline constexpr uint32_t kOldestPeerProtocolVersion = 4;
 inline constexpr std::string_view kUpgradeInstruction =
-    "release 0.4.0 runs only beside 0.3.0, in a cluster of format version 2; upgrade every node to 0.3.0 first, or "
-    "stop all nodes and start them on 0.4.0";
+    "release 0.5.0 runs only beside 0.4.0, in a cluster of format version 4; upgrade every node to 0.4.0 first, or "
+    "stop all nodes and start them on 0.5.0";
 inline constexpr size_t kFrameHeaderBytes = 32;
 // Readable bytes after each payload, for vectorised parsers.
 inline constexpr size_t kPayloadPadding = 64;
@@ -53,20 +53,6 @@ struct PeerHello {
 struct PeerWelcome {
   bool omits_checksums = false;
   uint32_t max_version = kOldestPeerProtocolVersion;  // The newest that the callee speaks.
-};
-
-struct ReleaseProbeReply {
-  uint32_t max_format_version = 0;
-  Duration retention{};
-  bool is_supported_release = false;  // Release 0.2.0 does not send it.
-};
-
-// A NodeSettingsRequest that changes nothing.
-struct ReleaseProbe {
-  static constexpr MessageType kType = MessageType::kNodeSettings;
-  using Reply = ReleaseProbeReply;
-
-  bool prepares_raise = false;
 };
 
 struct Frame {

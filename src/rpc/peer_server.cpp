@@ -124,18 +124,6 @@ class PeerServer::Connection final : public FrameConnection {
     sender_ = hello.sender;
     sender_max_version_ = hello.max_version;
     server_.on_frame_(hello.sender, FrameKind::kHello);
-    if (hello.max_version == kOldestPeerProtocolVersion) {
-      held_calls_.emplace();
-      verification_.spawn_task(verify_sender());
-    }
-  }
-
-  // The welcome does not wait for this, because the caller would take the delay for a failure.
-  Task<> verify_sender() {
-    const Status status = co_await server_.verify_release_(*sender_);
-    if (!status) co_return close_connection(status.get_error().message);
-    std::vector<Task<>> calls = *std::exchange(held_calls_, std::nullopt);
-    for (Task<>& call : calls) server_.handler_scope_.spawn_task(std::move(call));
   }
 
   void start_call(Frame frame) {
@@ -147,7 +135,6 @@ class PeerServer::Connection final : public FrameConnection {
     Task<> call =
         server_.serve_remote_call(std::static_pointer_cast<Connection>(shared_from_this()), *sender_, std::move(frame));
     if (cancelled) call = run_until_cancelled(std::move(call), *cancelled);
-    if (held_calls_) return held_calls_->push_back(std::move(call));
     server_.handler_scope_.spawn_task(std::move(call));
   }
 
@@ -187,17 +174,12 @@ class PeerServer::Connection final : public FrameConnection {
   // When the client began to wait for a byte.
   TimePoint silence_start_;
   absl::flat_hash_map<uint64_t, Call> running_calls_;
-  // Set while the release of the sender is unknown.
-  std::optional<std::vector<Task<>>> held_calls_;
-  TaskScope verification_;
 };
 
-PeerServer::PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> tls, FrameObserver on_frame,
-                       ReleaseVerifier verify_release)
+PeerServer::PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> tls, FrameObserver on_frame)
     : context_(context),
       tls_(std::move(tls)),
       on_frame_(std::move(on_frame)),
-      verify_release_(std::move(verify_release)),
       listener_(std::in_place, context.loop, context.options.listen_address),
       port_(listener_->get_port()) {
   connection_scope_.spawn_task(listener_->accept_connections([this](Socket socket) {

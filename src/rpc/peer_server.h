@@ -11,11 +11,8 @@ namespace wintrail {
 class PeerServer {
  public:
   using FrameObserver = std::function<void(NodeId sender, FrameKind kind)>;
-  // Succeeds if the process that now has the address of `node` runs a supported release.
-  using ReleaseVerifier = std::function<Task<Status>(NodeId node)>;
 
-  PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> tls, FrameObserver on_frame,
-             ReleaseVerifier verify_release);
+  PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> tls, FrameObserver on_frame);
 
   uint16_t get_port() const { return port_; }
   void set_handler(MessageType type, Network::Handler handler);
@@ -37,7 +34,6 @@ class PeerServer {
   PeerContext& context_;
   const std::shared_ptr<const TlsContext> tls_;
   const FrameObserver on_frame_;
-  const ReleaseVerifier verify_release_;
   // Shared, so that a handler can be replaced while it runs.
   std::array<std::shared_ptr<Network::Handler>, 256> handlers_;
   std::optional<Listener> listener_;

@@ -23,8 +23,7 @@ class PeerNetwork final : public TcpNetwork {
       : context_{loop, std::move(options)},
         client_tls_(make_mutual_tls_context(context_.options.tls, /*is_server=*/false)),
         server_tls_(make_mutual_tls_context(context_.options.tls, /*is_server=*/true)),
-        server_(context_, server_tls_, std::bind_front(&PeerNetwork::note_incoming_frame, this),
-                std::bind_front(&PeerNetwork::verify_release, this)) {
+        server_(context_, server_tls_, std::bind_front(&PeerNetwork::note_incoming_frame, this)) {
     if (context_.options.list_expected_peers) scope_.spawn_task(keep_connections());
   }
 
@@ -61,15 +60,6 @@ class PeerNetwork final : public TcpNetwork {
     context_.contact_times[sender] = context_.loop.get_time();
     const auto client = clients_.find(sender);
     if (client != clients_.end()) client->second.note_incoming_frame(kind);
-  }
-
-  Task<Status> verify_release(NodeId node) {
-    Result<ReleaseProbeReply> reply = co_await call_node(*this, node, ReleaseProbe{});
-    // The first call may have used a connection to the node's previous process.
-    if (!reply) reply = co_await call_node(*this, node, ReleaseProbe{});
-    if (!reply) co_return reply.get_error();
-    if (!reply->is_supported_release) co_return make_error(ErrorCode::kUnsupported, "{}", kUpgradeInstruction);
-    co_return Ok{};
   }
 
   Task<> keep_connections() {

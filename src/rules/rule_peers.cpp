@@ -40,7 +40,7 @@ Task<> RulePeers::wait_for_first_poll() {
 std::vector<NodeId> RulePeers::list_members() const {
   const std::shared_ptr<const ClusterMap> map = get_map_();
   std::vector<NodeId> members;
-  for (NodeId node; map->has_newest_format() && node.value < map->nodes.size(); node = node + 1) {
+  for (NodeId node; node.value < map->nodes.size(); node = node + 1) {
     if (node != node_ && map->nodes[node.value].state != NodeState::kRemoved) members.push_back(node);
   }
   return members;

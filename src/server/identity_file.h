@@ -1,6 +1,6 @@
 // identity.json binds a data directory to one node of one cluster:
 //
-//   {"format_version": 4, "cluster_id": "5f0c1e7a9b3d2c41", "node_name": "node-0"}
+//   {"format_version": 5, "cluster_id": "5f0c1e7a9b3d2c41", "node_name": "node-0"}
 #pragma once
 
 #include <string>
@@ -11,9 +11,9 @@
 
 namespace wintrail {
 
-// The format_version of a directory that this release has opened before the cluster's raise. Only release 0.3.0 also
-// opens it.
-inline constexpr uint32_t kMinDirectoryFormat = 3;
+// The format_version of a directory that this release has opened before the cluster's raise. Only the previous release
+// also opens it.
+inline constexpr uint32_t kMinDirectoryFormat = kPreviousClusterFormatVersion;
 
 // Writes the file and returns true if `data_directory` has none. Otherwise it raises the file to kMinDirectoryFormat
 // unless the disk refuses that, and throws Failure if the file is unreadable, of a newer version, or names another

@@ -39,7 +39,7 @@ std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node
                             .listen_address = options.peer_listen_address,
                             .resolve_address = resolve_address};
   network.get_required_version = [&directory] {
-    // Release 0.3.0 follows the rules of 0.1.0 while the format version is 1.
+    // The previous release would serve lines beside still earlier ones.
     return check_format_version(*directory.get_map()) ? directory.get_map()->format_version : kPeerProtocolVersion;
   };
   network.find_site = [&directory](NodeId peer) {

@@ -29,8 +29,8 @@ constexpr size_t kMaxQuotaCount = 2000;
 constexpr uint64_t kMinIngestRate = 1000;
 constexpr uint64_t kMaxIngestRate = 1'000'000'000'000;
 
-void check_newest_format(const ClusterMap& map, std::string_view subject) {
-  if (!map.has_newest_format())
+void check_supported_format(const ClusterMap& map, std::string_view subject) {
+  if (!map.has_supported_format())
     throw_failure(ErrorCode::kConflict, "{} once every node is upgraded; see `wintrail status`", subject);
 }
 
@@ -92,7 +92,7 @@ Task<HttpResponse> get_usage(NodeEnvironment environment, HttpRequest request) {
   const auto count_text = request.find_parameter("services");
   const size_t service_count =
       count_text ? parse_unsigned("services", *count_text, TenantUsage::kMaxServiceCount) : kDefaultServiceCount;
-  check_newest_format(*environment.directory.get_map(), "usage is counted");
+  check_supported_format(*environment.directory.get_map(), "usage is counted");
   ShardUsageRequest shard_request{.lists_services = service_count > 0};
   if (request.tenant != kAllTenants) shard_request.tenant = request.tenant;
   UsageByTenant usage = *co_await collect_usage(environment, shard_request);
@@ -123,7 +123,7 @@ Task<HttpResponse> set_quota(NodeEnvironment environment, HttpRequest request) {
   const std::string tenant = parse_tenant_parameter(request);
   const std::optional<uint64_t> rate = parse_ingest_rate(request);
   const auto edit_map = [&](ClusterMap& map) {
-    check_newest_format(map, "a quota can be set");
+    check_supported_format(map, "a quota can be set");
     map.ingest_rates.erase(tenant);
     if (rate) map.ingest_rates.emplace(tenant, *rate);
     if (map.ingest_rates.size() > kMaxQuotaCount)
@@ -151,7 +151,8 @@ void add_tenant_routes(Routes& routes, NodeEnvironment environment) {
 
 void UsageMetrics::collect_metrics(MetricSet& metrics) {
   const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
-  if (!map->has_newest_format() || !contains_node(get_placement(*map, ShardId(0)).replicas, environment_.node)) return;
+  if (!map->has_supported_format() || !contains_node(get_placement(*map, ShardId(0)).replicas, environment_.node))
+    return;
   const TimePoint now = environment_.runtime.get_time();
   if (now >= next_refresh_time_ && tasks_.get_task_count() == 0) tasks_.spawn_task(refresh_usage());
   for (const auto& [tenant, retention] : map->tenant_retentions) {

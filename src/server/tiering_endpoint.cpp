@@ -20,7 +20,7 @@ constexpr Duration kMinUnconfirmedAge = 2h;
 constexpr Duration kProbeTimeout = 2min;
 
 void check_setting(const ClusterMap& map, const TierSetting& setting) {
-  if (!map.has_newest_format())
+  if (!map.has_supported_format())
     throw_failure(ErrorCode::kConflict, "tiering can be set once every node is upgraded; see `wintrail status`");
   if (map.tiering && map.tiering->location != setting.location) {
     throw_failure(ErrorCode::kConflict, "the cluster keeps its objects in {}, and the location cannot be changed",

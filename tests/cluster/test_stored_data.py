@@ -78,7 +78,7 @@ def test_stored_cluster_opens_whole(archive, tmp_path):
     batches = json.loads((tmp_path / "batches.json").read_text())
     expected_lines = [line for lines in batches.values() for line in lines]
     with LocalCluster(tmp_path, BASE_PORT, ["--shards", str(SHARD_COUNT)], NODE_FLAGS) as cluster:
-        wait_until(lambda: cluster.send_request("GET", "/api/v1/status").parse_json()["format_version"] == 4,
+        wait_until(lambda: cluster.send_request("GET", "/api/v1/status").parse_json()["format_version"] == 5,
                    "the format version is raised")
         for node in cluster.list_processes("node"):
             lines = [line for shard in range(SHARD_COUNT)

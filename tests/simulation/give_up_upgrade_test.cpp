@@ -1,4 +1,4 @@
-// Give-ups while the cluster has format version 2, and those that the previous release has left on disk.
+// Give-ups while the cluster has format version 2, and those that release 0.3.0 has left on disk.
 #include <gmock/gmock.h>
 
 #include "coordination/settings_negotiator.h"
@@ -40,7 +40,7 @@ class GiveUpDuringUpgrade : public Scenario {
     return status ? "" : status.get_error().message;
   }
 
-  // As the previous release recorded it, on a stopped node.
+  // As release 0.3.0 recorded it, on a stopped node.
   void add_timed_give_up(NodeId node, uint32_t unix_seconds, ClusterMap map) {
     cluster->kill_node(node);
     map.restore_count = unix_seconds;
@@ -49,7 +49,7 @@ class GiveUpDuringUpgrade : public Scenario {
 };
 
 TEST_F(GiveUpDuringUpgrade, RaisesTheFormatVersionWithoutTheGivenUpMachine) {
-  restart_with_empty_store({{kNodeA, 4}, {kNodeB, 4}, {kNodeD, 4}});
+  restart_with_empty_store({{kNodeA, 5}, {kNodeB, 5}, {kNodeD, 5}});
   ASSERT_EQ(restore_logs({{kNodeC}}), "");
   EXPECT_TRUE(cluster->get_newest_map().has_newest_format());
   cluster->run_for(5s);
@@ -58,10 +58,24 @@ TEST_F(GiveUpDuringUpgrade, RaisesTheFormatVersionWithoutTheGivenUpMachine) {
   expect_convergence();
 }
 
-TEST_F(GiveUpDuringUpgrade, IsRefusedWhileAnotherNodeMayRunThePreviousRelease) {
-  restart_with_empty_store({{kNodeA, 4}, {kNodeB, 2}, {kNodeD, 4}});
-  EXPECT_THAT(restore_logs({{kNodeC}}), HasSubstr("node-1 runs the previous release"));
-  restart_with_empty_store({{kNodeA, 4}, {kNodeB, 4}});
+TEST_F(Scenario, GiveUpBesideThePreviousReleaseKeepsItsFormatVersion) {
+  options.node_count = 4;
+  options.format_version = kPreviousClusterFormatVersion;
+  start_cluster();
+  insert_pieces(kNodeA, 2);
+  expect_convergence();
+  cluster->kill_node(kNodeC);
+  cluster->roll_back_store({});
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {{kNodeC}})));
+  EXPECT_NE(cluster->get_newest_map().lineage, Lineage());
+  EXPECT_EQ(cluster->get_newest_map().format_version, kPreviousClusterFormatVersion);
+}
+
+TEST_F(GiveUpDuringUpgrade, IsRefusedWhileAnotherNodeMayRunAnEarlierRelease) {
+  restart_with_empty_store({{kNodeA, 5}, {kNodeB, 2}, {kNodeD, 5}});
+  EXPECT_THAT(restore_logs({{kNodeC}}), HasSubstr("node-1 runs an earlier release"));
+  restart_with_empty_store({{kNodeA, 5}, {kNodeB, 5}});
   EXPECT_THAT(restore_logs({{kNodeC}}), HasSubstr("--give-up machine-3"));
   EXPECT_EQ(cluster->get_newest_map().format_version, 2);
   EXPECT_EQ(restore_logs({{kNodeC, kNodeD}}), "");
@@ -70,7 +84,7 @@ TEST_F(GiveUpDuringUpgrade, IsRefusedWhileAnotherNodeMayRunThePreviousRelease) {
 TEST_F(GiveUpDuringUpgrade, RestoreWithEveryNodeKeepsTheFormatVersionAndAnEarlierGiveUp) {
   const ClusterMap map = cluster->get_newest_map();
   for (const NodeId node : {kNodeA, kNodeB}) add_timed_give_up(node, 1'790'000'000, map);
-  restart_with_empty_store({{kNodeA, 4}, {kNodeB, 2}, {kNodeC, 2}, {kNodeD, 4}});
+  restart_with_empty_store({{kNodeA, 5}, {kNodeB, 2}, {kNodeC, 2}, {kNodeD, 5}});
   ASSERT_EQ(restore_logs({}), "");
   expect_convergence();
   EXPECT_EQ(cluster->get_newest_map().format_version, 2);
@@ -82,7 +96,7 @@ TEST_F(GiveUpDuringUpgrade, OperatorChoosesBetweenMapsOfTwoEarlierGiveUps) {
   add_timed_give_up(kNodeC, 1'790'003'600, map);
   map.are_merges_paused = true;
   for (const NodeId node : {kNodeA, kNodeB, kNodeD}) add_timed_give_up(node, 1'790'000'000, map);
-  restart_with_empty_store({{kNodeA, 4}, {kNodeB, 4}, {kNodeC, 4}, {kNodeD, 4}});
+  restart_with_empty_store({{kNodeA, 5}, {kNodeB, 5}, {kNodeC, 5}, {kNodeD, 5}});
   EXPECT_THAT(restore_logs({}), HasSubstr(fmt::format("lineage {:016x} is on node-2", 1'790'003'600)));
   ASSERT_EQ(restore_logs({.kept_lineages = {GiveUpId(1'790'000'000)}}), "");
   expect_convergence();

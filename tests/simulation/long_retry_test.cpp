@@ -103,15 +103,6 @@ TEST_F(LongRetries, OfManyBatchesShareTheirEntries) {
   EXPECT_LE(count_entries(EntryType::kRenewKeys), 4U * 6);
 }
 
-TEST_F(LongRetries, AreNotLoggedBesideNodesOfThePreviousRelease) {
-  options.format_version = 2;
-  start_cluster();
-  const TestPiece piece = cluster->make_piece();
-  insert_piece(kNodeA, piece);
-  retry_for(kNodeA, piece, kWindow / 2);
-  EXPECT_EQ(count_entries(EntryType::kRenewKeys), 0U);
-}
-
 TEST_F(LongRetries, WithTheirAgeAreRefusedOnceTheKeyMayBeForgotten) {
   start_cluster();
   TestPiece piece = cluster->make_piece();

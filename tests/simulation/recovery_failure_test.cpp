@@ -297,11 +297,7 @@ TEST_F(RecoveryFailure, ReproducedMergeWithOtherBytesNeverGetsThePartsName) {
   EXPECT_EQ(part_operation_counts[FileOperation::kRename], 0);
 }
 
-class MergeFormat : public Scenario, public testing::WithParamInterface<std::pair<uint32_t, uint32_t>> {};
-
-// Release 0.3.0 reads no part above kPartFormatVersion.
-TEST_P(MergeFormat, FollowsTheClustersAndIsReproduced) {
-  options.format_version = GetParam().first;
+TEST_F(RecoveryFailure, MergeWritesTheNewestFormatAndIsReproduced) {
   options.replica.reproduces_merges = true;
   start_cluster();
   insert_pieces(kNodeA, 3);
@@ -309,13 +305,9 @@ TEST_P(MergeFormat, FollowsTheClustersAndIsReproduced) {
   expect_convergence();
   const ReplicaStatus status = *cluster->find_process(kNodeB)->host->get_replica_status({}, StatusDetail::kParts);
   ASSERT_EQ(status.parts.size(), 1);
-  EXPECT_EQ(status.parts[0].summary.format_version, GetParam().second);
+  EXPECT_EQ(status.parts[0].summary.format_version, kMaxPartFormatVersion);
   EXPECT_GT(get_statistics(kNodeB).reproduced_merge_count, 0);
 }
-
-INSTANTIATE_TEST_SUITE_P(Versions, MergeFormat,
-                         testing::Values(std::pair(2U, kPartFormatVersion),
-                                         std::pair(kClusterFormatVersion, kMaxPartFormatVersion)));
 
 TEST_F(RecoveryFailure, PlantedCopyIsAdoptedIfValidAndReplacedIfNot) {
   lose_node_c(10);

@@ -79,14 +79,5 @@ TEST_F(SharedBatch, InAFullBufferLosesOnlyPiecesOfItsGreedyService) {
   EXPECT_FALSE(results[19].get_error().is_outcome_unknown);
 }
 
-TEST_F(SharedBatch, IsNotSentWhileAWriterMayBeOfTheLastRelease) {
-  options.format_version = 2;
-  start_cluster();
-  for (const InsertReplies& replies : insert_together({make_ordinary_piece(), make_ordinary_piece()}))
-    EXPECT_TRUE(replies);
-  EXPECT_THAT(piece_counts, ElementsAre(1, 1));
-  expect_convergence();
-}
-
 }  // namespace
 }  // namespace wintrail

@@ -159,9 +159,7 @@ void TenantChecker::check_received_totals(const ModelEntry& added) {
                                return !is_predecessor(other, &block);
                              });
                            });
-  if (entry.received.empty() &&
-      (entry.is_recovered || is_restored || cluster_.get_options().format_version < kClusterFormatVersion))
-    return;
+  if (entry.received.empty() && (entry.is_recovered || is_restored)) return;
   const bool is_routed = std::ranges::any_of(block.pieces, [&](PieceId id) { return get_owner(id, block).is_routed; });
   ReceivedByTenant expected_totals;
   for (const PieceId id : block.pieces) {

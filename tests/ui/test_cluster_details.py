@@ -27,7 +27,7 @@ def get_statistics(browser):
 def test_shows_settings_and_each_fault_of_the_status(cluster, browser):
     browser.open_page(cluster.get_process("node-0")["url"], "/ui/cluster.html")
     browser.wait_for_texts("#verdict", ["healthy"])
-    assert get_statistics(browser).items() >= {"Retention": "36 hours", "Format version": "4", "Store": "writable",
+    assert get_statistics(browser).items() >= {"Retention": "36 hours", "Format version": "5", "Store": "writable",
                                                "Coordinators voting": "3 / 3"}.items()
     assert sorted(browser.get_texts("#coordinators .badge")) == ["leader", "voting", "voting"]
 

@@ -14,7 +14,7 @@ from harness.namespaces import create_network
 from .client import Client
 from .record import Recorder
 
-CLUSTER_FORMAT_VERSION = 4
+CLUSTER_FORMAT_VERSION = 5
 COORDINATORS = [f"coordinator-{index}" for index in range(3)]
 
 

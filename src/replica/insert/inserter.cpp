@@ -432,8 +432,6 @@ Task<Result<Proposal>> Inserter::build_proposal(const Pieces& pieces) {
       });
   if (!proposal) co_return proposal;
   proposal->part.id = PartId(runtime.draw_random());
-  // A replica of release 0.3.0 would not count it.
-  if (!core_.context.directory.get_map()->has_newest_format()) proposal->received.clear();
   co_return proposal;
 }
 

@@ -16,7 +16,7 @@ constexpr size_t kMaxSearchedKeyCount = 4 * kMaxRenewalKeyCount;
 }  // namespace
 
 void KeyRenewer::record_retry(const BatchKey& key) {
-  if (!core_.context.directory.get_map()->has_newest_format() || retried_keys_.size() >= kMaxRenewedKeyCount) return;
+  if (retried_keys_.size() >= kMaxRenewedKeyCount) return;
   retried_keys_.insert(key);
   start_renewals();
 }

@@ -42,7 +42,7 @@ bool is_map_behind_log(const ClusterMap& map, ShardId shard, const ShardState& s
 std::optional<EpochStart> find_start_to_append(const ShardCore& core) {
   const ClusterDirectory& directory = core.context.directory;
   const auto& old_map = directory.get_loaded_map();
-  if (!old_map || old_map->has_newest_format() || !directory.get_map()->has_newest_format()) return std::nullopt;
+  if (!old_map || old_map->has_supported_format() || !directory.get_map()->has_supported_format()) return std::nullopt;
   return find_missing_start(*old_map, core.shard, core.log.get_state());
 }
 

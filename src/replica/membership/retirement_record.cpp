@@ -49,7 +49,7 @@ std::optional<InferredRetirements> read_inferred_file(FileSystem& file_system, c
 
 bool has_older_directory(const NodeContext& context) {
   const auto& map = context.directory.get_loaded_map();
-  return map && !map->has_newest_format();
+  return map && !map->has_supported_format();
 }
 
 // The empty file outlasts the raise, which replaces the saved map.

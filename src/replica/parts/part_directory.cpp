@@ -129,31 +129,23 @@ std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const Foun
 
 Task<Result<std::shared_ptr<OwnedFile>>> PartDirectory::store_file(LoggedPart part, SharedBytes bytes,
                                                                    uint64_t needed_bytes) {
-  // Release 0.3.0 would not adopt a file under the temporary name.
-  const bool has_checksum_name = context_.directory.get_map()->has_newest_format();
   // The temporary and the final name share a number, so that an adoption cannot reuse the name of another file.
-  const std::string name = has_checksum_name ? fmt::format("{:016x}-{:012x}.{:016x}{}", part.id, next_sequence_number_,
-                                                           part.summary.checksum, kTemporaryExtension)
-                                             : format_part_file_name(part.id, next_sequence_number_, true);
+  const std::string name = fmt::format("{:016x}-{:012x}.{:016x}{}", part.id, next_sequence_number_,
+                                       part.summary.checksum, kTemporaryExtension);
   const auto writer = register_writer(part.id, register_file(name, /*is_kept=*/false), {},
                                       context_.get_time() < cached_until_ ? WriteMode::kCached : WriteMode::kBulk);
   const auto run_step = [this](auto step) { return run_work(context_.runtime, WorkClass::kDisk, std::move(step)); };
-  const Status status = co_await run_step([writer, bytes, summary = part.summary, has_checksum_name, needed_bytes,
-                                           &file_system = context_.file_system, path = path_,
-                                           reserved_bytes = context_.options.reserved_disk_bytes] {
+  const Status status = co_await run_step([writer, bytes, needed_bytes, &file_system = context_.file_system,
+                                           path = path_, reserved_bytes = context_.options.reserved_disk_bytes] {
     if (needed_bytes > 0 && file_system.get_free_bytes(path) < reserved_bytes + needed_bytes + bytes.size())
       throw_failure(ErrorCode::kDiskFull, "{} needs its free space for {} bytes of earlier parts", path, needed_bytes);
     writer->append_bytes(bytes.get_view());
-    if (!has_checksum_name) writer->commit_file(summary);
   });
   if (!status) co_return status.get_error();
   // Either name of the file identifies it after a power cut, so the two syncs need no order.
   TaskGroup<Status> syncs(context_.runtime);
-  if (has_checksum_name) {
-    syncs.spawn_task(run_step([writer, summary = part.summary] { writer->sync_and_rename(summary); }));
-    syncs.spawn_task(
-        run_step([&file_system = context_.file_system, path = path_] { file_system.sync_directory(path); }));
-  }
+  syncs.spawn_task(run_step([writer, summary = part.summary] { writer->sync_and_rename(summary); }));
+  syncs.spawn_task(run_step([&file_system = context_.file_system, path = path_] { file_system.sync_directory(path); }));
   while (const std::optional<Status> synced = co_await syncs.wait_for_result()) {
     if (!*synced) co_return synced->get_error();
   }

@@ -13,11 +13,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
   if (const Status status = core.masks.attach_current_masks(sources); !status) co_return status.get_error();
   uint64_t source_bytes = 0;
   MergeOptions options;
-  if (expected) {
-    options.format_version = std::min(expected->format_version, kMaxPartFormatVersion);
-  } else if (!core.context.directory.get_map()->has_newest_format()) {
-    options.format_version = kPartFormatVersion;
-  }
+  if (expected) options.format_version = std::min(expected->format_version, kMaxPartFormatVersion);
   for (const VisiblePart& source : sources) {
     source_bytes += source.part.summary.byte_count;
     options.omitted_rows.push_back(source.mask);

@@ -18,7 +18,7 @@ constexpr Duration kRecordTimeout = 8s;
 constexpr Duration kRecordPollInterval = 250ms;
 
 void check_change(const ClusterMap& map, const RetentionChange& change) {
-  if (change.tenant ? !map.has_newest_format() || !map.retention : map.format_version < 2)
+  if (change.tenant ? !map.has_supported_format() || !map.retention : map.format_version < 2)
     throw_failure(ErrorCode::kConflict, "the retention can be set once every node is upgraded; see `wintrail status`");
   if (change.tenant && change.duration && !map.tenant_retentions.contains(*change.tenant) &&
       map.tenant_retentions.size() >= kMaxTenantRetentionCount) {

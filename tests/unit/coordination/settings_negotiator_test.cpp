@@ -29,7 +29,7 @@ struct NegotiatingNode {
   std::optional<SettingsNegotiator> negotiator;
 };
 
-Task<Result<NodeSettings>> report_previous_settings() { co_return NodeSettings{2, 24h}; }
+Task<Result<NodeSettings>> report_previous_settings() { co_return NodeSettings{kPreviousClusterFormatVersion, 24h}; }
 
 class SettingsNegotiatorTest : public testing::Test {
  protected:
@@ -114,10 +114,10 @@ TEST_F(SettingsNegotiatorTest, RestartsWithAnotherRetentionChangeNothing) {
   EXPECT_EQ(get_map().retention, 24h);
 }
 
-TEST_F(SettingsNegotiatorTest, NodeOfThePreviousReleaseHoldsVersion2AndEveryNodeCanBeDowngraded) {
+TEST_F(SettingsNegotiatorTest, NodeOfThePreviousReleaseHoldsItsVersionAndEveryNodeCanBeDowngraded) {
   start_previous_node(3);
   ASSERT_TRUE(clock.run_task(nodes[3]->directory.update_map([](ClusterMap& map) {
-    map.format_version = 2;
+    map.format_version = kPreviousClusterFormatVersion;
     map.retention = 1h;
   })));
   initial_map = get_map(3);

@@ -251,7 +251,7 @@ TEST(Routing, SplittingKeepsOnlyThePiecesThatStayAloneInAGroup) {
   }
 }
 
-TEST(Routing, AnAliasRowNeedsTheFormerGroupOfItsAlias) {
+TEST(Routing, AnAliasRowNeedsNoFormerGroupOfItsAlias) {
   const uint64_t alias_hash = compute_checksum("alias");
   const ShardRouter router(ClusterMap{
       .shards_per_group = 1,
@@ -261,21 +261,14 @@ TEST(Routing, AnAliasRowNeedsTheFormerGroupOfItsAlias) {
   ASSERT_EQ(former_groups.size(), 1);
   InsertRequest request{.body = R"({"service":"stored","service_name":"alias"})"};
   const DecodedBatch batch = decode_batch(request, router, kArrivalTimeNs, kMaxTestBodyBytes);
-  EXPECT_EQ(filter_former_groups(batch.pieces, router, former_groups).size(), 1);
+  EXPECT_TRUE(filter_former_groups(batch.pieces, router, former_groups).empty());
 }
 
-TEST(Routing, AliasRowStaysWithItsLinesOnceTheFormatIsRaised) {
-  ClusterMap map{.shards_per_group = 2, .shards = std::vector<ShardPlacement>(4096)};
-  RouterCache routers;
+TEST(Routing, AliasRowStaysWithItsLines) {
+  const ShardRouter router(ClusterMap{.shards_per_group = 2, .shards = std::vector<ShardPlacement>(4096)});
   InsertRequest request{.body = R"({"service":"a","service_name":"b"})"};
-  const DecodedBatch earlier = decode_batch(request, routers.get_router(map), kArrivalTimeNs, kMaxTestBodyBytes);
-  ASSERT_EQ(earlier.pieces.size(), 2);
-  map.format_version = kClusterFormatVersion;
-  const ShardRouter router = routers.get_router(map);
-  request = {.body = R"({"service":"a","service_name":"b"})"};
-  for (const std::vector<DecodedPiece>& pieces :
-       {decode_batch(request, router, kArrivalTimeNs, kMaxTestBodyBytes).pieces,
-        split_pieces(earlier.pieces, router, {})}) {
+  const DecodedBatch batch = decode_batch(request, router, kArrivalTimeNs, kMaxTestBodyBytes);
+  for (const std::vector<DecodedPiece>& pieces : {batch.pieces, split_pieces(batch.pieces, router, {})}) {
     ASSERT_EQ(pieces.size(), 1);
     std::vector<std::string> services;
     visit_batch_rows(pieces[0].rows.encode_rows(), [&](const Row& row) { services.emplace_back(row.service); });
@@ -283,7 +276,7 @@ TEST(Routing, AliasRowStaysWithItsLinesOnceTheFormatIsRaised) {
   }
 }
 
-TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceNameBeforeTheRaise) {
+TEST(Routing, AddsOneAliasRowToTheGroupOfTheService) {
   const ShardRouter router = make_router(4096);
   const std::string line =
       R"({"timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"m","service_name":"b"})";
@@ -300,8 +293,7 @@ TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceNameBeforeTheRaise) {
       });
     }
     EXPECT_EQ(row_count, 2U);
-    EXPECT_THAT(alias_groups, testing::UnorderedElementsAre(router.select_group(make_service_key("t", "a")),
-                                                            router.select_group(make_service_key("t", "b"))));
+    EXPECT_THAT(alias_groups, ElementsAre(router.select_group(make_service_key("t", "a"))));
   }
 }
 

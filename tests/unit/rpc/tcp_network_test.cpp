@@ -99,11 +99,9 @@ class RunningLoop {
   std::jthread thread_;
 };
 
-TEST_P(TcpNetworkTest, CompressesRowsOnlyBetweenSitesOfTheNewestFormat) {
+TEST_P(TcpNetworkTest, CompressesRowsOnlyBetweenSites) {
   std::string server_site = "b";
-  uint32_t version = kPeerProtocolVersion;
   options.find_site = [&](NodeId node) { return node == kServer ? server_site : "a"; };
-  options.get_required_version = [&] { return version; };
   start_nodes();
   // Returns the bytes of the request and of the reply, as a share of their plain size.
   const auto measure_ratio = [&](const std::string& payload) {
@@ -118,19 +116,14 @@ TEST_P(TcpNetworkTest, CompressesRowsOnlyBetweenSitesOfTheNewestFormat) {
     EXPECT_THAT(measure_ratio(std::string(size, 'a')), testing::AllOf(testing::Gt(0), testing::Lt(0.1)));
     EXPECT_GT(measure_ratio(make_random_bytes(size, 1)), 0.5);
   }
-  version = kOldestPeerProtocolVersion;
-  EXPECT_GT(measure_ratio(std::string(3000, 'a')), 1);
-  version = kPeerProtocolVersion;
   server_site = "a";
   EXPECT_GT(measure_ratio(std::string(3000, 'a')), 1);
 }
 
 TEST(PayloadCompression, YieldsToInsertsThatWaitForACore) {
   EventLoop loop({.thread_count = 1, .is_always_busy = true});
-  const PeerContext context{loop,
-                            {.node = kClient,
-                             .get_required_version = [] { return kPeerProtocolVersion; },
-                             .find_site = [](NodeId node) { return std::string(node == kServer ? "b" : "a"); }}};
+  const PeerContext context{
+      loop, {.node = kClient, .find_site = [](NodeId node) { return std::string(node == kServer ? "b" : "a"); }}};
   const auto should_compress = [&] { return context.should_compress(kServer, MessageType::kInsertPieces, 30'000); };
   std::latch may_finish(1);
   loop.submit_work(WorkClass::kDecode, [&] { may_finish.wait(); }, [] {});
@@ -416,10 +409,6 @@ TEST_P(TcpNetworkTest, ChecksTheHandshakeAndSendsHeartbeatsDuringAnUpload) {
   EXPECT_FALSE(last_sender);
 }
 
-Task<Result<ReleaseProbeReply>> answer_release_probe(bool is_supported_release) {
-  co_return ReleaseProbeReply{.is_supported_release = is_supported_release};
-}
-
 class OlderPeerTest : public TcpNetworkTest {
  protected:
   OlderPeerTest() {
@@ -428,8 +417,7 @@ class OlderPeerTest : public TcpNetworkTest {
   }
 
   // Sends the hello of a release with `max_version`, and an echo request with the payload "first".
-  std::unique_ptr<RawClient> connect_caller(uint32_t max_version, bool is_supported_release) {
-    serve_requests<ReleaseProbe>(*client, [=](NodeId, auto) { return answer_release_probe(is_supported_release); });
+  std::unique_ptr<RawClient> connect_caller(uint32_t max_version) {
     const PeerHello hello{max_version, options.cluster, kClient, kServer, false, max_version};
     auto caller = std::make_unique<RawClient>(loop, server->get_port());
     caller->send_bytes(encode_frame({FrameKind::kHello, 0, SharedBytes(encode_value(hello))}) +
@@ -450,20 +438,13 @@ class OlderPeerTest : public TcpNetworkTest {
     return call_echo();
   }
 
-  static std::string encode_handshake(bool is_supported_release) {
-    const ReleaseProbeReply reply{.is_supported_release = is_supported_release};
-    return encode_frame({FrameKind::kWelcome, 0, SharedBytes(encode_value(PeerWelcome{}))}) +
-           encode_frame({FrameKind::kHeartbeat}) +
-           encode_frame({FrameKind::kReply, 0, SharedBytes(encode_value(reply))});
-  }
-
-  uint32_t format_version = 2;
+  uint32_t format_version = kOldestPeerProtocolVersion;
 };
 
 INSTANTIATE_TEST_SUITE_P(Plain, OlderPeerTest, testing::Values(Transport::kPlain));
 
 TEST_P(OlderPeerTest, ServesThePreviousReleaseOnlyUntilTheRaise) {
-  const auto caller = connect_caller(2, /*is_supported_release=*/true);
+  const auto caller = connect_caller(kOldestPeerProtocolVersion);
   ASSERT_THAT(caller->read_until("first"), HasSubstr("first"));
   ASSERT_TRUE(call_echo());
 
@@ -477,26 +458,29 @@ TEST_P(OlderPeerTest, ServesThePreviousReleaseOnlyUntilTheRaise) {
 }
 
 TEST_P(OlderPeerTest, RunsNoRequestOfAnOlderRelease) {
-  EXPECT_THAT(connect_caller(1, /*is_supported_release=*/false)->read_until_closed(), HasSubstr(kUpgradeInstruction));
-  EXPECT_THAT(connect_caller(2, /*is_supported_release=*/false)->read_until_closed(), testing::Not(HasSubstr("first")));
+  for (const uint32_t version : {1, 2})
+    EXPECT_THAT(connect_caller(version)->read_until_closed(), HasSubstr(kUpgradeInstruction));
   EXPECT_FALSE(last_sender);
 }
 
 TEST_P(OlderPeerTest, SendsNoRequestToAnOlderRelease) {
-  const Result<SharedBytes> reply = call_callee(encode_handshake(/*is_supported_release=*/false));
+  const Error refusal{ErrorCode::kUnsupported, "the node speaks peer protocol version 2, not 4"};
+  const Result<SharedBytes> reply =
+      call_callee(encode_frame({FrameKind::kError, 0, SharedBytes(encode_value(refusal))}));
   expect_error(reply, ErrorCode::kUnreachable, /*is_outcome_unknown=*/false);
   EXPECT_THAT(reply.get_error().message, HasSubstr(kUpgradeInstruction));
 }
 
 TEST_P(OlderPeerTest, CallsThePreviousRelease) {
   const std::string reply = encode_frame({FrameKind::kReply, 1, SharedBytes("reply")});
-  EXPECT_EQ(call_callee(encode_handshake(/*is_supported_release=*/true) + reply)->get_view(), "reply");
+  const std::string welcome = encode_frame({FrameKind::kWelcome, 0, SharedBytes(encode_value(PeerWelcome{}))});
+  EXPECT_EQ(call_callee(welcome + reply)->get_view(), "reply");
 }
 
 TEST_P(TcpNetworkTest, KeepsPayloadChecksumsWithoutTls) {
   options.tls.reset();
   start_nodes();
-  const PeerHello hello{.version = 2,
+  const PeerHello hello{.version = kOldestPeerProtocolVersion,
                         .cluster = options.cluster,
                         .sender = kClient,
                         .target = kServer,

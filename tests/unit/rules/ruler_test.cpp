@@ -269,19 +269,6 @@ TEST_F(RulerTest, SlowRulesDoNotDelayTheOthers) {
   EXPECT_TRUE(is_firing());
 }
 
-TEST_F(RulerTest, SendsNoMessageBeforeFormatVersionFour) {
-  rulers_.map->format_version = 2;
-  rulers_.network.set_interceptor([](const NetworkMessage&) {
-    ADD_FAILURE() << "a message was sent";
-    return Duration();
-  });
-  rulers_.start_all_nodes(make_file("{alert: A, expr: vector(1)}"));
-  set_condition(true);
-  run_for(20s);
-  EXPECT_TRUE(is_firing());
-  EXPECT_EQ(get_state().active_alerts.size(), 1);
-}
-
 TEST_F(RulerTest, EndsARecordedSeriesWithAStalenessMarkerAfterATakeover) {
   rulers_.start_all_nodes(make_file("{record: r, expr: vector(1), labels: {team: a}}"));
   set_condition(true);

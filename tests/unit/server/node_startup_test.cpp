@@ -66,13 +66,13 @@ TEST_F(IdentityFileTest, RefusesAnotherClusterOrNode) {
 
 TEST_F(IdentityFileTest, RaisedFormatKeepsTheIdentity) {
   raise_directory_format(file_system, "/data");
-  EXPECT_TRUE(read_whole_file(file_system, "/data/identity.json").starts_with(R"({"format_version":4,)"));
+  EXPECT_TRUE(read_whole_file(file_system, "/data/identity.json").starts_with(R"({"format_version":5,)"));
   EXPECT_FALSE(*claim_directory(1, "node-0"));
   EXPECT_EQ(claim_directory(1, "node-1").get_error().code, ErrorCode::kConflict);
 }
 
 TEST_F(IdentityFileTest, OnlyThePreviousReleaseOpensAClaimedDirectory) {
-  for (const auto& [version, expected] : {std::pair(1, 3), {2, 3}, {3, 3}, {4, 4}}) {
+  for (const auto& [version, expected] : {std::pair(1, 4), {2, 4}, {3, 4}, {4, 4}, {5, 5}}) {
     const auto format_identity = [](int number) {
       return fmt::format(R"({{"format_version":{},"cluster_id":"0000000000000001","node_name":"node-0"}})", number);
     };
@@ -83,7 +83,7 @@ TEST_F(IdentityFileTest, OnlyThePreviousReleaseOpensAClaimedDirectory) {
 }
 
 TEST_F(IdentityFileTest, RefusesNewerVersionAndDamage) {
-  replace_file(file_system, "/data", "identity.json", R"({"format_version": 5})");
+  replace_file(file_system, "/data", "identity.json", R"({"format_version": 6})");
   EXPECT_EQ(claim_directory(1, "node-0").get_error().code, ErrorCode::kUnsupported);
   replace_file(file_system, "/data", "identity.json", "{");
   EXPECT_EQ(claim_directory(1, "node-0").get_error().code, ErrorCode::kCorrupt);

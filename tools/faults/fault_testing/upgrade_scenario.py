@@ -15,7 +15,7 @@ STEP_SECONDS = 15
 TIMEOUT_SECONDS = 120
 REROUTED_LOAD_FLAGS = "--rate 20000 --senders 200 --services 300 --query-rate 10 --faults"
 MAX_KILL_DELAY_SECONDS = 0.6
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 
 
 def run_upgrade(experiment: Experiment) -> None:
