@@ -140,6 +140,10 @@ struct ClusterMap {
   TenantRetentions tenant_retentions;
   // In bytes a second, by tenant. Only from format version 4 on. See IngestQuotas.
   std::map<std::string, uint64_t, std::less<>> ingest_rates;
+  // Indexed by ShardId: the KeyLookupResult::expired_version that gateways have seen in `expired_key_epoch`. Only from
+  // format version 5 on. See KeyFinder.
+  std::vector<RoutingVersion> expired_key_versions;
+  Epoch expired_key_epoch;
 
   bool operator==(const ClusterMap&) const = default;
   // False while a node of the previous release may be a member.

@@ -47,6 +47,8 @@ struct HttpRequest {
   // Server only: the time from the previous response on this connection to this request's first byte.
   std::optional<Duration> connection_idle_time;
   TimePoint connection_start_time;  // Server only.
+  // Server only: when this machine received the first bytes, which is long ago if the process was paused.
+  TimePoint arrival_time = kNoDeadline;
   // Server only: a value that handlers keep from one request of a connection to the next. It starts at 0.
   std::shared_ptr<uint64_t> connection_tag;
   // Server only: see HttpServerOptions::acquire_body_credit.

@@ -32,6 +32,7 @@ enum class MessageType : uint8_t {
   kAwaitOutcomes = 13,
   kReadRows = 14,
   kSyncLogs = 15,
+  kReadCallAge = 16,
   kAppendBlock = 20,
   kFindKeys = 21,
   kChangeRouting = 22,

@@ -210,6 +210,8 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       // Release 0.3.0 would trust outdated records in a checkpoint, but tolerates their absence.
       state.reserved_alias_records.clear();
       mark_deletion_guards(state, entry.part.blocks);
+      for (const LoggedPart& part : find_target_parts(state, entry.part.blocks))
+        state.dropped_insert_time_ns = std::max(state.dropped_insert_time_ns, part.max_insert_time_ns);
       if (!entry.part.blocks.empty()) erase_target_parts(state, entry.part.blocks);
       state.blocks.first = entry.part.blocks.last + 1;
       if (entry.key_change) apply_key_change(state.expired_keys, *entry.key_change);

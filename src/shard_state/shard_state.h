@@ -47,6 +47,8 @@ struct ShardState {
   ReceivedByTenant received;
   // Of the last FenceRecovery.
   uint64_t quarantine_run_id = 0;
+  // No dropped part had a later insert time. An earlier release drops it from its checkpoints.
+  int64_t dropped_insert_time_ns = 0;
 
   bool operator==(const ShardState&) const = default;
 };
