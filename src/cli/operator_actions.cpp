@@ -133,9 +133,17 @@ ExitCode run_resume_collection(const ConnectionOptions& connection, bool is_conf
   write_output(
       "This deletes the objects that have expired or were rewritten since the last give-up, irreversibly.\n"
       "A given-up disk that returns later with another history can then be kept only with --allow-data-loss.\n");
-  if (!is_confirmed) require_confirmation("Has every given-up disk returned, or is it erased or destroyed?");
-  return run_admin(connection, "resume-collection", {{"lineage", preview.at("lineage").as_string().c_str()}},
-                   "Obsolete objects are deleted again.");
+  NameValuePairs parameters{{"lineage", preview.at("lineage").as_string().c_str()}};
+  std::string question = "Has every given-up disk returned, or is it erased or destroyed?";
+  if (const json::value* ids = preview.as_object().if_contains("announcements"); ids != nullptr && *ids != "") {
+    write_output(
+        "Another history has used the object storage: a copy of this cluster, its original, or a given-up disk.\n"
+        "A cluster that still needs those objects would lose its tiered lines.\n");
+    parameters.emplace_back("announcements", ids->as_string().c_str());
+    question = "Is this the only cluster with these objects that will ever run again?";
+  }
+  if (!is_confirmed) require_confirmation(question);
+  return run_admin(connection, "resume-collection", parameters, "Obsolete objects are deleted again.");
 }
 
 ExitCode run_conditional_admin(const ConnectionOptions& connection, const std::string& operation,

@@ -2,6 +2,7 @@
 
 #include "coordination/placement.h"
 #include "replica/map_exchange.h"
+#include "replica/tier/cluster_announcer.h"
 
 namespace wintrail {
 
@@ -23,7 +24,8 @@ Task<Status> check_common_lineage(NodeEnvironment environment) {
   co_return Ok{};
 }
 
-Task<Status> resume_collection(NodeEnvironment environment, GiveUpId lineage_id) {
+Task<Status> resume_collection(NodeEnvironment environment, GiveUpId lineage_id,
+                               std::vector<uint64_t> announcement_ids) {
   if (const Status status = co_await check_common_lineage(environment); !status) co_return status;
   const Status status = co_await environment.directory.update_map([&](ClusterMap& map) {
     if (get_lineage(map).get_id() != lineage_id) {
@@ -34,8 +36,11 @@ Task<Status> resume_collection(NodeEnvironment environment, GiveUpId lineage_id)
       throw_failure(ErrorCode::kConflict, "the cluster has no objects before every node is upgraded");
     map.collection_lineage_id = lineage_id;
   });
-  if (status) co_await collect_cluster_maps(environment);
-  co_return status;
+  if (!status) co_return status;
+  co_await collect_cluster_maps(environment);
+  if (announcement_ids.empty()) co_return status;
+  const auto reply = co_await request_announcements(environment, {.adopted_ids = std::move(announcement_ids)});
+  co_return reply ? status : reply.get_error();
 }
 
 }  // namespace wintrail

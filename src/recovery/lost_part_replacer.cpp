@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "part/empty_part.h"
-#include "shard_state/lost_parts.h"
 
 namespace wintrail {
 namespace {
@@ -24,39 +23,50 @@ Task<Result<bool>> LostPartReplacer::serve_check(NodeId sender, CheckLostPartReq
   // The sender may have found an object lost, which this replica must see for itself.
   for (const LoggedPart& part : find_target_parts(core_.log.get_state(), request.blocks))
     core_.object_scrubber.report_suspect_object(part);
+  if (consent_.is_witness(core_.context.node) && !consent_.covers_blocks(request.blocks))
+    co_return make_error(ErrorCode::kForbidden, "it has restarted, or has found the part, since restore-log");
   co_return may_supply_blocks(request.blocks);
 }
 
 Task<> LostPartReplacer::replace_parts() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
-    if (!select_part()) continue;
+    if (consent_.list_parts().empty()) continue;
+    co_await verify_objects();
     co_await sleep_for(core_.context.runtime, core_.get_proposal_delay());
-    while (const auto lost = select_part()) {
-      const Status status = co_await replace_part(*lost);
+    for (const LoggedPart& part : consent_.list_parts()) {
+      if (!consent_.covers_blocks(part.blocks) || !is_lost(part)) continue;
+      const Status status = co_await replace_part(part);
       if (status) continue;
-      spdlog::warn("shard {}: cannot replace the lost part {}: {}", core_.shard, format_part_name(*lost),
-                   status.get_error().message);
-      co_await sleep_for(core_.context.runtime, kRetryDelay);
+      const bool is_final = status.get_error().code == ErrorCode::kForbidden;
+      if (is_final) consent_.withdraw_blocks(part.blocks);
+      spdlog::warn("shard {}: cannot replace the lost part {}: {}{}", core_.shard, format_part_name(part),
+                   status.get_error().message,
+                   is_final ? "; if it is still lost, repeat restore-log --allow-data-loss" : "");
+      if (!is_final) co_await sleep_for(core_.context.runtime, kRetryDelay);
     }
   }
 }
 
-std::optional<LoggedPart> LostPartReplacer::select_part() const {
-  const ShardState& state = core_.log.get_state();
-  const auto& missing_parts = core_.parts.get_missing_parts();
-  const bool lacks_mask = !core_.masks.get_problem().empty();
-  const std::set<PartId>& lost_objects = core_.object_scrubber.get_lost_ids();
-  if (state.epoch_starts.empty() || (missing_parts.empty() && !lacks_mask && lost_objects.empty()) ||
-      !core_.check_proposal())
-    return std::nullopt;
-  for (const LoggedPart& part : state.parts) {
-    const bool has_failed = core_.parts.is_missing(part) ? missing_parts.at(part.blocks.first).has_failed : lacks_mask;
-    if ((has_failed || lost_objects.contains(part.id)) && is_loss_accepted(state, part.blocks) &&
-        !may_supply_blocks(part.blocks))
-      return part;
+// restore-log has taken the replicas' last verdicts, which may be from before a repair.
+Task<> LostPartReplacer::verify_objects() {
+  const bool are_verdicts_fresh = std::exchange(verified_epoch_, core_.log.get_epoch()) == core_.log.get_epoch();
+  for (const LoggedPart& part : consent_.list_parts()) {
+    if (are_verdicts_fresh && core_.object_scrubber.get_lost_ids().contains(part.id)) continue;
+    if (const Status status = co_await check_object_loss(part); !status) {
+      consent_.withdraw_blocks(part.blocks);
+      spdlog::warn("shard {}: part {} is not given up: {}", core_.shard, format_part_name(part),
+                   status.get_error().message);
+    }
   }
-  return std::nullopt;
+}
+
+bool LostPartReplacer::is_lost(const LoggedPart& part) const {
+  const bool has_failed = core_.parts.is_missing(part)
+                              ? core_.parts.get_missing_parts().at(part.blocks.first).has_failed
+                              : !core_.masks.get_problem().empty();
+  return core_.check_proposal() && (has_failed || core_.object_scrubber.get_lost_ids().contains(part.id)) &&
+         !may_supply_blocks(part.blocks);
 }
 
 bool LostPartReplacer::may_supply_blocks(BlockRange blocks) const {
@@ -67,21 +77,32 @@ bool LostPartReplacer::may_supply_blocks(BlockRange blocks) const {
 }
 
 Task<Status> LostPartReplacer::check_other_holders(BlockRange blocks) {
-  for (const NodeId node : core_.list_other_holders()) {
+  std::set<NodeId> nodes = consent_.get_required_nodes();
+  std::ranges::copy(core_.list_other_holders(), std::inserter(nodes, nodes.end()));
+  nodes.erase(core_.context.node);
+  for (const NodeId node : nodes) {
     const CheckLostPartRequest request{core_.shard, core_.log.make_request_exchange(node), blocks};
     const auto may_supply = co_await call_node(core_.context.network, node, request);
-    if (may_supply && *may_supply) co_return make_error(ErrorCode::kConflict, "node {} may have a copy", node);
+    if (may_supply && *may_supply) {
+      consent_.record_answer(node);
+      co_return make_error(ErrorCode::kConflict, "node {} may have a copy", node);
+    }
     if (may_supply) continue;
     const ErrorCode code = may_supply.get_error().code;
-    if (code != ErrorCode::kUnreachable && code != ErrorCode::kTimeout && code != ErrorCode::kNotReplica)
+    const bool is_silent = code == ErrorCode::kUnreachable || code == ErrorCode::kTimeout;
+    if (!is_silent && code != ErrorCode::kNotReplica) consent_.record_answer(node);
+    if (consent_.get_required_nodes().contains(node))
       co_return make_error(code, "node {}: {}", node, may_supply.get_error().message);
   }
   co_return Ok{};
 }
 
-// The object has a copy of the stub, and the operator may have repaired it since its last verification.
+// The object has a copy of the stub, and the operator may have repaired it since its last verification. Any failure
+// ends the consent, because a repair during an outage would go unseen.
 Task<Status> LostPartReplacer::check_object_loss(LoggedPart lost) {
-  if (!lost.is_remote() || (lost.mask && !core_.masks.get_problem().empty())) co_return Ok{};
+  VisiblePart visible{lost};
+  if (!lost.is_remote() || (!core_.masks.get_problem().empty() && !core_.masks.attach_masks({&visible, 1})))
+    co_return Ok{};
   const Status status = co_await core_.object_scrubber.verify_object(lost);
   if (!status) co_return status.get_error().code == ErrorCode::kObjectLost ? Status(Ok{}) : status;
   // An operator's copy from a backup ends before the stub.
@@ -94,7 +115,9 @@ Task<Status> LostPartReplacer::check_object_loss(LoggedPart lost) {
 
 Task<Status> LostPartReplacer::replace_part(LoggedPart lost) {
   NodeContext& context = core_.context;
-  if (const Status status = co_await check_object_loss(lost); !status) co_return status;
+  const Epoch epoch = core_.log.get_epoch();
+  if (const Status status = co_await check_object_loss(lost); !status)
+    co_return Error{ErrorCode::kForbidden, status.get_error().message};
   if (const Status status = co_await check_other_holders(lost.blocks); !status) co_return status;
   auto loss_keys = co_await deduplicator_.read_loss_keys(lost);
   if (!loss_keys) co_return loss_keys.get_error();
@@ -108,7 +131,9 @@ Task<Status> LostPartReplacer::replace_part(LoggedPart lost) {
   if (const Status status = co_await quorum_.stage_part(proposal, context.get_time() + kStageTimeout); !status)
     co_return status;
   const auto lock = co_await core_.follower.lock_appends();
-  if (!quorum_.is_staged(proposal) || select_part() != lost) co_return Ok{};
+  if (!quorum_.is_staged(proposal) || core_.log.get_epoch() != epoch || !consent_.covers_blocks(lost.blocks) ||
+      find_target_parts(core_.log.get_state(), lost.blocks).front() != lost || !is_lost(lost))
+    co_return Ok{};
   const auto is_appended =
       co_await core_.follower.append_entry({.type = EntryType::kReplaceLostPart, .part = proposal.part});
   if (!is_appended) co_return is_appended.get_error();

@@ -200,12 +200,16 @@ Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
     offset = shift_epoch_offset(offset, settings.lineage.get_id());
   const Position position = std::max(Position(((settings.epoch.value - 1) * kPositionsPerEpoch) + offset),
                                      kept.get_state().head.position + 1);
-  append_if_valid(
-      chain, {.type = EntryType::kStartEpoch,
-              .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
-                               kept.get_state().routing.get_fence_version(),
-                               settings.allows_data_loss ? list_lost_ranges(kept) : std::vector<BlockRange>(),
-                               may_lack_deletions(), settings.unix_time_ms, may_have_unseen_log(), settings.lineage}}});
+  const auto lost_ranges = settings.allows_data_loss ? list_lost_ranges(kept) : std::vector<BlockRange>();
+  ReplicaSet witnesses;
+  for (const auto& [node, report] : reports_) {
+    if (!lost_ranges.empty() && report.run_id != 0) witnesses.push_back(node);
+  }
+  append_if_valid(chain,
+                  {.type = EntryType::kStartEpoch,
+                   .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
+                                    kept.get_state().routing.get_fence_version(), lost_ranges, may_lack_deletions(),
+                                    settings.unix_time_ms, may_have_unseen_log(), settings.lineage, witnesses}}});
   std::set<BatchKey> appended_keys;
   for (const Branch& branch : branches) {
     std::set<BatchKey> keys = appended_keys;

@@ -37,9 +37,11 @@ struct ReplicaOptions {
   // See journal/merge-replication.md.
   bool reproduces_merges = false;
   ObjectClientOptions objects;
-  // The object of an abandoned upload is deleted only after this long, because its last request may still be in
-  // transit.
+  // An object whose upload was abandoned, or repeated a request, is deleted only after this long, because a request may
+  // still be in transit.
   Duration late_write_timeout = 1min;
+  // See ClusterAnnouncer.
+  Duration announcement_interval = 10s;
 };
 
 }  // namespace wintrail

@@ -71,6 +71,7 @@ Task<Result<Checkpoint>> Replica::serve_request(NodeId /*sender*/, ReadCheckpoin
 Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogRequest request) {
   // restore-log drops a branch whose part no report has, and only a current replica reads such a file again by itself.
   if (const Status status = co_await core_.verifier.recheck_unreadable_parts(); !status) co_return status.get_error();
+  if (request.epoch > core_.log.get_epoch()) core_.witnessed_epoch = std::max(core_.witnessed_epoch, request.epoch);
   core_.log.fence_epoch(request.epoch);
   if (request.may_give_up) core_.log.hold_routing();
   if (request.epoch != Epoch(0) && !co_await core_.log.wait_for_save(context_->get_time() + kFenceSaveTimeout)) {
@@ -130,6 +131,10 @@ Task<Status> Replica::serve_request(NodeId /*sender*/, VerifyObjectRequest reque
 
 Task<Result<ListUnusedObjectsRequest::Reply>> Replica::serve_request(NodeId sender, ListUnusedObjectsRequest request) {
   return collector_.serve_list(sender, std::move(request));
+}
+
+Task<Result<AnnouncementsRequest::Reply>> Replica::serve_request(NodeId /*sender*/, AnnouncementsRequest request) {
+  return announcer_.serve_request(std::move(request));
 }
 
 Task<Result<UsageByTenant>> Replica::serve_request(NodeId /*sender*/, ShardUsageRequest request) {
@@ -222,6 +227,7 @@ TierStatus Replica::get_tier_status() const {
                     .has_failed_download = merger_.has_failed_download()};
   if (status.problem.empty()) status.problem = uploader_.get_problem();
   if (status.problem.empty()) status.problem = collector_.get_problem();
+  if (status.problem.empty()) status.problem = announcer_.get_problem();
   const UploadPolicy policy(core_);
   for (const LoggedPart& part : state.parts) {
     if (policy.is_due(part)) status.backlog_byte_count += part.summary.byte_count;

@@ -12,6 +12,7 @@
 #include "replica/removal/retention_enforcer.h"
 #include "replica/removal/row_selector.h"
 #include "replica/removal/tenant_expiry.h"
+#include "replica/tier/cluster_announcer.h"
 #include "replica/tier/uploader.h"
 #include "replica/usage/usage_reporter.h"
 
@@ -38,6 +39,7 @@ class Replica {
   Task<Status> serve_request(NodeId sender, VerifyDeletionRequest request);
   Task<Status> serve_request(NodeId sender, VerifyObjectRequest request);
   Task<Result<ListUnusedObjectsRequest::Reply>> serve_request(NodeId sender, ListUnusedObjectsRequest request);
+  Task<Result<AnnouncementsRequest::Reply>> serve_request(NodeId sender, AnnouncementsRequest request);
   Task<Result<UsageByTenant>> serve_request(NodeId sender, ShardUsageRequest request);
 
   Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows,
@@ -71,6 +73,7 @@ class Replica {
   Merger merger_;
   Uploader uploader_{core_, quorum_, merger_};
   ObjectCollector collector_{core_, quorum_};
+  ClusterAnnouncer announcer_{core_, quorum_};
   MembershipChanger membership_;
   RetentionEnforcer retention_;
   SnapshotSource snapshots_;

@@ -21,7 +21,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                        ReadCheckpointRequest, FenceLogRequest, ChangeRoutingRequest, ReadKeyFilterRequest,
                        ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest, VerifyObjectRequest,
-                       ListUnusedObjectsRequest, ShardUsageRequest>();
+                       ListUnusedObjectsRequest, AnnouncementsRequest, ShardUsageRequest>();
   serve_requests<SyncLogsRequest>(context_->network, std::bind_front(&ReplicaHost::serve_sync_logs, this));
   serve_requests<ListObjectsRequest>(context_->network, [this](NodeId /*sender*/, ListObjectsRequest request) {
     return list_objects(*context_, std::move(request.directory));

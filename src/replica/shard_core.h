@@ -93,6 +93,8 @@ struct ShardCore {
   ObjectScrubber object_scrubber{context, log};
   // A push from a sender before this position is refused: it may be a late copy of lines that have been deleted since.
   Position min_stage_position;
+  // The last epoch for which restore-log has fenced this very process.
+  Epoch witnessed_epoch;
 };
 
 }  // namespace wintrail

@@ -78,6 +78,7 @@ enum class MessageType : uint8_t {
   kListUnusedObjects = 81,
   kProbeLocation = 82,
   kListObjects = 83,
+  kAnnouncements = 84,
   // replica/usage/
   kShardUsage = 110,
 };

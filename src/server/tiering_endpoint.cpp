@@ -1,12 +1,14 @@
 #include "server/tiering_endpoint.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "common/units.h"
 #include "coordination/placement.h"
 #include "recovery/collection_consent.h"
 #include "replica/map_exchange.h"
+#include "replica/tier/cluster_announcer.h"
 #include "replica/tier/location_probe.h"
 #include "server/parameters.h"
 #include "server/responses.h"
@@ -18,6 +20,16 @@ namespace {
 // Below it, queries of the last hour may read objects.
 constexpr Duration kMinUnconfirmedAge = 2h;
 constexpr Duration kProbeTimeout = 2min;
+
+std::vector<uint64_t> parse_announcement_ids(const HttpRequest& request) {
+  std::vector<uint64_t> ids;
+  const std::string list(request.find_parameter("announcements").value_or(""));
+  for (const auto text : absl::StrSplit(list, ',', absl::SkipEmpty())) {
+    if (!absl::SimpleHexAtoi(text, &ids.emplace_back()))
+      throw_failure(ErrorCode::kBadRequest, "announcements must be the hexadecimal ids that a dry run returns");
+  }
+  return ids;
+}
 
 void check_setting(const ClusterMap& map, const TierSetting& setting) {
   if (!map.has_supported_format())
@@ -87,19 +99,23 @@ Task<HttpResponse> set_tiering(NodeEnvironment environment, HttpRequest request)
 
 Task<HttpResponse> resume_object_collection(NodeEnvironment environment, HttpRequest request) {
   const bool is_dry_run = get_boolean_parameter(request, "dry_run");
+  std::vector<uint64_t> foreign_ids;
   if (is_dry_run) {
     (co_await check_common_lineage(environment)).throw_if_error();
+    // The statement on given-up disks needs no storage. An announcement that this misses stays in force.
+    if (auto ids = co_await request_announcements(environment, {})) foreign_ids = std::move(*ids);
   } else {
     GiveUpId lineage_id;
     if (!absl::SimpleHexAtoi(std::string(request.find_parameter("lineage").value_or("")), &lineage_id.value))
       throw_failure(ErrorCode::kBadRequest, "lineage must be the hexadecimal id that a dry run returns");
-    (co_await resume_collection(environment, lineage_id)).throw_if_error();
+    (co_await resume_collection(environment, lineage_id, parse_announcement_ids(request))).throw_if_error();
     spdlog::info("obsolete objects are deleted again, in lineage {:016x}", lineage_id);
   }
   const ClusterMap& map = *environment.directory.get_map();
   co_return make_json_response({{"applied", !is_dry_run},
                                 {"lineage", fmt::format("{:016x}", get_lineage(map).get_id())},
-                                {"collection_suspended", is_collection_suspended(map)}});
+                                {"announcements", fmt::format("{:016x}", fmt::join(foreign_ids, ","))},
+                                {"collection_suspended", is_collection_suspended(map) || !foreign_ids.empty()}});
 }
 
 }  // namespace wintrail

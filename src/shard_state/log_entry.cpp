@@ -55,6 +55,8 @@ std::string_view get_entry_type_name(EntryType type) {
       return "ConfirmObjectDeletion";
     case EntryType::kFenceRecovery:
       return "FenceRecovery";
+    case EntryType::kAnnounceCluster:
+      return "AnnounceCluster";
   }
   return "Unknown";
 }

@@ -46,6 +46,7 @@ enum class EntryType : uint8_t {
   kCommitUpload = 21,
   kConfirmObjectDeletion = 22,
   kFenceRecovery = 23,
+  kAnnounceCluster = 24,
 };
 
 // Returns a name such as "CreatePart".
@@ -78,6 +79,8 @@ struct EpochStart {
   bool is_give_up = false;
   // The cluster map's. Empty before format version 4.
   Lineage lineage;
+  // With `lost_ranges`: the nodes whose replicas reported to the restore. See LossConsent.
+  ReplicaSet witnesses;
 
   // An earlier release drops the fields from `fence_version` on from the checkpoints that it sends.
   bool operator==(const EpochStart& other) const {
@@ -116,7 +119,7 @@ struct LogEntry {
   std::optional<ExpiredKeyChange> key_change;
   // Only kRenewKeys has one.
   std::optional<KeyRenewal> key_renewal;
-  // Only kBeginUpload and kConfirmObjectDeletion have one.
+  // Only kBeginUpload, kConfirmObjectDeletion and kAnnounceCluster have one.
   std::optional<TierStep> tier;
   // kCreatePart, from format version 4 on.
   ReceivedByTenant received;

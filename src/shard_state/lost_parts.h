@@ -5,7 +5,8 @@
 
 namespace wintrail {
 
-// True if `restore-log --allow-data-loss` has found all of `blocks` without a copy.
+// True if `restore-log --allow-data-loss` has ever found all of `blocks` without a copy. That authorizes nothing now;
+// see LossConsent.
 inline bool is_loss_accepted(const ShardState& state, BlockRange blocks) {
   return std::ranges::any_of(state.epoch_starts, [&](const EpochStart& start) {
     return std::ranges::any_of(start.lost_ranges, [&](BlockRange range) { return range.contains(blocks); });

@@ -58,6 +58,7 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
     case EntryType::kCommitUpload:
       return is_valid_stub(state, entry.part);
     case EntryType::kConfirmObjectDeletion:
+    case EntryType::kAnnounceCluster:
       return entry.tier.has_value();
     case EntryType::kDropRange:
       return blocks.first == state.blocks.first &&
@@ -253,6 +254,9 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       break;
     case EntryType::kFenceRecovery:
       state.quarantine_run_id = entry.quarantine_run_id;
+      break;
+    case EntryType::kAnnounceCluster:
+      apply_announcement(state.tier, encoded);
       break;
     case EntryType::kBeginUpload:
     case EntryType::kConfirmObjectDeletion:

@@ -48,7 +48,8 @@ void release_removed_objects(ShardState& state, const EncodedEntry& encoded) {
   std::vector<ObsoleteObject>& obsolete = state.tier.obsolete_objects;
   const auto release_object = [&](const LoggedPart& part) {
     if (part.remote_object)
-      obsolete.push_back({part.id, part.remote_object->address, part.blocks, encoded.point.position});
+      obsolete.push_back({part.id, part.remote_object->address, part.blocks, encoded.point.position,
+                          /*is_uncommitted=*/false, part.remote_object->is_write_final});
   };
   if (entry.type == EntryType::kMergeParts || entry.type == EntryType::kDropRange)
     std::ranges::for_each(find_target_parts(state, entry.part.blocks), release_object);
@@ -63,6 +64,13 @@ void release_removed_objects(ShardState& state, const EncodedEntry& encoded) {
       return std::ranges::count(entry.tier->deleted_ids, object.id) > 0;
     });
   }
+}
+
+void apply_announcement(TierState& tier, const EncodedEntry& encoded) {
+  const TierStep& step = *encoded.entry.tier;
+  for (const uint64_t id : step.removed_announcement_ids) std::erase(tier.announcement_ids, id);
+  std::ranges::copy(step.added_announcement_ids, std::back_inserter(tier.announcement_ids));
+  if (step.is_adoption) tier.adoption_position = encoded.point.position;
 }
 
 void update_pending_upload(ShardState& state, const EncodedEntry& encoded) {

@@ -20,4 +20,6 @@ bool is_valid_stub(const ShardState& state, const LoggedPart& stub);
 void release_removed_objects(ShardState& state, const EncodedEntry& encoded);
 void update_pending_upload(ShardState& state, const EncodedEntry& encoded);
 
+void apply_announcement(TierState& tier, const EncodedEntry& encoded);
+
 }  // namespace wintrail

@@ -28,6 +28,8 @@ struct ObsoleteObject {
   Position position;
   // Its upload was never committed, and may still be writing.
   bool is_uncommitted = false;
+  // See RemoteObject.
+  bool is_write_final = false;
 
   bool operator==(const ObsoleteObject&) const = default;
 };
@@ -36,14 +38,21 @@ struct TierState {
   std::optional<PendingUpload> pending_upload;
   // Oldest first.
   std::vector<ObsoleteObject> obsolete_objects;
+  // Only in shard 0: the cluster's own announcements, oldest first, and the last entry that has adopted those of
+  // another history. See ClusterAnnouncer.
+  std::vector<uint64_t> announcement_ids;
+  Position adoption_position;
 
   bool operator==(const TierState&) const = default;
 };
 
-// The contents of a BeginUpload or ConfirmObjectDeletion entry.
+// The contents of a BeginUpload, ConfirmObjectDeletion or AnnounceCluster entry.
 struct TierStep {
   std::optional<PendingUpload> upload;
   std::vector<PartId> deleted_ids;
+  std::vector<uint64_t> added_announcement_ids;
+  std::vector<uint64_t> removed_announcement_ids;
+  bool is_adoption = false;
 };
 
 }  // namespace wintrail

@@ -28,6 +28,8 @@ struct RemoteObject {
   uint64_t source_checksum = 0;
   // The stub has every granule with a row from this time on.
   int64_t local_time_ns = INT64_MAX;
+  // No request of its upload has failed, so none can write it again later. Only from format version 5 on.
+  bool is_write_final = false;
 
   bool operator==(const RemoteObject&) const = default;
 };

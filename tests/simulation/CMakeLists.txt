@@ -2,7 +2,7 @@ add_library(wintrail_simulation STATIC checked_cluster.cpp convergence.cpp data_
             disk_inventory.cpp fault_injector.cpp forked_histories.cpp late_retry_client.cpp log_model.cpp
             lost_growth.cpp machine_outage.cpp object_checker.cpp promise_checker.cpp quota_client.cpp
             recovery_client.cpp restored_cluster.cpp routed_client.cpp row_search_client.cpp seeded_run.cpp
-            simulated_cluster.cpp tenant_checker.cpp test_pieces.cpp)
+            simulated_cluster.cpp tenant_checker.cpp test_pieces.cpp cloned_cluster.cpp repeated_loss.cpp)
 target_link_libraries(wintrail_simulation PUBLIC wintrail_backup wintrail_ingest wintrail_recovery wintrail_test_support)
 
 add_executable(wintrail-simulator simulator_main.cpp)

@@ -5,6 +5,7 @@
 #include "common/checksum.h"
 #include "recovery/collection_consent.h"
 #include "replica/log/log_messages.h"
+#include "replica/tier/cluster_announcer.h"
 
 namespace wintrail {
 namespace {
@@ -48,6 +49,12 @@ Task<Status> restore_every_shard(RestoreConsent consent, NodeProcess& process) {
   co_return Ok{};
 }
 
+Task<Status> preview_and_resume(NodeEnvironment environment) {
+  const GiveUpId lineage_id = get_lineage(*environment.directory.get_map()).get_id();
+  const auto ids = co_await request_announcements(environment, {});
+  co_return co_await resume_collection(environment, lineage_id, ids ? *ids : std::vector<uint64_t>());
+}
+
 }  // namespace
 
 CheckedCluster::CheckedCluster(const ClusterOptions& options, bool prints_trace)
@@ -58,7 +65,7 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options, bool prints_trace)
   });
   get_bucket().on_deletion = [this](NodeId node, const std::string& name) {
     print_trace("bucket: node {} deletes {}", node, name);
-    if (is_checking_) object_checker_.check_deletion(node, name);
+    if (is_checking_ && !is_announcement(name)) object_checker_.check_deletion(node, name);
   };
   get_network().set_interceptor([this](const NetworkMessage& message) {
     if (prints_trace_) print_trace_line(describe_message(message));
@@ -295,9 +302,7 @@ Task<Status> CheckedCluster::update_map(NodeId node, std::function<void(ClusterM
 
 Task<Status> CheckedCluster::resume_collection(NodeId node) {
   print_trace("operator: runs resume-collection on node {}", node);
-  return run_on_node<Ok>(node, [](NodeProcess& process) {
-    return wintrail::resume_collection(process.get_environment(), get_lineage(*process.directory->get_map()).get_id());
-  });
+  return run_on_node<Ok>(node, [](NodeProcess& process) { return preview_and_resume(process.get_environment()); });
 }
 
 Task<Status> CheckedCluster::restore_logs(NodeId node, RestoreConsent consent) {

@@ -115,7 +115,7 @@ void ForkedHistories::run_with_empty_disk(NodeId node) {
   cluster_.start_node(node);
   cluster_.run_for(20s);
   for (const auto& [name, object] : earlier_objects) {
-    if (!cluster_.get_bucket().objects.contains(name))
+    if (!cluster_.get_bucket().objects.contains(name) && !is_announcement(name))
       cluster_.get_checker().report_violation("objects: {} is deleted although a given-up disk can return", name);
   }
   cluster_.replace_disk(node, image);

@@ -350,9 +350,10 @@ class LostPartWithDeletion : public Scenario {
   void lose_object() {
     options.tiering_age = 3s;
     start_with_deletion();
-    ASSERT_EQ(
-        std::erase_if(cluster->get_bucket().objects, [](const auto& pair) { return !pair.first.ends_with("/marker"); }),
-        1);
+    ASSERT_EQ(std::erase_if(
+                  cluster->get_bucket().objects,
+                  [](const auto& pair) { return !pair.first.ends_with("/marker") && !is_announcement(pair.first); }),
+              1);
     const PartId id = cluster->get_replica_status(kNodeA, {}, StatusDetail::kParts)->parts.at(0).id;
     for (const NodeId node : cluster->get_nodes()) cluster->find_process(node)->host->report_suspect_part({}, id);
     cluster->run_for(10s);
@@ -422,6 +423,10 @@ TEST_F(LostPartWithDeletion, PartWithUnreadableKeysIsReplacedOnlyAfterTheDedupli
   accept_loss();
   restart_nodes();
   EXPECT_FALSE(retry_batch());
+  // The restart has ended the consent.
+  accept_loss();
+  EXPECT_FALSE(retry_batch());
+  EXPECT_FALSE(read_pieces(kNodeA));
   cluster->run_for(5min);
   EXPECT_THAT(*read_pieces(kNodeA), testing::IsEmpty());
   insert_pieces(kNodeA, 1);

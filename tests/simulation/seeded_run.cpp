@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "simulation/cloned_cluster.h"
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
 #include "simulation/forked_histories.h"
@@ -13,6 +14,7 @@
 #include "simulation/machine_outage.h"
 #include "simulation/quota_client.h"
 #include "simulation/recovery_client.h"
+#include "simulation/repeated_loss.h"
 #include "simulation/restored_cluster.h"
 #include "simulation/routed_client.h"
 #include "simulation/row_search_client.h"
@@ -84,6 +86,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
     options.tiering_age = tier_random.draw_element<Duration>({200ms, 2s, 8s});
     replica.late_write_timeout = tier_random.draw_element<Duration>({0s, 5s});
     replica.objects.cache_bytes = tier_random.draw_element({0, 1 << 20});
+    replica.announcement_interval = tier_random.draw_element<Duration>({1s, 4s});
   }
   if (SeededRandom tenant_random(options.seed + 2); tenant_random.draw_bool(0.3)) {
     options.tenant_retentions["red"] = draw_tenant_retention(tenant_random);
@@ -320,6 +323,10 @@ class SeededRun {
       LostGrowth(cluster_, injector_, random_.draw_bits()).run_round();
     } else if (cluster_.get_options().replica.retention >= 1h && random_.draw_bool(0.3)) {
       RestoredCluster(cluster_, injector_, random_.draw_bits()).run_round();
+    } else if (random_.draw_bool(0.3)) {
+      RepeatedLoss(cluster_, injector_, random_.draw_bits()).run_round();
+    } else if (is_tiered() && random_.draw_bool(0.3)) {
+      run_cloned_cluster_round(cluster_, injector_, random_.draw_bits());
     }
   }
 

@@ -1,6 +1,7 @@
 // Interleavings of uploads and collection. The ObjectChecker judges every commit and deletion besides.
 #include <gmock/gmock.h>
 
+#include "coordination/map_ancestry.h"
 #include "recovery/collection_consent.h"
 #include "replica/read/backup_source.h"
 #include "simulation/scenario.h"
@@ -17,11 +18,11 @@ class Tier : public Scenario {
     options.replica.late_write_timeout = 2s;
   }
 
-  // Without the marker.
+  // Without the marker and the announcements.
   std::vector<std::string> list_objects() {
     std::vector<std::string> names;
     for (const auto& [name, object] : cluster->get_bucket().objects) {
-      if (!name.ends_with("/marker")) names.push_back(name);
+      if (!name.ends_with("/marker") && !is_announcement(name)) names.push_back(name);
     }
     return names;
   }
@@ -431,6 +432,71 @@ TEST_F(Tier, ObjectOfARepeatedWriteOutlastsTheFirstRequest) {
   cluster->run_for(25s);
   wait_until([&] { return !get_status(kNodeA).has_pending_deletion; });
   EXPECT_TRUE(list_objects().empty());
+}
+
+TEST_F(Tier, ObjectOfARepeatedWriteOutlastsTheFirstRequestAfterARestart) {
+  options.replica.late_write_timeout = 60s;
+  options.replica.announcement_interval = 2s;
+  start_cluster();
+  cluster->get_bucket().faults.first_write_delay = 45s;
+  insert_pieces(kNodeA, 1);
+  wait_until_tiered();
+  cluster->get_bucket().faults = {};
+  restart_node(kNodeA);
+  cluster->run_for(5s);
+  delete_first_piece();
+  cluster->run_for(50s);
+  wait_until([&] { return !get_status(kNodeA).has_pending_deletion; });
+  EXPECT_TRUE(list_objects().empty());
+}
+
+TEST_F(Tier, CollectionKeepsItsProgressThroughRefusals) {
+  options.replica.merge_policy.max_part_bytes = 1;
+  start_cluster();
+  insert_pieces(kNodeA, 70);
+  wait_until([&] { return get_status(kNodeA).tier.remote_part_count == 70; }, 5min);
+  cluster->get_bucket().faults.refusal_probability = 0.2;
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(
+      kNodeA, [](ClusterMap& map) { map.assign_retention_setting({get_next_retention_version(map), 1s}); })));
+  cluster->disable_checks();
+  wait_until([&] { return list_objects().empty(); }, 2min);
+}
+
+TEST_F(Tier, AnotherClustersAnnouncementStopsTheCollectionUntilItIsAdopted) {
+  start_with_one_object();
+  const auto announce_other_cluster = [&](int id) {
+    const std::string directory = first_object.substr(0, first_object.find('/'));
+    cluster->get_bucket().objects[fmt::format("{}/announcements/{:016x}", directory, id)] = {"text"};
+  };
+  announce_other_cluster(1);
+  delete_first_piece();
+  cluster->run_for(2min);
+  EXPECT_TRUE(has_first_object());
+  EXPECT_THAT(get_status(kNodeA).tier.problem, HasSubstr("a copy of this cluster"));
+  // It is still running.
+  ASSERT_TRUE(cluster->run_call(cluster->resume_collection(kNodeB)));
+  cluster->run_for(2 * options.replica.announcement_interval);
+  announce_other_cluster(2);
+  cluster->run_for(2min);
+  EXPECT_TRUE(has_first_object());
+  ASSERT_TRUE(cluster->run_call(cluster->resume_collection(kNodeB)));
+  wait_until([&] { return !has_first_object() && get_status(kNodeA).tier.problem.empty(); });
+  EXPECT_EQ(cluster->get_bucket().objects.size(), list_objects().size() + 2);
+}
+
+TEST_F(Tier, OwnAnnouncementsAreRecognisedThroughLateWritesAndAnOutageOfWrites) {
+  options.replica.announcement_interval = 1s;
+  start_with_one_object();
+  cluster->get_bucket().faults.first_write_delay = 20s;
+  cluster->run_for(30s);
+  cluster->get_bucket().faults = {.lost_reply_probability = 1, .max_effect_delay = 10s};
+  cluster->run_for(3min);
+  cluster->get_bucket().faults = {};
+  cluster->replace_disk(kNodeA);
+  cluster->start_node(kNodeA);
+  expect_convergence();
+  delete_first_piece();
+  wait_until([&] { return !has_first_object(); });
 }
 
 TEST_F(Tier, OldDiskReadsNoStubWhoseObjectIsGone) {

@@ -26,6 +26,9 @@ struct BucketFaults {
   std::optional<Duration> first_write_delay;
 };
 
+// Unlike the objects of parts, these come and go while the cluster runs.
+inline bool is_announcement(std::string_view name) { return name.find("/announcements/") != std::string_view::npos; }
+
 class SimulatedBucket {
  public:
   struct Object {

@@ -414,10 +414,9 @@ Task<Result<std::vector<BlockKeys>>> Deduplicator::salvage_keys(BlockRange range
       }
     }
     // A copy may yet return, and any batch may be a retry of one in it. The window itself advances only with appends,
-    // so the clocks end the wait. The consent to the part's loss is none to the return of its deleted lines.
-    const ShardState& state = core_.log.get_state();
+    // so the clocks end the wait. So does the part's replacement, after which a returning copy is compared by its keys.
     const Duration remaining_time = get_remaining_key_time(part);
-    if (remaining_time > 0s && (!is_loss_accepted(state, part.blocks) || may_have_deleted_lines(state, part))) {
+    if (remaining_time > 0s) {
       co_return make_error(ErrorCode::kNotEnoughReplicas,
                            "no replica holds the batch keys of blocks {} to {} of shard {}, so it cannot recognise "
                            "retries until a copy returns or {} s have passed",

@@ -1,5 +1,7 @@
 #include "replica/parts/part_set.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -374,8 +376,19 @@ bool PartSet::remove_older_version(const LoggedPart& part) {
   return true;
 }
 
+bool PartSet::is_dispensable(const LoggedPart& part) const {
+  if (part.blocks.last < log_.get_state().blocks.first) return true;
+  const std::vector<VisiblePart> cover = find_cover(part.blocks);
+  return cover.size() == 1 && cover[0].part.id != part.id && cover[0].part.blocks.contains(part.blocks);
+}
+
 PartSet::HeldParts::iterator PartSet::delete_part(HeldParts::iterator held) {
   const auto& [part, file] = held->second;
+  if (!is_dispensable(part)) {
+    spdlog::error("shard {}: keeps part {}, which has neither expired nor a held successor", log_.get_shard(),
+                  format_part_name(part));
+    return std::next(held);
+  }
   const auto needs_part = [id = part.id](const AbandonedDeletions& abandoned) {
     return std::ranges::count(abandoned.parts, id, &LoggedPart::id) > 0;
   };

@@ -148,6 +148,8 @@ class PartSet : public LogObserver {
   void update_needed_masks();
   // Returns false if a held part with the same blocks is no older than `part`.
   bool remove_older_version(const LoggedPart& part);
+  // Holds by construction for each part that is deleted. A deletion cannot be undone, so it is checked again.
+  bool is_dispensable(const LoggedPart& part) const;
   HeldParts::iterator delete_part(HeldParts::iterator held);
   void remove_covered_parts(const Cleanup& cleanup);
   void remove_unlogged_parts(bool has_matched_store, Position gc_position);

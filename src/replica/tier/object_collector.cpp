@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "coordination/placement.h"
+#include "replica/tier/cluster_announcer.h"
 #include "replica/tier/object_work.h"
 #include "shard_state/log_report.h"
 #include "tier/object_client.h"
@@ -11,6 +12,8 @@ namespace wintrail {
 namespace {
 
 constexpr size_t kMaxBatchCount = 64;
+// That many mean an outage, in which each further request may take its whole timeout.
+constexpr size_t kMaxConsecutiveFailureCount = 3;
 constexpr Duration kRetryDelay = 3s;
 // Each replica waits this much longer than the one before it, whose credentials may be bad.
 constexpr Duration kTakeoverDelay = 10s;
@@ -23,13 +26,18 @@ ObjectAddress get_directory(const ObjectAddress& object) {
   return {object.location, object.name.substr(0, object.name.rfind('/'))};
 }
 
-// Those of the target parts, the pending upload and the obsolete objects.
-std::set<ObjectAddress> list_logged_objects(const ShardState& state) {
+// Those of the target parts and the pending upload.
+std::set<ObjectAddress> list_needed_objects(const ShardState& state) {
   std::set<ObjectAddress> addresses;
   for (const LoggedPart& part : state.parts) {
     if (part.remote_object) addresses.insert(part.remote_object->address);
   }
   if (state.tier.pending_upload) addresses.insert(state.tier.pending_upload->address);
+  return addresses;
+}
+
+std::set<ObjectAddress> list_logged_objects(const ShardState& state) {
+  std::set<ObjectAddress> addresses = list_needed_objects(state);
   for (const ObsoleteObject& object : state.tier.obsolete_objects) addresses.insert(object.address);
   return addresses;
 }
@@ -91,14 +99,23 @@ Task<> ObjectCollector::collect_objects() {
     }
     const TimePoint report_time = obsolete_times_.at(objects.front().id) + kMaxUnreportedWait;
     Status status = co_await keep_unused_objects(objects);
+    bool has_other_cluster = false;
+    if (status && !objects.empty()) {
+      status = co_await check_sole_cluster(context);
+      has_other_cluster = !status && status.get_error().code == ErrorCode::kConflict;
+    }
     const bool is_deleting = status && !objects.empty();
     if (is_deleting) {
+      // Objects that the storage refuses to delete must not keep the others out of the batch.
+      std::ranges::rotate(objects,
+                          objects.begin() + static_cast<ptrdiff_t>(context.runtime.draw_random() % objects.size()));
       objects.resize(std::min(objects.size(), kMaxBatchCount));
       status = co_await delete_objects(std::move(objects));
     }
     wait_reason_ = status ? "" : fmt::format("cannot delete an obsolete object: {}", status.get_error().message);
-    const bool needs_operator =
-        is_deleting || is_collection_suspended(*context.directory.get_map()) || context.get_time() >= report_time;
+    const bool needs_operator = is_deleting || has_other_cluster ||
+                                is_collection_suspended(*context.directory.get_map()) ||
+                                context.get_time() >= report_time;
     set_problem(needs_operator ? wait_reason_ : "");
     if (!is_deleting || !status) co_await sleep_for(context.runtime, kRetryDelay);
   }
@@ -119,7 +136,7 @@ std::vector<ObsoleteObject> ObjectCollector::list_due_objects() {
     const TimePoint time = obsolete_times_[object.id] =
         known_times.contains(object.id) ? known_times.at(object.id) : now;
     // A write that arrives after the deletion leaves an object that no log names.
-    const Duration write_timeout = object.is_uncommitted ? core_.context.options.late_write_timeout : 0s;
+    const Duration write_timeout = object.is_write_final ? 0s : core_.context.options.late_write_timeout;
     if (now >= time + write_timeout + (static_cast<int>(rank) * kTakeoverDelay)) objects.push_back(object);
   }
   return objects;
@@ -164,23 +181,38 @@ Task<Status> ObjectCollector::keep_unused_objects(std::vector<ObsoleteObject>& o
 Task<Status> ObjectCollector::delete_objects(std::vector<ObsoleteObject> objects) {
   NodeContext& context = core_.context;
   const std::string own_prefix = fmt::format("{:016x}-", context.directory.get_map()->cluster_id);
-  const auto ids = co_await run_object_work(context.runtime, [client = context.objects, objects, own_prefix] {
-    std::vector<PartId> deleted_ids;
+  const ShardState& state = core_.log.get_state();
+  const std::set<ObjectAddress> needed = list_needed_objects(state);
+  for (const ObsoleteObject& object : objects) {
+    if (needed.contains(object.address))
+      co_return make_error(ErrorCode::kInternal, "the log still names the obsolete object {}", object.address.name);
+  }
+  const auto outcome = co_await run_object_work(context.runtime, [client = context.objects, objects, own_prefix] {
+    std::pair<std::vector<PartId>, Status> result{{}, Ok{}};
+    auto& [deleted_ids, last_failure] = result;
     std::optional<ObjectAddress> checked_directory;
-    for (const auto& [id, address, blocks, position, is_uncommitted] : objects) {
-      deleted_ids.push_back(id);
-      // Another cluster may need its own objects, however this log has come to name them.
-      if (!address.name.starts_with(own_prefix)) continue;
-      if (std::exchange(checked_directory, get_directory(address)) != get_directory(address))
-        client->check_marker(address);
-      client->remove_object(address, is_uncommitted);
+    size_t failure_count = 0;
+    for (const ObsoleteObject& object : objects) {
+      const Status status = capture_failure([&] {
+        // Another cluster may need its own objects, however this log has come to name them.
+        if (!object.address.name.starts_with(own_prefix)) return;
+        if (checked_directory != get_directory(object.address)) client->check_marker(object.address);
+        checked_directory = get_directory(object.address);
+        client->remove_object(object.address, object.is_uncommitted);
+      });
+      if (status) deleted_ids.push_back(object.id);
+      if (!status) last_failure = status;
+      failure_count = status ? 0 : failure_count + 1;
+      if (failure_count == kMaxConsecutiveFailureCount) break;
     }
-    return deleted_ids;
+    return result;
   });
-  if (!ids) co_return ids.get_error();
-  (void)co_await quorum_.propose_entry(core_.log.get_state().head,
-                                       {.type = EntryType::kConfirmObjectDeletion, .tier = {{.deleted_ids = *ids}}});
-  co_return Ok{};
+  if (!outcome) co_return outcome.get_error();
+  if (!outcome->first.empty()) {
+    (void)co_await quorum_.propose_entry(
+        state.head, {.type = EntryType::kConfirmObjectDeletion, .tier = {{.deleted_ids = outcome->first}}});
+  }
+  co_return outcome->second;
 }
 
 Task<Status> ObjectCollector::verify_absence(Position deletion_position, Position rewrite_position) {

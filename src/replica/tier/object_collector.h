@@ -1,10 +1,12 @@
-// Deletes a shard's obsolete objects. It is the only code that deletes an object, and it takes their names from the log
-// alone. A replica deletes one once no disk that can return may name it. For that, the operator must have accounted for
-// the given-up disks, and every storage node must have answered that it has no replica of the shard, or that:
+// Deletes a shard's obsolete objects. It is the only code that deletes a part's object, and it takes the names from the
+// log alone. A replica deletes one once no disk that can return may name it. For that, the operator must have accounted
+// for the given-up disks, and every storage node must have answered that it has no replica of the shard, or that:
 //
 // - its fsynced log, on this chain, calls the object obsolete, so that no restore-log can name the object again;
 // - it has no file of the object's stub, which every query, backup, upload and abandoned branch would keep;
 // - it misses no target part of the object's blocks.
+//
+// No copy of the cluster may have used the storage either; see ClusterAnnouncer.
 //
 // Two replicas that collect at once repeat requests, and nothing else. Both sides are here.
 #pragma once

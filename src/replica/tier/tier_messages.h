@@ -29,6 +29,19 @@ struct ListUnusedObjectsRequest {
   GiveUpId lineage_id;
 };
 
+// For a replica of shard 0. The reply has the ids of the announcements that its log does not know; see
+// ClusterAnnouncer.
+struct AnnouncementsRequest {
+  static constexpr MessageType kType = MessageType::kAnnouncements;
+  using Reply = std::vector<uint64_t>;
+
+  ShardId shard;
+  // Instead of an empty reply, the request fails until another cluster has had the time to announce itself.
+  bool precedes_deletion = false;
+  // The operator's statement that no cluster behind these can need an object. The receiver logs them as its own.
+  std::vector<uint64_t> adopted_ids;
+};
+
 // For a sender whose own listing has failed.
 struct ListObjectsRequest {
   static constexpr MessageType kType = MessageType::kListObjects;

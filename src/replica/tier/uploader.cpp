@@ -113,16 +113,8 @@ Task<Status> Uploader::upload_part(VisiblePart source, PendingUpload upload) {
     if (stub.get_error().code != ErrorCode::kObjectUnavailable) core_.verifier.report_suspect_part(upload.source_id);
     co_return stub.get_error();
   }
-  if (stub->may_be_written_again) tasks_.spawn_task(pin_stub(writer->get_final_file()));
-  if (const Status status = co_await verify_at_peer(*stub->part.remote_object); !status) co_return status;
-  co_return co_await merger_.commit_result(stub->part, writer->get_final_file(), generation);
-}
-
-// No object is deleted while its stub exists. A write that arrives after the deletion would leave one that no log
-// names.
-Task<> Uploader::pin_stub(std::shared_ptr<const OwnedFile> file) {
-  co_await sleep_for(core_.context.runtime, core_.context.options.late_write_timeout);
-  file.reset();
+  if (const Status status = co_await verify_at_peer(*stub->remote_object); !status) co_return status;
+  co_return co_await merger_.commit_result(*stub, writer->get_final_file(), generation);
 }
 
 Task<Status> Uploader::begin_upload(PendingUpload upload) {
@@ -136,26 +128,29 @@ Task<Status> Uploader::begin_upload(PendingUpload upload) {
   co_return co_await quorum_.confirm_blocks({}, context.get_time() + kConfirmTimeout);
 }
 
-Task<Result<Uploader::WrittenStub>> Uploader::write_object(VisiblePart source, PendingUpload upload,
-                                                           std::shared_ptr<PartFileWriter> writer) {
+Task<Result<LoggedPart>> Uploader::write_object(VisiblePart source, PendingUpload upload,
+                                                std::shared_ptr<PartFileWriter> writer) {
   NodeContext& context = core_.context;
   const auto is_pending = [&] { return core_.log.get_state().tier.pending_upload == upload; };
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel_write = [&] { *is_cancelled = true; };
-  TaskGroup<Result<WrittenStub>> write(context.runtime);
+  TaskGroup<Result<LoggedPart>> write(context.runtime);
   if (is_pending()) {
     const StubOptions options = select_stub_options(core_.log.get_state(), source.part, context.options,
                                                     core_.log.get_time_bounds().min_time_ns);
+    const bool has_newest_format = context.directory.get_map()->has_newest_format();
     write.spawn_task(
         run_object_work(context.runtime, [=, &file_system = context.file_system, client = context.objects] {
           const auto input = source.make_input(file_system);
           ObjectPlan plan = plan_object(*input, source.part.summary, options, *is_cancelled);
           plan.object.address = upload.address;
-          const LoggedPart stub = describe_stub_part(source.part, upload.id, plan.object, plan.stub.get_view());
+          LoggedPart stub = describe_stub_part(source.part, upload.id, plan.object, plan.stub.get_view());
           writer->append_bytes(plan.stub.get_view());
           writer->commit_file(stub.summary);
           const ChunkSource chunks = make_object_source(*input, plan, *is_cancelled);
-          return WrittenStub{stub, client->write_object(upload.address, plan.object.byte_count, chunks)};
+          const bool has_failed_request = client->write_object(upload.address, plan.object.byte_count, chunks);
+          stub.remote_object->is_write_final = has_newest_format && !has_failed_request;
+          return stub;
         }));
   }
   while (is_pending()) {

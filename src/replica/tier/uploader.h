@@ -26,19 +26,13 @@ class Uploader {
   const std::string& get_problem() const { return problem_; }
 
  private:
-  struct WrittenStub {
-    LoggedPart part;
-    bool may_be_written_again = false;
-  };
-
   Task<> upload_parts();
   std::optional<VisiblePart> select_source() const;
   Task<bool> check_upload_ownership();
   Task<Status> upload_part(VisiblePart source, PendingUpload upload);
   Task<Status> begin_upload(PendingUpload upload);
-  Task<Result<WrittenStub>> write_object(VisiblePart source, PendingUpload upload,
-                                         std::shared_ptr<PartFileWriter> writer);
-  Task<> pin_stub(std::shared_ptr<const OwnedFile> file);
+  Task<Result<LoggedPart>> write_object(VisiblePart source, PendingUpload upload,
+                                        std::shared_ptr<PartFileWriter> writer);
   Task<Status> verify_at_peer(RemoteObject object);
 
   ShardCore& core_;
