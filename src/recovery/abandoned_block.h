@@ -40,6 +40,8 @@ struct AppendBlockRequest {
   // ClusterMap::quarantine_run_count.
   bool has_recovered_row = false;
   uint64_t quarantine_run_count = 0;
+  // See AbandonedPart.
+  DeletionPoint last_applied_deletion;
 };
 
 // Returns a request for each of `blocks`, with its rows, keys, origins and insert time.

@@ -23,9 +23,15 @@ constexpr uint64_t kRowsPerPass = 200'000;
 // The deletions that the log may have run without the block. Their filters are not stored.
 std::vector<DeletionRequest> list_later_deletions(const ShardLog& log, const AppendBlockRequest& request) {
   const Position epoch_start((log.get_epoch().value - 1) * kPositionsPerEpoch);
+  const std::vector<LoggedDeletion>& logged = log.get_state().deletion_log.deletions;
+  const DeletionPoint& applied = request.last_applied_deletion;
+  // Otherwise this log is not the one with which the sender has compared its own.
+  const bool has_applied_deletion = std::ranges::any_of(logged, [&](const LoggedDeletion& deletion) {
+    return deletion.request.id == applied.request_id && deletion.position == applied.position;
+  });
   std::vector<DeletionRequest> deletions;
-  for (const LoggedDeletion& deletion : log.get_state().deletion_log.deletions) {
-    if (deletion.position >= epoch_start || deletion.request.creation_time_ns >= request.insert_time_ns)
+  for (const LoggedDeletion& deletion : logged) {
+    if (deletion.position >= epoch_start || !has_applied_deletion || deletion.position > applied.position)
       deletions.push_back(deletion.request);
   }
   return deletions;
@@ -223,7 +229,7 @@ Task<Status> BranchRecovery::recover_part(AbandonedPart abandoned) {
   const LoggedPart& part = abandoned.part;
   BranchPoint& point = abandoned.branch_point;
   if (part.blocks.last < core_.log.get_state().blocks.first && core_.log.knows_peer_clock() &&
-      has_expired(part.max_insert_time_ns, core_.log.get_latest_retention())) {
+      has_passed_retention(part.max_insert_time_ns, core_.log.get_latest_retention())) {
     branches_.record_recovery(part.blocks.last);
     co_return Ok{};
   }
@@ -296,12 +302,22 @@ Task<Status> BranchRecovery::handle_read_error(VisiblePart held, Error error) {
 }
 
 // A later and longer `branch_retention` is about to apply again; see RetentionEnforcer::restore_longer_setting.
-bool BranchRecovery::has_expired(int64_t insert_time_ns, RetentionSetting branch_retention) const {
+Duration BranchRecovery::get_block_retention(const RetentionSetting& branch_retention) const {
   const RetentionSetting setting = core_.get_retention();
-  const Duration retention =
-      std::max(setting.get_longest_duration(), combine_settings(setting, branch_retention).get_longest_duration());
-  return setting.duration > 0s && !core_.context.directory.get_map()->is_expiry_suspended &&
-         core_.log.get_time_bounds().min_time_ns - insert_time_ns > retention.count();
+  return std::max(setting.get_longest_duration(), combine_settings(setting, branch_retention).get_longest_duration());
+}
+
+bool BranchRecovery::has_passed_retention(int64_t insert_time_ns, const RetentionSetting& branch_retention) const {
+  return core_.get_retention().duration > 0s && !core_.context.directory.get_map()->is_expiry_suspended &&
+         core_.log.get_time_bounds().min_time_ns - insert_time_ns > get_block_retention(branch_retention).count();
+}
+
+// No monotonic clock ran while the block's holder was down. But the block is older than the restore that abandoned it,
+// which the kept log has timed.
+bool BranchRecovery::has_expired(const AppendBlockRequest& request) const {
+  const AgeSample aged = core_.log.find_aged_sample(get_block_retention(request.retention));
+  return aged.position.value >= std::max<uint64_t>(request.branch_epoch.value, 1) * kPositionsPerEpoch &&
+         has_passed_retention(request.insert_time_ns, request.retention);
 }
 
 void BranchRecovery::describe_block(AppendBlockRequest& request, BlockNumber block,
@@ -312,6 +328,7 @@ void BranchRecovery::describe_block(AppendBlockRequest& request, BlockNumber blo
   request.retention = core_.log.get_latest_retention();
   request.branch_epoch = abandoned.branch_end.epoch;
   request.branch_point = {point.last_block};
+  request.last_applied_deletion = abandoned.last_applied_deletion;
   // A lost part holds no retry, but any later block may, even a common one.
   const LoggedPart* const lost = find_lost_part(core_.log.get_state(), block);
   if (lost != nullptr && lost->blocks.first <= point.last_block + 1) request.branch_point = {lost->blocks.last};
@@ -454,7 +471,7 @@ Task<Result<bool>> BranchRecovery::append_block(AppendBlockRequest request) {
       if (status) continue;
     }
     if (!status) co_return status.get_error();
-    if (has_expired(request.insert_time_ns, request.retention)) co_return true;
+    if (has_expired(request)) co_return true;
     if (awaits_replacement(core_)) break;
 
     StoredKeys stored;

@@ -59,7 +59,10 @@ class BranchRecovery {
   // Ends the recovery of a file that is damaged or gone. Yields any other error, and defers the part after a disk
   // failure.
   Task<Status> handle_read_error(VisiblePart held, Error error);
-  bool has_expired(int64_t insert_time_ns, RetentionSetting branch_retention) const;
+  Duration get_block_retention(const RetentionSetting& branch_retention) const;
+  // By wall clocks, which do not suffice to discard a block.
+  bool has_passed_retention(int64_t insert_time_ns, const RetentionSetting& branch_retention) const;
+  bool has_expired(const AppendBlockRequest& request) const;
   void describe_block(AppendBlockRequest& request, BlockNumber block, const AbandonedPart& abandoned) const;
   Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part, KeySearch& search);
   Task<Result<RoutingVersion>> select_fence_version(SharedBytes rows, RoutingVersion block_version);

@@ -110,7 +110,9 @@ Task<Result<KeyFilter>> Replica::serve_request(NodeId /*sender*/, ReadKeyFilterR
 }
 
 Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaStatusRequest request) {
-  co_return get_status(request.detail);
+  ReplicaStatus status = get_status(request.detail);
+  if (request.reads_block_ages) status.block_ages = core_.log.get_block_ages();
+  co_return status;
 }
 
 Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/, InsertShardRequest request) {
@@ -168,6 +170,8 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.routing = state.routing.get_progress();
   status.confirmed_routing = state.routing.confirmed;
   status.confirmed_retention = retention_.get_confirmed_setting();
+  status.head = state.head;
+  status.retention_version = state.retention.version;
   status.branch_problem = log.get_branches().describe_unreadable_part();
   status.awaited_nodes = core_.start_verifier.get_awaited_nodes();
   for (const LoggedPart& part : state.parts) {

@@ -6,6 +6,7 @@
 
 #include "common/step_times.h"
 #include "rpc/network.h"
+#include "shard_state/log_entry.h"
 #include "shard_state/logged_part.h"
 #include "shard_state/retention_policy.h"
 #include "shard_state/retention_setting.h"
@@ -91,6 +92,10 @@ struct ReplicaStatus {
   // See get_voters. Release 0.3.0 names none.
   ReplicaSet voters;
   TierStatus tier;
+  // Of its log. An earlier release sends none of these.
+  ChainPoint head;
+  uint64_t retention_version = 0;
+  AgeSamples block_ages;  // Only with ReplicaStatusRequest::reads_block_ages.
 };
 
 inline bool is_disk_error(const Error& error) {
@@ -107,6 +112,7 @@ struct ReplicaStatusRequest {
   StatusDetail detail = StatusDetail::kSummary;
   // Without it, a node of release 0.3.0 names no replicas while the shard has a lost part.
   bool reads_lost_parts = false;
+  bool reads_block_ages = false;
 };
 
 enum class TransferPurpose : uint8_t { kStage, kCatchUp, kMerge, kClone, kBackup };  // In descending priority.

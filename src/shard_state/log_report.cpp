@@ -1,6 +1,7 @@
 #include "shard_state/log_report.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 namespace wintrail {
@@ -10,6 +11,35 @@ namespace {
 bool is_give_up(const EpochStart& start) { return start.is_give_up || start.has_unknown_deletions; }
 
 }  // namespace
+
+DeletionPoint find_last_shared_deletion(const ShardState& branch, const ShardState& kept, BlockRange blocks) {
+  // A deletion after the loss of a part has not seen its rows.
+  Position loss_position(UINT64_MAX);
+  const auto overlaps_blocks = std::bind_front(&BlockRange::overlaps, blocks);
+  for (const ShardState* const state : {&branch, &kept}) {
+    const auto start = std::ranges::find_if(state->epoch_starts, [&](const EpochStart& candidate) {
+      return std::ranges::any_of(candidate.lost_ranges, overlaps_blocks);
+    });
+    if (start != state->epoch_starts.end()) {
+      loss_position = std::min(loss_position, start->position);
+    } else if (std::ranges::any_of(state->lost_parts, overlaps_blocks, &LoggedPart::blocks)) {
+      return {};
+    }
+  }
+  const auto index_deletions = [](const ShardState& state) {
+    std::map<Position, const LoggedDeletion*> deletions;
+    for (const LoggedDeletion& deletion : state.deletion_log.deletions) deletions[deletion.position] = &deletion;
+    return deletions;
+  };
+  const auto branch_deletions = index_deletions(branch);
+  DeletionPoint point;
+  for (const auto& [position, deletion] : index_deletions(kept)) {
+    const auto shared = branch_deletions.find(position);
+    if (position >= loss_position || shared == branch_deletions.end() || *shared->second != *deletion) break;
+    point = {deletion->request.id, position};
+  }
+  return point;
+}
 
 std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept) {
   const ShardState& state = chain.get_state();

@@ -51,6 +51,15 @@ struct BranchPoint {
   bool is_lower_bound = false;
 };
 
+// Identifies the latest entry of a LoggedDeletion. The default value is before all deletions.
+struct DeletionPoint {
+  uint64_t request_id = 0;
+  Position position;
+};
+
+// Returns the last deletion of `kept` up to which `branch` has run the same deletions on `blocks`.
+DeletionPoint find_last_shared_deletion(const ShardState& branch, const ShardState& kept, BlockRange blocks);
+
 // Returns std::nullopt if `kept` contains every block of `chain`.
 std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept);
 

@@ -19,6 +19,24 @@ std::span<const LoggedPart> select_expired_parts(std::span<const LoggedPart> par
   return parts.first(expired_count);
 }
 
+std::span<const LoggedPart> select_proven_parts(std::span<const LoggedPart> parts, Duration retention,
+                                                ExpiryEvidence evidence, BlockNumber last_measured_block) {
+  const auto end = std::ranges::partition_point(
+      parts, [&](const LoggedPart& part) { return part.blocks.last <= last_measured_block; });
+  parts = {parts.begin(), end};
+  const std::span<const LoggedPart> expired = select_expired_parts(parts, retention, evidence);
+  const int64_t later_time_ns = std::max(evidence.own_time_ns, evidence.peer_time_ns);
+  return {parts.begin(), std::find_if(parts.begin() + std::ssize(expired), parts.end(), [&](const LoggedPart& part) {
+            return part.max_insert_time_ns <= later_time_ns;
+          })};
+}
+
+std::span<const LoggedPart> preview_expired_parts(std::span<const LoggedPart> parts, Duration retention,
+                                                  int64_t unix_time_ns, const AgeSamples& ages) {
+  const BlockNumber last_aged_block = BlockAges(ages, {}).find_aged_sample(retention, {}).last_block;
+  return select_expired_parts(parts, retention, {unix_time_ns, unix_time_ns, last_aged_block});
+}
+
 PartTotals& PartTotals::operator+=(const PartTotals& other) {
   part_count += other.part_count;
   row_count += other.row_count;

@@ -28,10 +28,20 @@ void move_if_allowed(ClusterMap& map, ReplicaMove move) {
   }
 }
 
+// When all clocks jump, only the window of blocks keeps batch keys; see
+// WrongClocks.RetryIsRecognisedAfterAJumpOfAllClocks.
+bool may_share_clocks(const ClusterOptions& options) {
+  return options.replica.deduplication_blocks == ReplicaOptions().deduplication_blocks;
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
-    : cluster_(cluster), random_(seed), wrong_clock_node_(draw_node()), disk_images_(cluster.get_nodes().size()) {
+    : cluster_(cluster),
+      random_(seed),
+      wrong_clock_node_(draw_node()),
+      are_clocks_shared_(may_share_clocks(cluster.get_options()) && SeededRandom(seed + 1).draw_bool(0.4)),
+      disk_images_(cluster.get_nodes().size()) {
   const double share = random_.draw_element({0.15, 0.3, 0.6, 1.0});
   for (const FaultKind& kind : std::initializer_list<FaultKind>{
            {"degrade network", &FaultInjector::degrade_network},
@@ -254,6 +264,7 @@ void FaultInjector::cut_all_power() {
     cluster_.cut_power(node);
     start_node_later(node);
   }
+  if (are_clocks_shared_ && random_.draw_bool(0.5)) jump_clock();
 }
 
 void FaultInjector::pause_node() {
@@ -264,7 +275,11 @@ void FaultInjector::pause_node() {
 
 void FaultInjector::jump_clock() {
   const auto max_jump = random_.draw_element<Duration>({10s, 2h, std::chrono::days(60)});
-  cluster_.set_wall_clock_offset(wrong_clock_node_, random_.draw_duration(0s, 2 * max_jump) - max_jump);
+  const Duration offset = random_.draw_duration(0s, 2 * max_jump) - max_jump;
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (are_clocks_shared_ || node == wrong_clock_node_) cluster_.set_wall_clock_offset(node, offset);
+  }
+  if (are_clocks_shared_) cluster_.count_event("jump of all clocks");
 }
 
 void FaultInjector::delay_work() {

@@ -107,6 +107,8 @@ class FaultInjector {
   SeededRandom random_;
   std::vector<FaultKind> kinds_;
   NodeId wrong_clock_node_;
+  // All machines have one time source, which is also wrong when they boot.
+  bool are_clocks_shared_;
 
   RoundLoss loss_ = RoundLoss::kNone;
   NodeId lost_node_;

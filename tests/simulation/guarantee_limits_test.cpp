@@ -104,8 +104,7 @@ TEST_F(GuaranteeLimits, LineOutlivesTwoFastClocks) {
   ASSERT_EQ(count_copies(), 1);
   cluster->set_wall_clock_offset(kNodeB, 48h);
   cluster->run_for(60s);
-  const size_t copy_count = count_copies();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(copy_count, 1), "copy_count");
+  EXPECT_EQ(count_copies(), 1);
 }
 
 // A disk that ignores fdatasync returns from a power cut with an older state.

@@ -38,7 +38,7 @@ void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardStat
     for (const LoggedPart& copy : parts.list_copies(log_.get_state().blocks)) {
       if (copy.blocks.last <= point->last_block || std::ranges::count(kept.parts, copy.id, &LoggedPart::id) > 0)
         continue;
-      abandon_part(copy, *point, count_deleted_rows(log_.get_state(), copy.blocks));
+      abandon_part(copy, kept, *point, count_deleted_rows(log_.get_state(), copy.blocks));
     }
   }
   const BlockNumber last_common_block = point ? point->last_block : log_.get_state().blocks.last;
@@ -46,7 +46,7 @@ void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardStat
     const BlockRange blocks{lost.blocks.first, std::min(lost.blocks.last, last_common_block)};
     if (std::ranges::count(log_.get_state().lost_parts, lost.id, &LoggedPart::id) > 0) continue;
     for (const LoggedPart& copy : parts.list_copies(blocks)) {
-      abandon_part(copy, make_loss_point(log_.get_state(), blocks),
+      abandon_part(copy, kept, make_loss_point(log_.get_state(), blocks),
                    std::max(lost.get_deleted_row_count(), count_deleted_rows(log_.get_state(), copy.blocks)));
     }
   }
@@ -57,7 +57,7 @@ void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardStat
     if (targets.empty() || targets.front().id == copy.id || std::ranges::any_of(kept.lost_parts, is_lost)) continue;
     const uint64_t deleted_row_count =
         std::max(count_deleted_rows(kept, blocks), count_deleted_rows(log_.get_state(), copy.blocks));
-    spare_copies_.push_back(describe_part(copy, make_loss_point(log_.get_state(), blocks), deleted_row_count));
+    spare_copies_.push_back(describe_part(copy, kept, make_loss_point(log_.get_state(), blocks), deleted_row_count));
   }
   abandon_deletions(parts, kept, last_common_block);
 }
@@ -111,14 +111,19 @@ void AbandonedBranches::advance_branch_point(BlockNumber last_block) {
   }
 }
 
-AbandonedPart AbandonedBranches::describe_part(const LoggedPart& part, const BranchPoint& point,
+AbandonedPart AbandonedBranches::describe_part(const LoggedPart& part, const ShardState& kept, const BranchPoint& point,
                                                uint64_t deleted_row_count) const {
-  return {part, point, std::max(part.blocks.first, point.last_block + 1),
-          deleted_row_count > part.get_deleted_row_count(), EpochPosition(log_.get_epoch(), log_.get_position())};
+  return {part,
+          point,
+          std::max(part.blocks.first, point.last_block + 1),
+          deleted_row_count > part.get_deleted_row_count(),
+          EpochPosition(log_.get_epoch(), log_.get_position()),
+          find_last_shared_deletion(log_.get_state(), kept, part.blocks)};
 }
 
-void AbandonedBranches::abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count) {
-  abandoned_parts_.push_back(describe_part(part, point, deleted_row_count));
+void AbandonedBranches::abandon_part(const LoggedPart& part, const ShardState& kept, const BranchPoint& point,
+                                     uint64_t deleted_row_count) {
+  abandoned_parts_.push_back(describe_part(part, kept, point, deleted_row_count));
   request_save_();
 }
 
@@ -139,12 +144,12 @@ void AbandonedBranches::abandon_spare_copies() {
 void AbandonedBranches::abandon_held_parts(const LogObserver& parts) {
   if (std::exchange(abandoned_generation_, log_.get_generation()) == log_.get_generation()) return;
   for (const LoggedPart& copy : parts.list_copies(log_.get_state().blocks))
-    abandon_part(copy, {BlockNumber(0), log_.get_state().routing.fences},
+    abandon_part(copy, log_.get_state(), {BlockNumber(0), log_.get_state().routing.fences},
                  count_deleted_rows(log_.get_state(), copy.blocks));
 }
 
 void AbandonedBranches::abandon_lost_copy(const LoggedPart& copy, const LoggedPart& lost) {
-  abandon_part(copy, make_loss_point(log_.get_state(), lost.blocks), lost.get_deleted_row_count());
+  abandon_part(copy, log_.get_state(), make_loss_point(log_.get_state(), lost.blocks), lost.get_deleted_row_count());
 }
 
 void AbandonedBranches::abandon_deletions(const LogObserver& parts, const ShardState& kept,

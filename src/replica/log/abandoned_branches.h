@@ -63,8 +63,10 @@ class AbandonedBranches {
 
  private:
   // `deleted_row_count` is the most that the part's blocks may have lost to deletions.
-  AbandonedPart describe_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count) const;
-  void abandon_part(const LoggedPart& part, const BranchPoint& point, uint64_t deleted_row_count);
+  AbandonedPart describe_part(const LoggedPart& part, const ShardState& kept, const BranchPoint& point,
+                              uint64_t deleted_row_count) const;
+  void abandon_part(const LoggedPart& part, const ShardState& kept, const BranchPoint& point,
+                    uint64_t deleted_row_count);
   void abandon_deletions(const LogObserver& parts, const ShardState& kept, BlockNumber last_common_block);
   void record_unreadable_part(const LoggedPart& part, const Error& error);
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "disk/file_system.h"
+#include "shard_state/block_ages.h"
 #include "shard_state/log_report.h"
 
 namespace wintrail {
@@ -25,6 +26,8 @@ struct AbandonedPart {
   bool lacks_deletions = false;
   // The end of its branch's log. An earlier release recorded none.
   EpochPosition branch_end;
+  // The part already reflects this deletion of the kept log, and those at earlier positions.
+  DeletionPoint last_applied_deletion;
 };
 
 // The deletions of such a branch that the kept history lacks. The files of `parts` stay until DeletionReplay has read
@@ -68,6 +71,8 @@ struct LogFileHeader {
   std::optional<FormerPlacement> former_placement;
   // See AbandonedBranches::abandon_spare_copies.
   std::vector<AbandonedPart> spare_copies;
+  // See ShardLog::get_block_ages. Absent in the files of earlier releases, and in those that a restore has written.
+  std::optional<AgeSamples> age_samples;
 };
 
 struct LogFileContents {

@@ -60,6 +60,8 @@ Task<Status> ShardLog::open_log(LogObserver& observer, bool has_retirement_recor
     phase_ = contents->header.is_lost ? ReplicaPhase::kVerifyingCheckpoint : ReplicaPhase::kVerifyingLog;
   }
   for (const auto& [block, age] : contents->header.block_ages) block_times_[block] = context_.get_time() - age;
+  const std::optional<AgeSamples>& samples = contents->header.age_samples;
+  reset_block_ages(samples ? *samples : estimate_block_ages(get_state().parts, context_.runtime.get_unix_time_ns()));
   provenance_ = contents->header.provenance;
   provenance_.is_incomplete |= contents->is_damaged || get_epoch() == Epoch(0);
   former_placement_ = std::move(contents->header.former_placement);
@@ -176,11 +178,31 @@ void ShardLog::set_block_times(std::map<BlockNumber, TimePoint> times, bool need
   if (needs_save) request_rewrite();
 }
 
+bool ShardLog::merge_block_ages(ChainPoint head, const AgeSamples& samples) {
+  if (chain_.relate_point(head) != ChainRelation::kContained) return false;
+  block_ages_.merge_samples(samples, context_.get_time());
+  return true;
+}
+
+void ShardLog::save_block_ages(Duration interval) {
+  if (context_.get_time() - rewrite_time_ >= interval) request_rewrite();
+}
+
+void ShardLog::reset_block_ages(const AgeSamples& samples) {
+  block_ages_ = BlockAges(samples, context_.get_time());
+  block_ages_.record_progress(get_position(), get_state().blocks.last, context_.get_time());
+}
+
 void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& point) {
   branches_.abandon_branch(*observer_, chain.get_state(), point);
   abandoned_retention_ = get_latest_retention();
+  for (const NodeId node : get_state().replicas) {
+    if (!contains_node(chain.get_state().replicas, node)) peer_clocks_.forget_node(node);
+  }
   chain_ = std::move(chain);
   block_times_.clear();
+  // The block numbers may now stand for other blocks.
+  reset_block_ages({});
   ++generation_;
   provenance_.last_current_position = Position(0);
   quorum_durable_position_ = Position(0);
@@ -218,6 +240,9 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
   branches_.abandon_spare_copies();
   ++revision_;
   last_entry_time_ = context_.get_time();
+  if (const EntryType type = chain_.get_recent_entries().back().entry.type;
+      type == EntryType::kCreatePart || type == EntryType::kStartEpoch)
+    block_ages_.record_progress(get_position(), get_state().blocks.last, last_entry_time_);
   observer_->on_entry_applied(chain_.get_recent_entries().back().entry);
   changed_.notify_all();
 }
@@ -391,6 +416,8 @@ Task<Status> ShardLog::write_changes() {
   header.abandoned_retention = abandoned_retention_;
   if (is_incomplete()) header.former_placement = former_placement_;
   for (const auto& [block, time] : block_times_) header.block_ages[block] = context_.get_time() - time;
+  header.age_samples = get_block_ages();
+  rewrite_time_ = context_.get_time();
   return run_work(context_.runtime, WorkClass::kDisk,
                   [file = file_, header = std::move(header)]() mutable { file->rewrite_file(std::move(header)); });
 }

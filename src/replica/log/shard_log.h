@@ -124,6 +124,15 @@ class ShardLog {
   // The blocks up to each key existed at that time. The file keeps their ages, which omit the time between two runs.
   const std::map<BlockNumber, TimePoint>& get_block_times() const { return block_times_; }
   void set_block_times(std::map<BlockNumber, TimePoint> times, bool needs_save);
+  // Unlike get_block_times, these cover every block, and only ever delay an expiry. AgeKeeper maintains them.
+  AgeSamples get_block_ages() const { return block_ages_.make_samples(context_.get_time()); }
+  AgeSample find_aged_sample(Duration min_age) const {
+    return block_ages_.find_aged_sample(min_age, context_.get_time());
+  }
+  // `samples` are of a log that ends at `head`. Returns false, and ignores them, unless this log contains that.
+  bool merge_block_ages(ChainPoint head, const AgeSamples& samples);
+  // Does nothing if the file's ages are from the last `interval`.
+  void save_block_ages(Duration interval);
 
   LogExchange make_request_exchange(NodeId peer) const;
   LogExchange make_reply_exchange(const LogExchange& request) const;
@@ -144,6 +153,7 @@ class ShardLog {
   LogExchange make_exchange(Position peer_position, size_t max_entry_count) const;
   Position get_stored_position() const;
   void request_rewrite();
+  void reset_block_ages(const AgeSamples& samples);
   struct RoutingHold {
     GiveUpId lineage_id;
     TimePoint end_time;
@@ -170,6 +180,8 @@ class ShardLog {
   AbandonedBranches branches_;
   RetentionSetting abandoned_retention_;
   std::map<BlockNumber, TimePoint> block_times_;
+  BlockAges block_ages_;
+  TimePoint rewrite_time_;
   TimePoint last_entry_time_;
   StoreIncarnation stored_incarnation_;
   Position stored_position_;

@@ -28,7 +28,20 @@ std::span<const LoggedPart> find_parts_past(const ShardCore& core, Duration rete
     if (context.get_time() - time < retention) break;
     evidence.last_aged_block = last_block;
   }
-  return select_expired_parts(core.log.get_state().parts, retention, evidence);
+  return select_proven_parts(core.log.get_state().parts, retention, evidence,
+                             core.log.find_aged_sample(retention).last_block);
+}
+
+Status check_expiry(const ShardCore& core, const RetentionSetting& setting, Duration retention,
+                    BlockNumber last_block) {
+  const BlockNumber last_aged_block = core.log.find_aged_sample(retention).last_block;
+  if (retention > 0s && setting.list_durations().contains(retention) && last_block <= last_aged_block) return Ok{};
+  Error error =
+      make_error(ErrorCode::kInternal,
+                 "shard {} keeps the blocks up to {}: only those up to {} have existed for the retention of {}",
+                 core.shard, last_block, last_aged_block, format_duration(retention));
+  spdlog::error("{}", error.message);
+  return error;
 }
 
 RetentionEnforcer::RetentionEnforcer(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
@@ -153,7 +166,7 @@ Task<size_t> RetentionEnforcer::save_batch_keys(std::vector<LoggedPart> parts, T
   co_return parts.size();
 }
 
-// Deletion cannot be undone, so it takes the store's retention and two machines' clocks.
+// Deletion cannot be undone, so it takes the store's retention, two machines' wall clocks, and a measured age.
 Task<> RetentionEnforcer::drop_expired_parts() {
   NodeContext& context = core_.context;
   if (find_expired_parts().empty() || !co_await context.directory.refresh_map()) co_return;
@@ -174,6 +187,8 @@ Task<> RetentionEnforcer::drop_expired_parts() {
     LogEntry entry{
         .type = EntryType::kDropRange, .part = {.blocks = blocks}, .retention = retention, .key_change = key_change};
     if (retention == core_.get_retention() && !context.directory.get_map()->is_expiry_suspended &&
+        core_.log.get_chain().relate_point(head) == ChainRelation::kContained &&
+        check_expiry(core_, retention, retention.get_longest_duration(), blocks.last) &&
         co_await quorum_.propose_entry(head, std::move(entry))) {
       context.statistics.expired += totals;
       spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replica/insert/deduplicator.h"
+#include "replica/log/age_keeper.h"
 #include "replica/quorum.h"
 
 namespace wintrail {
@@ -12,6 +13,10 @@ namespace wintrail {
 // `peer_time_ns`, the result is only a reason to ask a peer.
 std::span<const LoggedPart> find_parts_past(const ShardCore& core, Duration retention,
                                             std::optional<int64_t> peer_time_ns);
+
+// The invariant of every entry that expires rows, checked once more just before its append. It fails, and logs an
+// error, unless `setting` has `retention` and the blocks up to `last_block` have existed for that long.
+Status check_expiry(const ShardCore& core, const RetentionSetting& setting, Duration retention, BlockNumber last_block);
 
 class RetentionEnforcer {
  public:
@@ -52,6 +57,7 @@ class RetentionEnforcer {
   TimePoint key_retry_time_;
   BlockObservations observations_;
   RetentionSetting confirmed_setting_;
+  AgeKeeper age_keeper_{core_};
   TaskScope tasks_;
 };
 

@@ -1,5 +1,6 @@
 #include "replica/removal/row_masker.h"
 
+#include "replica/removal/retention_enforcer.h"
 #include "shard_state/deletion_fold.h"
 
 namespace wintrail {
@@ -57,9 +58,10 @@ Task<Status> RowMasker::mask_without_confirmation(BlockRange blocks) {
   co_return status;
 }
 
-Task<Status> RowMasker::mask_expired_rows(BlockRange blocks, RetentionSetting retention,
+Task<Status> RowMasker::mask_expired_rows(BlockRange blocks, RetentionSetting retention, Duration duration,
                                           const std::set<uint32_t>& tenant_slots) {
   retention_ = std::move(retention);
+  expired_duration_ = duration;
   expired_tenant_slots_ = &tenant_slots;
   Status status = co_await prepare_scan();
   if (status) status = co_await mask_blocks(blocks);
@@ -191,6 +193,8 @@ Task<Result<BlockNumber>> RowMasker::commit_batch(MaskBatch batch) {
         !core_.log.get_state().previous_replicas.empty() || !check_recovered_blocks() || !check_retention()) {
       continue;
     }
+    if (retention_) status = check_expiry(core_, *retention_, expired_duration_, batch.changes.back().blocks.last);
+    if (!status) co_return status.get_error();
     LogEntry entry{.type = EntryType::kMaskRows,
                    .part = proposal->part,
                    .deletion = {{request_, batch.changes}},

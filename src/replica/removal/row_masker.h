@@ -25,10 +25,11 @@ class RowMasker {
   Task<Result<uint64_t>> mask_rows();
   // Succeeds once two replicas have fsynced the masks of `blocks`. The deletion does not count as acknowledged.
   Task<Status> mask_without_confirmation(BlockRange blocks);
-  // For rows that have expired under `retention`, instead of a request. Fails with kConflict once that no longer
-  // applies.
+  // For rows that have passed `duration`, which is one of `retention`, instead of a request. Fails with kConflict once
+  // that no longer applies.
   // The selector must add the slots of those rows' tenants to `tenant_slots` before it yields them.
-  Task<Status> mask_expired_rows(BlockRange blocks, RetentionSetting retention, const std::set<uint32_t>& tenant_slots);
+  Task<Status> mask_expired_rows(BlockRange blocks, RetentionSetting retention, Duration duration,
+                                 const std::set<uint32_t>& tenant_slots);
 
  private:
   // The new masks of consecutive parts, for one entry.
@@ -58,6 +59,7 @@ class RowMasker {
   RowSelector select_rows_;
   std::optional<BlockNumber> last_selected_block_;
   std::optional<RetentionSetting> retention_;
+  Duration expired_duration_{};
   const std::set<uint32_t>* expired_tenant_slots_ = nullptr;
   const uint64_t generation_ = core_.log.get_generation();
 };

@@ -118,7 +118,7 @@ BlockRange TenantExpiry::find_due_blocks(Duration retention, std::optional<int64
           parts.back().blocks.last};
 }
 
-// Like the drop of a part, it takes the store's retention and two machines' clocks.
+// Like the drop of a part, it takes the store's retention, two machines' wall clocks, and a measured age.
 Task<Status> TenantExpiry::expire_rows(Duration retention) {
   NodeContext& context = core_.context;
   if (const Status status = co_await context.directory.refresh_map(); !status) co_return status;
@@ -129,7 +129,7 @@ Task<Status> TenantExpiry::expire_rows(Duration retention) {
     if (blocks.empty()) continue;
     ExpirySelector selector{context, progress_.setting, retention};
     RowMasker masker(core_, quorum_, snapshots_, {}, std::bind_front(&ExpirySelector::select_rows, &selector));
-    const Status status = co_await masker.mask_expired_rows(blocks, selector.setting, selector.tenant_slots);
+    const Status status = co_await masker.mask_expired_rows(blocks, selector.setting, retention, selector.tenant_slots);
     if (status) progress_.last_clean_blocks[retention] = blocks.last;
     co_return status;
   }

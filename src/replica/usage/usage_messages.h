@@ -6,6 +6,7 @@
 #include <string>
 
 #include "rpc/network.h"
+#include "shard_state/block_ages.h"
 #include "shard_state/received_totals.h"
 #include "shard_state/retention_setting.h"
 
@@ -38,10 +39,11 @@ struct TenantUsage {
 // The default tenant's name is empty.
 using UsageByTenant = std::map<std::string, TenantUsage, std::less<>>;
 
-// Restricts a report to the rows that `setting` expires by the clocks of the sender and the replica.
+// Restricts a report to the rows that `setting` may expire; see preview_expired_parts.
 struct ExpiryPreview {
   RetentionSetting setting;
   int64_t unix_time_ns = 0;
+  AgeSamples block_ages;
 };
 
 struct ShardUsageRequest {

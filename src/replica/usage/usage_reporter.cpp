@@ -72,12 +72,12 @@ UsageByTenant measure_part(FileSystem& file_system, const VisiblePart& visible) 
   return tenants;
 }
 
-ExpiredBlocks find_expired_blocks(const Snapshot& snapshot, const ExpiryPreview& preview, int64_t own_time_ns) {
+ExpiredBlocks find_expired_blocks(const Snapshot& snapshot, const ExpiryPreview& preview) {
   std::vector<LoggedPart> parts(snapshot.parts.size());
   std::ranges::transform(snapshot.parts, parts.begin(), &VisiblePart::part);
   ExpiredBlocks blocks;
   for (const Duration retention : preview.setting.list_durations()) {
-    const auto expired = select_expired_parts(parts, retention, {own_time_ns, preview.unix_time_ns});
+    const auto expired = preview_expired_parts(parts, retention, preview.unix_time_ns, preview.block_ages);
     blocks[retention] = expired.empty() ? BlockNumber() : expired.back().blocks.last;
   }
   return blocks;
@@ -118,8 +118,7 @@ Task<Result<UsageByTenant>> UsageReporter::report_usage(ShardUsageRequest reques
   ReceivedByTenant received = request.preview ? ReceivedByTenant() : core_.log.get_state().received;
   if (request.skips_parts) co_return sum_usage(request, received, {}, {});
   ExpiredBlocks expired_blocks;
-  if (request.preview)
-    expired_blocks = find_expired_blocks(**snapshot, *request.preview, context.runtime.get_unix_time_ns());
+  if (request.preview) expired_blocks = find_expired_blocks(**snapshot, *request.preview);
   std::set<PartKey> keys;
   std::vector<PartUsage> parts;
   for (const VisiblePart& visible : (*snapshot)->parts) {
