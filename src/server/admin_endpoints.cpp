@@ -194,11 +194,18 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
                                  std::vector<std::string> store_endpoints, HttpRequest request) {
   RestoreConsent consent = parse_consent(*environment.directory.get_map(), request);
   const std::optional<AdminPrecondition> precondition = find_precondition(*environment.directory.get_map(), request);
+  const bool accepts_loss =
+      consent.allows_data_loss || !consent.given_up_nodes.empty() || !consent.kept_lineages.empty();
+  // A request that a proxy has delayed would otherwise give up the data of a later outage.
+  if (!precondition && accepts_loss) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "give_up, allow_data_loss and keep_lineage need the parameter precondition: pass that of GET "
+                  "/api/v1/admin/precondition");
+  }
   Status consent_status = Ok{};
-  if (precondition && (consent.allows_data_loss || !consent.given_up_nodes.empty()))
-    consent_status = co_await check_consent(environment, *precondition, consent);
+  if (accepts_loss) consent_status = co_await check_consent(environment, *precondition, consent);
   // Without the consent, a repetition of the request that ended the outage still succeeds.
-  if (!consent_status) consent = {.kept_lineages = consent.kept_lineages};
+  if (!consent_status) consent = {};
   (co_await ensure_store_exists(environment.runtime, store_client, store_endpoints)).throw_if_error();
   const std::vector<ShardRestoreReport> reports = *co_await restore_log(environment, consent);
   json::array shards;
@@ -216,7 +223,7 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
   }
   if (!failures.empty() && !consent_status) {
     throw_failure(ErrorCode::kConflict,
-                  "give_up and allow_data_loss do not apply, because {} since this command began{}",
+                  "give_up, allow_data_loss and keep_lineage do not apply, because {} since this command began{}",
                   consent_status.get_error().message, failures);
   }
   if (!failures.empty()) throw_failure(ErrorCode::kNotEnoughReplicas, "restore-log is incomplete{}", failures);
@@ -233,30 +240,41 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
 
 void add_admin_routes(Routes& routes, NodeEnvironment environment, SelfRepair& repair, HttpClient& store_client,
                       std::vector<std::string> store_endpoints) {
-  const auto add_route = [&](std::string_view name, HttpHandler handler) {
-    routes.push_back({{"POST"}, fmt::format("/api/v1/admin/{}", name), Right::kAdmin, std::move(handler)});
+  const auto add_route = [&](std::string_view name, HttpHandler handler,
+                             std::vector<std::string_view> parameter_names) {
+    routes.push_back(make_command_route(name, std::move(handler), std::move(parameter_names)));
   };
-  const auto add_edit = [&](std::string_view name, MapEdit edit) {
-    add_route(name, std::bind_front(edit_map, environment, std::move(edit)));
+  const auto add_edit = [&](std::string_view name, MapEdit edit, std::vector<std::string_view> parameter_names) {
+    add_route(name, std::bind_front(edit_map, environment, std::move(edit)), std::move(parameter_names));
   };
+  const std::vector<std::string_view> retention_names{"retention", "tenant", "dry_run", "confirm", "precondition"};
+  const std::vector<std::string_view> node_names{"node", "precondition"};
   routes.push_back(
       {{"GET"}, "/api/v1/admin/precondition", Right::kAdmin, std::bind_front(get_precondition, environment)});
-  add_route("set-retention", std::bind_front(set_retention, environment));
-  add_route("set-tenant-retention", std::bind_front(set_tenant_retention, environment));
-  add_route("set-tiering", std::bind_front(set_tiering, environment));
-  add_route("resume-collection", std::bind_front(resume_object_collection, environment));
-  add_route("add-shards", std::bind_front(grow_cluster, environment, std::ref(repair)));
-  add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });
-  add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; });
-  add_route("rebalance", std::bind_front(rebalance_cluster, environment, std::ref(repair)));
-  add_edit("drain", make_node_edit(drain_node));
-  add_edit("undrain", make_node_edit(resume_node));
-  add_edit("remove-node", [](ClusterMap& map, const HttpRequest& request) {
-    if (!is_node_removed(map, request.find_parameter("node").value_or(""))) make_node_edit(remove_node)(map, request);
-  });
-  add_route("replace-node", std::bind_front(start_replacement, environment, std::ref(repair)));
-  add_route("restore-log",
-            std::bind_front(restore_store, environment, std::ref(store_client), std::move(store_endpoints)));
+  add_route("set-retention", std::bind_front(set_retention, environment), retention_names);
+  add_route("set-tenant-retention", std::bind_front(set_tenant_retention, environment), retention_names);
+  add_route("set-tiering", std::bind_front(set_tiering, environment), {"location", "after", "dry_run", "confirm"});
+  add_route("resume-collection", std::bind_front(resume_object_collection, environment),
+            {"lineage", "announcements", "dry_run"});
+  add_route("add-shards", std::bind_front(grow_cluster, environment, std::ref(repair)), {"total", "shards_per_group"});
+  add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; }, {"precondition"});
+  add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; },
+           {"precondition"});
+  add_route("rebalance", std::bind_front(rebalance_cluster, environment, std::ref(repair)), {"precondition"});
+  add_edit("drain", make_node_edit(drain_node), node_names);
+  add_edit("undrain", make_node_edit(resume_node), node_names);
+  add_edit(
+      "remove-node",
+      [](ClusterMap& map, const HttpRequest& request) {
+        if (!is_node_removed(map, request.find_parameter("node").value_or("")))
+          make_node_edit(remove_node)(map, request);
+      },
+      node_names);
+  add_route("replace-node", std::bind_front(start_replacement, environment, std::ref(repair)),
+            {"old", "new", "precondition"});
+  routes.push_back(make_command_route(
+      "restore-log", std::bind_front(restore_store, environment, std::ref(store_client), std::move(store_endpoints)),
+      {"give_up", "allow_data_loss", "keep_lineage", "precondition"}, {"give_up", "keep_lineage"}));
 }
 
 }  // namespace wintrail

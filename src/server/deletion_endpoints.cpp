@@ -1,9 +1,5 @@
 #include "server/deletion_endpoints.h"
 
-#include <fmt/ranges.h>
-
-#include <set>
-
 #include "common/timestamp.h"
 #include "query/cursor.h"
 #include "server/audit_log.h"
@@ -22,18 +18,11 @@ constexpr std::array<std::string_view, 3> kStateNames = {"unacknowledged", "hidd
 std::string format_id(const DeletionRequest& request) { return fmt::format("{:016x}", request.id); }
 
 // A parameter that is misspelt or empty would otherwise widen the deletion, and an empty tenant would redirect it.
-void check_parameters(const HttpRequest& request, std::initializer_list<std::string_view> names) {
+void check_deletion_parameters(const HttpRequest& request, const std::vector<std::string_view>& names) {
   for (const auto& [name, value] : request.headers) {
     if (name == "x-scope-orgid" && value.empty()) throw_failure(ErrorCode::kBadRequest, "X-Scope-OrgID is empty");
   }
-  std::set<std::string_view> seen_names;
-  for (const auto& [name, value] : request.parameters) {
-    if (std::ranges::count(names, name) == 0) {
-      throw_failure(ErrorCode::kBadRequest, "unknown parameter; a deletion takes {}", fmt::join(names, ", "));
-    }
-    if (!seen_names.insert(name).second) throw_failure(ErrorCode::kBadRequest, "the parameter {} is repeated", name);
-    if (value.empty() && name != "dry_run") throw_failure(ErrorCode::kBadRequest, "the parameter {} is empty", name);
-  }
+  check_parameters(request, names);
 }
 
 // As a Unix time, a `start` of 20260109 is in 1970 and an `end` of 2026010912 in 2034, which would widen the deletion.
@@ -57,7 +46,7 @@ std::optional<DeletionScope> find_scope(const HttpRequest& request) {
 
 Task<HttpResponse> delete_lines(DeletionService& deletions, QueryGateway& gateway, HttpRequest request) {
   add_form_parameters(request);
-  check_parameters(request, {"query", "start", "end", "dry_run", "scope"});
+  check_deletion_parameters(request, {"query", "start", "end", "dry_run", "scope"});
   const QueryParameters parameters(request, gateway);
   check_times(parameters);
   TimeRange range{.min_ns = parameters.find_time_ns("start").value_or(INT64_MIN)};
@@ -109,7 +98,7 @@ Task<HttpResponse> list_deletions(DeletionService& deletions, HttpRequest reques
 // later lines.
 Task<HttpResponse> delete_loki_lines(DeletionService& deletions, QueryGateway& gateway, HttpRequest request) {
   add_form_parameters(request);
-  check_parameters(request, {"query", "start", "end", "max_interval"});
+  check_deletion_parameters(request, {"query", "start", "end", "max_interval"});
   const QueryParameters parameters(request, gateway);
   check_times(parameters);
   for (const std::string_view name : {"start", "end"}) {

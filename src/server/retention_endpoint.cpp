@@ -20,14 +20,13 @@ Duration parse_retention(const HttpRequest& request) {
   return retention;
 }
 
-// By default a request applies only to the setting that it found, since the estimate can take long.
-SettingIdentity select_expected_setting(const ClusterMap& map, const HttpRequest& request) {
+std::optional<SettingIdentity> select_expected_setting(const ClusterMap& map, const HttpRequest& request) {
   const std::optional<AdminPrecondition> precondition = find_precondition(map, request);
-  if (!precondition) return identify_setting(map);
+  if (!precondition) return std::nullopt;
   if (map.is_expiry_suspended && precondition->restore_count != map.restore_count)
     throw_failure(ErrorCode::kConflict, "a restore has run since this command began; repeat the command");
-  return {precondition->retention_version, precondition->retention.value_or(map.retention.value_or(0s)),
-          precondition->tenant_retention_checksum};
+  return SettingIdentity{precondition->retention_version, precondition->retention.value_or(map.retention.value_or(0s)),
+                         precondition->tenant_retention_checksum};
 }
 
 Task<HttpResponse> serve_change(NodeEnvironment environment, HttpRequest request, RetentionChange change) {

@@ -146,7 +146,7 @@ void add_tenant_routes(Routes& routes, NodeEnvironment environment) {
                     .handler = std::bind_front(get_usage, environment),
                     .is_tenant_scoped = true,
                     .may_list_tenants = true});
-  routes.push_back({{"POST"}, "/api/v1/admin/set-quota", Right::kAdmin, std::bind_front(set_quota, environment)});
+  routes.push_back(make_command_route("set-quota", std::bind_front(set_quota, environment), {"tenant", "ingest_rate"}));
 }
 
 void UsageMetrics::collect_metrics(MetricSet& metrics) {

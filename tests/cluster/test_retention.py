@@ -58,12 +58,15 @@ def test_selector_asks_only_its_group_after_lines_have_expired(tmp_path):
 def test_unlogged_retention_can_be_lengthened_but_not_shortened(tmp_path):
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1]) as cluster:
         def set_retention(retention):
-            return cluster.send_request("POST", "/api/v1/admin/set-retention", retention=retention, confirm="true")
+            path = "/api/v1/admin/set-retention"
+            preview = cluster.send_request("POST", path, retention=retention, dry_run="true").parse_json()
+            return cluster.send_request("POST", path, retention=retention, confirm="true",
+                                        precondition=preview["precondition"])
 
         cluster.wait_until_settled(lambda status: status["retention_seconds"])
         cluster.insert_lines(1)
         cluster.kill_processes("node-1", "node-2")
-        assert set_retention("2s").status == 200
+        assert b"the retention is set" in set_retention("2s").body
         assert b"no shard has recorded" in set_retention("1s").body
         assert b"the retention is set" in set_retention("1d").body
         cluster.run_cluster_command("start", "node-1", "node-2")

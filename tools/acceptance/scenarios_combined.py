@@ -41,7 +41,7 @@ Operation = Callable[[FaultRun, random.Random], None]
 def _send_command(run: FaultRun, generator: random.Random, command: str) -> None:
     """Repeats `command` at random nodes until it succeeds, as an operator would."""
     def send_command() -> bool:
-        response = run.cluster.create_client().post(generator.choice(run.cluster.urls), f"/api/v1/admin/{command}")
+        response = run.cluster.create_client().post_command(generator.choice(run.cluster.urls), command)
         run.cluster.note_action("admin", [command, response.url, response.status, response.body[:300]])
         return response.is_ok
 

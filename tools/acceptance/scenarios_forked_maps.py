@@ -12,7 +12,7 @@ _QUARANTINE_RUN = "quarantine/begin"
 
 
 def _send_command(run: FaultRun, index: int, command: str, timeout: float) -> int:
-    response = run.cluster.create_client().post(run.cluster.get_url(index), f"/api/v1/admin/{command}", timeout=timeout)
+    response = run.cluster.create_client().post_command(run.cluster.get_url(index), command, timeout)
     run.cluster.note_action("admin", [command, index, response.status, response.body[:300]])
     return response.status
 

@@ -98,8 +98,8 @@ def give_up_isolated_machine(run: FaultRun) -> None:
         run.cluster.start(*COORDINATORS)
         time.sleep(5)
         run.cluster.note_action("give_up", index)
-        response = run.cluster.create_client().send("POST", run.cluster.get_url(1),
-                                                    f"/api/v1/admin/restore-log?give_up=node-{index}", timeout=60)
+        response = run.cluster.create_client().post_command(run.cluster.get_url(1),
+                                                            f"restore-log?give_up=node-{index}", timeout=60)
         run.recorder.expect_equal("OP31", f"restore-log: {response.body[:300]!r}", response.status, 200)
         time.sleep(6)
         run.cluster.heal_network()

@@ -25,6 +25,9 @@ struct RetentionChange {
   }
   // Any tenant's retention may have been lost, so one tenant's command does not resume the expiry.
   bool is_resuming(const ClusterMap& map) const { return map.is_expiry_suspended && !tenant; }
+  bool is_applied(const ClusterMap& map) const {
+    return apply_to(map) == map.get_retention_setting() && !is_resuming(map);
+  }
   // True if it may delete lines that `map` keeps.
   bool needs_confirmation(const ClusterMap& map) const { return is_resuming(map) || is_shortening(map); }
 };
@@ -38,16 +41,14 @@ struct RetentionCommand {
   RetentionChange change;
   bool is_dry_run = false;
   bool is_confirmed = false;
-  // The command fails with kConflict once the cluster has another setting. May throw Failure.
-  std::function<SettingIdentity(const ClusterMap&)> select_expected_setting = identify_setting;
+  // The command fails with kConflict once the cluster has another setting. A change that needs a confirmation needs
+  // this too. May throw Failure.
+  std::function<std::optional<SettingIdentity>(const ClusterMap&)> select_expected_setting = identify_setting;
 };
 
 struct DeletionEstimate {
   PartTotals totals;
   size_t unknown_shard_count = 0;
-  std::optional<Error> rollback_error;
-  // A shard has logged the map's setting.
-  bool is_setting_recorded = false;
 };
 
 struct RetentionOutcome {
@@ -56,7 +57,7 @@ struct RetentionOutcome {
   DeletionEstimate estimate;
 };
 
-// Unless it shortens a retention, it succeeds only once every shard has logged the setting.
+// Succeeds only once every shard has logged the setting, unless it shortens a retention while every node answers.
 Task<Result<RetentionOutcome>> change_retention(NodeEnvironment environment, RetentionCommand command);
 
 }  // namespace wintrail
