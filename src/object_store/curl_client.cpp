@@ -26,10 +26,10 @@ constexpr long kRangeBufferBytes = 64 << 10;
 constexpr size_t kMaxErrorBytes = 16 << 10;
 // These come with a status below 500, but mean throttling, contention or damage in transit.
 constexpr auto kTransientCodes = std::to_array<std::string_view>(
-    {"BadDigest", "BandwidthLimitExceeded", "ConditionalRequestConflict", "IncompleteBody", "InternalError",
-     "LimitExceededException", "OperationAborted", "PriorRequestNotComplete", "ProvisionedThroughputExceededException",
-     "RequestLimitExceeded", "RequestTimeout", "RequestTimeoutException", "ServiceUnavailable", "SlowDown",
-     "TooManyRequestsException"});
+    {"BadDigest", "BandwidthLimitExceeded", "ConditionalRequestConflict", "IDPCommunicationError", "IncompleteBody",
+     "InternalError", "LimitExceededException", "OperationAborted", "PriorRequestNotComplete",
+     "ProvisionedThroughputExceededException", "RequestLimitExceeded", "RequestTimeout", "RequestTimeoutException",
+     "ServiceUnavailable", "SlowDown", "TooManyRequestsException"});
 
 ErrorCode classify_error(long status, const std::string& s3_code) {
   if (status == 501) return ErrorCode::kUnsupported;
@@ -240,14 +240,16 @@ std::string CurlClient::perform_request(const char* method, const std::string& u
   }
   if (const long status = exchange.get_status(); status >= 300) {
     const ptree body = parse_xml(exchange.error_body);
-    const std::string s3_code = body.get("Error.Code", "");
+    // The token service wraps its errors in another element than S3.
+    const std::string error_path = body.count("ErrorResponse") > 0 ? "ErrorResponse.Error" : "Error";
+    const std::string s3_code = body.get(error_path + ".Code", "");
     // Only the code tells a transient error from a final one, and an interrupted body lacks it.
     // Without a Content-Length, only the incomplete XML shows the interruption.
     const bool is_xml_cut =
         body.empty() && is_xml_prefix(exchange.error_body, "Error") && exchange.find_header("Content-Length") != "0";
     const bool is_code_lost = (code != CURLE_OK || is_xml_cut) && s3_code.empty() && status != 401 && status != 403;
     throw_failure(is_code_lost ? ErrorCode::kUnreachable : classify_error(status, s3_code),
-                  "{} {}: HTTP status {} {} {}", method, url, status, s3_code, body.get("Error.Message", ""));
+                  "{} {}: HTTP status {} {} {}", method, url, status, s3_code, body.get(error_path + ".Message", ""));
   }
   if (code == CURLE_OK) return exchange.find_header("ETag").value_or("");
   const bool is_misconfigured = code == CURLE_URL_MALFORMAT || code == CURLE_UNSUPPORTED_PROTOCOL ||

@@ -28,6 +28,10 @@ class ObjectStore {
   virtual std::string get_location() const = 0;
   // A listing may take many requests, so the store itself retries each of them for `retry_timeout`.
   virtual ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) = 0;
+  // The same without the objects of an archive storage class, which a read may refuse.
+  virtual ObjectSizes list_unarchived_objects(const std::string& directory, Duration retry_timeout) {
+    return list_objects(directory, retry_timeout);
+  }
   virtual uint64_t get_object_size(const std::string& name, Duration retry_timeout) = 0;
   // Atomic and durable. Nothing changes if `source` throws. The store retries each of its requests for `retry_timeout`,
   // and then throws kTimeout.
@@ -57,6 +61,8 @@ class ObjectStore {
 };
 
 std::unique_ptr<ObjectStore> make_directory_store(const std::string& path);
+// Returns the DNS suffix of the AWS partition that has `region`.
+std::string_view get_aws_domain(std::string_view region);
 // Takes the endpoint, region and credentials from the AWS_ environment variables.
 std::unique_ptr<ObjectStore> make_s3_store(const std::string& bucket, const std::string& prefix);
 // `location` is a directory, file:///DIRECTORY or s3://BUCKET[/PREFIX].

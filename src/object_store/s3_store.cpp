@@ -24,8 +24,11 @@ std::string read_region() {
   return region.empty() ? "us-east-1" : region;
 }
 
-std::string read_chunks(const ChunkSource& source, uint64_t min_byte_count) {
-  std::string bytes;
+bool is_archive_class(std::string_view storage_class) {
+  return storage_class == "GLACIER" || storage_class == "DEEP_ARCHIVE";
+}
+
+std::string read_chunks(const ChunkSource& source, uint64_t min_byte_count, std::string bytes = "") {
   while (bytes.size() < min_byte_count) bytes += source();
   return bytes;
 }
@@ -53,9 +56,9 @@ class S3Store final : public ObjectStore {
     if (!endpoint.empty()) {
       bucket_url_ = fmt::format("{}/{}", endpoint, bucket);
     } else if (bucket.find('.') != std::string::npos) {  // The wildcard certificate does not cover such a host name.
-      bucket_url_ = fmt::format("https://s3.{}.amazonaws.com/{}", region_, bucket);
+      bucket_url_ = fmt::format("https://s3.{}.{}/{}", region_, get_aws_domain(region_), bucket);
     } else {
-      bucket_url_ = fmt::format("https://{}.s3.{}.amazonaws.com", bucket, region_);
+      bucket_url_ = fmt::format("https://{}.s3.{}.{}", bucket, region_, get_aws_domain(region_));
     }
   }
 
@@ -66,6 +69,10 @@ class S3Store final : public ObjectStore {
 
   ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) override {
     return list_prefix(directory + "/", retry_timeout);
+  }
+
+  ObjectSizes list_unarchived_objects(const std::string& directory, Duration retry_timeout) override {
+    return list_prefix(directory + "/", retry_timeout, /*includes_archived=*/false);
   }
 
   // A server that omits the Content-Length of a GET may omit that of a HEAD too.
@@ -143,7 +150,7 @@ class S3Store final : public ObjectStore {
     return bucket_url_ + "/" + urls::encode(key_prefix_ + name, urls::unreserved_chars + '/');
   }
 
-  ObjectSizes list_prefix(const std::string& name_prefix, Duration retry_timeout) const {
+  ObjectSizes list_prefix(const std::string& name_prefix, Duration retry_timeout, bool includes_archived = true) const {
     ObjectSizes objects;
     // libcurl before 8.3 signs the query as it is, so it must be sorted and encoded already.
     const std::string query = "list-type=2&prefix=" + urls::encode(key_prefix_ + name_prefix, urls::unreserved_chars);
@@ -155,7 +162,7 @@ class S3Store final : public ObjectStore {
       try {
         const ptree& page = response.get_child("ListBucketResult");
         for (const auto& [tag, object] : page) {
-          if (tag != "Contents") continue;
+          if (tag != "Contents" || (!includes_archived && is_archive_class(object.get("StorageClass", "")))) continue;
           objects[object.get<std::string>("Key").substr(key_prefix_.size())] = object.get<uint64_t>("Size");
         }
         continuation.clear();
@@ -183,14 +190,18 @@ class S3Store final : public ObjectStore {
     };
     const uint64_t part_bytes = std::max(kMinUploadPartBytes, (byte_count / kMaxUploadPartCount) + 1);
     ptree completion;
+    std::string buffer;
     for (uint64_t offset = 0, part_number = 1; offset < byte_count; ++part_number) {
-      const std::string body = read_chunks(source, std::min(part_bytes, byte_count - offset));
+      buffer = read_chunks(source, std::min(part_bytes, byte_count - offset), std::move(buffer));
+      // Cloudflare R2 requires one size of all parts but the last.
+      const std::string_view body = std::string_view(buffer).substr(0, part_bytes);
       ptree& part = completion.add_child("CompleteMultipartUpload.Part", {});
       part.put("PartNumber", part_number);
       const std::string part_url = fmt::format("{}?partNumber={}&uploadId={}", url, part_number, upload_id);
       part.put("ETag", retry_upload_request(retry_timeout,
                                             [&] { return client_.send_request("PUT", part_url, {.body = body}); }));
       offset += body.size();
+      buffer.erase(0, body.size());
     }
     std::ostringstream text;
     boost::property_tree::write_xml(text, completion);
@@ -224,6 +235,16 @@ class S3Store final : public ObjectStore {
 };
 
 }  // namespace
+
+std::string_view get_aws_domain(std::string_view region) {
+  static constexpr std::pair<std::string_view, std::string_view> kDomainsByPrefix[] = {
+      {"cn-", "amazonaws.com.cn"},   {"eusc-", "amazonaws.eu"},      {"us-iso-", "c2s.ic.gov"},
+      {"us-isob-", "sc2s.sgov.gov"}, {"eu-isoe-", "cloud.adc-e.uk"}, {"us-isof-", "csp.hci.ic.gov"}};
+  for (const auto& [prefix, domain] : kDomainsByPrefix) {
+    if (region.starts_with(prefix)) return domain;
+  }
+  return "amazonaws.com";
+}
 
 std::unique_ptr<ObjectStore> make_s3_store(const std::string& bucket, const std::string& prefix) {
   return std::make_unique<S3Store>(bucket, prefix);

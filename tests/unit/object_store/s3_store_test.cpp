@@ -62,7 +62,16 @@ class ScriptedServer {
     std::array<char, 4096> buffer{};
     for (ssize_t count = 0; (count = read(connection.get(), buffer.data(), buffer.size())) > 0;) {
       request.append(buffer.data(), count);
-      if (!absl::StrContains(request, request.starts_with("POST") ? "WebIdentityToken=" : "\r\n\r\n")) continue;
+      const size_t header_size = request.find("\r\n\r\n");
+      if (header_size == std::string::npos) continue;
+      const size_t length_offset = std::string_view(request).substr(0, header_size).find("Content-Length: ");
+      const size_t body_size =
+          length_offset == std::string::npos ? 0 : std::stoul(request.substr(length_offset + 16, 12));
+      if (request.size() == header_size + 4 && absl::StrContains(request, "Expect: 100-continue")) {
+        constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+        send(connection.get(), kContinue.data(), kContinue.size(), MSG_NOSIGNAL);
+      }
+      if (request.size() < header_size + 4 + body_size) continue;
       const std::string response = handler_(std::exchange(request, {}));
       send(connection.get(), response.data(), response.size(), MSG_NOSIGNAL);
     }
@@ -172,6 +181,61 @@ TEST_F(S3StoreTest, WebIdentityTokenIsExchangedAgainBeforeTheExpiry) {
   EXPECT_THAT(get_last_request(), HasSubstr("x-amz-security-token: session"));
   write_secret("second\n");
   EXPECT_TRUE(wait_until_signed_by("second"));
+}
+
+TEST_F(S3StoreTest, ErrorOfTheTokenServiceIsNamedAndClassifiedByItsCode) {
+  for (const auto& [name, expected_code] :
+       {std::pair("IDPCommunicationError", ErrorCode::kUnreachable), std::pair("Throttling", ErrorCode::kUnreachable),
+        std::pair("InvalidIdentityToken", ErrorCode::kForbidden)}) {
+    const ScriptedServer token_service([&](const std::string& /*request*/) {
+      return format_response(
+          400,
+          fmt::format("<ErrorResponse><Error><Code>{}</Code><Message>why</Message></Error></ErrorResponse>", name));
+    });
+    set_variable("AWS_WEB_IDENTITY_TOKEN_FILE", secret_path_);
+    set_variable("AWS_ROLE_ARN", "arn:aws:iam::1:role/logs");
+    set_variable("AWS_ENDPOINT_URL_STS", token_service.url);
+    const Error error = read_range().get_error();
+    store_.reset();
+    EXPECT_EQ(error.code, expected_code);
+    EXPECT_THAT(error.message, HasSubstr(fmt::format("{} why", name)));
+  }
+}
+
+TEST_F(S3StoreTest, UploadPartsHaveOneSizeWhateverTheChunks) {
+  constexpr size_t kPartBytes = size_t{64} << 20;
+  std::string expected_bytes((2 * kPartBytes) + 5, 'a');
+  expected_bytes.replace(kPartBytes - 2, 4, "bcde");
+  std::vector<size_t> part_sizes;
+  std::string bytes;
+  {
+    const ScriptedServer server([&](const std::string& request) {
+      if (request.starts_with("PUT")) {
+        const std::string_view body = std::string_view(request).substr(request.find("\r\n\r\n") + 4);
+        part_sizes.push_back(body.size());
+        bytes += body;
+        return format_response(200, "");
+      }
+      return format_response(
+          200, absl::StrContains(request, "?uploads=")
+                   ? "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"
+                   : "<CompleteMultipartUploadResult/>");
+    });
+    set_variable("AWS_ENDPOINT_URL_S3", server.url);
+    size_t offset = 0;
+    const auto read_chunk = [&] { return expected_bytes.substr(std::exchange(offset, offset + 999'983), 999'983); };
+    open_object_store("s3://logs")->write_object("shard/a", expected_bytes.size(), read_chunk, 0s);
+  }
+  EXPECT_THAT(part_sizes, testing::ElementsAre(kPartBytes, kPartBytes, 5));
+  EXPECT_TRUE(bytes == expected_bytes);
+}
+
+TEST(AwsDomain, DependsOnTheRegionsPartition) {
+  EXPECT_EQ(get_aws_domain("us-east-1"), "amazonaws.com");
+  EXPECT_EQ(get_aws_domain("us-gov-west-1"), "amazonaws.com");
+  EXPECT_EQ(get_aws_domain("cn-northwest-1"), "amazonaws.com.cn");
+  EXPECT_EQ(get_aws_domain("eusc-de-east-1"), "amazonaws.eu");
+  EXPECT_EQ(get_aws_domain("us-isob-east-1"), "sc2s.sgov.gov");
 }
 
 TEST_F(S3StoreTest, MissingCredentialsFileIsNoMissingObject) {
