@@ -25,3 +25,4 @@ Refusing the command until a shard answers was the alternative, but a lengthenin
 
 During a restore with `--restore-tiering` under faults of the bucket, one node reported that an object did not have the bytes that it had written. The restore later failed, because the stub in that object fails its checksum.
 So the damage was noticed, and the backup is intact. We did not trace whether a repeated `restore-node` should have replaced the object. A guess is that one node's damaged write overwrote the object after another node had verified and recorded it.
+The guess was right; see [the fix](bug-restore-keeps-damaged-object.md).

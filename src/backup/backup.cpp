@@ -76,7 +76,7 @@ class BackupRun {
                     repository_.get_location());
     }
     read_predecessor();
-    stored_files_ = repository_.list_files();
+    stored_files_ = repository_.list_reusable_files();
     copy_shards(manifest);
     for (const StoredFile& stored : manifest.list_files()) {
       manifest.backup_numbers.push_back(locate_file(stored.shard, stored.file).backup_number);

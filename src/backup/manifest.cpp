@@ -1,5 +1,6 @@
 #include "backup/manifest.h"
 
+#include "common/checksum.h"
 #include "common/encoding.h"
 #include "common/record.h"
 
@@ -30,6 +31,14 @@ uint64_t Manifest::count_bytes() const {
   uint64_t byte_count = 0;
   for (const StoredFile& stored : list_files()) byte_count += stored.file.byte_count;
   return byte_count;
+}
+
+uint64_t Manifest::compute_fingerprint() const {
+  StreamingChecksum checksum;
+  checksum.append(fmt::format("{:016x} {}", cluster_id, start_time_ns));
+  checksum.append(cluster_map);
+  for (const ShardImage& image : shards) checksum.append(image.state);
+  return checksum.get_value() | 1;
 }
 
 std::string encode_manifest(const Manifest& manifest) { return make_versioned_record(encode_value(manifest)); }

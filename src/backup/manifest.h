@@ -30,6 +30,8 @@ struct Manifest {
   std::vector<StoredFile> list_files() const;
   uint64_t count_rows() const;
   uint64_t count_bytes() const;
+  // Tells backups apart, whatever their numbers and locations. Never 0, and the same in every release.
+  uint64_t compute_fingerprint() const;
 };
 
 std::string encode_manifest(const Manifest& manifest);

@@ -124,6 +124,10 @@ ObjectSizes BackupRepository::list_files(uint32_t max_backup_number) const {
   return objects;
 }
 
+ObjectSizes BackupRepository::list_reusable_files() const {
+  return store_->list_unarchived_objects("parts", retry_timeout_);
+}
+
 void BackupRepository::read_file(const StoredFile& stored, Duration retry_timeout, const ChunkSink& sink) const {
   const ShardFile& file = stored.file;
   const std::string name = format_object_name(stored);
@@ -153,7 +157,8 @@ void BackupRepository::read_file(const StoredFile& stored, Duration retry_timeou
     const Error& error = status.get_error();
     if (error.code == ErrorCode::kNotFound)
       throw_failure(ErrorCode::kNotFound, "{}/{} is missing", get_location(), name);
-    if (error.code == ErrorCode::kDiskFailure || error.code == ErrorCode::kCorrupt) {
+    const bool is_archived = error.message.find("InvalidObjectState") != std::string::npos;
+    if (error.code == ErrorCode::kDiskFailure || error.code == ErrorCode::kCorrupt || is_archived) {
       throw_failure(ErrorCode::kNotFound, "{}/{} is unreadable: {}", get_location(), name, error.message);
     }
   }

@@ -52,6 +52,8 @@ class BackupRepository {
 
   // Includes the leftovers of interrupted writes, but no object that another program has stored.
   ObjectSizes list_files(uint32_t max_backup_number = UINT32_MAX) const;
+  // Omits the files that a lifecycle rule has archived.
+  ObjectSizes list_reusable_files() const;
   // These two read each byte once. `sink` may have received damaged bytes by the time that read_file throws. write_file
   // throws Failure(kCorrupt), and stores nothing, if the bytes of `source` do not match `stored`.
   void read_file(const StoredFile& stored, Duration retry_timeout, const ChunkSink& sink) const;

@@ -1,13 +1,18 @@
 #include "backup/restore.h"
 
+#include <fmt/ranges.h>
+
 #include "backup/restored_tier.h"
 #include "common/encoding.h"
+#include "common/timestamp.h"
 #include "common/units.h"
 #include "coordination/map_ancestry.h"
 #include "coordination/placement.h"
 #include "replica/membership/replica_seeder.h"
+#include "shard_state/deletion_fold.h"
 #include "shard_state/log_report.h"
 #include "shard_state/retention_policy.h"
+#include "shard_state/tier_fold.h"
 #include "tier/location.h"
 
 namespace wintrail {
@@ -61,6 +66,38 @@ std::optional<TierSetting> select_tiering(const ClusterMap& map, const RestoreOp
   return TierSetting{parse_tier_location(options.tier_location), min_age};
 }
 
+std::map<PartId, uint64_t> list_file_checksums(const ShardState& state) {
+  std::map<PartId, uint64_t> checksums;
+  for (const LoggedPart& part : state.parts) checksums[part.id] = part.summary.checksum;
+  for (const auto& [id, file] : list_mask_files(state.parts)) checksums[id] = file.summary.checksum;
+  return checksums;
+}
+
+// True if an unexpired block up to `last_block` is in no file and no object.
+bool lacks_blocks(const ReplicaContents& contents, BlockNumber last_block) {
+  std::vector<BlockRange> ranges = contents.held_blocks;
+  for (const LoggedPart& part : contents.state.parts) {
+    if (part.is_remote()) ranges.push_back(part.blocks);
+  }
+  std::ranges::sort(ranges, {}, &BlockRange::first);
+  BlockNumber next_block = contents.state.blocks.first;
+  for (const BlockRange& range : ranges) {
+    if (range.first <= next_block) next_block = std::max(next_block, range.last + 1);
+  }
+  return !contents.state.parts.empty() && next_block <= std::min(last_block, contents.state.blocks.last);
+}
+
+void append_epoch_start(Checkpoint& checkpoint, const ClusterMap& map, Position position) {
+  ShardState& state = checkpoint.state;
+  const EncodedEntry entry = encode_entry({.previous = state.head,
+                                           .id = map.cluster_id.value,
+                                           .type = EntryType::kStartEpoch,
+                                           .epoch_start = {{position, state.head.position, state.blocks.last}}});
+  apply_entry(state, entry);
+  checkpoint.epoch = map.epoch;
+  checkpoint.recent_entries.push_back(entry.bytes);
+}
+
 // Fills the directories of one node's replicas.
 class NodeSeeder {
  public:
@@ -68,18 +105,18 @@ class NodeSeeder {
              const std::string& data_directory, const TransferOptions& options, const ObjectStoreOpener& open_store)
       : specification_(specification),
         file_system_(file_system),
-        temporary_directory_(data_directory + "/restored_parts"),
+        data_directory_(data_directory),
+        temporary_directory_(data_directory + "/" + kRestoreDownloadsName),
         options_(options),
         repository_(open_store(specification.location), options.retry_timeout),
-        manifest_(repository_.read_manifest(specification.backup)),
+        manifest_(read_selected_manifest(repository_, specification)),
         tier_(specification, options.retry_timeout, open_store) {
     tier_.check_location(data_directory);
     const ClusterMap& map = specification.map;
     for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
       const ReplicaSet& nodes = map.shards[shard.value].replicas;
       if (!contains_node(nodes, node)) continue;
-      const ReplicaSeeder seeder(file_system, data_directory, map.cluster_id, shard);
-      if (!seeder.has_log()) add_replica(shard, seeder, std::ranges::find(nodes, node) - nodes.begin());
+      add_replica(shard, std::ranges::find(nodes, node) - nodes.begin());
     }
   }
 
@@ -92,12 +129,25 @@ class NodeSeeder {
     pool.run_jobs(0, jobs.size(), [&](size_t index) {
       jobs[index].part_index ? restore_tiered_part(jobs[index], pool) : restore_local_file(jobs[index].stored, pool);
     });
-    if (specification_.map.tiering) file_system_.remove_path(temporary_directory_);
+    remove_restore_downloads(file_system_, data_directory_);
+    std::vector<ShardId> incomplete_shards;
     for (const auto& [shard, replica] : replicas_) {
       std::vector<LoggedPart> stubs;
       std::ranges::copy_if(replica.parts, std::back_inserter(stubs), &LoggedPart::is_remote);
       if (!replica.has_recorded_stubs) tier_.record_stubs(shard, stubs);
-      replica.seeder.write_log(make_restored_log(manifest_, specification_, shard, stubs));
+      if (!replica.logged_files) {
+        replica.seeder.write_log(make_restored_log(manifest_, specification_, shard, stubs));
+        continue;
+      }
+      replica.seeder.sync_files();
+      if (const auto contents = make_seeder(shard).read_contents(); lacks_blocks(*contents, replica.state.blocks.last))
+        incomplete_shards.push_back(shard);
+    }
+    if (!incomplete_shards.empty()) {
+      throw_failure(ErrorCode::kConflict,
+                    "{} lacks parts of shard {} that the cluster has rewritten since the backup. Start a node that "
+                    "holds them. If all such disks are lost, run restore-node for one of those nodes on an empty disk",
+                    data_directory_, fmt::join(incomplete_shards, ", "));
     }
     return pool.get_progress();
   }
@@ -111,6 +161,15 @@ class NodeSeeder {
     // Those that are due, in block order. Each becomes its stub once that is known.
     std::vector<LoggedPart> parts;
     bool has_recorded_stubs = false;
+    // The checksums of the files that its log names, if it has a log already.
+    std::optional<std::map<PartId, uint64_t>> logged_files;
+
+    // Any other file may hold lines that have been deleted or have expired since the backup.
+    bool needs_file(const ShardFile& file) const {
+      if (logged_files && (!logged_files->contains(file.id) || logged_files->at(file.id) != file.checksum))
+        return false;
+      return !seeder.has_file(file);
+    }
   };
   struct FileJob {
     StoredFile stored;
@@ -118,8 +177,14 @@ class NodeSeeder {
     std::optional<size_t> part_index;
   };
 
-  void add_replica(ShardId shard, const ReplicaSeeder& seeder, size_t rank) {
-    SeededReplica replica{seeder, rank, decode_value<ShardState>(manifest_.shards.at(shard.value).state)};
+  ReplicaSeeder make_seeder(ShardId shard) const {
+    return {file_system_, data_directory_, specification_.map.cluster_id, shard};
+  }
+
+  void add_replica(ShardId shard, size_t rank) {
+    SeededReplica replica{make_seeder(shard), rank, decode_value<ShardState>(manifest_.shards.at(shard.value).state)};
+    if (const std::optional<ReplicaContents> contents = replica.seeder.read_contents())
+      replica.logged_files = list_file_checksums(contents->state);
     if (auto stubs = tier_.find_stubs(shard, replica.state)) {
       replica.parts = std::move(*stubs);
       replica.has_recorded_stubs = true;
@@ -163,9 +228,9 @@ class NodeSeeder {
   }
 
   void restore_local_file(const StoredFile& stored, TransferPool& pool) const {
-    const ReplicaSeeder& seeder = replicas_.at(stored.shard).seeder;
-    if (seeder.has_file(stored.file)) return pool.record_reused_bytes(stored.file.byte_count);
-    seeder.write_file(stored.file, [&](WritableFile& output) { download_file(stored, pool, output); });
+    const SeededReplica& replica = replicas_.at(stored.shard);
+    if (!replica.needs_file(stored.file)) return pool.record_reused_bytes(stored.file.byte_count);
+    replica.seeder.write_file(stored.file, [&](WritableFile& output) { download_file(stored, pool, output); });
   }
 
   void restore_tiered_part(const FileJob& job, TransferPool& pool) {
@@ -173,16 +238,15 @@ class NodeSeeder {
     SeededReplica& replica = replicas_.at(shard);
     LoggedPart& part = replica.parts[*job.part_index];
     bool is_downloaded = false;
-    if (!part.is_remote()) {
-      const std::string path = fmt::format("{}/{}-{:016x}", temporary_directory_, shard, part.id);
-      part = tier_.upload_part(shard, replica.state, part, file_system_, path, [&](WritableFile& output) {
-        is_downloaded = true;
-        download_file(job.stored, pool, output);
-      });
-    }
+    const std::string path = fmt::format("{}/{}-{:016x}", temporary_directory_, shard, part.id);
+    const LoggedPart source = part.is_remote() ? describe_source_part(part) : part;
+    part = tier_.upload_part(shard, replica.state, source, file_system_, path, [&](WritableFile& output) {
+      is_downloaded = true;
+      download_file(job.stored, pool, output);
+    });
     if (!is_downloaded) pool.record_reused_bytes(job.stored.file.byte_count);
     const ShardFile file{part.id, part.summary.byte_count, part.summary.checksum};
-    if (replica.seeder.has_file(file)) return;
+    if (!replica.needs_file(file)) return;
     // Otherwise the cluster has deleted the object since, or the bootstrap refuses its absence.
     if (const std::optional<std::string> bytes = tier_.read_stub_file(part))
       replica.seeder.write_file(file, [&](WritableFile& output) { output.append_bytes(*bytes); });
@@ -190,6 +254,7 @@ class NodeSeeder {
 
   const RestoreSpecification& specification_;
   FileSystem& file_system_;
+  std::string data_directory_;
   std::string temporary_directory_;
   const TransferOptions& options_;
   BackupRepository repository_;
@@ -234,21 +299,44 @@ RestoreSpecification select_backup(const RestoreOptions& options) {
   map.tiering = select_tiering(map, options);
   const Duration tier_time =
       std::chrono::system_clock::now().time_since_epoch() - map.tiering.value_or(TierSetting()).min_age;
-  return {repository.get_location(), entry, std::move(map), first_position, tier_time.count()};
+  return {repository.get_location(),     entry, std::move(map), first_position, tier_time.count(),
+          manifest.compute_fingerprint()};
 }
 
 void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes) {
   ClusterMap& map = specification.map;
   map.cluster_id = cluster_id;
   map.bootstrap_id = 0;
-  map.epoch = Epoch((specification.first_position.value / kPositionsPerEpoch) + 1);
-  map.first_position = specification.first_position;
+  assign_first_position(map, specification.first_position);
   map.format_version = kClusterFormatVersion;
   map.are_merges_paused = map.is_rebalancing = false;
   // No disk of the new cluster has been given up.
   map.collection_lineage_id = get_lineage(map).get_id();
   map.nodes = std::move(nodes);
   place_shards(map, map.shards.size());
+}
+
+Manifest read_selected_manifest(const BackupRepository& repository, const RestoreSpecification& specification) {
+  if (specification.manifest_fingerprint == 0) {
+    throw_failure(ErrorCode::kUnsupported,
+                  "an earlier release has planned this restore; use that release, or create a new configuration");
+  }
+  Manifest manifest = repository.read_manifest(specification.backup);
+  if (manifest.compute_fingerprint() == specification.manifest_fingerprint) return manifest;
+  throw_failure(ErrorCode::kConflict,
+                "backup {} in {} (cluster {:016x}, {}) is not the one from which this configuration was created",
+                specification.backup.number, repository.get_location(), manifest.cluster_id,
+                format_rfc3339(manifest.start_time_ns));
+}
+
+Position select_repeated_first_position(Position previous, uint64_t random_number) {
+  const uint64_t epoch = (previous.value / kPositionsPerEpoch) + 1;
+  return Position(((epoch + kReservedEpochCount) * kPositionsPerEpoch) + (random_number % (kPositionsPerEpoch / 2)));
+}
+
+void assign_first_position(ClusterMap& map, Position position) {
+  map.epoch = Epoch((position.value / kPositionsPerEpoch) + 1);
+  map.first_position = position;
 }
 
 Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecification& specification, ShardId shard,
@@ -267,22 +355,23 @@ Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecificatio
   // The old cluster went on after the backup. Its later positions must be refused, not given to other lines.
   const Position position =
       std::max({specification.first_position, Position(image.epoch.value * kPositionsPerEpoch), image.position + 1});
-  const EncodedEntry entry = encode_entry({.previous = state.head,
-                                           .id = map.cluster_id.value,
-                                           .type = EntryType::kStartEpoch,
-                                           .epoch_start = {{position, image.position, state.blocks.last}}});
-  apply_entry(state, entry);
-  checkpoint.recent_entries = {entry.bytes};
+  append_epoch_start(checkpoint, map, position);
   return checkpoint;
+}
+
+void skip_to_first_position(Checkpoint& checkpoint, const ClusterMap& map) {
+  if (map.first_position > checkpoint.state.head.position) append_epoch_start(checkpoint, map, map.first_position);
 }
 
 std::vector<std::vector<LoggedPart>> read_restored_stubs(const Manifest& manifest,
                                                          const RestoreSpecification& specification,
-                                                         const ObjectStoreOpener& open_store) {
+                                                         const ObjectStoreOpener& open_store,
+                                                         const std::set<ShardId>& started_shards) {
   const RestoredTier tier(specification, TransferOptions().retry_timeout, open_store);
   tier.check_location("");
-  std::vector<std::vector<LoggedPart>> shard_stubs;
+  std::vector<std::vector<LoggedPart>> shard_stubs(manifest.shards.size());
   for (ShardId shard; shard.value < manifest.shards.size(); shard = shard + 1) {
+    if (started_shards.contains(shard)) continue;
     auto stubs = tier.find_stubs(shard, decode_value<ShardState>(manifest.shards[shard.value].state));
     if (!stubs) {
       throw_failure(ErrorCode::kConflict,
@@ -290,8 +379,9 @@ std::vector<std::vector<LoggedPart>> read_restored_stubs(const Manifest& manifes
                     shard);
     }
     tier.check_presence(shard, *stubs);
-    shard_stubs.push_back(std::move(*stubs));
+    shard_stubs[shard.value] = std::move(*stubs);
   }
+  tier.record_bootstrap();
   return shard_stubs;
 }
 

@@ -31,6 +31,8 @@ struct RestoreSpecification {
   Position first_position;
   // If the map has tiering, the parts from before this insert time are restored to objects.
   int64_t tier_time_ns = 0;
+  // Manifest::compute_fingerprint of the backup. It is 0 in the file of an earlier release.
+  uint64_t manifest_fingerprint = 0;
 };
 
 // Checks that the backup is complete. The result still needs assign_restored_shards.
@@ -38,15 +40,29 @@ RestoreSpecification select_backup(const RestoreOptions& options);
 // Places the shards on the nodes of the new cluster. Every other setting stays as in the backup.
 void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes);
 
+// Throws unless the location has the very backup that select_backup has selected.
+Manifest read_selected_manifest(const BackupRepository& repository, const RestoreSpecification& specification);
+
+// For a repeated bootstrap, whose predecessor began at `previous` and may have given out positions. `random_number`
+// separates two repetitions of one predecessor.
+Position select_repeated_first_position(Position previous, uint64_t random_number);
+// Also sets the epoch of that position.
+void assign_first_position(ClusterMap& map, Position position);
+
 // The log with which `shard` starts, in the store and on its replicas. `stubs` replace the parts with their ids.
 Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecification& specification, ShardId shard,
                              std::span<const LoggedPart> stubs = {});
-// Returns the stubs of each shard for make_restored_log. Throws unless the nodes have uploaded all of their objects.
+// Continues such a log at the first position of `map`, if a repeated bootstrap has raised that.
+void skip_to_first_position(Checkpoint& checkpoint, const ClusterMap& map);
+// Returns the stubs of each shard for make_restored_log, and hands their objects over to the cluster. Throws unless the
+// nodes have uploaded all of them intact. The `started_shards`, which may have deleted objects, get no stubs.
 std::vector<std::vector<LoggedPart>> read_restored_stubs(const Manifest& manifest,
                                                          const RestoreSpecification& specification,
-                                                         const ObjectStoreOpener& open_store = open_object_store);
+                                                         const ObjectStoreOpener& open_store = open_object_store,
+                                                         const std::set<ShardId>& started_shards = {});
 
-// Skips what an earlier call has written, and any replica that already has a log.
+// Skips what an earlier call has written. A replica that has a log keeps it, and gets the files that it names. Throws
+// kConflict if such a replica still lacks lines of the backup.
 TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
                            const std::string& data_directory, const TransferOptions& options,
                            const ObjectStoreOpener& open_store = open_object_store);

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -23,6 +24,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int64_t kFormatVersion = 1;
+// Exists from the start of a creation until save_settings renames it, as its temporary file, to cluster.toml.
+constexpr const char* kIncompleteMarkerName = "cluster.toml.tmp";
 constexpr size_t kSecretBytes = 24;
 // Each further thread costs CPU, but one is saturated by about 500 shards. See journal/etcd-cpu.md.
 constexpr uint32_t kShardsPerEtcdThread = 200;
@@ -83,11 +86,26 @@ std::string find_flag_value(const std::vector<std::string>& flags, const std::st
 
 bool ClusterConfiguration::is_present(const std::string& directory) { return fs::exists(directory + "/cluster.toml"); }
 
+void ClusterConfiguration::remove_incomplete_files(const std::string& directory) {
+  if (is_present(directory) || !fs::exists(fs::path(directory) / kIncompleteMarkerName)) return;
+  static const RE2 own_name(
+      R"((node|coordinator)-\d+|(ca\.pem|ca-key\.pem|tokens\.toml|(insert|query|metrics|admin)\.token|restore)(\.tmp)?)");
+  const std::unique_ptr<FileSystem> file_system = make_posix_file_system();
+  for (const DirectoryEntry& entry : file_system->list_directory(directory)) {
+    if (RE2::FullMatch(entry.name, own_name)) file_system->remove_path(fs::path(directory) / entry.name);
+  }
+  file_system->sync_directory(directory);
+  file_system->remove_path(fs::path(directory) / kIncompleteMarkerName);
+}
+
 ClusterConfiguration::ClusterConfiguration(std::string directory, ClusterSettings settings)
     : directory_(std::move(directory)), settings_(std::move(settings)), file_system_(make_posix_file_system()) {
   if (is_present(directory_)) {
     throw_failure(ErrorCode::kBadRequest, "{} already holds a cluster's configuration", directory_);
   }
+  file_system_->create_directories(directory_);
+  file_system_->create_file(directory_ + "/" + kIncompleteMarkerName, WriteMode::kSmallAppends);
+  file_system_->sync_directory(directory_);
   settings_.cluster_id = generate_random_hex(sizeof(ClusterId));
   if (settings_.is_secured) create_shared_credentials();
 }
@@ -104,6 +122,8 @@ ClusterConfiguration::ClusterConfiguration(std::string directory)
                .shards_per_group = table["shards_per_group"].value_or(1U),
                .is_secured = table["is_secured"].value_or(true),
                .is_bootstrapped = table["is_bootstrapped"].value_or(true),
+               .first_position = table["first_position"].value<int64_t>(),
+               .bootstrap_id = table["bootstrap_id"].value_or(int64_t{0}),
                .data_root = table["data_root"].value_or(""),
                .coordinator_names = get_strings(table, "coordinators"),
                .node_names = get_strings(table, "nodes"),
@@ -117,17 +137,18 @@ ClusterConfiguration::ClusterConfiguration(std::string directory)
 void ClusterConfiguration::save_settings() const {
   toml::table node_defaults;
   for (const auto& [key, value] : settings_.node_defaults) node_defaults.insert(key, value);
-  write_file("cluster.toml", format_toml(toml::table{{"format_version", kFormatVersion},
-                                                     {"cluster_id", settings_.cluster_id},
-                                                     {"shards", settings_.shard_count},
-                                                     {"shards_per_group", settings_.shards_per_group},
-                                                     {"is_secured", settings_.is_secured},
-                                                     {"is_bootstrapped", settings_.is_bootstrapped},
-                                                     {"data_root", settings_.data_root},
-                                                     {"coordinators", make_array(settings_.coordinator_names)},
-                                                     {"nodes", make_array(settings_.node_names)},
-                                                     {"node_flags", make_array(settings_.node_flags)},
-                                                     {"node_defaults", std::move(node_defaults)}}));
+  toml::table table{
+      {"format_version", kFormatVersion},          {"cluster_id", settings_.cluster_id},
+      {"shards", settings_.shard_count},           {"shards_per_group", settings_.shards_per_group},
+      {"is_secured", settings_.is_secured},        {"is_bootstrapped", settings_.is_bootstrapped},
+      {"data_root", settings_.data_root},          {"coordinators", make_array(settings_.coordinator_names)},
+      {"nodes", make_array(settings_.node_names)}, {"node_flags", make_array(settings_.node_flags)},
+      {"node_defaults", std::move(node_defaults)}};
+  if (settings_.first_position) {
+    table.insert("first_position", *settings_.first_position);
+    table.insert("bootstrap_id", settings_.bootstrap_id);
+  }
+  write_file("cluster.toml", format_toml(table));
 }
 
 ClusterId ClusterConfiguration::parse_cluster_id() const {
@@ -195,10 +216,11 @@ void ClusterConfiguration::write_process(const std::string& name, const ProcessL
     if (settings_.is_secured) table.insert("token_file", "tokens.toml");
     for (const auto& [key, value] : settings_.node_defaults) table.insert_or_assign(key, value);
   }
-  // A relocated coordinator keeps its other settings.
-  if (const std::string path = directory_ + "/" + name + "/config.toml"; is_present(directory_) && fs::exists(path)) {
+  // A relocated coordinator keeps its other settings. A node's file is from an add-node that was interrupted.
+  if (const std::string path = directory_ + "/" + name + "/config.toml";
+      is_coordinator && is_present(directory_) && fs::exists(path)) {
     for (const auto& [key, value] : parse_toml_file(path)) table.insert(key, value);
-    if (is_coordinator) table.insert_or_assign("generation", table["generation"].value_or(int64_t{0}) + 1);
+    table.insert_or_assign("generation", table["generation"].value_or(int64_t{0}) + 1);
   }
   write_file(name + "/config.toml", format_toml(table));
   write_process_credentials(name);

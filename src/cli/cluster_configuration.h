@@ -29,6 +29,9 @@ struct ClusterSettings {
   uint32_t shards_per_group = kDefaultShardsPerGroup;
   bool is_secured = true;
   bool is_bootstrapped = false;
+  // Those of the cluster map, saved before a bootstrap writes to the store. Empty until the first one does.
+  std::optional<int64_t> first_position;
+  int64_t bootstrap_id = 0;
   // A process's data directory is `data_root`/<name>.
   std::string data_root;
   // Empty if the nodes use an etcd that the operator runs.
@@ -68,6 +71,8 @@ struct ProcessConfiguration {
 class ClusterConfiguration {
  public:
   static bool is_present(const std::string& directory);
+  // Removes what a creation has written if it was killed before save_settings. The caller excludes other creations.
+  static void remove_incomplete_files(const std::string& directory);
   // Generates the cluster id and the credentials. The directory counts as present only after save_settings.
   ClusterConfiguration(std::string directory, ClusterSettings settings);
   explicit ClusterConfiguration(std::string directory);

@@ -11,6 +11,7 @@
 #include "coordination/etcd_store.h"
 #include "coordination/placement.h"
 #include "coordination/store_recovery.h"
+#include "disk/posix_file_system.h"
 #include "http/http_client.h"
 #include "net/socket.h"
 #include "server/addresses.h"
@@ -180,9 +181,6 @@ void initialize_deployment(const DeploymentOptions& options) {
     throw_failure(ErrorCode::kBadRequest, "a shard's 3 replicas need 3 machines, but --hosts lists {}",
                   machines.size());
   }
-  if (std::filesystem::exists(options.directory) && !std::filesystem::is_empty(options.directory)) {
-    throw_failure(ErrorCode::kBadRequest, "--config-dir {} is not empty", options.directory);
-  }
   const std::vector<std::string> coordinator_hosts =
       options.store_endpoints.empty() ? select_coordinator_hosts(options, machines) : std::vector<std::string>();
   ClusterSettings settings{.shard_count = options.shard_count,
@@ -192,6 +190,11 @@ void initialize_deployment(const DeploymentOptions& options) {
     settings.node_defaults["store_endpoints"] = fmt::format("{}", fmt::join(options.store_endpoints, ","));
   }
   const auto restore = select_restore(options.restore, settings);
+  make_posix_file_system()->create_directories(options.directory);
+  const FileDescriptor lock = wait_for_lock(options.directory);
+  ClusterConfiguration::remove_incomplete_files(options.directory);
+  if (!std::filesystem::is_empty(options.directory))
+    throw_failure(ErrorCode::kBadRequest, "--config-dir {} is not empty", options.directory);
   absl::Cleanup remove_partial_output = [&] {
     std::error_code ignored_error;
     std::filesystem::remove_all(options.directory, ignored_error);
@@ -244,9 +247,19 @@ void add_deployment_nodes(const DeploymentOptions& options) {
 void replace_deployment_coordinator(const DeploymentOptions& options, const std::string& name) {
   const FileDescriptor lock = lock_configuration(options.directory);
   ClusterConfiguration configuration(options.directory);
-  configuration.relocate_coordinator(
-      name,
-      {.host = normalize_host(options.hosts.at(0)), .port = options.store_port, .peer_port = options.store_peer_port});
+  const std::string host = normalize_host(options.hosts.at(0));
+  for (const std::string& other_name : configuration.get_settings().coordinator_names) {
+    const ProcessConfiguration other = configuration.read_process(other_name);
+    if (other_name == name || extract_host(other.record.url) != host) continue;
+    for (const std::string& address : {other.listen_address, other.peer_listen_address}) {
+      if (const uint16_t port = parse_host_and_port(address).port;
+          port == options.store_port || port == options.store_peer_port) {
+        throw_failure(ErrorCode::kBadRequest, "{} already uses port {} of {}", other_name, port, host);
+      }
+    }
+  }
+  configuration.relocate_coordinator(name,
+                                     {.host = host, .port = options.store_port, .peer_port = options.store_peer_port});
   print_process(configuration, name);
   fmt::print(
       "Copy it to its host and start it. Then copy every other config.toml again and restart those processes "
@@ -286,7 +299,11 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration, boo
   ClusterMap map = make_initial_map(configuration);
   const std::unique_ptr<HttpClient> http_client = make_store_client(loop, configuration);
   const std::vector<std::string> endpoints = configuration.list_store_endpoints();
-  const FormationRule rule = settings.is_bootstrapped ? FormationRule::kRestore : FormationRule::kBootstrap;
+  const auto restore = read_recorded_restore(configuration.get_directory());
+  const Position previous_position =
+      std::max(restore ? restore->first_position : Position(0), Position(settings.first_position.value_or(0)));
+  const FormationRule rule =
+      settings.is_bootstrapped || settings.bootstrap_id != 0 ? FormationRule::kRestore : FormationRule::kBootstrap;
   loop.run_task(ensure_store_exists(loop, *http_client, endpoints, rule)).throw_if_error();
   const std::string key_prefix = configuration.read_process(settings.node_names.front()).store_prefix;
   EtcdStore store(loop, *http_client, {endpoints, key_prefix});
@@ -294,11 +311,30 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration, boo
   const bool is_store_external = settings.coordinator_names.empty() || key_prefix != kDefaultKeyPrefix;
   const StoreIncarnation incarnation =
       is_store_external ? StoreIncarnation() : loop.run_task(wait_for_incarnation(loop, store));
-  if (settings.is_bootstrapped) map.bootstrap_id = loop.draw_random() | 1;
-  if (auto restore = read_recorded_restore(configuration.get_directory())) {
-    restore->map.bootstrap_id = map.bootstrap_id;
-    initialize_restored_store(loop, store, configuration, *restore, incarnation);
+  if (restore) map = restore->map;
+  // An interrupted attempt may have started a cluster too. While a node may have its map, the same map is written
+  // again.
+  if (settings.is_bootstrapped ||
+      (settings.first_position && capture_failure([&] { check_nodes_lack_map(loop, configuration); }))) {
+    map.bootstrap_id = (loop.draw_random() >> 1) | 1;
+    assign_first_position(map, select_repeated_first_position(previous_position, loop.draw_random()));
   } else {
+    map.bootstrap_id = settings.bootstrap_id;
+    assign_first_position(map, previous_position);
+  }
+  // The nodes get a map from the first write, so an interruption must not leave their check to the repetition.
+  const auto record_attempt = [&] {
+    settings.is_bootstrapped = false;
+    settings.first_position = static_cast<int64_t>(map.first_position.value);
+    settings.bootstrap_id = static_cast<int64_t>(map.bootstrap_id);
+    configuration.save_settings();
+  };
+  if (restore) {
+    // Addresses may have been edited, and nodes added. A node keeps its index.
+    map.nodes = configuration.read_node_records();
+    initialize_restored_store(loop, store, *restore, map, incarnation, record_attempt);
+  } else {
+    record_attempt();
     loop.run_task(initialize_cluster(store, std::move(map), incarnation)).throw_if_error();
   }
   settings.is_bootstrapped = true;

@@ -82,6 +82,7 @@ void check_directory_unused(const std::string& directory) {
     throw_failure(ErrorCode::kBadRequest, "{0} has data directories, but {0}/config/cluster.toml is missing",
                   directory);
   }
+  ClusterConfiguration::remove_incomplete_files(directory + "/config");
   // A new cluster overwrites these, and deletes them if its first start fails.
   for (const std::string& path : {directory + "/config", directory + "/cluster.json"}) {
     const bool is_empty_directory =

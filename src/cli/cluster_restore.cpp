@@ -105,25 +105,27 @@ void restore_node(const std::string& config_file, const std::string& location, c
                            format_byte_count(progress.copied_bytes)));
 }
 
-void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const ClusterConfiguration& configuration,
-                               RestoreSpecification specification, StoreIncarnation incarnation) {
+void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const RestoreSpecification& specification,
+                               const ClusterMap& map, StoreIncarnation incarnation,
+                               const std::function<void()>& record_attempt) {
   const Manifest manifest =
-      BackupRepository(open_object_store(specification.location)).read_manifest(specification.backup);
-  ClusterMap& map = specification.map;
-  // The nodes have uploaded to the directory of the first bootstrap. Later uploads go to that of this one.
-  const uint64_t bootstrap_id = std::exchange(map.bootstrap_id, 0);
-  const std::vector<std::vector<LoggedPart>> stubs = read_restored_stubs(manifest, specification);
-  map.bootstrap_id = bootstrap_id;
-  RestoredTier(specification, TransferOptions().retry_timeout).write_marker();
-  // Addresses may have been edited, and nodes added. A node keeps its index.
-  map.nodes = configuration.read_node_records();
-  loop.run_task(claim_store(store, map)).throw_if_error();
+      read_selected_manifest(BackupRepository(open_object_store(specification.location)), specification);
+  // An interrupted bootstrap may have created a log, and its replicas may have gone on.
+  std::set<ShardId> started_shards;
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    const LogStore log(store, shard);
-    // An interrupted bootstrap may have created the log, and its replicas may have gone on.
-    if (*loop.run_task(log.read_head(0s))) continue;
-    loop.run_task(log.replace_log(std::nullopt, make_restored_log(manifest, specification, shard, stubs[shard.value]),
-                                  {.incarnation = incarnation}))
+    if (*loop.run_task(LogStore(store, shard).read_head(0s))) started_shards.insert(shard);
+  }
+  // The nodes have uploaded to the directory of the first bootstrap. Later uploads go to that of this one.
+  const auto stubs = read_restored_stubs(manifest, specification, open_object_store, started_shards);
+  RestoredTier({.map = map}, TransferOptions().retry_timeout).write_marker();
+  record_attempt();
+  ClusterMap claimed_map = map;
+  assign_first_position(claimed_map, loop.run_task(claim_store(store, map))->first_position);
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    if (started_shards.contains(shard)) continue;
+    Checkpoint checkpoint = make_restored_log(manifest, specification, shard, stubs[shard.value]);
+    skip_to_first_position(checkpoint, claimed_map);
+    loop.run_task(LogStore(store, shard).replace_log(std::nullopt, std::move(checkpoint), {.incarnation = incarnation}))
         .throw_if_error();
   }
 }

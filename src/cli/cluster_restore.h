@@ -24,8 +24,10 @@ void check_local_data_directories(const ClusterConfiguration& configuration, con
 // Seeds the data directory that `config_file` names. `location` replaces the recorded one unless it is empty.
 void restore_node(const std::string& config_file, const std::string& location = "",
                   const TransferOptions& options = {});
-// The counterpart of initialize_cluster.
-void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const ClusterConfiguration& configuration,
-                               RestoreSpecification specification, StoreIncarnation incarnation);
+// The counterpart of initialize_cluster. `map` is that of `specification` with this bootstrap's nodes, id and first
+// position. Calls `record_attempt` after its checks, and before its first write to the store.
+void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const RestoreSpecification& specification,
+                               const ClusterMap& map, StoreIncarnation incarnation,
+                               const std::function<void()>& record_attempt);
 
 }  // namespace wintrail

@@ -233,6 +233,13 @@ class QuarantinedFile {
   bool may_lack_deletions_ = false;
 };
 
+bool has_unfinished_run(EventLoop& loop, ApiClient& client) {
+  ClusterMap map;
+  loop.run_task(client.send_request({.method = "GET", .path = "/api/v1/admin/backup/map"}, kInsertPolicy,
+                                    [&](const std::string& body) { map = decode_value<ClusterMap>(body); }));
+  return is_run_in_progress(map.quarantine_run_count);
+}
+
 uint64_t begin_run(EventLoop& loop, ApiClient& client) {
   QuarantineRun run;
   loop.run_task(client.send_request({.method = "POST", .path = "/api/v1/admin/quarantine/begin"}, kInsertPolicy,
@@ -275,13 +282,16 @@ ExitCode run_recover_quarantine(const ConnectionOptions& connection, const Recov
   if (due_line_count > 0 && !options.is_confirmed)
     require_confirmation(fmt::format("Insert {} lines?", format_count(due_line_count)));
 
-  const std::optional<uint64_t> run_id = due_line_count > 0 ? std::optional(begin_run(loop, client)) : std::nullopt;
+  // Every returning block is quarantined until a run ends. An interrupted one may still have inserts in flight, so only
+  // a run that has fenced those can end it.
+  std::optional<uint64_t> run_id;
+  if (due_line_count > 0 || has_unfinished_run(loop, client)) run_id = begin_run(loop, client);
   // The preview may be old by now, and an earlier file may hold the same lines.
   earlier_lines = {};
   for (const std::string& path : options.paths) {
     QuarantinedFile file(loop, client, path, earlier_lines);
     file.compare_with_cluster();
-    if (run_id && count_due_lines(file) > 0) {
+    if (run_id && due_line_count > 0 && count_due_lines(file) > 0) {
       for (const LineState state : inserted_states) file.insert_lines(state, *run_id);
       file.compare_with_cluster();
     }

@@ -79,21 +79,29 @@ RoutingUpdate make_routing_update(const ClusterMap& map) {
   return {map.routing_changes.back(), compute_checksum(encode_map(map))};
 }
 
-Task<Status> claim_store(KeyValueStore& store, ClusterMap map) {
-  const auto claim = co_await store.execute_transaction(make_map_swap(std::nullopt, map), kUpdateTimeout);
+Task<Result<ClusterMap>> claim_store(KeyValueStore& store, ClusterMap map) {
+  Transaction swap = make_map_swap(std::nullopt, map);
+  swap.reads.push_back({kMapKey});
+  const auto claim = co_await store.execute_transaction(std::move(swap), kUpdateTimeout);
   if (!claim) co_return claim.get_error();
-  if (!claim->is_applied && !claim->reads.at(0).at(0).value.starts_with(fmt::format("{} ", map.cluster_id))) {
+  if (claim->is_applied) co_return map;
+  if (!claim->reads.at(0).at(0).value.starts_with(fmt::format("{} ", map.cluster_id))) {
     co_return make_error(ErrorCode::kConflict, "the store already holds a cluster other than {}", map.cluster_id);
   }
-  co_return Ok{};
+  if (claim->reads.at(1).empty()) co_return make_error(ErrorCode::kCorrupt, "the store lacks its cluster map");
+  co_return capture_failure([&] { return decode_map(claim->reads[1][0].value); });
 }
 
 Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map, StoreIncarnation incarnation) {
   // The map goes first, so that logs are never created inside another cluster.
-  if (const Status claimed = co_await claim_store(store, map); !claimed) co_return claimed;
-  for (size_t first = 0; first < map.shards.size(); first += kShardsPerCreation) {
+  const Result<ClusterMap> stored_map = co_await claim_store(store, map);
+  if (!stored_map) co_return stored_map.get_error();
+  map.first_position = stored_map->first_position;
+  // A log that starts at a later position takes more operations.
+  const size_t batch_size = map.first_position == Position(0) ? kShardsPerCreation : kShardsPerCreation / 2;
+  for (size_t first = 0; first < map.shards.size(); first += batch_size) {
     Transaction transaction;
-    for (size_t index = first; index < std::min(first + kShardsPerCreation, map.shards.size()); ++index) {
+    for (size_t index = first; index < std::min(first + batch_size, map.shards.size()); ++index) {
       LogStore(store, ShardId(index)).add_creation(transaction, map, incarnation);
     }
     const auto created = co_await store.execute_transaction(std::move(transaction), kUpdateTimeout);

@@ -19,8 +19,8 @@ namespace wintrail {
 // call this. Safe to repeat with the same map; yields kConflict if the store holds another cluster.
 // While `incarnation` lasts, two of a shard's replicas can start without the third.
 Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map, StoreIncarnation incarnation = {});
-// Its first step, for a caller that creates the logs itself.
-Task<Status> claim_store(KeyValueStore& store, ClusterMap map);
+// Its first step, for a caller that creates the logs itself. Yields the stored map, which may be an earlier attempt's.
+Task<Result<ClusterMap>> claim_store(KeyValueStore& store, ClusterMap map);
 
 // Blocks, and throws Failure. ClusterDirectory does this by itself while its event loop runs.
 void save_cluster_map(FileSystem& file_system, const std::string& data_directory, const ClusterMap& map);

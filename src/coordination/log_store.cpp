@@ -154,6 +154,7 @@ ChainRelation LogSlice::relate_point(ChainPoint point) const {
 
 void LogStore::add_creation(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
   transaction.comparisons.push_back({make_key("head"), std::nullopt});
+  if (map.first_position > Position(0)) return add_replacement(transaction, map, incarnation);
   add_empty_log(transaction, map, incarnation);
 }
 

@@ -9,6 +9,7 @@
 #include "disk/spare_descriptors.h"
 #include "http/http_client.h"
 #include "recovery/block_quarantine.h"
+#include "replica/membership/replica_seeder.h"
 #include "server/allocator.h"
 #include "server/component_metrics.h"
 #include "server/identity_file.h"
@@ -41,7 +42,10 @@ Node::Node(NodeOptions options)
       directory_(loop_, *file_system_, store_, options_.cluster_id, options_.data_directory),
       dispatcher_(loop_, load_access_control(), make_startup_routes()),
       server_(make_http_server(loop_, make_server_options())),
-      exit_status_(loop_) {}
+      exit_status_(loop_) {
+  const Status status = capture_failure([&] { remove_restore_downloads(*file_system_, options_.data_directory); });
+  if (!status) spdlog::warn("cannot remove the downloads of an interrupted restore: {}", status.get_error().message);
+}
 
 Node::~Node() { loop_.join_workers(); }
 

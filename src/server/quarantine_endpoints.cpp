@@ -2,6 +2,7 @@
 
 #include "recovery/quarantine_run.h"
 #include "recovery/row_search.h"
+#include "replica/map_exchange.h"
 #include "server/parameters.h"
 #include "server/responses.h"
 
@@ -23,8 +24,10 @@ Task<HttpResponse> begin_run(NodeEnvironment environment, HttpRequest /*request*
   co_return make_response(encode_value(*co_await begin_quarantine_run(environment)), "application/octet-stream");
 }
 
-Task<HttpResponse> end_run(ClusterDirectory& directory, HttpRequest request) {
-  (co_await end_quarantine_run(directory, get_run_id(request))).throw_if_error();
+Task<HttpResponse> end_run(NodeEnvironment environment, HttpRequest request) {
+  (co_await end_quarantine_run(environment.directory, get_run_id(request))).throw_if_error();
+  // The logs record only the start of a run. So a map that is restored without its end would open the run again.
+  co_await collect_cluster_maps(environment);
   co_return make_json_response(boost::json::object());
 }
 
@@ -54,7 +57,7 @@ void add_quarantine_routes(Routes& routes, NodeEnvironment environment, IngestGa
                     std::bind_front(insert_rows, directory, std::ref(gateway))});
   routes.push_back(
       {{"POST"}, "/api/v1/admin/quarantine/begin", Right::kAdmin, std::bind_front(begin_run, environment)});
-  routes.push_back({{"POST"}, "/api/v1/admin/quarantine/end", Right::kAdmin, std::bind_front(end_run, directory)});
+  routes.push_back({{"POST"}, "/api/v1/admin/quarantine/end", Right::kAdmin, std::bind_front(end_run, environment)});
 }
 
 }  // namespace wintrail

@@ -27,7 +27,8 @@ class BucketHandler(BaseHTTPRequestHandler):
     def make_listing(self, parameters):
         keys = sorted(key for key in list(self.server.objects)
                       if key.startswith(parameters["prefix"]) and key > parameters.get("continuation-token", ""))
-        contents = "".join(f"<Contents><Key>{key}</Key><Size>{len(self.server.objects[key])}</Size></Contents>"
+        contents = "".join(f"<Contents><Key>{key}</Key><Size>{len(self.server.objects[key])}</Size>"
+                           f"<StorageClass>{self.server.storage_classes.get(key, 'STANDARD')}</StorageClass></Contents>"
                            f"<NextContinuationToken>{key}</NextContinuationToken>" for key in keys[:1])
         return f"<ListBucketResult>{contents}<IsTruncated>{int(len(keys) > 1)}</IsTruncated></ListBucketResult>"
 
@@ -101,6 +102,7 @@ def cluster(tmp_path_factory):
 def server():
     with ThreadingHTTPServer(("127.0.0.1", S3_PORT), BucketHandler) as mock:
         mock.objects, mock.upload_parts, mock.inject_fault = {}, {}, lambda request: None
+        mock.storage_classes = {}
         mock.max_response_bytes, mock.declares_cut_length = None, True
         mock.replace_response = lambda request: None
         threading.Thread(target=mock.serve_forever).start()
@@ -171,6 +173,25 @@ def test_object_that_the_server_cannot_read_counts_as_damaged(cluster, server):
                                   expected_exit_code=None)
     assert refusal.returncode != 0 and b"because of 1 of its objects" in refusal.stderr
     cluster.run_command("admin", "backup", "s3://bucket", "--verify", "--retry-timeout", "1s")
+    cluster.run_command("admin", "verify-backup", "s3://bucket")
+
+
+# A listing does not show that an object of the second class is in an archive tier.
+@pytest.mark.parametrize("storage_class, flags", [("GLACIER", []), ("INTELLIGENT_TIERING", ["--verify"])])
+def test_archived_file_is_copied_again(cluster, server, storage_class, flags):
+    cluster.run_command("admin", "backup", "s3://bucket")
+    server.storage_classes = {key: storage_class for key in server.objects if key.startswith("parts/")}
+
+    def refuse_until_rewritten(request):
+        key = request.path.removeprefix("/bucket/")
+        if request.command == "PUT":
+            server.storage_classes.pop(key, None)
+        return (403, "InvalidObjectState") if key in server.storage_classes else None
+
+    server.inject_fault = refuse_until_rewritten
+    assert b"InvalidObjectState" in cluster.run_command("admin", "verify-backup", "s3://bucket",
+                                                        expected_exit_code=2).stderr
+    cluster.run_command("admin", "backup", "s3://bucket", *flags)
     cluster.run_command("admin", "verify-backup", "s3://bucket")
 
 

@@ -13,14 +13,11 @@ foreach(first_seed RANGE 1 2000 250)
 endforeach()
 add_test(NAME simulator_replay COMMAND wintrail-simulator --seed 1000 --seeds 20 --jobs 2 --check-replay)
 
-# See journal/bugs/bug-last-failing-seeds.md. The second test passes only if its seed fails in that way.
+# See journal/bugs/bug-last-failing-seeds.md.
 add_test(NAME simulator_returning-retention COMMAND wintrail-simulator --seed 57955)
-add_test(NAME simulator_known_bug_restored-object COMMAND wintrail-simulator --seed 80446)
-set_tests_properties(simulator_known_bug_restored-object
-                     PROPERTIES PASS_REGULAR_EXPRESSION "seed 80446 failed: backup: [^\n]*fails its checksum")
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_tests scenario.cpp ${test_sources})
-target_link_libraries(simulation_tests wintrail_simulation wintrail_deletion gmock gtest_main gtest ${WINTRAIL_ALLOCATOR})
+target_link_libraries(simulation_tests wintrail_simulation wintrail_server gmock gtest_main gtest ${WINTRAIL_ALLOCATOR})
 target_compile_options(simulation_tests PRIVATE -O1)
 wintrail_add_sharded_tests(simulation_tests 8)

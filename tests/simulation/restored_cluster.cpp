@@ -70,6 +70,7 @@ void RestoredCluster::create_backup() {
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1)
     manifest_.shards.push_back(copy_shard(repository, random_.draw_element(map.shards[shard.value].replicas), shard));
   specification_ = {kBackupLocation, *repository.commit_manifest(1, manifest_, /*is_exclusive=*/false), map};
+  specification_.manifest_fingerprint = manifest_.compute_fingerprint();
 }
 
 ShardImage RestoredCluster::copy_shard(const BackupRepository& repository, NodeId node, ShardId shard) {
@@ -133,10 +134,7 @@ void RestoredCluster::attempt_node_restore(NodeId node) {
   MemoryFileSystem& disk = cluster_.get_disk(node);
   const auto draw_probability = [this] { return random_.draw_element({0.0, 0.0, 0.1}); };
   if (random_.draw_bool(0.3)) {
-    // A damaged record would need a restore with a new configuration.
-    bucket.on_write = [&bucket](NodeId /*node*/, const std::string& name) {
-      bucket.faults.damaged_write_probability = name.find("/restore/") == std::string::npos ? 0.5 : 0;
-    };
+    bucket.faults.damaged_write_probability = random_.draw_element({0.1, 0.5});
   } else {
     bucket.faults = {draw_probability(), draw_probability(), kMaxLateWriteDelay, draw_probability()};
   }
@@ -145,7 +143,6 @@ void RestoredCluster::attempt_node_restore(NodeId node) {
       [&] { seed_node(specification_, node, disk, kDataDirectory, kTransferOptions, make_store_opener(node)); });
   cluster_.print_trace("operator: restore-node on node {}: {}", node, status ? "done" : status.get_error().message);
   if (!status) cluster_.count_event("interrupted restore-node");
-  bucket.on_write = {};
   bucket.faults = {};
   random_.draw_bool(0.5) ? disk.cut_power() : disk.resume_operations();
   cluster_.run_for(random_.draw_skewed_duration(kMaxLateWriteDelay));
@@ -155,11 +152,18 @@ void RestoredCluster::attempt_node_restore(NodeId node) {
 void RestoredCluster::bootstrap_cluster() {
   cluster_.run_for(kStoreLeaseTime + 1s);
   const auto stubs = read_restored_stubs(manifest_, specification_, make_store_opener({}));
-  cluster_.run_call(claim_store(cluster_.get_store(), specification_.map)).throw_if_error();
+  ClusterMap map = specification_.map;
+  if (random_.draw_bool(0.3)) {
+    cluster_.count_event("repeated bootstrap of a restore");
+    assign_first_position(map, select_repeated_first_position(map.first_position, random_.draw_index(UINT32_MAX)));
+    cluster_.set_initial_map(map);
+  }
+  cluster_.run_call(claim_store(cluster_.get_store(), map)).throw_if_error();
   for (ShardId shard; shard.value < stubs.size(); shard = shard + 1) {
     if (!stubs[shard.value].empty()) cluster_.count_event("restored shard with stubs");
     const LogStore store(cluster_.get_store(), shard);
-    const Checkpoint checkpoint = make_restored_log(manifest_, specification_, shard, stubs[shard.value]);
+    Checkpoint checkpoint = make_restored_log(manifest_, specification_, shard, stubs[shard.value]);
+    skip_to_first_position(checkpoint, map);
     cluster_.run_call(store.replace_log(std::nullopt, checkpoint, {})).throw_if_error();
   }
 }

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/log/give_up.h"
+#include "replica/membership/replica_seeder.h"
 #include "shard_state/deletion_fold.h"
 
 namespace wintrail {
@@ -25,7 +26,8 @@ Task<Status> verify_node_files(NodeContext& context, ShardId shard, bool has_rep
   const Status status =
       co_await run_work(context.runtime, WorkClass::kTransfer,
                         [&file_system = context.file_system, shards_path = context.shards_directory,
-                         map = context.directory.get_map(), shard, has_replica] {
+                         data_path = context.data_directory, map = context.directory.get_map(), shard, has_replica] {
+                          remove_restore_downloads(file_system, data_path);
                           for (const DirectoryEntry& entry : list_durable_entries(file_system, shards_path)) {
                             if (ShardId other; absl::SimpleAtoi(entry.name, &other.value) &&
                                                (other == shard ? !has_replica : may_be_given_up(*map, other)))
