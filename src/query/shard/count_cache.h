@@ -16,8 +16,8 @@ namespace wintrail {
 
 class CountCache {
  public:
-  // A hash of the query and its labels, the part, the granule, and the first row of the runs that were read.
-  using Key = std::tuple<BatchKey, PartId, uint32_t, uint32_t>;
+  // A hash of the query and its labels, the part, the granule, and a hash of the rows that were read.
+  using Key = std::tuple<BatchKey, PartId, uint32_t, uint64_t>;
 
   // Larger values are from queries with many series, which would evict many others.
   static constexpr size_t kMaxGranuleValueBytes = 512;

@@ -1,5 +1,7 @@
 #include "query/shard/granule_counter.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <cstring>
 #include <numeric>
@@ -48,7 +50,7 @@ std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, c
                                 scanner_.are_filters_in_index(part, &match);
   const bool is_one_run = match.runs.size() == 1;
   const bool uses_cache =
-      !blocks_ && !hints.selected_runs && query_hash_ && !needs_only_index &&
+      !blocks_ && !hints.selected_runs && !are_rows_moved_ && query_hash_ && !needs_only_index &&
       scan_.accumulation == Accumulation::kCount &&
       writer_.enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : index.min_timestamp_ns,
                                 is_one_run ? match.runs[0].max_timestamp_ns : index.max_timestamp_ns);
@@ -63,8 +65,11 @@ std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, c
 // A value is the counts of one step, followed by the row to continue at, or 0.
 std::optional<uint32_t> GranuleCounter::count_through_cache(uint32_t first_row) {
   CountCache& cache = slice_.context.caches->counts;
-  const CountCache::Key key{*query_hash_, granule_.get_part().logged.id, granule_.get_index().index,
-                            std::max(first_row, granule_.get_runs()[0].first_row)};
+  // Which runs of a granule are read together depends on the time range and on the part's rollups.
+  uint64_t rows_hash = first_row;
+  for (const ServiceRun* run : scanner_.get_runs())
+    rows_hash = absl::Hash<std::pair<uint64_t, uint32_t>>()({rows_hash, run->first_row});
+  const CountCache::Key key{*query_hash_, granule_.get_part().logged.id, granule_.get_index().index, rows_hash};
   uint32_t next_row = 0;
   if (const std::optional<std::string> cached = cache.find_value(key)) {
     const std::string_view counts(cached->data(), cached->size() - sizeof next_row);
