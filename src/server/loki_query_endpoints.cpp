@@ -23,6 +23,10 @@ LineFormat get_line_format(const HttpRequest& request) {
   return flags.find("categorize-labels") == std::string_view::npos ? LineFormat::kLoki : LineFormat::kLokiCategorized;
 }
 
+bool is_logcli(const HttpRequest& request) {
+  return request.find_header("user-agent").value_or("").starts_with("loki-logcli");
+}
+
 // Each run of `lines` with one stream becomes an element.
 void add_stream_runs(JsonFragments& output, std::ranges::range auto&& lines) {
   const ResultLine* previous = nullptr;
@@ -91,7 +95,9 @@ void append_series(JsonFragments& fragments, const Series& series, const MetricR
   if (!is_instant) output.push_back('}');
 }
 
-Task<HttpResponse> serve_log_query(QueryGateway& gateway, const QueryParameters& parameters, LineFormat format) {
+Task<HttpResponse> serve_log_query(QueryGateway& gateway, const QueryParameters& parameters,
+                                   const HttpRequest& request) {
+  const LineFormat format = get_line_format(request);
   LogScan scan{.query = parameters.get_query(),
                .time_range = parameters.get_time_range(),
                .is_forward = parameters.find_is_forward().value_or(false),
@@ -101,6 +107,7 @@ Task<HttpResponse> serve_log_query(QueryGateway& gateway, const QueryParameters&
   JsonLines body{.query = gateway.start_log_query(std::move(scan), parameters.get_read_options(),
                                                   parameters.find_duration("interval").value_or(0s)),
                  .add_page = add_grouped_streams};
+  if (is_logcli(request)) body.query->end_page_for_logcli();
   body.first_page = *co_await body.query->read_page();
   const Coverage coverage = body.query->get_coverage();
   body.prefix =
@@ -137,8 +144,7 @@ void align_to_step(MetricRequest& request) {
 
 Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request) {
   QueryParameters parameters(request, gateway);
-  if (logql::is_log_query(parameters.get_query()))
-    co_return co_await serve_log_query(gateway, parameters, get_line_format(request));
+  if (logql::is_log_query(parameters.get_query())) co_return co_await serve_log_query(gateway, parameters, request);
   MetricRequest metric{parameters.get_query(), parameters.get_start_ns(), parameters.get_end_ns()};
   const Duration default_step(metric.end_ns / kDefaultPointCount - metric.start_ns / kDefaultPointCount);
   metric.step =
@@ -217,7 +223,7 @@ Task<HttpResponse> serve_tail(TailRecords& records, QueryGateway& gateway, HttpR
                    .dialect = parameters.get_dialect(),
                    .history_limit = parameters.get_limit("limit", kDefaultLineLimit),
                    .history_start_ns = parameters.get_start_ns(),
-                   .resumes_by_timestamp = request.find_header("user-agent").value_or("").starts_with("loki-logcli"),
+                   .resumes_by_timestamp = is_logcli(request),
                    .tenant = request.tenant};
   // A client that sends `start` may be reconnecting. logcli always sends it, and would print a warning.
   const bool reports_omission = parameters.find_text("start") && !tail.resumes_by_timestamp && tail.history_limit > 0;

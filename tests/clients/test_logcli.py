@@ -63,6 +63,21 @@ def test_paged_query_returns_each_line_once(run_logcli, direction):
     assert sorted(output.splitlines()) == sorted(f"request index={i} took={i}ms" for i in range(LINE_COUNT))
 
 
+@pytest.mark.parametrize("direction", [[], ["--forward"]])
+def test_export_has_every_line_with_an_equal_text_or_fails(cluster, run_logcli, direction):
+    tenant = ["--org-id", f"ties{len(direction)}"]
+    body = "".join(json.dumps({"timestamp": START_SECONDS + index // 37, "service": "api", "id": f"request-{index}",
+                               "message": f'say "{index % 2}"'}) + "\n" for index in range(370))
+    assert cluster.send_request("POST", "/api/v1/insert", body, {"X-Scope-OrgID": tenant[1]}).status == 200
+    query = [*tenant, "query", '{service_name="api"}', "--output=jsonl", "--include-common-labels", *direction]
+    for batch in (38, 50, 74, 100):
+        lines = run_logcli(*query, "--limit=0", f"--batch={batch}").splitlines()
+        assert sorted(json.loads(line)["labels"]["id"] for line in lines) == sorted(f"request-{i}" for i in range(370))
+    for batch in (20, 37):
+        assert "batch" in run_logcli(*query, "--limit=0", f"--batch={batch}", expected_exit_code=1)
+    assert len(run_logcli(*query, "--limit=10").splitlines()) == 10
+
+
 def test_pipeline(run_logcli):
     query = '{service_name="db", level="error"} | logfmt | took > 2.9s | line_format "{{.http_method}} {{.index}}"'
     assert run_logcli("query", query, "--output=raw").splitlines() == ["GET 2970", "GET 2940", "GET 2910"]

@@ -21,10 +21,18 @@ LogQuery::LogQuery(QueryContext& context, ShardClient& client, ClusterMapSource 
       remaining_line_count_(scan_.limit),
       running_(context, options_.tenant, scan_.query) {}
 
+void LogQuery::end_page_for_logcli() {
+  if (interval_ == 0s) scan_.limit = logcli_page_.emplace(scan_).get_scan_limit();
+}
+
 Task<Result<std::vector<ResultLine>>> LogQuery::read_page() {
   Result<std::vector<ResultLine>> page =
       co_await running_.run_step(interval_ > 0s ? read_spaced_lines() : read_next_page());
   running_.record_progress(coverage_);
+  if (page && logcli_page_) {
+    if (const Status status = logcli_page_->select_lines(*page); !status) co_return status.get_error();
+    is_finished_ |= logcli_page_->is_finished();
+  }
   if (page) line_count_ += page->size();
   if (page && is_finished_) running_.record_success();
   co_return page;

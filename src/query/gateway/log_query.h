@@ -2,6 +2,7 @@
 #pragma once
 
 #include "query/gateway/log_reader.h"
+#include "query/gateway/logcli_page.h"
 #include "query/gateway/running_query.h"
 
 namespace wintrail {
@@ -12,6 +13,8 @@ class LogQuery {
   LogQuery(QueryContext& context, ShardClient& client, ClusterMapSource get_map, LogScan scan, ReadOptions options,
            Duration interval);
 
+  // For a client that pages as logcli does. Call it before the first page. It does nothing with an `interval`.
+  void end_page_for_logcli();
   // The previous page stops counting against the memory limit. An error ends the query.
   Task<Result<std::vector<ResultLine>>> read_page();
   bool is_finished() const { return is_finished_; }
@@ -39,6 +42,7 @@ class LogQuery {
   ReadOptions options_;
   Duration interval_;
   uint32_t remaining_line_count_;
+  std::optional<LogcliPage> logcli_page_;
   RunningQuery running_;
   std::optional<LogReader> reader_;
   Coverage coverage_;
