@@ -62,6 +62,14 @@ void load_ca_file(SSL_CTX* context, const TlsOptions& options) {
   }
 }
 
+// A machine that boots with a slow clock must still reach its peers, whose shards wait for it. The cluster's own
+// authority has signed such a certificate, and only its expiry ever withdraws that trust.
+int accept_future_certificate(int is_verified, X509_STORE_CTX* verifier) {
+  if (X509_STORE_CTX_get_error(verifier) != X509_V_ERR_CERT_NOT_YET_VALID) return is_verified;
+  X509_STORE_CTX_set_error(verifier, X509_V_OK);
+  return 1;
+}
+
 void configure_server(SSL_CTX* context, const TlsOptions& options) {
   // A ticket holds the whole session, so resumption costs the server no memory.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -72,7 +80,7 @@ void configure_server(SSL_CTX* context, const TlsOptions& options) {
   // Each connection then proves that its certificate is still valid.
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   load_ca_file(context, options);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, accept_future_certificate);
 }
 
 void configure_client(SSL_CTX* context, const TlsOptions& options) {
@@ -81,7 +89,8 @@ void configure_client(SSL_CTX* context, const TlsOptions& options) {
   } else {
     load_ca_file(context, options);
   }
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  const bool is_mutual = !options.ca_file.empty() && !options.certificate_file.empty();
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, is_mutual ? accept_future_certificate : nullptr);
 }
 
 // For a certificate file without a chain, OpenSSL would search the CA file and verify signatures in every handshake.

@@ -24,11 +24,11 @@ TemporaryDirectory::TemporaryDirectory() : path_(testing::TempDir() + "wintrail-
 }
 
 TlsOptions create_certificate(const TemporaryDirectory& directory, const std::string& name,
-                              const std::string& alternative_name) {
+                              const std::string& alternative_name, long start_offset_seconds) {
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
   const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
   X509_set_version(certificate.get(), X509_VERSION_3);
-  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), start_offset_seconds);
   X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
   X509_set_pubkey(certificate.get(), key.get());
   X509_NAME* subject = X509_get_subject_name(certificate.get());

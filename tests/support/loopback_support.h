@@ -26,7 +26,7 @@ class TemporaryDirectory {
 // Writes a self-signed certificate that is its own CA. `alternative_name` is, for example, "IP:127.0.0.1".
 // If it is empty, `name` becomes the common name.
 TlsOptions create_certificate(const TemporaryDirectory& directory, const std::string& name,
-                              const std::string& alternative_name = "IP:127.0.0.1");
+                              const std::string& alternative_name = "IP:127.0.0.1", long start_offset_seconds = -3600);
 
 std::string make_random_bytes(size_t byte_count, uint64_t seed = 1);
 

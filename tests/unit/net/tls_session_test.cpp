@@ -79,6 +79,29 @@ TEST(TlsContext, ReloadRefusesTheLossOfANameThatWasOnlyTheCommonName) {
               testing::ThrowsMessage<Failure>(testing::HasSubstr("does not name localhost")));
 }
 
+TEST(TlsContext, OnlyMutualTlsAcceptsACertificateThatIsNotValidYet) {
+  const TemporaryDirectory directory;
+  TlsOptions options = create_certificate(directory, "node", "IP:127.0.0.1", /*start_offset_seconds=*/600);
+  for (const bool is_mutual : {true, false}) {
+    options.requires_client_certificate = is_mutual;
+    const TlsContext server_context(TlsRole::kServer, options);
+    const TlsContext client_context(TlsRole::kClient, is_mutual ? options : TlsOptions{.ca_file = options.ca_file});
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+    const FileDescriptor server_socket(descriptors[0]);
+    const FileDescriptor client_socket(descriptors[1]);
+    std::string close_reason;
+    TlsSession server(server_context, server_socket.get(), close_reason, std::nullopt);
+    TlsSession client(client_context, client_socket.get(), close_reason, "127.0.0.1");
+    bool is_complete = false;
+    for (int step = 0; step < 10 && !is_complete && close_reason.empty(); ++step) {
+      client.advance_handshake();
+      is_complete = server.advance_handshake().is_complete;
+    }
+    EXPECT_EQ(is_complete, is_mutual) << close_reason;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(
     VersionsAndCiphers, TlsSessionTest,
     testing::Values(PeerSettings{TLS1_3_VERSION}, PeerSettings{TLS1_2_VERSION, "ECDHE-ECDSA-AES128-GCM-SHA256"},
