@@ -69,6 +69,10 @@ struct NodeContext : NodeEnvironment {
   // What the latest inserted part took to build and stage.
   Duration last_commit_time{};
   Semaphore chunk_permits;
+  // Of the pushed parts that wait for the disk.
+  uint64_t pending_push_bytes = 0;
+  // When a fetch from each node last timed out.
+  std::map<NodeId, TimePoint> fetch_timeout_times;
   // The placements whose moves have finished here, until one update of the cluster map records them all.
   std::map<ShardId, ShardPlacement> finished_moves;
   Semaphore finished_moves_lock{runtime, 1};

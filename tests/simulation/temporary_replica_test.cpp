@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
+#include "replica/read/backup_source.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -84,6 +85,19 @@ TEST_F(TemporaryReplica, FormerOneCopiesNoHistoryAfterItsOwnRestart) {
   EXPECT_TRUE(get_status(kNodeD).is_current);
   EXPECT_THAT(paths, testing::IsEmpty());
   EXPECT_EQ(count_fetched_parts(kNodeD), 0U);
+}
+
+TEST_F(TemporaryReplica, OpensOnANodeFromWhichABackupWasReadingTheShard) {
+  start_with_history();
+  BackupSource& source = cluster->find_process(kNodeC)->host->get_backup_source();
+  const BackupLease lease = *cluster->run_call(source.create_lease({}));
+  const auto renew_lease = [&] { (void)cluster->run_call(source.read_file(lease.id, lease.image.files[0].id, 0, 1)); };
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  wait_until([&] { return !cluster->get_replica_status(kNodeC); }, 30s);
+  renew_lease();
+  cluster->cut_power(kNodeA);
+  wait_until([&] { return cluster->get_replica_status(kNodeC) && is_voter(kNodeC); }, 20s);
 }
 
 TEST_F(TemporaryReplica, ShortAbsenceMovesNothing) {

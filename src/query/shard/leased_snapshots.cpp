@@ -1,5 +1,7 @@
 #include "query/shard/leased_snapshots.h"
 
+#include <set>
+
 namespace wintrail {
 namespace {
 
@@ -36,6 +38,15 @@ Task<> LeasedSnapshots::remove_expired_leases() {
   while (!leases_.empty()) {
     co_await sleep_for(runtime_, kExpiryInterval);
     std::erase_if(leases_, [now = runtime_.get_time()](const auto& entry) { return entry.second.deadline <= now; });
+    // The node cannot take a shard again until the files of its replaced replica are released.
+    std::set<ShardId> shards;
+    for (const auto& [id, lease] : leases_) {
+      for (const auto& [shard, snapshot] : lease.snapshots) shards.insert(shard);
+    }
+    for (const ShardId shard : shards) {
+      if (co_await has_replica_(shard)) continue;
+      for (auto& [id, lease] : leases_) lease.snapshots.erase(shard);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 // The snapshots that a node keeps for answers that are read in several rounds. For the event loop thread.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "replica/read/snapshot.h"
@@ -10,7 +11,10 @@ namespace wintrail {
 
 class LeasedSnapshots {
  public:
-  explicit LeasedSnapshots(Runtime& runtime) : runtime_(runtime) {}
+  using ReplicaCheck = std::function<Task<bool>(ShardId)>;
+
+  LeasedSnapshots(Runtime& runtime, ReplicaCheck has_replica)
+      : runtime_(runtime), has_replica_(std::move(has_replica)) {}
 
   // Returns the lease's snapshot if it has `min_position` and the shard and history of `newest`. Otherwise `newest`
   // takes its place. The lease lasts for at least `duration`.
@@ -29,6 +33,7 @@ class LeasedSnapshots {
   Task<> remove_expired_leases();
 
   Runtime& runtime_;
+  ReplicaCheck has_replica_;
   std::map<uint64_t, Lease> leases_;
   TaskScope tasks_;  // Runs only while there are leases.
 };

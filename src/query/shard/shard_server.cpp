@@ -410,6 +410,12 @@ Task<ShardServer::SliceOutcome> ShardServer::run_slice(std::shared_ptr<Execution
   co_return std::move(*outcome);
 }
 
+Task<bool> ShardServer::has_replica(ShardId shard) {
+  const auto snapshot = co_await source_.acquire_snapshot(
+      shard, {.allows_stale = true, .timeout = 0s, .purpose = ReadPurpose::kNotification});
+  co_return snapshot || snapshot.get_error().code != ErrorCode::kNotReplica;
+}
+
 Task<> ShardServer::close_idle_parts() {
   for (bool has_open_parts = true; has_open_parts || !running_requests_.empty();) {
     co_await sleep_for(context_.runtime, kIdlePartTimeout);

@@ -99,13 +99,14 @@ class ShardServer {
   Task<Error> wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline);
   static Task<SliceOutcome> run_slice(std::shared_ptr<Execution> execution, QueryQueue::Entry& entry, bool is_alone);
   Task<> close_idle_parts();
+  Task<bool> has_replica(ShardId shard);
 
   QueryContext& context_;
   ShardAccess source_;
   std::shared_ptr<ScanCaches> caches_;
   ReplyCache replies_{context_.options.count_cache_bytes / 8};
   QueryQueue queue_;
-  LeasedSnapshots leases_{context_.runtime};
+  LeasedSnapshots leases_{context_.runtime, [this](ShardId shard) { return has_replica(shard); }};
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const RunningRequest*> running_requests_;
   absl::flat_hash_map<BatchKey, std::shared_ptr<Leader>> leaders_;  // By make_repetition_key.

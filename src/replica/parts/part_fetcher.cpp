@@ -23,6 +23,7 @@ constexpr Duration kStageRequestTimeout = 5s;
 // After this long without a log entry, the shard has no inserts for a transfer to yield to.
 constexpr Duration kInsertSilence = 2s;
 constexpr Duration kPushErrorLifetime = 5s;
+constexpr Duration kSourceAvoidanceTime = 30s;
 
 Task<Result<std::shared_ptr<OwnedFile>>> download_stub(ShardCore& core, LoggedPart stub) {
   const auto bytes = co_await read_stored_stub(core.context, stub);
@@ -46,8 +47,14 @@ Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, 
     push_time_ = core_.context.get_time();
     co_return make_error(ErrorCode::kDiskFull, "{} has no space for an earlier part", core_.path);
   }
+  // A write outlasts its request, so a stalled disk would otherwise keep every part in memory.
+  uint64_t& pending_bytes = core_.context.pending_push_bytes;
+  if (pending_bytes > core_.context.options.insert_buffer_bytes / 2)
+    co_return make_error(ErrorCode::kOverloaded, "{} bytes of earlier parts wait for the disk", pending_bytes);
+  pending_bytes += bytes.size();
   const auto registration = pushed_parts_.insert(part.id);
-  const absl::Cleanup deregister = [this, registration] {
+  const absl::Cleanup deregister = [this, registration, &pending_bytes, byte_count = bytes.size()] {
+    pending_bytes -= byte_count;
     pushed_parts_.erase(registration);
     core_.changed.notify_all();
   };
@@ -295,6 +302,7 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
       auto reply = co_await call_node(context.network, source, request, options);
       if (!reply) {
         if (reply.get_error().code == ErrorCode::kOverloaded) error = reply.get_error();
+        if (reply.get_error().code == ErrorCode::kTimeout) context.fetch_timeout_times[source] = context.get_time();
         break;
       }
       const auto relation = core_.log.apply_peer_log_state(source, reply->log);
@@ -368,6 +376,11 @@ ReplicaSet PartFetcher::list_sources(const Transfer& transfer) {
   std::rotate(sources.begin(), sources.begin() + next_source_index_++ % peer_count, sources.begin() + peer_count);
   const auto proposer = transfer.stage ? std::ranges::find(sources, transfer.stage->source) : sources.end();
   if (proposer != sources.end()) std::rotate(sources.begin(), proposer, proposer + 1);
+  // A node whose disk has stalled answers pings, and each fetch from it takes the whole timeout.
+  for (const auto& [node, time] : core_.context.fetch_timeout_times) {
+    if (core_.context.get_time() < time + kSourceAvoidanceTime && std::erase(sources, node) > 0)
+      sources.push_back(node);
+  }
   return sources;
 }
 

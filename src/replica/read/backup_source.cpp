@@ -123,7 +123,10 @@ void BackupSource::release_lease(uint64_t lease_id, std::optional<PartId> suspec
 Task<> BackupSource::release_idle_leases() {
   while (true) {
     co_await context_.tick.wait_for_notification(kNoDeadline);
-    std::erase_if(leases_, [now = context_.get_time()](const auto& entry) { return entry.second.expiry_time <= now; });
+    // The node cannot take a shard again until the files of its replaced replica are released.
+    std::erase_if(leases_, [this](const auto& entry) {
+      return entry.second.expiry_time <= context_.get_time() || !registry_.find_replica(entry.second.shard);
+    });
   }
 }
 
