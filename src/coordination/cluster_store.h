@@ -13,6 +13,7 @@ class ClusterStore final : public KeyValueStore {
 
   // Another cluster's store yields kNoQuorum, so the node serves what it would during an outage of its own.
   Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) override;
+  size_t get_max_transaction_bytes() const override { return store_.get_max_transaction_bytes(); }
 
  private:
   KeyValueStore& store_;

@@ -12,8 +12,6 @@ namespace {
 
 // etcd's default --max-txn-ops. A nested transaction may have this many operations minus the count of its parent.
 constexpr size_t kMaxOperationCount = 128;
-// Well below etcd's default --max-request-bytes of 1.5 MiB.
-constexpr size_t kMaxBatchBytes = size_t{1} << 20;
 constexpr size_t kFramingBytesPerOperation = 32;
 constexpr size_t kMaxQuotedBodyBytes = 200;
 
@@ -173,12 +171,15 @@ bool TransactionBatch::try_add_transaction(const Transaction& transaction) {
   const auto conflicts = [&](const Transaction* other) {
     return is_affected_by(transaction, *other) || is_affected_by(*other, transaction);
   };
-  if (!transactions_.empty() && (counted_operations > kMaxOperationCount || byte_count > kMaxBatchBytes ||
-                                 std::ranges::any_of(transactions_, conflicts))) {
+  const size_t read_byte_count = read_byte_count_ + transaction.expected_read_bytes;
+  if (!transactions_.empty() &&
+      (counted_operations > kMaxOperationCount || std::max(byte_count, read_byte_count) > kMaxTransactionBytes ||
+       std::ranges::any_of(transactions_, conflicts))) {
     return false;
   }
   transactions_.push_back(&transaction);
   byte_count_ = byte_count;
+  read_byte_count_ = read_byte_count;
   read_count_ += transaction.reads.size();
   max_operation_count_ = max_operation_count;
   return true;

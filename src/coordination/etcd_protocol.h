@@ -54,8 +54,8 @@ class TransactionBatch {
  public:
   explicit TransactionBatch(std::string key_prefix) : key_prefix_(std::move(key_prefix)) {}
 
-  // Returns false if the transaction would exceed one of etcd's limits, or if it or a member of the batch writes a
-  // key that the other touches. An empty batch takes any transaction.
+  // Returns false if the transaction would exceed one of etcd's limits or make the response too large, or if it or a
+  // member of the batch writes a key that the other touches. An empty batch takes any transaction.
   bool try_add_transaction(const Transaction& transaction);
   Call encode_request() const;
   // One result for each transaction, in order.
@@ -72,6 +72,7 @@ class TransactionBatch {
   std::string key_prefix_;
   std::vector<const Transaction*> transactions_;
   size_t byte_count_ = 0;
+  size_t read_byte_count_ = 0;
   size_t read_count_ = 0;
   size_t max_operation_count_ = 0;
 };

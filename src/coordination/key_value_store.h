@@ -23,6 +23,9 @@ struct KeyRange {
   uint32_t limit = 0;  // For reads: the maximum number of keys, or 0 for all.
 };
 
+// Well below etcd's default --max-request-bytes of 1.5 MiB.
+inline constexpr size_t kMaxTransactionBytes = size_t{1} << 20;
+
 struct Comparison {
   std::string key;
   std::optional<std::string> expected_value;  // std::nullopt: the key must be absent.
@@ -40,6 +43,8 @@ struct Transaction {
   std::vector<KeyRange> reads;
   // How long it may wait to share a request with other transactions.
   Duration max_delay = 0s;
+  // An estimate of the size of the values that `reads` return. It bounds the response of a shared request.
+  size_t expected_read_bytes = 0;
 };
 
 struct TransactionResult {
@@ -56,6 +61,9 @@ class KeyValueStore {
   // Rides out elections and dead members until `timeout`, then yields kNoQuorum. A full store yields kDiskFull. After
   // any error, or cancellation, the transaction may still apply at any later time.
   virtual Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) = 0;
+
+  // The size to which callers limit a transaction, unless its atomicity needs more.
+  virtual size_t get_max_transaction_bytes() const { return kMaxTransactionBytes; }
 
   // The raft term of the latest answers, or 0 if there is none.
   virtual uint64_t get_raft_term() const { return 0; }

@@ -17,8 +17,14 @@ namespace {
 
 // Long enough to ride out an election.
 constexpr Duration kStoreTimeout = 2500ms;
-constexpr uint32_t kSliceEntryCount = 512;
-// Fits one transaction, and one slice, so that a replica that enters the new epoch reaches the restored head at once.
+// The sizes of the entries are unknown at first, and one entry shows that a replica's position has been trimmed.
+constexpr uint32_t kFirstPageKeyCount = 4;
+constexpr uint32_t kMaxPageKeyCount = 512;
+constexpr uint32_t kPageGrowthFactor = 8;
+constexpr size_t kSlicesPerTransaction = 8;
+constexpr size_t kMinExpectedEntryBytes = 1024;
+// Fits one transaction. The first slice of an epoch has as many, so that a replica that enters the epoch reaches the
+// restored head at once.
 constexpr size_t kRestoredEntryCount = 100;
 constexpr size_t kReplicaCount = 3;
 constexpr Position kEndPosition{std::numeric_limits<uint64_t>::max()};
@@ -50,14 +56,17 @@ HeadValue parse_head_value(const TransactionResult& result) {
 }
 
 // Follows the hash chain backwards from `head`. Returns std::nullopt if it breaks.
-std::optional<std::vector<EncodedEntry>> verify_entries(std::span<const KeyValue> values, ChainPoint head) {
+std::optional<std::vector<EncodedEntry>> verify_entries(std::span<const KeyValue> values, ChainPoint head,
+                                                        uint32_t key_count) {
   ChainPoint expected_point = head;
-  if (values.size() == kSliceEntryCount) {
-    // The head may be further on. Nothing confirms the last entry then, but it confirms the others.
+  if (values.size() == key_count) {
     const auto last = capture_failure([&] { return decode_entry(values.back().value); });
     if (!last) return std::nullopt;
-    expected_point = last->entry.previous;
-    values = values.first(values.size() - 1);
+    // If the head is further on, nothing confirms the last entry, but it confirms the others.
+    if (last->point.position < head.position) {
+      expected_point = last->entry.previous;
+      values = values.first(values.size() - 1);
+    }
   }
   std::vector<EncodedEntry> entries;
   for (const KeyValue& pair : values | std::views::reverse) {
@@ -70,14 +79,40 @@ std::optional<std::vector<EncodedEntry>> verify_entries(std::span<const KeyValue
   return entries;
 }
 
-// `result` holds the reads of make_slice_reads(position).
-LogSlice parse_slice(Position position, const TransactionResult& result) {
+// `result` holds the reads of LogStore::read_page.
+LogSlice parse_page(Position position, uint32_t key_count, const TransactionResult& result) {
   const HeadValue value = parse_head_value(result);
   if (!value.head) return {.is_damaged = value.bytes.has_value()};
-  auto entries = verify_entries(result.reads.at(1), value.head->point);
+  auto entries = verify_entries(result.reads.at(1), value.head->point, key_count);
   // The last entry is never trimmed.
   if (!entries || (entries->empty() && value.head->point.position > position)) return {.is_damaged = true};
   return {value.head, std::move(*entries)};
+}
+
+// True if `page` was read from the same history as `slice`, and not from an older state of it.
+bool is_continuation(const LogSlice& slice, const LogSlice& page) {
+  return page.head && page.head->epoch == slice.head->epoch && !page.entries.empty() &&
+         page.head->point.position >= slice.head->point.position &&
+         page.entries.front().entry.previous == slice.entries.back().point;
+}
+
+// Returns the entries at the end of `checkpoint` that one transaction can write.
+std::vector<EncodedEntry> select_restored_entries(Checkpoint& checkpoint, size_t max_byte_count) {
+  std::vector<EncodedEntry> entries;
+  size_t byte_count = 0;
+  size_t start_count = 0;
+  for (std::string& bytes : checkpoint.recent_entries | std::views::reverse) {
+    byte_count += bytes.size();
+    EncodedEntry encoded = decode_entry(std::move(bytes));
+    // The replica whose log was kept needs every entry from the last StartEpoch on.
+    if (start_count > 0 && byte_count > max_byte_count) break;
+    // Each StartEpoch costs a deletion as well.
+    start_count += encoded.entry.epoch_start ? 1 : 0;
+    if (entries.size() + start_count >= kRestoredEntryCount) break;
+    entries.push_back(std::move(encoded));
+  }
+  std::ranges::reverse(entries);
+  return entries;
 }
 
 StoreEvidence parse_evidence(const TransactionResult& result) {
@@ -217,20 +252,80 @@ Task<Result<HeadValue>> LogStore::read_head_value() const {
   return execute_and_parse(store_, {.reads = {{make_key("head")}}}, parse_head_value);
 }
 
-Task<Result<LogSlice>> LogStore::read_entries_after(Position position) const {
-  return execute_and_parse(store_, {.reads = make_slice_reads(position)}, std::bind_front(parse_slice, position));
+Task<Result<LogSlice>> LogStore::read_entries_after(Position position, Epoch known_epoch) const {
+  auto slice = co_await read_slice({}, position, known_epoch);
+  if (!slice) co_return slice.get_error();
+  co_return std::move(**slice);
 }
 
-Task<Result<LogSlice>> LogStore::read_committed_entries_after(Position position) const {
+Task<Result<LogSlice>> LogStore::read_committed_entries_after(Position position, Epoch known_epoch) const {
   // The key never exists, so the comparison fails and the reads run.
   const std::string key = make_key("absent");
-  Transaction transaction{.comparisons = {{key, key}}, .deletions = {{key}}, .reads = make_slice_reads(position)};
-  transaction.reads.push_back({kHeartbeatKey});
-  return execute_and_parse(store_, std::move(transaction), [position](const TransactionResult& result) {
-    LogSlice slice = parse_slice(position, result);
-    slice.heartbeat_values = result.reads.at(2);
-    return slice;
-  });
+  Transaction transaction{.comparisons = {{key, key}}, .deletions = {{key}}, .reads = {{kHeartbeatKey}}};
+  auto slice = co_await read_slice(std::move(transaction), position, known_epoch);
+  if (!slice) co_return slice.get_error();
+  co_return std::move(**slice);
+}
+
+Task<Result<std::optional<LogSlice>>> LogStore::read_page(Transaction transaction, Position position,
+                                                          uint32_t key_count) const {
+  transaction.reads.insert(
+      transaction.reads.begin(),
+      {{make_key("head")}, {make_entry_key(position + 1), make_entry_key(kEndPosition), key_count}});
+  transaction.expected_read_bytes = key_count * entry_byte_count_;
+  const auto parse = [position, key_count](const TransactionResult& result) -> std::optional<LogSlice> {
+    if (result.is_applied) return std::nullopt;
+    LogSlice page = parse_page(position, key_count, result);
+    if (result.reads.size() > 2) page.heartbeat_values = result.reads[2];
+    return page;
+  };
+  auto page = co_await execute_and_parse(store_, std::move(transaction), parse);
+  // The response may have been too large, so the next read shares its request with fewer others.
+  entry_byte_count_ =
+      page ? 0
+           : std::clamp(4 * entry_byte_count_, kMinExpectedEntryBytes, kMaxTransactionBytes / kSlicesPerTransaction);
+  if (page && *page) {
+    for (const EncodedEntry& entry : (*page)->entries)
+      entry_byte_count_ = std::max(entry_byte_count_, entry.bytes.size());
+  }
+  co_return page;
+}
+
+Task<Result<std::optional<LogSlice>>> LogStore::read_slice(Transaction transaction, Position position,
+                                                           Epoch known_epoch) const {
+  uint32_t key_count = kFirstPageKeyCount;
+  auto first_page = co_await read_page(std::move(transaction), position, key_count);
+  if (!first_page || !*first_page || (*first_page)->entries.empty() ||
+      (*first_page)->entries.front().entry.previous.position != position) {
+    co_return first_page;
+  }
+  LogSlice& slice = **first_page;
+  const size_t max_byte_count = store_.get_max_transaction_bytes() / kSlicesPerTransaction;
+  while (slice.entries.back().point.position < slice.head->point.position) {
+    size_t byte_count = 0;
+    size_t max_entry_bytes = 1;
+    for (const EncodedEntry& entry : slice.entries) {
+      byte_count += entry.bytes.size();
+      max_entry_bytes = std::max(max_entry_bytes, entry.bytes.size());
+    }
+    const bool may_end = slice.head->epoch <= known_epoch || slice.entries.size() >= kRestoredEntryCount;
+    if (may_end && byte_count >= max_byte_count) break;
+    // The last key of a page only confirms the others.
+    key_count = std::clamp<size_t>(max_byte_count / max_entry_bytes, 2,
+                                   std::min(kPageGrowthFactor * key_count, kMaxPageKeyCount));
+    auto page = co_await read_page({}, slice.entries.back().point.position, key_count);
+    if (page && (*page)->is_damaged)
+      co_return std::optional(LogSlice{.is_damaged = true, .heartbeat_values = slice.heartbeat_values});
+    if (!page || !is_continuation(slice, **page)) {
+      if (may_end) break;
+      co_return page
+          ? make_error(ErrorCode::kReplicaBehind, "the store's log of shard {} changed during a read", shard_)
+          : page.get_error();
+    }
+    slice.head = (*page)->head;
+    std::ranges::move((*page)->entries, std::back_inserter(slice.entries));
+  }
+  co_return first_page;
 }
 
 Task<Result<std::optional<Checkpoint>>> LogStore::read_genesis(std::shared_ptr<const ClusterMap> map) const {
@@ -276,15 +371,13 @@ Task<Result<std::optional<LogSlice>>> LogStore::append_entry(Epoch epoch, Encode
   Transaction transaction{.comparisons = {{make_key("head"), format_head({epoch, entry.entry.previous})}},
                           .puts = {{make_key("head"), format_head({epoch, entry.point})},
                                    {make_entry_key(entry.point.position), entry.bytes}},
-                          .reads = make_slice_reads(entry.entry.previous.position),
                           .max_delay = max_delay};
   if (trim_position > Position(0)) {
     transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(trim_position + 1)});
   }
-  return execute_and_parse(store_, std::move(transaction),
-                           [position = entry.entry.previous.position](const TransactionResult& result) {
-                             return result.is_applied ? std::nullopt : std::optional(parse_slice(position, result));
-                           });
+  // A competing entry is probably as large.
+  entry_byte_count_ = std::max(entry_byte_count_, entry.bytes.size());
+  return read_slice(std::move(transaction), entry.entry.previous.position, epoch);
 }
 
 Task<Status> LogStore::trim_entries(StoreHead head, Position trim_position) const {
@@ -297,19 +390,7 @@ Task<Status> LogStore::trim_entries(StoreHead head, Position trim_position) cons
 Task<Status> LogStore::replace_log(std::optional<std::string> expected_head, Checkpoint checkpoint,
                                    const StoreEvidence& evidence) const {
   const Position head_position = checkpoint.state.head.position;
-  const size_t entry_count = std::min(checkpoint.recent_entries.size(), kRestoredEntryCount);
-  std::vector<EncodedEntry> entries;
-  entries.reserve(entry_count);
-  for (std::string& bytes : std::span(checkpoint.recent_entries).last(entry_count)) {
-    entries.push_back(decode_entry(std::move(bytes)));
-  }
-  // Each StartEpoch costs a deletion as well.
-  const auto start_count =
-      std::ranges::count_if(entries, [](const auto& encoded) { return encoded.entry.epoch_start.has_value(); });
-  if (entries.size() + start_count > kRestoredEntryCount) {
-    entries.erase(entries.begin(),
-                  entries.end() - std::max<ptrdiff_t>(kRestoredEntryCount - start_count, kRestoredEntryCount / 2));
-  }
+  std::vector<EncodedEntry> entries = select_restored_entries(checkpoint, store_.get_max_transaction_bytes());
   const Position first_position = entries.empty() ? head_position + 1 : entries.front().point.position;
   Transaction transaction{.comparisons = {{make_key("head"), std::move(expected_head)}},
                           .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})},
@@ -339,10 +420,6 @@ std::string LogStore::make_key(std::string_view kind) const { return fmt::format
 
 std::string LogStore::make_entry_key(Position position) const {
   return fmt::format("{}/{:020}", make_key("log"), position);
-}
-
-std::vector<KeyRange> LogStore::make_slice_reads(Position position) const {
-  return {{make_key("head")}, {make_entry_key(position + 1), make_entry_key(kEndPosition), kSliceEntryCount}};
 }
 
 }  // namespace wintrail

@@ -36,7 +36,7 @@ struct HeadValue {
   std::optional<StoreHead> head;
 };
 
-// Read atomically.
+// A part of one history. It is read in pages, and bounded by bytes.
 struct LogSlice {
   // Absent if the store has lost the shard, which is an error and never an empty log, or if `is_damaged`.
   std::optional<StoreHead> head;
@@ -88,10 +88,11 @@ class LogStore {
 
   Task<Result<std::optional<StoreHead>>> read_head(Duration max_delay) const;
   Task<Result<HeadValue>> read_head_value() const;
-  Task<Result<LogSlice>> read_entries_after(Position position) const;
+  // If the store is in an epoch after `known_epoch`, the slice reaches at least the head that restore-log wrote.
+  Task<Result<LogSlice>> read_entries_after(Position position, Epoch known_epoch = {}) const;
   // The same, at the cost of a write: the read passes through etcd's own log. etcd 3.4.23 can answer a linearizable
   // read from an old state after a pause, so use this where a stale head would make an answer stale.
-  Task<Result<LogSlice>> read_committed_entries_after(Position position) const;
+  Task<Result<LogSlice>> read_committed_entries_after(Position position, Epoch known_epoch = {}) const;
   // The checkpoint at position 0. Fails with kCorrupt if it cannot be verified.
   Task<Result<std::optional<Checkpoint>>> read_genesis(std::shared_ptr<const ClusterMap> map) const;
   // Yields the default value if there is none, or if it is unreadable.
@@ -109,7 +110,8 @@ class LogStore {
   // Only trims, if the head is still `head`. A full store permits that.
   Task<Status> trim_entries(StoreHead head, Position trim_position) const;
 
-  // Replaces the log with the end of `checkpoint`, unless the head differs from `expected_head`.
+  // Replaces the log with the end of `checkpoint`, unless the head differs from `expected_head`. The entries from its
+  // last StartEpoch on must fit kMaxTransactionBytes.
   Task<Status> replace_log(std::optional<std::string> expected_head, Checkpoint checkpoint,
                            const StoreEvidence& evidence) const;
 
@@ -121,10 +123,16 @@ class LogStore {
   StoreHead add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const;
   std::string make_key(std::string_view kind) const;
   std::string make_entry_key(Position position) const;
-  std::vector<KeyRange> make_slice_reads(Position position) const;
+  // Runs `transaction`, and reads the head and up to `key_count` entries after `position`. A read of the transaction's
+  // own becomes LogSlice::heartbeat_values. Yields std::nullopt if its writes were applied.
+  Task<Result<std::optional<LogSlice>>> read_page(Transaction transaction, Position position, uint32_t key_count) const;
+  // The same for the first page, followed by further ones.
+  Task<Result<std::optional<LogSlice>>> read_slice(Transaction transaction, Position position, Epoch known_epoch) const;
 
   KeyValueStore& store_;
   ShardId shard_;
+  // etcd limits a read only by its number of keys. This is the expected size of an entry in the next one.
+  mutable size_t entry_byte_count_ = 4096;
 };
 
 }  // namespace wintrail

@@ -14,6 +14,7 @@
 #include "replica/log/give_up.h"
 #include "replica/log/initial_log.h"
 #include "replica/log/log_messages.h"
+#include "rpc/paged_reply.h"
 
 namespace wintrail {
 namespace {
@@ -228,7 +229,7 @@ class ShardRestore {
     Runtime& runtime = environment_.runtime;
     const TimePoint deadline = runtime.get_time() + (consent_.given_up_nodes.contains(node) ? 0s : kAbsenceTime);
     while (true) {
-      auto reply = co_await call_node(environment_.network, node, request, {.timeout = kFenceTimeout});
+      auto reply = co_await call_node_paged(runtime, environment_.network, node, request, {.timeout = kFenceTimeout});
       const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
       const bool lacks_replica =
           reply ? reply->run_id == 0 && reply->retirement != EpochPosition() : code == ErrorCode::kNotReplica;

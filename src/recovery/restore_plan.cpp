@@ -9,7 +9,7 @@ namespace {
 
 // The appended entries must fit the transaction that replaces the store's log.
 constexpr size_t kMaxAppendedPartCount = 16;
-constexpr size_t kMaxAppendedTenantCount = 256;
+constexpr size_t kMaxAppendedBytes = size_t{768} << 10;
 
 // Returns the target parts after `fork_point`, unless one of them was merged, tiered, masked, dropped or fenced, or
 // there are too many.
@@ -32,9 +32,7 @@ ReceivedByTenant find_received_totals(const std::map<NodeId, LogChain>& chains, 
   for (const auto& [node, chain] : chains) {
     for (const EncodedEntry& encoded : chain.get_recent_entries()) {
       const LogEntry& entry = encoded.entry;
-      if (entry.type == EntryType::kCreatePart && entry.part.id == id &&
-          entry.received.size() <= kMaxAppendedTenantCount)
-        return entry.received;
+      if (entry.type == EntryType::kCreatePart && entry.part.id == id) return entry.received;
     }
   }
   return {};
@@ -223,10 +221,12 @@ Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
       if (const auto& parts = chain.get_state().parts; !parts.empty()) {
         part.max_insert_time_ns = std::max(part.max_insert_time_ns, parts.back().max_insert_time_ns);
       }
-      if (add_distinct_keys(part, keys) &&
-          append_if_valid(
-              chain,
-              {.type = EntryType::kCreatePart, .part = part, .received = find_received_totals(chains_, part.id)})) {
+      LogEntry entry{.type = EntryType::kCreatePart, .part = part, .received = find_received_totals(chains_, part.id)};
+      // The holders of the other parts append them later.
+      if (chain.get_entry_byte_count() + encode_entry(entry).bytes.size() >
+          kept.get_entry_byte_count() + kMaxAppendedBytes)
+        break;
+      if (add_distinct_keys(part, keys) && append_if_valid(chain, std::move(entry))) {
         add_distinct_keys(part, appended_keys);
       }
     }

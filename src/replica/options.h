@@ -12,6 +12,10 @@ namespace wintrail {
 struct ReplicaOptions {
   Duration part_interval = kDefaultPartInterval;
   uint64_t log_retention_entries = 1000;
+  // Fewer entries are retained if their mean size exceeds this, which bounds the store, checkpoints and memory.
+  uint64_t log_bytes_per_entry = 2048;
+  // The entries in one message between replicas, of which there is at least one.
+  uint64_t log_message_bytes = uint64_t{64} << 10;
   // What this node proposes for a cluster that has no ClusterMap::retention yet.
   Duration retention = std::chrono::days(30);
   uint64_t send_bytes_per_second = 100'000'000;

@@ -10,14 +10,23 @@
 #include "replica/read/shared_probe.h"
 #include "replica/routing/spread_controller.h"
 #include "replica/tier/location_probe.h"
+#include "rpc/paged_reply.h"
 
 namespace wintrail {
+namespace {
+
+// A page of a checkpoint has a longer timeout than an exchange of entries.
+constexpr size_t kLogMessagesPerPage = 4;
+
+}  // namespace
 
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory,
                          RecoveryFactory create_recovery)
     : context_(std::make_shared<NodeContext>(environment, options, data_directory, create_recovery)),
       registry_(std::make_unique<ReplicaRegistry>(context_)),
-      spread_controller_(std::make_unique<SpreadController>(*context_)) {
+      spread_controller_(std::make_unique<SpreadController>(*context_)),
+      reply_pager_(std::make_unique<ReplyPager>(context_->runtime, context_->network,
+                                                kLogMessagesPerPage * options.log_message_bytes)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                        ReadCheckpointRequest, FenceLogRequest, ChangeRoutingRequest, ReadKeyFilterRequest,
                        ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest, VerifyObjectRequest,
@@ -139,10 +148,19 @@ Task<Result<typename Request::Reply>> ReplicaHost::serve_shard_request(NodeId se
 
 template <class... Requests>
 void ReplicaHost::serve_shard_requests() {
-  (serve_requests<Requests>(
-       context_->network,
-       [this](NodeId sender, Requests request) { return serve_shard_request(sender, std::move(request)); }),
-   ...);
+  (register_shard_handler<Requests>(), ...);
+}
+
+template <class Request>
+void ReplicaHost::register_shard_handler() {
+  const auto handler = [this](NodeId sender, Request request) {
+    return serve_shard_request(sender, std::move(request));
+  };
+  if constexpr (requires { &Request::reply_id; }) {
+    reply_pager_->serve_paged_requests<Request>(handler);
+  } else {
+    serve_requests<Request>(context_->network, handler);
+  }
 }
 
 Task<Result<SyncLogsRequest::Reply>> ReplicaHost::serve_sync_logs(NodeId sender, SyncLogsRequest request) {
@@ -183,6 +201,7 @@ Task<> ReplicaHost::send_ticks() {
   while (true) {
     co_await context_->directory.wait_for_tick();
     context_->tick.notify_all();
+    reply_pager_->discard_idle_replies();
   }
 }
 

@@ -22,6 +22,7 @@ namespace wintrail {
 class BackupSource;
 class InsertServer;
 class ReplicaRegistry;
+class ReplyPager;
 class SpreadController;
 struct ClusterMapRequest;
 struct LogExchange;
@@ -80,6 +81,8 @@ class ReplicaHost {
   Task<Result<typename Request::Reply>> serve_shard_request(NodeId sender, Request request);
   template <class... Requests>
   void serve_shard_requests();
+  template <class Request>
+  void register_shard_handler();
   Task<Result<std::vector<std::optional<LogExchange>>>> serve_sync_logs(NodeId sender, SyncLogsRequest request);
   Task<Result<ClusterMap>> serve_cluster_map(ClusterMapRequest request);
   Task<Status> serve_verify_deletion(NodeId sender, VerifyDeletionRequest request);
@@ -89,6 +92,7 @@ class ReplicaHost {
   std::shared_ptr<NodeContext> context_;
   std::unique_ptr<ReplicaRegistry> registry_;
   std::unique_ptr<SpreadController> spread_controller_;
+  std::unique_ptr<ReplyPager> reply_pager_;
   std::unique_ptr<InsertServer> insert_server_;
   std::unique_ptr<BackupSource> backup_source_;
   TaskScope tasks_;

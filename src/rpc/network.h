@@ -81,6 +81,8 @@ enum class MessageType : uint8_t {
   kAnnouncements = 84,
   // replica/usage/
   kShardUsage = 110,
+  // rpc/
+  kReadReplyPage = 120,
 };
 
 inline constexpr Duration kMaxReplyDelay = 1s;

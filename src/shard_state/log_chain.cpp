@@ -5,7 +5,10 @@
 namespace wintrail {
 
 LogChain::LogChain(const Checkpoint& checkpoint) : epoch_(checkpoint.epoch), state_(checkpoint.state) {
-  for (const std::string& bytes : checkpoint.recent_entries) entries_.push_back(decode_entry(bytes));
+  for (const std::string& bytes : checkpoint.recent_entries) {
+    entries_.push_back(decode_entry(bytes));
+    entry_byte_count_ += bytes.size();
+  }
   ChainPoint expected_point = state_.head;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
     if (entry->point != expected_point) {
@@ -32,10 +35,13 @@ std::optional<ChainPoint> LogChain::find_point(Position position) const {
   return next == entries_.end() ? state_.head : next->entry.previous;
 }
 
-std::vector<std::string> LogChain::copy_entries_after(Position position, size_t limit) const {
+std::vector<std::string> LogChain::copy_entries_after(Position position, size_t limit, size_t max_byte_count) const {
   std::vector<std::string> entries;
   if (position < get_oldest_position()) return entries;
+  size_t byte_count = 0;
   for (auto entry = find_entry_after(position); entry != entries_.end() && entries.size() < limit; ++entry) {
+    byte_count += entry->bytes.size();
+    if (byte_count > max_byte_count && !entries.empty()) break;
     entries.push_back(entry->bytes);
   }
   return entries;
@@ -71,8 +77,9 @@ std::optional<Position> LogChain::find_position_of_blocks(BlockNumber last_block
 
 void LogChain::append_entry(EncodedEntry entry, size_t kept_entry_count) {
   apply_entry(state_, entry);
+  entry_byte_count_ += entry.bytes.size();
   entries_.push_back(std::move(entry));
-  while (entries_.size() > kept_entry_count) entries_.pop_front();
+  for (; entries_.size() > kept_entry_count; entries_.pop_front()) entry_byte_count_ -= entries_.front().bytes.size();
 }
 
 Position LogChain::get_oldest_position() const {

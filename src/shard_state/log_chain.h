@@ -45,13 +45,15 @@ class LogChain {
   void set_epoch(Epoch epoch) { epoch_ = epoch; }
   const ShardState& get_state() const { return state_; }
   const std::deque<EncodedEntry>& get_recent_entries() const { return entries_; }
+  uint64_t get_entry_byte_count() const { return entry_byte_count_; }
   Checkpoint make_checkpoint() const;
 
   ChainRelation relate_point(ChainPoint point) const;
   // Returns the last point at or before `position`, unless it is no longer retained.
   std::optional<ChainPoint> find_point(Position position) const;
-  // Returns up to `limit` entries after `position`; none if the first of them is no longer retained.
-  std::vector<std::string> copy_entries_after(Position position, size_t limit) const;
+  // Returns up to `limit` entries after `position`; none if the first of them is no longer retained. Only the
+  // first may take their size beyond `max_byte_count`.
+  std::vector<std::string> copy_entries_after(Position position, size_t limit, size_t max_byte_count = SIZE_MAX) const;
   // Returns the highest point that this chain and `other` are both known to pass through.
   std::optional<ChainPoint> find_shared_point(const LogChain& other) const;
   // Returns the last block at `position`, or at the oldest retained position if that is later.
@@ -69,6 +71,7 @@ class LogChain {
   Epoch epoch_;
   ShardState state_;
   std::deque<EncodedEntry> entries_;
+  uint64_t entry_byte_count_ = 0;
 };
 
 }  // namespace wintrail

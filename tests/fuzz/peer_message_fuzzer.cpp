@@ -24,6 +24,7 @@
 #include "replica/shard_image.h"
 #include "replica/tier/location_probe.h"
 #include "replica/usage/usage_messages.h"
+#include "rpc/paged_reply.h"
 #include "rules/rule_messages.h"
 #include "server/admin_precondition.h"
 #include "server/contact_survey.h"
@@ -58,10 +59,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
   const SharedBytes bytes(std::string(reinterpret_cast<const char*>(data), size));
   check_requests<RuleCatalogRequest, RuleStateRequest, RuleListRequest, SyncLogRequest, ConfirmRequest,
-                 StagePartRequest, FetchPartRequest, ReadKeysRequest, ReadCheckpointRequest, FenceLogRequest,
-                 ReplicaStatusRequest, InsertPiecesRequest, AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest,
-                 GatewayHealthRequest, ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest,
-                 SnapshotLeaseRequest, NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest,
+                 StagePartRequest, FetchPartRequest, ReadKeysRequest, ReadCheckpointRequest, ReadReplyPageRequest,
+                 FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest, AwaitOutcomesRequest, ReadRowsRequest,
+                 InsertShardRequest, GatewayHealthRequest, ClusterMapRequest, ShardQueryRequest, ShardProgressRequest,
+                 ShardTailRequest, SnapshotLeaseRequest, NodeStatusRequest, ListContactsRequest, ReadMaskFileRequest,
                  VerifyDeletionRequest, ListDeletionsRequest, FindKeysRequest, ReadKeyFilterRequest,
                  ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest, ReadDeletionBoundRequest,
                  AcquireQuotaRequest, ShardUsageRequest, VerifyObjectRequest, ListUnusedObjectsRequest,

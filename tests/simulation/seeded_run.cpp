@@ -93,6 +93,11 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
     if (tenant_random.draw_bool(0.5)) options.tenant_retentions["blue"] = draw_tenant_retention(tenant_random);
   }
   options.has_quotas = SeededRandom(options.seed + 4).draw_bool(0.3);
+  if (SeededRandom size_random(options.seed + 11); size_random.draw_bool(0.5)) {
+    replica.log_message_bytes = size_random.draw_element({100, 400, 2'000});
+    replica.log_bytes_per_entry = size_random.draw_element({1, 8, 2'048});
+    options.max_transaction_bytes = size_random.draw_element({1'000, 4'000, 16'000});
+  }
   return options;
 }
 

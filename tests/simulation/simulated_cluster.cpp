@@ -45,6 +45,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     initial_map_.tiering = {"simulated", *options.tiering_age};
     bucket_.objects[format_cluster_directory(initial_map_.cluster_id, 0) + "/marker"] = {"marker"};
   }
+  store_.set_max_transaction_bytes(options.max_transaction_bytes);
   clock_.run_task(initialize_cluster(store_, initial_map_)).throw_if_error();
   if (options.has_coordinators) surviving_coordinator_.spawn_task(run_coordinator(0s, /*starts_incarnation=*/false));
   for (NodeId node; node.value < initial_map_.nodes.size(); node = node + 1) start_node(node);

@@ -44,6 +44,7 @@ struct ClusterOptions {
   TenantRetentions tenant_retentions;
   // Every node runs IngestQuotas.
   bool has_quotas = false;
+  size_t max_transaction_bytes = kMaxTransactionBytes;
 
   uint32_t get_max_shard_count() const { return std::max(shard_count, max_shard_count); }
 };

@@ -52,6 +52,7 @@ class SimulatedStore::Connection : public KeyValueStore {
   Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) override {
     return store_.resend_until_answered(node_, runtime_, std::move(transaction), timeout);
   }
+  size_t get_max_transaction_bytes() const override { return store_.get_max_transaction_bytes(); }
 
  private:
   SimulatedStore& store_;

@@ -44,6 +44,8 @@ class SimulatedStore : public KeyValueStore {
   Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) override {
     return resend_until_answered(kNoNode, clock_, std::move(transaction), timeout);
   }
+  size_t get_max_transaction_bytes() const override { return max_transaction_bytes_; }
+  void set_max_transaction_bytes(size_t byte_count) { max_transaction_bytes_ = byte_count; }
   std::unique_ptr<KeyValueStore> connect_node(NodeId node, Runtime& runtime);
 
   void set_conditions(const StoreConditions& conditions) { conditions_ = conditions; }
@@ -83,6 +85,7 @@ class SimulatedStore : public KeyValueStore {
   StoreConditions conditions_;
   Interceptor interceptor_;
   Observer observer_;
+  size_t max_transaction_bytes_ = kMaxTransactionBytes;
   bool has_quorum_ = true;
   double damage_probability_ = 0;
   std::set<NodeId> cut_off_nodes_;

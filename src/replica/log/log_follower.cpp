@@ -85,8 +85,8 @@ Task<Status> LogFollower::read_store(bool is_committed) {
     const Baseline baseline = get_baseline();
     const Position position = baseline.head.point.position;
     const TimePoint send_time = context_.get_time();
-    auto slice =
-        co_await (is_committed ? store_.read_committed_entries_after(position) : store_.read_entries_after(position));
+    auto slice = co_await (is_committed ? store_.read_committed_entries_after(position, baseline.head.epoch)
+                                        : store_.read_entries_after(position, baseline.head.epoch));
     if (!slice) co_return slice.get_error();
     // A store that was restored within the lease time shows it only by an earlier heartbeat.
     if (is_committed) context_.directory.get_store_lease().record_read(send_time, slice->heartbeat_values);
@@ -188,8 +188,7 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
     entry.session_id = std::exchange(session_id_, std::nullopt);
   const EncodedEntry encoded = encode_entry(entry);
   const Position full_store_trim_position =
-      std::min(log_.get_position() - std::max<uint64_t>(context_.options.log_retention_entries, 1),
-               log_.get_quorum_durable_position());
+      std::min(log_.get_position() - log_.get_retained_entry_count(), log_.get_quorum_durable_position());
   auto conflict = co_await store_.append_entry(baseline.head.epoch, encoded, select_trim_position(), max_delay);
   Status status = Ok{};
   if (!conflict) {
@@ -303,7 +302,7 @@ Error LogFollower::record_store_mismatch(std::string_view problem) {
 }
 
 Position LogFollower::select_trim_position() {
-  const uint64_t kept_count = std::max<uint64_t>(context_.options.log_retention_entries, 1);
+  const uint64_t kept_count = log_.get_retained_entry_count();
   // A range deletion costs the store more than an append, so only some appends carry one.
   if (log_.get_position().value % std::max<uint64_t>(kept_count / 16, 1) != 0) return Position(0);
   return std::min(log_.get_position() + 1 - kept_count, log_.get_quorum_durable_position());

@@ -74,6 +74,8 @@ struct ReadCheckpointRequest {
   ShardId shard;
   // An earlier release drops ShardState::lost_parts, and would then delete its copy of such a part.
   bool reads_lost_parts = false;
+  // See rpc/paged_reply.h.
+  uint64_t reply_id = 0;
 };
 
 // Makes the receiver record durably that it applies and confirms nothing more in any epoch before `epoch`. So the reply
@@ -88,6 +90,8 @@ struct FenceLogRequest {
   std::vector<LoggedPart> key_parts;
   // See ShardLog::hold_routing.
   bool may_give_up = false;
+  // See rpc/paged_reply.h.
+  uint64_t reply_id = 0;
 };
 
 struct ClusterMapRequest {

@@ -17,6 +17,8 @@ constexpr Duration kRoutingHoldTime = 5min;
 constexpr size_t kMaxRequestEntryCount = 8;
 constexpr size_t kMaxReplyEntryCount = 1024;
 constexpr uint64_t kMinKeptEntryCount = 8;
+// However large the entries are, a replica may fall this far behind without needing a checkpoint.
+constexpr uint64_t kMinLargeEntryCount = 32;
 constexpr Duration kSaveRetryDelay = 500ms;
 
 std::optional<FormerPlacement> find_former_placement(NodeContext& context, ShardId shard) {
@@ -95,6 +97,13 @@ size_t ShardLog::count_durable_copies(const ReplicaSet& nodes, Position position
     const auto peer = peers_.find(node);
     return peer != peers_.end() && peer->second.durable_position >= position;
   });
+}
+
+uint64_t ShardLog::get_retained_entry_count() const {
+  const uint64_t max_count = std::max<uint64_t>(context_.options.log_retention_entries, 1);
+  const uint64_t mean_bytes = chain_.get_entry_byte_count() / std::max<size_t>(chain_.get_recent_entries().size(), 1);
+  const uint64_t fitting_count = max_count * context_.options.log_bytes_per_entry / std::max<uint64_t>(mean_bytes, 1);
+  return std::min(max_count, std::max(fitting_count, kMinLargeEntryCount));
 }
 
 Status ShardLog::check_participation() const {
@@ -233,7 +242,7 @@ void ShardLog::apply_committed_entry(EncodedEntry entry) {
     const LoggedPart& lost = find_target_parts(get_state(), entry.entry.part.blocks).front();
     for (const LoggedPart& copy : observer_->list_copies(lost.blocks)) branches_.abandon_lost_copy(copy, lost);
   }
-  chain_.append_entry(std::move(entry), std::max(context_.options.log_retention_entries, kMinKeptEntryCount));
+  chain_.append_entry(std::move(entry), std::max(get_retained_entry_count(), kMinKeptEntryCount));
   for (const NodeId node : get_state().previous_replicas) {
     if (!contains_node(get_state().replicas, node)) peer_clocks_.forget_node(node);
   }
@@ -257,26 +266,28 @@ LogExchange ShardLog::make_request_exchange(NodeId peer) const {
 
 LogExchange ShardLog::make_reply_exchange(const LogExchange& request) const {
   LogExchange reply = make_exchange(request.head.position, request.epoch == get_epoch() ? kMaxReplyEntryCount : 0);
-  // The receiver cannot apply these yet, but needs them for may_take_peer_entries.
-  if (reply.entries.size() == kMaxReplyEntryCount) {
-    const auto& entries = chain_.get_recent_entries();
-    const auto first = std::ranges::upper_bound(entries, request.head.position, {},
-                                                [](const EncodedEntry& encoded) { return encoded.point.position; });
-    for (const EncodedEntry& encoded : std::ranges::subrange(first + kMaxReplyEntryCount, entries.end())) {
-      if (encoded.entry.routing) reply.entries.push_back(encoded.bytes);
-    }
-  }
   reply.addresses = compute_address_checksums(*context_.directory.get_map(), list_logged_nodes(get_state()));
   return reply;
 }
 
 LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_count) const {
+  std::vector<std::string> entries =
+      chain_.copy_entries_after(peer_position, max_entry_count, context_.options.log_message_bytes);
+  // The receiver cannot apply these yet, but needs them for may_take_peer_entries.
+  if (!entries.empty()) {
+    const auto& recent_entries = chain_.get_recent_entries();
+    const auto first = std::ranges::upper_bound(recent_entries, peer_position, {},
+                                                [](const EncodedEntry& encoded) { return encoded.point.position; });
+    for (const EncodedEntry& encoded : std::ranges::subrange(first + std::ssize(entries), recent_entries.end())) {
+      if (encoded.entry.routing) entries.push_back(encoded.bytes);
+    }
+  }
   return {.epoch = get_epoch(),
           .head = get_state().head,
           .durable_position = is_current() ? durable_position_ : Position(0),
           .quorum_durable_position = quorum_durable_position_,
           .is_current = is_current(),
-          .entries = chain_.copy_entries_after(peer_position, max_entry_count),
+          .entries = std::move(entries),
           .unix_time_ns = context_.runtime.get_unix_time_ns(),
           .fenced_epoch = fenced_epoch_,
           .is_incomplete = provenance_.is_incomplete,
@@ -403,7 +414,7 @@ Task<Status> ShardLog::write_changes() {
   const uint64_t unsaved_count = get_position().value - durable_position_.value;
   auto entries = chain_.copy_entries_after(durable_position_, needs_rewrite_ ? 0 : unsaved_count);
   // A rewrite costs as much as the state is large, so it is done after at least that many entries.
-  const uint64_t max_appended_count = 2 * context_.options.log_retention_entries + get_state().parts.size();
+  const uint64_t max_appended_count = 2 * get_retained_entry_count() + get_state().parts.size();
   if (!needs_rewrite_ && entries.size() == unsaved_count && get_position() <= header_position_ + max_appended_count) {
     return run_work(context_.runtime, WorkClass::kDisk,
                     [file = file_, entries = std::move(entries)] { file->append_entries(entries); });

@@ -60,6 +60,8 @@ class ShardLog {
   Position get_unsaved_gc_position() const;
   // The number of `nodes` that are known to be current and to have fsynced the log up to `position`.
   size_t count_durable_copies(const ReplicaSet& nodes, Position position) const;
+  // How many entries this log and the store keep: ReplicaOptions::log_retention_entries, or fewer if they are large.
+  uint64_t get_retained_entry_count() const;
   TimePoint get_last_entry_time() const { return last_entry_time_; }
   // The wall-clock time, by this machine's clock and those in the peers' exchanges.
   TimeBounds get_time_bounds() const;

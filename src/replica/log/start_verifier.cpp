@@ -7,6 +7,7 @@
 #include "coordination/placement.h"
 #include "replica/log/give_up.h"
 #include "replica/log/initial_log.h"
+#include "rpc/paged_reply.h"
 
 namespace wintrail {
 namespace {
@@ -277,9 +278,9 @@ Task<Status> StartVerifier::rebuild_log() {
     return std::tuple(peer.second.epoch, peer.second.log_position, ~peer.second.pending_byte_count, peer.first);
   });
   for (const auto& [node, status] : peers) {
-    auto checkpoint =
-        co_await call_node(context_.network, node, ReadCheckpointRequest{shard, /*reads_lost_parts=*/true},
-                           {.timeout = kCheckpointTimeout});
+    auto checkpoint = co_await call_node_paged(context_.runtime, context_.network, node,
+                                               ReadCheckpointRequest{shard, /*reads_lost_parts=*/true},
+                                               {.timeout = kCheckpointTimeout});
     if (!checkpoint) continue;
     const Status installed = co_await install_checkpoint(std::move(*checkpoint));
     if (installed) co_return Ok{};
