@@ -192,10 +192,12 @@ class BackupRun {
 
   ShardImage copy_image(ShardId shard, const NodeRecord& source, std::set<PartId>& finished_files) {
     const NodeClient client = connect_to_source(source);
-    const auto lease = decode_value<BackupLease>(
-        client(make_request("POST", "lease", {{"cluster", get_cluster_id().value}, {"shard", shard.value}})));
+    auto lease = decode_value<BackupLease>(client(
+        make_request("POST", "lease",
+                     {{"cluster", get_cluster_id().value}, {"shard", shard.value}, {"length", get_chunk_bytes()}})));
     HttpRequest release = make_request("POST", "release", {{"lease", lease.id}});
     const absl::Cleanup release_lease = [&] { std::ignore = capture_failure([&] { client(release); }); };
+    if (lease.encoded_byte_count > 0) lease = read_lease(lease, client);
     const std::jthread renewer([&](const std::stop_token& stop) { renew_lease(source, lease, stop); });
     std::mutex mutex;
     const auto copy_file = [&](const ShardFile& file, const NodeClient& file_client) {
@@ -247,16 +249,31 @@ class BackupRun {
     };
   }
 
+  uint64_t get_chunk_bytes() const {
+    const TransferOptions& transfer = options_.transfer;
+    const uint64_t throttled_bytes = (transfer.bytes_per_second / (transfer.concurrency * kMinChunksPerSecond)) + 1;
+    return transfer.bytes_per_second == 0 ? kMaxChunkBytes : std::min(throttled_bytes, kMaxChunkBytes);
+  }
+
+  std::string read_chunk(const NodeClient& client, uint64_t lease_id, PartId file_id, uint64_t offset) const {
+    return client(make_request(
+        "GET", "file",
+        {{"lease", lease_id}, {"file", file_id.value}, {"offset", offset}, {"length", get_chunk_bytes()}}));
+  }
+
+  // A shard's state grows with its parts and tenants, so no single request can be expected to carry it in time.
+  BackupLease read_lease(const BackupLease& header, const NodeClient& client) const {
+    std::string bytes;
+    while (bytes.size() < header.encoded_byte_count) bytes += read_chunk(client, header.id, kLeaseFileId, bytes.size());
+    return decode_value<BackupLease>(bytes);
+  }
+
   void store_file(const StoredFile& stored, const NodeClient& client, uint64_t lease_id) {
     const ShardFile& file = stored.file;
     if (is_file_stored(stored)) return pool_.record_reused_bytes(file.byte_count);
-    const TransferOptions& transfer = options_.transfer;
-    const uint64_t throttled_bytes = (transfer.bytes_per_second / (transfer.concurrency * kMinChunksPerSecond)) + 1;
-    const uint64_t length = transfer.bytes_per_second == 0 ? kMaxChunkBytes : std::min(throttled_bytes, kMaxChunkBytes);
     uint64_t offset = 0;
     repository_.write_file(stored, [&] {
-      std::string chunk = client(make_request(
-          "GET", "file", {{"lease", lease_id}, {"file", file.id.value}, {"offset", offset}, {"length", length}}));
+      std::string chunk = read_chunk(client, lease_id, file.id, offset);
       offset += chunk.size();
       pool_.record_copied_bytes(chunk.size());
       return chunk;

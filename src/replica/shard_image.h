@@ -31,6 +31,10 @@ struct BackupLease {
   ShardImage image;
   // The files that the node reads from object storage.
   std::set<PartId> remote_ids;
+  // If this is not 0, only `id` is set, and the whole lease is the file kLeaseFileId, of this size.
+  uint64_t encoded_byte_count = 0;
 };
+
+inline constexpr PartId kLeaseFileId{0};
 
 }  // namespace wintrail

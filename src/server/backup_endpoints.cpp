@@ -27,7 +27,8 @@ Task<HttpResponse> create_lease(const ClusterDirectory& directory, BackupSource&
     throw_failure(ErrorCode::kConflict, "this node belongs to cluster {:016x}", directory.get_map()->cluster_id);
   }
   const ShardId shard(get_number(request, "shard", UINT32_MAX));
-  co_return make_binary_response(encode_value(*co_await source.create_lease(shard)));
+  const uint64_t max_byte_count = request.find_parameter("length") ? get_number(request, "length") : UINT64_MAX;
+  co_return make_binary_response(encode_value(*co_await source.create_lease(shard, max_byte_count)));
 }
 
 Task<HttpResponse> read_file(BackupSource& source, HttpRequest request) {

@@ -40,7 +40,7 @@ BackupSource::BackupSource(NodeContext& context, const ReplicaRegistry& registry
   tasks_.spawn_task(release_idle_leases());
 }
 
-Task<Result<BackupLease>> BackupSource::create_lease(ShardId shard) {
+Task<Result<BackupLease>> BackupSource::create_lease(ShardId shard, uint64_t max_byte_count) {
   const auto replica = registry_.find_replica(shard);
   if (!replica) co_return replica.get_error();
   ShardCore& core = (*replica)->get_core();
@@ -73,6 +73,10 @@ Task<Result<BackupLease>> BackupSource::create_lease(ShardId shard) {
                            shard);
     }
   }
+  if (const SharedBytes bytes(encode_value(reply)); bytes.size() > max_byte_count) {
+    lease.files[kLeaseFileId] = {.byte_count = bytes.size(), .contents = bytes};
+    reply = {.id = reply.id, .encoded_byte_count = bytes.size()};
+  }
   leases_[reply.id] = std::move(lease);
   co_return reply;
 }
@@ -93,6 +97,7 @@ Task<Result<std::string>> BackupSource::read_file(uint64_t lease_id, PartId file
   if (!co_await context_.send_budget.acquire_bytes(TransferPurpose::kBackup, byte_count, deadline)) {
     co_return make_error(ErrorCode::kOverloaded, "the send budget of node {} is exhausted", context_.node);
   }
+  if (!pinned.file) co_return std::string(pinned.contents.get_view().substr(offset, byte_count));
   auto bytes = co_await run_part_reads(
       context_.runtime, WorkClass::kTransfer, [&file_system = context_.file_system, pinned, offset, byte_count] {
         std::string buffer(byte_count, '\0');

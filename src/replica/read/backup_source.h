@@ -21,8 +21,9 @@ class BackupSource {
  public:
   BackupSource(NodeContext& context, const ReplicaRegistry& registry);
 
-  // The image reflects every entry that was acknowledged before the call.
-  Task<Result<BackupLease>> create_lease(ShardId shard);
+  // The image reflects every entry that was acknowledged before the call. A lease whose encoding exceeds
+  // `max_byte_count` is read in chunks; see BackupLease::encoded_byte_count.
+  Task<Result<BackupLease>> create_lease(ShardId shard, uint64_t max_byte_count = UINT64_MAX);
   // Yields from 1 to `max_byte_count` bytes, within the node's send budget.
   Task<Result<std::string>> read_file(uint64_t lease_id, PartId file_id, uint64_t offset, uint64_t max_byte_count);
   // `suspect_file` failed its checksum at the reader, so the replica verifies it.
@@ -34,6 +35,8 @@ class BackupSource {
     uint64_t byte_count = 0;
     // Set if `file` is a stub.
     std::optional<LoggedPart> stub;
+    // Instead of `file`, for kLeaseFileId.
+    SharedBytes contents;
   };
   struct Lease {
     ShardId shard;
