@@ -107,7 +107,7 @@ DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int
   context.has_repaired = context.has_json_as_text = context.has_nested_service = false;
   decode_body(body, request, context);
 
-  DecodedBatch batch{.pieces = sink.finish_pieces(), .body_bytes = body.size()};
+  DecodedBatch batch{.pieces = sink.finish_pieces(body.size()), .body_bytes = body.size()};
   batch.identifies_retry = request.idempotency_key || sink.has_retry_evidence(batch.pieces);
   batch.is_dated = sink.is_every_row_dated();
   batch.content_hash =

@@ -18,22 +18,11 @@ uint64_t count_rows(const std::vector<DecodedPiece>& pieces) {
                                std::mem_fn(&DecodedPiece::row_count));
 }
 
-// Carries each remainder to the next piece, so that the shares of a request's pieces sum to its size.
-class UsageSplitter {
- public:
-  explicit UsageSplitter(ReceivedTotals request) : request_(request) {}
-
-  PieceUsage split_piece(uint64_t line_count) {
-    const uint64_t product = remainder_ + (request_.byte_count * line_count);
-    const uint64_t divisor = std::max<uint64_t>(request_.line_count, 1);
-    remainder_ = product % divisor;
-    return {static_cast<uint32_t>(product / divisor), static_cast<uint32_t>(line_count)};
-  }
-
- private:
-  ReceivedTotals request_;
-  uint64_t remainder_ = 0;
-};
+PieceUsage compute_usage(ReceivedTotals request, const DecodedPiece& piece) {
+  const uint64_t bytes_per_line = request.byte_count / std::max<uint64_t>(request.line_count, 1);
+  return {static_cast<uint32_t>((bytes_per_line * piece.row_count) + piece.remainder_row_count),
+          static_cast<uint32_t>(piece.row_count)};
+}
 
 KeyLookup make_lookup(const RoutedBatch& batch, const FormerGroup& former) {
   const ShardId shard = former.group.select_shard(batch.key);
@@ -194,14 +183,13 @@ Task<Status> BatchRouter::split_batch(RoutedBatch& batch, std::vector<FormerGrou
 OutgoingBatch BatchRouter::make_outgoing_batch(const RoutedBatch& batch) {
   std::vector<OutgoingPiece> pieces;
   pieces.reserve(batch.pieces.size());
-  UsageSplitter usage(batch.received);
   for (const DecodedPiece& piece : batch.pieces) {
     const ShardGroup& group = batch.router.get_group(piece.group);
     const ShardId shard = group.select_shard(batch.key);
     const BatchKey key = group.make_piece_key(batch.key);
     pieces.push_back({shard, batch.router.get_fence_version(shard), key, batch.classify_piece(piece), piece.rows,
                       piece.service_hash, list_omission_keys(key, batch.router, piece.group, batch.stored_groups),
-                      usage.split_piece(piece.row_count)});
+                      compute_usage(batch.received, piece)});
   }
   piece_count_ += pieces.size();
   return {std::move(pieces),

@@ -59,7 +59,7 @@ std::vector<DecodedPiece> select_rows(std::span<const DecodedPiece> pieces, cons
   // Null for a service whose rows are left out.
   absl::flat_hash_map<uint64_t, PieceBuilder*> service_builders;
   std::set<std::string> alias_keys;
-  const auto add_row = [&](const Row& row) {
+  const auto add_row = [&](const Row& row, bool has_remainder) {
     if (is_alias_key(row.service)) {
       alias_keys.emplace(row.service);
       return;
@@ -75,13 +75,22 @@ std::vector<DecodedPiece> select_rows(std::span<const DecodedPiece> pieces, cons
     if (entry->second == nullptr) return;
     entry->second->rows.add_row(row);
     ++entry->second->piece.row_count;
+    entry->second->piece.remainder_row_count += has_remainder ? 1 : 0;
   };
   const std::vector<std::optional<uint32_t>> exclusive_groups = find_exclusive_groups(pieces, router, is_omitted);
-  for (size_t index = 0; index < pieces.size(); ++index) {
-    if (const std::optional<uint32_t> group = exclusive_groups[index]) {
-      builders[*group].piece = pieces[index];
-    } else {
-      visit_batch_rows(pieces[index].rows.encode_rows(), add_row);
+  // The lines of DecodedPiece::remainder_row_count must come first again. Each service keeps its order.
+  for (const bool has_remainder : {true, false}) {
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      const DecodedPiece& piece = pieces[index];
+      if (const std::optional<uint32_t> group = exclusive_groups[index]) {
+        builders[*group].piece = piece;
+      } else if (!has_remainder || piece.remainder_row_count > 0) {
+        uint64_t line_count = 0;
+        visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) {
+          if (has_remainder == (line_count < piece.remainder_row_count)) add_row(row, has_remainder);
+          line_count += is_alias_key(row.service) ? 0 : 1;
+        });
+      }
     }
   }
   // A repeated alias row does no harm, so these are never left out.

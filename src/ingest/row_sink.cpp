@@ -18,6 +18,7 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
   router_ = router;
   groups_.assign(router.get_group_count(), {});
   row_groups_.clear();
+  alias_row_indexes_.clear();
   tenant_ = request.tenant;
   const std::string tenant_prefix = make_tenant_prefix(tenant_);
   tenant_prefix_size_ = tenant_prefix.size();
@@ -99,6 +100,7 @@ void RowSink::add_alias_rows(std::string_view label_value, std::string_view serv
   last_alias_service_ = service;
   const auto [key, is_new] = alias_keys_.insert(make_alias_key(tenant_, label_value, service));
   if (!is_new) return;
+  alias_row_indexes_.push_back(row_groups_.size());
   builder_.add_row({.timestamp_ns = kAliasTimestampNs, .service = *key});
   groups_[row_groups_.emplace_back(router_->select_group(write_service_key(service)))].has_alias_rows = true;
   check_expansion(builder_.get_byte_count());
@@ -143,7 +145,14 @@ bool RowSink::has_retry_evidence(const std::vector<DecodedPiece>& pieces) {
   return evidence_.is_sufficient();
 }
 
-std::vector<DecodedPiece> RowSink::finish_pieces() {
+std::vector<DecodedPiece> RowSink::finish_pieces(uint64_t body_bytes) {
+  uint64_t end_index = report_.line_count == 0 ? 0 : body_bytes % report_.line_count;
+  for (const uint32_t index : alias_row_indexes_) {
+    if (index >= end_index) break;
+    ++end_index;
+    --groups_[row_groups_[index]].remainder_row_count;
+  }
+  for (const uint32_t group : std::span(row_groups_).first(end_index)) ++groups_[group].remainder_row_count;
   std::vector<DecodedPiece> pieces;
   std::vector<RowSelection> selections = builder_.finish_groups(row_groups_, groups_.size(), max_encoded_bytes_);
   pieces.reserve(selections.size());
@@ -151,8 +160,8 @@ std::vector<DecodedPiece> RowSink::finish_pieces() {
     const Group& group = groups_[index];
     if (group.row_count == 0 && !group.has_alias_rows) continue;
     const bool is_single_service = group.row_count > 0 && 8 * group.lead_bytes >= 7 * group.byte_count;
-    pieces.push_back(
-        {index, std::move(selections[pieces.size()]), group.row_count, group.leading_service_hash, is_single_service});
+    pieces.push_back({index, std::move(selections[pieces.size()]), group.row_count, group.leading_service_hash,
+                      is_single_service, group.remainder_row_count});
   }
   return pieces;
 }

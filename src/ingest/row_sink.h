@@ -34,6 +34,9 @@ struct DecodedPiece {
   uint64_t row_count = 0;          // Without alias rows.
   uint64_t service_hash = 0;       // Of the service with most of the piece's bytes, if there is one.
   bool is_single_service = false;  // That service has nearly all of them.
+  // Each line counts an equal share of the request's bytes, and the request's first lines count one more byte each, for
+  // the remainder. This many of them are the piece's first lines. So the shares sum exactly, however lines are routed.
+  uint64_t remainder_row_count = 0;
 };
 
 // The builder's buffers are reused from batch to batch. After a Failure, discard the sink.
@@ -68,7 +71,7 @@ class RowSink {
   uint64_t get_encoded_bytes() const { return encoded_bytes_; }
 
   std::vector<uint64_t> take_sampled_service_hashes() { return std::exchange(sampled_service_hashes_, {}); }
-  std::vector<DecodedPiece> finish_pieces();
+  std::vector<DecodedPiece> finish_pieces(uint64_t body_bytes = 0);
   // True if nobody would send the same rows twice on purpose. `pieces` is the result of finish_pieces.
   bool has_retry_evidence(const std::vector<DecodedPiece>& pieces);
   bool is_every_row_dated() const { return evidence_.is_every_row_dated(); }
@@ -76,6 +79,7 @@ class RowSink {
  private:
   struct Group {
     uint32_t row_count = 0;  // Without alias rows.
+    uint32_t remainder_row_count = 0;
     bool has_alias_rows = false;
     uint64_t byte_count = 0;
     // A Boyer-Moore majority vote, weighted by bytes.
@@ -106,6 +110,7 @@ class RowSink {
   std::optional<ShardRouter> router_;
   RowBatchBuilder builder_;
   std::vector<uint32_t> row_groups_;  // For each row of builder_.
+  std::vector<uint32_t> alias_row_indexes_;
   std::vector<Group> groups_;
   std::string tenant_;
   // Starts with the tenant's prefix.
