@@ -141,7 +141,8 @@ class ShardRestore {
          .lineage = survey_.map->has_supported_format() ? get_lineage(*survey_.map) : Lineage(),
          .allows_data_loss = consent_.allows_data_loss,
          .has_rejected_history = decision.has_rejected_history,
-         .unix_time_ms = static_cast<uint64_t>(Duration(environment_.runtime.get_unix_time_ns()) / 1ms)});
+         .unix_time_ms = static_cast<uint64_t>(Duration(environment_.runtime.get_unix_time_ns()) / 1ms),
+         .has_tenant_indexes = survey_.map->has_newest_format()});
     co_await restore_routing(checkpoint.state.routing);
     co_await place_sources(plan);
     const Position position = checkpoint.state.head.position;

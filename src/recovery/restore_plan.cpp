@@ -4,6 +4,8 @@
 #include <ranges>
 #include <tuple>
 
+#include "shard_state/received_fold.h"
+
 namespace wintrail {
 namespace {
 
@@ -32,7 +34,7 @@ ReceivedByTenant find_received_totals(const std::map<NodeId, LogChain>& chains, 
   for (const auto& [node, chain] : chains) {
     for (const EncodedEntry& encoded : chain.get_recent_entries()) {
       const LogEntry& entry = encoded.entry;
-      if (entry.type == EntryType::kCreatePart && entry.part.id == id) return entry.received;
+      if (entry.type == EntryType::kCreatePart && entry.part.id == id) return get_received(chain.get_state(), entry);
     }
   }
   return {};
@@ -221,7 +223,8 @@ Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
       if (const auto& parts = chain.get_state().parts; !parts.empty()) {
         part.max_insert_time_ns = std::max(part.max_insert_time_ns, parts.back().max_insert_time_ns);
       }
-      LogEntry entry{.type = EntryType::kCreatePart, .part = part, .received = find_received_totals(chains_, part.id)};
+      LogEntry entry{.type = EntryType::kCreatePart, .part = part};
+      set_received(entry, chain.get_state(), find_received_totals(chains_, part.id), settings.has_tenant_indexes);
       // The holders of the other parts append them later.
       if (chain.get_entry_byte_count() + encode_entry(entry).bytes.size() >
           kept.get_entry_byte_count() + kMaxAppendedBytes)

@@ -16,6 +16,8 @@ struct EpochSettings {
   // A log of another history has been rejected, which may have used any position that no two voters share.
   bool has_rejected_history = false;
   uint64_t unix_time_ms = 0;
+  // See set_received.
+  bool has_tenant_indexes = false;
 };
 
 // An inserted part of another branch, of whose batch keys the restored log will have some, but not all.

@@ -57,6 +57,8 @@ std::string_view get_entry_type_name(EntryType type) {
       return "FenceRecovery";
     case EntryType::kAnnounceCluster:
       return "AnnounceCluster";
+    case EntryType::kAddTenants:
+      return "AddTenants";
   }
   return "Unknown";
 }

@@ -47,6 +47,7 @@ enum class EntryType : uint8_t {
   kConfirmObjectDeletion = 22,
   kFenceRecovery = 23,
   kAnnounceCluster = 24,
+  kAddTenants = 40,
 };
 
 // Returns a name such as "CreatePart".
@@ -121,10 +122,12 @@ struct LogEntry {
   std::optional<KeyRenewal> key_renewal;
   // Only kBeginUpload, kConfirmObjectDeletion and kAnnounceCluster have one.
   std::optional<TierStep> tier;
-  // kCreatePart, from format version 4 on.
+  // kCreatePart of format version 4.
   ReceivedByTenant received;
   // kFenceRecovery: the id of the QuarantineRun that begins.
   uint64_t quarantine_run_id = 0;
+  // kCreatePart and kAddTenants, from format version 5 on.
+  ReceivedChange received_change;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace wintrail {
 
@@ -24,10 +25,20 @@ struct ReceivedTotals {
 // The default tenant's name is empty.
 using ReceivedByTenant = std::map<std::string, ReceivedTotals, std::less<>>;
 
-// Clients choose the names, so these bound a log entry and a shard's state.
-inline constexpr size_t kMaxTenantsPerBlock = 1024;
+// In the order in which the log has named them.
+using IndexedTenants = std::vector<std::pair<std::string, ReceivedTotals>>;
+
+// See received_fold.h.
+struct ReceivedChange {
+  // They take the next indexes.
+  std::vector<std::string> new_tenants;
+  // Three varints for each tenant: its index minus the previous one's, its bytes and its lines.
+  std::string increments;
+};
+
+// Clients choose the names, so this bounds a log entry and a shard's state.
 inline constexpr size_t kMaxTenantsPerShard = 10'000;
-// Stands for the tenants beyond those limits. No tenant's name has a space.
+// Stands for the tenants beyond that limit. No tenant's name has a space.
 inline constexpr std::string_view kOtherTenants = "other tenants";
 
 inline ReceivedTotals& select_totals(ReceivedByTenant& totals, std::string_view tenant, size_t max_tenant_count) {

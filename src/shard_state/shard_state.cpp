@@ -5,6 +5,7 @@
 #include "common/checksum.h"
 #include "shard_state/deletion_fold.h"
 #include "shard_state/lost_parts.h"
+#include "shard_state/received_fold.h"
 #include "shard_state/tier_fold.h"
 
 namespace wintrail {
@@ -49,7 +50,10 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
   const BlockRange blocks = entry.part.blocks;
   switch (entry.type) {
     case EntryType::kCreatePart:
-      return blocks.first == state.blocks.last + 1 && blocks.last == blocks.first && !entry.part.remote_object;
+      return blocks.first == state.blocks.last + 1 && blocks.last == blocks.first && !entry.part.remote_object &&
+             is_valid_received_change(state, entry.received_change);
+    case EntryType::kAddTenants:
+      return !entry.received_change.new_tenants.empty() && entry.received_change.increments.empty();
     case EntryType::kMergeParts:
       return !entry.part.remote_object && is_valid_merge(state, entry.part);
     case EntryType::kBeginUpload:
@@ -197,8 +201,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
     case EntryType::kCreatePart:
       state.parts.push_back(entry.part);
       state.blocks.last = entry.part.blocks.last;
-      for (const auto& [tenant, totals] : entry.received)
-        select_totals(state.received, tenant, kMaxTenantsPerShard) += totals;
+      apply_received(state, entry);
       if (entry.is_recovered) state.last_recovered_block = state.blocks.last;
       record_session(state.writer_sessions, {entry.session_id.value_or(encoded.point.hash), state.blocks.last},
                      state.blocks.first);
@@ -257,6 +260,9 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       break;
     case EntryType::kAnnounceCluster:
       apply_announcement(state.tier, encoded);
+      break;
+    case EntryType::kAddTenants:
+      apply_received(state, entry);
       break;
     case EntryType::kBeginUpload:
     case EntryType::kConfirmObjectDeletion:

@@ -43,12 +43,13 @@ struct ShardState {
   ExpiredKeys expired_keys;
   RenewedKeys renewed_keys;
   TierState tier;
-  // The sum over all entries. Neither expiry nor deletion lowers it.
+  // The sum over the entries of format version 4. See sum_received.
   ReceivedByTenant received;
   // Of the last FenceRecovery.
   uint64_t quarantine_run_id = 0;
   // No dropped part had a later insert time. An earlier release drops it from its checkpoints.
   int64_t dropped_insert_time_ns = 0;
+  IndexedTenants indexed_tenants;
 
   bool operator==(const ShardState&) const = default;
 };

@@ -22,6 +22,24 @@ uint64_t find_logged_version(const ModelEntry* entry) {
   return entry != nullptr ? entry->entry.retention->version : 0;
 }
 
+// What `last` counts, with the names that it and the entries before it have given to the indexes.
+ReceivedByTenant decode_received(const ModelEntry& last) {
+  std::deque<std::string> tenants;
+  for (const ModelEntry* entry = &last; entry != nullptr; entry = entry->previous) {
+    const std::vector<std::string>& names = entry->entry.received_change.new_tenants;
+    tenants.insert(tenants.begin(), names.begin(), names.end());
+  }
+  ReceivedByTenant totals = last.entry.received;
+  const SharedBytes bytes(last.entry.received_change.increments);
+  encoding::Decoder decoder(bytes, bytes.get_view(), 0);
+  for (uint64_t index = 0; !decoder.empty();) {
+    index += decoder.read<uint64_t>();
+    totals[index < tenants.size() ? tenants[index] : "no tenant"] +=
+        {decoder.read<uint64_t>(), decoder.read<uint64_t>()};
+  }
+  return totals;
+}
+
 std::vector<PieceId> list_masked_pieces(std::string_view file_contents, const RowMask& mask) {
   std::vector<PieceId> pieces;
   std::ranges::set_difference(read_part_pieces(file_contents), read_part_pieces(file_contents, &mask),
@@ -159,7 +177,8 @@ void TenantChecker::check_received_totals(const ModelEntry& added) {
                                return !is_predecessor(other, &block);
                              });
                            });
-  if (entry.received.empty() && (entry.is_recovered || is_restored)) return;
+  const ReceivedByTenant counted_totals = decode_received(added);
+  if (counted_totals.empty() && (entry.is_recovered || is_restored)) return;
   const bool is_routed = std::ranges::any_of(block.pieces, [&](PieceId id) { return get_owner(id, block).is_routed; });
   ReceivedByTenant expected_totals;
   for (const PieceId id : block.pieces) {
@@ -167,7 +186,7 @@ void TenantChecker::check_received_totals(const ModelEntry& added) {
     expected_totals[is_routed ? "" : get_owner(id, block).tenant] += {usage.received_byte_count, usage.line_count};
   }
   ReceivedByTenant totals;
-  for (const auto& [tenant, received] : entry.received) totals[is_routed ? "" : tenant] += received;
+  for (const auto& [tenant, received] : counted_totals) totals[is_routed ? "" : tenant] += received;
   if (totals != expected_totals)
     promises_.report_violation("usage: the entry of block {} does not count exactly its rows", block.number);
 }
@@ -196,7 +215,7 @@ Task<Status> TenantChecker::check_usage(NodeId node, ShardId shard) {
   std::map<std::string, std::pair<ReceivedTotals, uint64_t>> expected_usage;
   for (const ModelEntry* entry = promises_.get_model(shard).find_entry(report->head); entry != nullptr;
        entry = entry->previous) {
-    for (const auto& [tenant, received] : entry->entry.received) expected_usage[tenant].first += received;
+    for (const auto& [tenant, received] : decode_received(*entry)) expected_usage[tenant].first += received;
   }
   for (const VisiblePart& visible : report->snapshot->parts) {
     const std::string& contents = get_contents(visible.part);

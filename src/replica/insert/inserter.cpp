@@ -448,8 +448,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   part.blocks = {checked_block + 1, checked_block + 1};
   // The later of two clocks, so that one slow clock cannot make new rows expire.
   part.min_insert_time_ns = part.max_insert_time_ns = proposal.get_insert_time_ns(context.get_time());
-  const auto is_appended = co_await core_.follower.append_entry(
-      {.type = EntryType::kCreatePart, .part = part, .received = proposal.received}, append_delay_);
+  const auto is_appended = co_await core_.follower.append_block({.type = EntryType::kCreatePart, .part = part},
+                                                                proposal.received, append_delay_);
   has_lost_conflict_ |= is_appended && !*is_appended;
   if (is_appended && *is_appended) {
     deduplicator_.add_own_block(part.blocks.first, part.max_insert_time_ns, make_block_rows(pieces).keys);

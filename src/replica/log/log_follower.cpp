@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "shard_state/received_fold.h"
+
 namespace wintrail {
 namespace {
 
@@ -216,6 +218,14 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
                        : status.get_error();
   error.is_outcome_unknown = true;
   co_return error;
+}
+
+Task<Result<bool>> LogFollower::append_block(LogEntry entry, const ReceivedByTenant& received, Duration max_delay) {
+  set_received(entry, log_.get_state(), received, context_.directory.get_map()->has_newest_format());
+  std::optional<LogEntry> names = split_new_tenants(entry, context_.options.log_message_bytes);
+  if (!names) co_return co_await append_entry(std::move(entry), max_delay);
+  const auto is_appended = co_await append_entry(std::move(*names));
+  co_return is_appended ? Result<bool>(false) : is_appended.get_error();
 }
 
 Task<> LogFollower::follow_log() {

@@ -52,6 +52,9 @@ class LogFollower {
   // Proposes `entry` after the current head. Yields true if it was committed and applied, and false if the log moved on
   // without it. An error has is_outcome_unknown set if the entry was sent.
   Task<Result<bool>> append_entry(LogEntry entry, Duration max_delay = 0s);
+  // The same for a CreatePart that counts `received`. If it has too many new tenants, this appends some of their names
+  // instead, and yields false.
+  Task<Result<bool>> append_block(LogEntry entry, const ReceivedByTenant& received, Duration max_delay = 0s);
 
  private:
   // The log as it was when a store request was sent.

@@ -21,7 +21,7 @@ ReceivedByTenant count_received(const BlockRows& block, std::span<const PieceUsa
     const std::string_view tenant = get_key_tenant(service_key).substr(is_alias_key(service_key) ? 1 : 0);
     if (last_totals == nullptr || tenant != last_tenant) {
       last_tenant = tenant;
-      last_totals = &select_totals(received, tenant, kMaxTenantsPerBlock);
+      last_totals = &received[std::string(tenant)];
     }
     *last_totals += {usages[index].received_byte_count, usages[index].line_count};
   }
