@@ -24,8 +24,10 @@ struct StoredTotals {
 };
 
 struct TenantUsage {
-  // Of each part, and of each shard.
+  // In an answer.
   static constexpr size_t kMaxServiceCount = 100;
+  // Of each shard. A service that is small in each part or shard may still be among the largest in all of them.
+  static constexpr size_t kMaxCountedServiceCount = 100'000;
 
   ReceivedTotals received;
   StoredTotals stored;

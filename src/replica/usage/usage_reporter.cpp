@@ -6,6 +6,7 @@
 #include "part/file/index_page.h"
 #include "part/reader.h"
 #include "part/service_alias.h"
+#include "shard_state/received_fold.h"
 #include "shard_state/retention_policy.h"
 
 namespace wintrail {
@@ -13,24 +14,16 @@ namespace {
 
 constexpr uint64_t kIndexCacheBytes = uint64_t{1} << 20;
 
-struct PartUsage {
+struct RunUsage {
   BlockNumber last_block;
-  std::shared_ptr<const UsageByTenant> tenants;
+  SharedBytes tenants;
 };
 
 // For each retention, the last block that has passed it.
 using ExpiredBlocks = std::map<Duration, BlockNumber>;
 
-void keep_largest_services(UsageByTenant& tenants) {
-  for (auto& [tenant, usage] : tenants) {
-    if (usage.services.size() <= TenantUsage::kMaxServiceCount) continue;
-    const auto largest = usage.list_largest_services(TenantUsage::kMaxServiceCount);
-    usage.services = {largest.begin(), largest.end()};
-  }
-}
-
 // The lines of a granule share its bytes equally, and the granules share the rest of the file by their sizes.
-UsageByTenant measure_part(FileSystem& file_system, const VisiblePart& visible) {
+SharedBytes measure_part(FileSystem& file_system, const VisiblePart& visible) {
   struct ServiceWeight {
     uint64_t line_count = 0;
     double weight = 0;
@@ -69,7 +62,7 @@ UsageByTenant measure_part(FileSystem& file_system, const VisiblePart& visible) 
     usage.services.emplace(get_key_service(key), totals);
   }
   keep_largest_services(tenants);
-  return tenants;
+  return SharedBytes(encode_value(tenants));
 }
 
 ExpiredBlocks find_expired_blocks(const Snapshot& snapshot, const ExpiryPreview& preview) {
@@ -84,16 +77,16 @@ ExpiredBlocks find_expired_blocks(const Snapshot& snapshot, const ExpiryPreview&
 }
 
 UsageByTenant sum_usage(const ShardUsageRequest& request, const ReceivedByTenant& received,
-                        const std::vector<PartUsage>& parts, const ExpiredBlocks& expired_blocks) {
+                        const std::vector<RunUsage>& runs, const ExpiredBlocks& expired_blocks) {
   const auto is_requested = [&](const std::string& tenant) { return !request.tenant || request.tenant == tenant; };
   UsageByTenant tenants;
   for (const auto& [tenant, totals] : received) {
     if (is_requested(tenant)) tenants[tenant].received = totals;
   }
-  for (const PartUsage& part : parts) {
-    for (const auto& [tenant, usage] : *part.tenants) {
+  for (const RunUsage& run : runs) {
+    for (const auto& [tenant, usage] : decode_value<UsageByTenant>(run.tenants)) {
       if (!is_requested(tenant) ||
-          (request.preview && part.last_block > expired_blocks.at(request.preview->setting.get_duration(tenant)))) {
+          (request.preview && run.last_block > expired_blocks.at(request.preview->setting.get_duration(tenant)))) {
         continue;
       }
       if (request.lists_services) {
@@ -115,33 +108,48 @@ Task<Result<UsageByTenant>> UsageReporter::report_usage(ShardUsageRequest reques
   if (const Status status = context.directory.check_lineage(); !status) co_return status.get_error();
   const auto snapshot = co_await snapshots_.acquire_snapshot({.is_probe = true});
   if (!snapshot) co_return snapshot.get_error();
-  ReceivedByTenant received = request.preview ? ReceivedByTenant() : core_.log.get_state().received;
+  ReceivedByTenant received = request.preview ? ReceivedByTenant() : sum_received(core_.log.get_state());
   if (request.skips_parts) co_return sum_usage(request, received, {}, {});
   ExpiredBlocks expired_blocks;
   if (request.preview) expired_blocks = find_expired_blocks(**snapshot, *request.preview);
-  std::set<PartKey> keys;
-  std::vector<PartUsage> parts;
-  for (const VisiblePart& visible : (*snapshot)->parts) {
-    keys.emplace(visible.part.id, visible.part.get_masked_row_count());
-    if (request.preview && visible.part.blocks.last > expired_blocks.begin()->second) continue;
-    const auto usage = co_await load_part_usage(visible);
-    if (!usage) co_return usage.get_error();
-    parts.push_back({visible.part.blocks.last, *usage});
+  const std::vector<VisiblePart>& parts = (*snapshot)->parts;
+  std::vector<UsageCache::PartKey> keys;
+  keys.reserve(parts.size());
+  for (const VisiblePart& visible : parts) keys.emplace_back(visible.part.id, visible.part.get_masked_row_count());
+  std::set<size_t> expired_counts;
+  for (const auto& [retention, block] : expired_blocks) {
+    expired_counts.insert(
+        std::ranges::count_if(parts, [&](const VisiblePart& visible) { return visible.part.blocks.last <= block; }));
   }
-  std::erase_if(part_usages_, [&keys](const auto& entry) { return !keys.contains(entry.first); });
+  const size_t end_index = request.preview ? *expired_counts.rbegin() : parts.size();
+  cache_.set_parts(std::move(keys), std::move(expired_counts));
+  if (const Status status = co_await measure_parts(parts, end_index); !status) co_return status.get_error();
+  std::vector<RunUsage> runs;
+  for (const UsageCache::Run& run : cache_.get_runs())
+    runs.push_back({parts[run.end_index - 1].part.blocks.last, run.usage});
   co_return co_await run_work(
       context.runtime, WorkClass::kLongQuery,
-      std::bind_front(sum_usage, std::move(request), std::move(received), std::move(parts), std::move(expired_blocks)));
+      std::bind_front(sum_usage, std::move(request), std::move(received), std::move(runs), std::move(expired_blocks)));
 }
 
-Task<Result<std::shared_ptr<const UsageByTenant>>> UsageReporter::load_part_usage(VisiblePart visible) {
-  const PartKey key(visible.part.id, visible.part.get_masked_row_count());
-  if (const auto found = part_usages_.find(key); found != part_usages_.end()) co_return found->second;
-  auto usage = co_await run_work(core_.context.runtime, WorkClass::kLongQuery,
-                                 std::bind_front(measure_part, std::ref(core_.context.file_system), visible));
-  if (usage) co_return part_usages_[key] = std::make_shared<const UsageByTenant>(std::move(*usage));
-  if (indicates_damage(usage.get_error().code)) core_.report_suspect_part(visible.part.id);
-  co_return usage.get_error();
+Task<Status> UsageReporter::measure_parts(const std::vector<VisiblePart>& parts, size_t end_index) {
+  Runtime& runtime = core_.context.runtime;
+  while (true) {
+    if (std::vector<UsageCache::Run> runs = cache_.select_joined_runs(); !runs.empty()) {
+      auto joined =
+          co_await run_work(runtime, WorkClass::kLongQuery, std::bind_front(UsageCache::join_runs, std::move(runs)));
+      if (!joined) co_return joined.get_error();
+      cache_.add_run(std::move(*joined));
+      continue;
+    }
+    const size_t index = cache_.find_unmeasured_part();
+    if (index >= end_index) co_return Ok{};
+    auto usage = co_await run_work(runtime, WorkClass::kLongQuery,
+                                   std::bind_front(measure_part, std::ref(core_.context.file_system), parts[index]));
+    if (!usage && indicates_damage(usage.get_error().code)) core_.report_suspect_part(parts[index].part.id);
+    if (!usage) co_return usage.get_error();
+    cache_.add_run({index, index + 1, std::move(*usage)});
+  }
 }
 
 }  // namespace wintrail

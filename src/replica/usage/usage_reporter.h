@@ -2,7 +2,7 @@
 #pragma once
 
 #include "replica/read/snapshot_source.h"
-#include "replica/usage/usage_messages.h"
+#include "replica/usage/usage_cache.h"
 
 namespace wintrail {
 
@@ -14,17 +14,14 @@ class UsageReporter {
   Task<Result<UsageByTenant>> report_usage(ShardUsageRequest request);
 
  private:
-  // A part's id and masked row count, which determine its usage.
-  using PartKey = std::pair<PartId, uint64_t>;
-
-  Task<Result<std::shared_ptr<const UsageByTenant>>> load_part_usage(VisiblePart visible);
+  // Adds the parts that the cache lacks.
+  Task<Status> measure_parts(const std::vector<VisiblePart>& parts, size_t end_index);
 
   ShardCore& core_;
   SnapshotSource& snapshots_;
   // One report at a time, so that no index is read twice.
   Semaphore lock_{core_.context.runtime, 1};
-  // For the parts of the latest report.
-  std::map<PartKey, std::shared_ptr<const UsageByTenant>> part_usages_;
+  UsageCache cache_;
 };
 
 }  // namespace wintrail
