@@ -9,6 +9,7 @@
 #include "rpc/network.h"
 #include "shard_state/log_report.h"
 #include "shard_state/peer_clocks.h"
+#include "shard_state/received_fold.h"
 
 namespace wintrail {
 
@@ -42,6 +43,8 @@ struct AppendBlockRequest {
   uint64_t quarantine_run_count = 0;
   // See AbandonedPart.
   DeletionPoint last_applied_deletion;
+  // See count_recovered_rows.
+  HashedTotals branch_totals;
 };
 
 // Returns a request for each of `blocks`, with its rows, keys, origins and insert time.

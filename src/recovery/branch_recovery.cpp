@@ -6,6 +6,7 @@
 #include "part/row_batch.h"
 #include "part/service_alias.h"
 #include "recovery/quarantine_run.h"
+#include "recovery/recovered_usage.h"
 #include "recovery/row_search.h"
 #include "replica/tier/object_work.h"
 #include "shard_state/lost_parts.h"
@@ -327,6 +328,7 @@ void BranchRecovery::describe_block(AppendBlockRequest& request, BlockNumber blo
   request.epoch = core_.log.get_epoch();
   request.retention = core_.log.get_latest_retention();
   request.branch_epoch = abandoned.branch_end.epoch;
+  request.branch_totals = select_branch_totals(abandoned, block, core_.log.get_state());
   request.branch_point = {point.last_block};
   request.last_applied_deletion = abandoned.last_applied_deletion;
   // A lost part holds no retry, but any later block may, even a common one.
@@ -523,6 +525,7 @@ Task<Result<std::optional<ReducedPart>>> BranchRecovery::serve_reduction(ReduceP
                         std::bind_front(extract_blocks, std::ref(context.file_system), held, held.part.blocks));
   if (!blocks && blocks.get_error().code == ErrorCode::kCorrupt) co_return std::optional<ReducedPart>();
   if (!blocks) co_return blocks.get_error();
+  blocks->at(0).branch_totals = std::move(request.branch_totals);
   const auto reduced = co_await reduce_block(std::move(blocks->at(0)), std::move(request.stored_keys));
   if (!reduced) co_return reduced.get_error();
   if (!*reduced) co_return std::optional<ReducedPart>();
@@ -534,7 +537,7 @@ Task<Result<std::optional<ReducedPart>>> BranchRecovery::serve_reduction(ReduceP
   proposal->last_position = core_.log.get_position() + kMergeStagePositions;
   if (const Status status = co_await quorum_.stage_locally(*proposal); !status) co_return status.get_error();
   request.part.summary = proposal->part.summary;
-  co_return std::optional(ReducedPart{request.part, (*reduced)->keys});
+  co_return std::optional(ReducedPart{request.part, (*reduced)->keys, std::move(proposal->received)});
 }
 
 Task<Result<std::optional<AppendBlockRequest>>> BranchRecovery::reduce_block(AppendBlockRequest request,
@@ -545,9 +548,14 @@ Task<Result<std::optional<AppendBlockRequest>>> BranchRecovery::reduce_block(App
 
 Task<Result<Proposal>> BranchRecovery::build_proposal(AppendBlockRequest request, TimeBounds time) {
   Runtime& runtime = core_.context.runtime;
-  auto built = co_await run_work(runtime, WorkClass::kTransfer, std::bind_front(build_block, std::move(request), time));
-  if (!built) co_return built.get_error();
-  co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
+  auto proposal = co_await run_work(runtime, WorkClass::kTransfer, [request = std::move(request), time] {
+    BuiltPart built = build_block(request, time);
+    return Proposal{.part = {.summary = built.summary},
+                    .bytes = std::move(built.bytes),
+                    .received = count_recovered_rows(request.rows, request.branch_totals)};
+  });
+  if (proposal) proposal->part.id = PartId(runtime.draw_random());
+  co_return proposal;
 }
 
 // Appends only if the log has not moved since the call, when the keys were checked. The caller checks them again.
@@ -563,8 +571,8 @@ Task<Status> BranchRecovery::append_proposal(Proposal& proposal, uint64_t quaran
   LoggedPart part = proposal.part;
   part.blocks = {state.blocks.last + 1, state.blocks.last + 1};
   part.min_insert_time_ns = part.max_insert_time_ns = proposal.get_insert_time_ns(core_.context.get_time());
-  const auto is_appended =
-      co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part, .is_recovered = true});
+  const auto is_appended = co_await core_.follower.append_block(
+      {.type = EntryType::kCreatePart, .part = part, .is_recovered = true}, proposal.received);
   if (!is_appended) co_return is_appended.get_error();
   if (*is_appended) {
     spdlog::info("shard {}: recovered {} lines of an abandoned branch as block {}", core_.shard,

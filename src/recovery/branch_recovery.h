@@ -23,6 +23,8 @@ struct ReducePartRequest {
   LoggedPart part;
   std::set<BatchKey> stored_keys;
   PartId new_id;
+  // See count_recovered_rows.
+  HashedTotals branch_totals;
 };
 
 class BranchRecovery {

@@ -156,7 +156,7 @@ class ShardRestore {
   Task<> reduce_overlapping_parts(RestorePlan& plan) {
     for (const OverlappingPart& overlapping : plan.list_overlapping_parts()) {
       const ReducePartRequest request{shard_, overlapping.part, overlapping.stored_keys,
-                                      PartId(environment_.runtime.draw_random())};
+                                      PartId(environment_.runtime.draw_random()), hash_tenants(overlapping.received)};
       for (const NodeId node : overlapping.holders) {
         auto reduced = co_await call_node(environment_.network, node, request, {.timeout = kReductionTimeout});
         if (*reduced) plan.replace_overlapping_part(overlapping, std::move(**reduced));

@@ -29,7 +29,6 @@ std::optional<std::vector<LoggedPart>> list_inserted_parts(const LogChain& chain
   return std::vector(parts.begin(), parts.end());
 }
 
-// Empty for a reduced part, some of whose batches the kept log has counted.
 ReceivedByTenant find_received_totals(const std::map<NodeId, LogChain>& chains, PartId id) {
   for (const auto& [node, chain] : chains) {
     for (const EncodedEntry& encoded : chain.get_recent_entries()) {
@@ -169,7 +168,8 @@ std::vector<OverlappingPart> RestorePlan::list_overlapping_parts() const {
       for (const BatchKey& key : part_keys) {
         if (!keys.insert(key).second) stored_keys.insert(key);
       }
-      if (!stored_keys.empty() && stored_keys.size() < part_keys.size()) parts.push_back({holders, part, stored_keys});
+      if (!stored_keys.empty() && stored_keys.size() < part_keys.size())
+        parts.push_back({holders, part, stored_keys, find_received_totals(chains_, part.id)});
     }
   }
   return parts;
@@ -177,7 +177,7 @@ std::vector<OverlappingPart> RestorePlan::list_overlapping_parts() const {
 
 void RestorePlan::replace_overlapping_part(const OverlappingPart& overlapping, ReducedPart reduced) {
   reports_.at(overlapping.holders.front()).batch_keys[reduced.part.id] = std::move(reduced.keys);
-  reduced_parts_[overlapping.part.id] = std::move(reduced.part);
+  reduced_parts_[overlapping.part.id] = std::move(reduced);
 }
 
 Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
@@ -217,14 +217,18 @@ Checkpoint RestorePlan::make_checkpoint(const EpochSettings& settings) const {
       continue;
     }
     for (LoggedPart part : branch.parts) {
-      if (reduced_parts_.contains(part.id)) part = reduced_parts_.at(part.id);
+      ReceivedByTenant received = find_received_totals(chains_, part.id);
+      if (const auto reduced = reduced_parts_.find(part.id); reduced != reduced_parts_.end()) {
+        part = reduced->second.part;
+        received = reduced->second.received;
+      }
       part.blocks.first = part.blocks.last = chain.get_state().blocks.last + 1;
       // Retention takes the expiry of a part as proof that all earlier ones have expired.
       if (const auto& parts = chain.get_state().parts; !parts.empty()) {
         part.max_insert_time_ns = std::max(part.max_insert_time_ns, parts.back().max_insert_time_ns);
       }
       LogEntry entry{.type = EntryType::kCreatePart, .part = part};
-      set_received(entry, chain.get_state(), find_received_totals(chains_, part.id), settings.has_tenant_indexes);
+      set_received(entry, chain.get_state(), received, settings.has_tenant_indexes);
       // The holders of the other parts append them later.
       if (chain.get_entry_byte_count() + encode_entry(entry).bytes.size() >
           kept.get_entry_byte_count() + kMaxAppendedBytes)

@@ -25,12 +25,15 @@ struct OverlappingPart {
   ReplicaSet holders;
   LoggedPart part;
   std::set<BatchKey> stored_keys;
+  // Of the whole part.
+  ReceivedByTenant received;
 };
 
 // A new part with its other batches.
 struct ReducedPart {
   LoggedPart part;
   std::vector<BatchKey> keys;
+  ReceivedByTenant received;
 };
 
 class RestorePlan {
@@ -89,7 +92,7 @@ class RestorePlan {
   std::map<NodeId, LogChain> chains_;
   NodeId source_;
   // By the id of the overlapping part.
-  std::map<PartId, LoggedPart> reduced_parts_;
+  std::map<PartId, ReducedPart> reduced_parts_;
 };
 
 }  // namespace wintrail

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "common/checksum.h"
 #include "common/encoding.h"
 
 namespace wintrail {
@@ -54,6 +55,12 @@ ReceivedChange encode_change(const IndexedTenants& tenants, const ReceivedByTena
 
 }  // namespace
 
+HashedTotals hash_tenants(const ReceivedByTenant& totals) {
+  HashedTotals hashed;
+  for (const auto& [tenant, tenant_totals] : totals) hashed[compute_checksum(tenant)] += tenant_totals;
+  return hashed;
+}
+
 void set_received(LogEntry& entry, const ShardState& state, const ReceivedByTenant& totals, bool has_tenant_indexes) {
   if (has_tenant_indexes) {
     entry.received_change = encode_change(state.indexed_tenants, totals);
@@ -89,6 +96,13 @@ ReceivedByTenant sum_received(const ShardState& state) {
     if (tenant_totals.line_count > 0) totals[tenant] += tenant_totals;
   }
   return totals;
+}
+
+ReceivedTotals sum_all_tenants(const ShardState& state) {
+  ReceivedTotals sum;
+  for (const auto& [tenant, totals] : state.received) sum += totals;
+  for (const auto& [tenant, totals] : state.indexed_tenants) sum += totals;
+  return sum;
 }
 
 bool is_valid_received_change(const ShardState& state, const ReceivedChange& change) {

@@ -106,6 +106,26 @@ TEST_F(ManyTenants, RebuildAndRestoreReadCheckpointsInPages) {
   expect_exact_usage(kNodeC);
 }
 
+TEST_F(ManyTenants, ReturningCopyOfALostPartCountsNothing) {
+  start_unchecked_cluster();
+  insert_block(kNodeA, 3);
+  cluster->run_for(2s);
+  drop_requests(MessageType::kStagePart, kNodeC);
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  insert_block(kNodeA, 3);
+  cluster->run_for(5s);
+  cluster->kill_node(kNodeA);
+  cluster->replace_disk(kNodeB);
+  heal_faults();
+  cluster->kill_node(kNodeA);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.allows_data_loss = true})));
+  wait_until([&] { return count_entries(EntryType::kReplaceLostPart) > 0; }, 5min);
+  cluster->start_node(kNodeA);
+  cluster->run_for(60s);
+  expect_exact_usage(kNodeC);
+}
+
 // The parameter is --log-retention-entries. With 8, the returning log has trimmed the entries of some blocks.
 class ReturningTenants : public ManyTenants, public testing::WithParamInterface<uint64_t> {};
 

@@ -5,6 +5,7 @@
 #include "replica/log/shard_log.h"
 #include "shard_state/deletion_fold.h"
 #include "shard_state/lost_parts.h"
+#include "shard_state/received_fold.h"
 
 namespace wintrail {
 namespace {
@@ -15,6 +16,18 @@ constexpr Duration kUnreadablePartTimeout = 1min;
 BranchPoint make_loss_point(const ShardState& state, BlockRange blocks) {
   const RoutingFences& fences = state.routing.fences;
   return {blocks.first - 1, fences, find_block_version(fences, blocks.last), /*is_lower_bound=*/true};
+}
+
+// For a part whose blocks only `branch` has counted.
+void record_totals(AbandonedPart& abandoned, const LogChain& branch) {
+  abandoned.branch_total = sum_all_tenants(branch.get_state());
+  const BlockRange blocks{abandoned.next_block, abandoned.part.blocks.last};
+  for (const EncodedEntry& encoded : branch.get_recent_entries()) {
+    const LogEntry& entry = encoded.entry;
+    if (entry.type == EntryType::kCreatePart && blocks.contains(entry.part.blocks))
+      abandoned.block_totals[entry.part.blocks.first] =
+          encode_value(hash_tenants(get_received(branch.get_state(), entry)));
+  }
 }
 
 }  // namespace
@@ -39,6 +52,7 @@ void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardStat
       if (copy.blocks.last <= point->last_block || std::ranges::count(kept.parts, copy.id, &LoggedPart::id) > 0)
         continue;
       abandon_part(copy, kept, *point, count_deleted_rows(log_.get_state(), copy.blocks));
+      record_totals(abandoned_parts_.back(), log_.get_chain());
     }
   }
   const BlockNumber last_common_block = point ? point->last_block : log_.get_state().blocks.last;

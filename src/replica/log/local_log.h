@@ -28,6 +28,10 @@ struct AbandonedPart {
   EpochPosition branch_end;
   // The part already reflects this deletion of the kept log, and those at earlier positions.
   DeletionPoint last_applied_deletion;
+  // What its branch had received from all tenants. Empty if the kept log has counted the part's blocks.
+  ReceivedTotals branch_total;
+  // The encoded HashedTotals of each block whose entry the branch still had.
+  std::map<BlockNumber, std::string> block_totals;
 };
 
 // The deletions of such a branch that the kept history lacks. The files of `parts` stay until DeletionReplay has read
