@@ -5,6 +5,8 @@
 Nothing counted what a tenant had sent. `bytes_over_time` counts only messages, and gave 1.8 MB for a service that had sent 38.5 MB. A figure for chargeback must survive restarts and failovers, and count
 a retried batch once.
 
+The entries, the shares and the cache have since changed; see [tenants' names](bugs/bug-entries-repeat-tenant-names.md), [shares](bugs/bug-received-bytes-depend-on-routing.md) and [the cache](bugs/bug-usage-cache-grows-with-parts.md).
+
 ## Received bytes
 
 Only the last option was built.
