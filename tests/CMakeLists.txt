@@ -41,5 +41,7 @@ foreach(module ${modules})
   math(EXPR shard_count "1 + ${source_count} / 8")
   wintrail_add_sharded_tests(${module}_tests ${shard_count})
 endforeach()
+# The tests of the json stage read the rows that ingest makes.
+target_link_libraries(query_tests wintrail_ingest)
 
 wintrail_add_optional_subdirectories(load_simulation simulation)

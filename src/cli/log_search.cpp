@@ -11,6 +11,7 @@
 #include "common/timestamp.h"
 #include "common/units.h"
 #include "http/url.h"
+#include "query/logql/lexer.h"
 #include "query/logql/parser.h"
 #include "query/pipeline/regex_analysis.h"
 
@@ -67,6 +68,19 @@ HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, cons
   return request;
 }
 
+// Returns the offset of the first line_format stage, whose template may omit a word, or else the size of `query`.
+size_t find_line_format_offset(std::string_view query) {
+  for (logql::Lexer lexer(query); lexer.peek_token().kind != logql::Token::Kind::kEnd;) {
+    const size_t offset = lexer.peek_token().offset;
+    if (!lexer.accept_token("|")) {
+      lexer.take_token();
+    } else if (lexer.accept_token("line_format") && lexer.peek_token().kind == logql::Token::Kind::kString) {
+      return offset;
+    }
+  }
+  return query.size();
+}
+
 }  // namespace
 
 std::string add_word_filters(std::string logql, const std::vector<std::string>& words, WordScope scope) {
@@ -74,11 +88,15 @@ std::string add_word_filters(std::string logql, const std::vector<std::string>& 
     if (word.empty() || !logql::is_log_query(logql)) {
       throw_failure(ErrorCode::kBadRequest, "--word needs a word and a log query, such as '{{service=\"api\"}}'");
     }
+    const size_t offset = find_line_format_offset(logql);
+    const std::string later_stages = logql.substr(offset);
+    logql.resize(offset);
     const bool may_end_in_comment = logql.find('#') != std::string::npos || logql.find("//") != std::string::npos;
     std::string pattern;
     append_json_string(pattern, make_word_pattern(word, scope));
     logql += may_end_in_comment ? "\n|~ " : " |~ ";
     logql += scope == WordScope::kMessage ? pattern : fmt::format("any_field({})", pattern);
+    if (!later_stages.empty()) logql += " " + later_stages;
   }
   return logql;
 }

@@ -68,6 +68,10 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
     co_return make_error(ErrorCode::kBadRequest, "scope is from a dry run on cluster {:016x}, but this is {:016x}",
                          scope->cluster_id, map->cluster_id);
   }
+  if (scope->label_rules == logql::LabelRules::kUnsupported) {
+    co_return make_error(ErrorCode::kBadRequest,
+                         "scope is from a dry run under the label rules of release 0.3.0; repeat the dry run");
+  }
   deletion.shard_count = std::max(map->shards.size(), scope->bounds.size());
   if (const size_t shard_count = environment_.directory.get_map()->shards.size(); shard_count < scope->bounds.size()) {
     co_return make_error(ErrorCode::kReplicaBehind,

@@ -22,7 +22,7 @@ struct DeletionScope {
   ClusterId cluster_id;
   std::vector<DeletionBound> bounds;  // Indexed by ShardId.
   // Those of the dry run, so that the end of an upgrade does not change which lines the filter selects.
-  logql::LabelRules label_rules = logql::LabelRules::kPrevious;
+  logql::LabelRules label_rules = logql::LabelRules::kUnsupported;
 };
 
 // The filter may name a secret, so it is neither stored nor logged.
@@ -36,7 +36,7 @@ struct DeleteLinesRequest {
   // Set by DeletionService::delete_lines.
   std::optional<DeletionBound> bound;
   bool reserved_compares_rules = false;
-  logql::LabelRules label_rules = logql::LabelRules::kPrevious;  // Absent from the requests of release 0.3.0.
+  logql::LabelRules label_rules = logql::LabelRules::kPrevious;
 };
 
 // The reply is the number of lines.

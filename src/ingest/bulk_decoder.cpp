@@ -76,10 +76,12 @@ void add_document(LineReader& reader, std::string_view text, const BulkAction& a
   FieldList& event = context.row_fields;
   const bool is_object = reader.read_object(event);
   if (!is_object) event.clear_fields();
+  const size_t own_field_count = event.fields.size();
   for (const Field& field : list_action_fields(action)) add_action_field(event, field.path, field.value);
   count_document_id(action, context.sink);
   const std::string_view service = get_fallback_service(action);
-  if (is_object) return mapper.add_event(event, reader.get_line_number(), service);
+  if (is_object)
+    return mapper.add_event(event, reader.get_line_number(), service, event.fields.size() - own_field_count);
   mapper.add_text(text, event.fields, service);
   reader.warn_about_text_line();
 }

@@ -19,6 +19,9 @@ constexpr std::array<FieldAlias, 4> kCustomAliases = {
 constexpr size_t kDateLength = 10;
 constexpr int64_t kMinPlausibleEpochNs = 946'684'800'000'000'000;
 constexpr int64_t kYearNs = int64_t{366} * 86'400'000'000'000;
+// Only the members of a large `service` object exceed it, and their labels do not depend on the renaming.
+constexpr size_t kMaxDottedKeyCount = 32;
+constexpr size_t kMaxRenamedKeyCount = 64;
 
 // A dot in `name` also matches a path separator.
 bool matches_custom_name(std::string_view path, std::string_view name) {
@@ -76,12 +79,6 @@ std::string_view find_container_service(std::string_view container_name, const F
   return service;
 }
 
-// A consumed field is marked by a null path, which no decoded path has.
-std::string_view consume_field(Field& field) {
-  field.path = {};
-  return field.value;
-}
-
 }  // namespace
 
 std::string_view find_level_name(std::string_view level_text, std::span<const Field> fields) {
@@ -111,9 +108,16 @@ EventMapper::EventMapper(const InsertRequest& request, RowSink& sink)
                     request.parameters.level_field, request.parameters.message_field},
       has_custom_names_(std::ranges::any_of(custom_names_, [](std::string_view name) { return !name.empty(); })),
       names_containers_by_pod_label_(request.names_containers_by_pod_label),
-      detects_wrapped_levels_(request.format_version >= 4) {}
+      detects_wrapped_levels_(request.format_version >= 4) {
+  if (request.format_version >= kEventMarkerFormatVersion) marker_writer_.emplace();
+}
 
-void EventMapper::add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service) {
+void EventMapper::add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service,
+                            size_t added_field_count) {
+  written_keys_ = {};
+  time_text_ = {};
+  renamed_keys_.clear();
+  for (const Field& field : std::span(event.fields).last(added_field_count)) renamed_keys_.push_back({field.path, {}});
   if (has_custom_names_ || !add_canonical_event(event)) add_aliased_event(event, line_number, fallback_service);
 }
 
@@ -123,10 +127,14 @@ bool EventMapper::add_canonical_event(FieldList& event) {
   const std::optional<int64_t> timestamp_ns = timestamp_parser_.parse_text(timestamp);
   Row row{.service = service, .level = normalize_level(level), .message = message};
   if (!timestamp_ns || row.level.empty()) return false;
-  if (!are_texts_equal(row.level, level)) event.add_field("level", level);
-  event.rename_reserved_fields();
-  row.fields = event.fields;
-  sink_.add_row(row, timestamp_ns);
+  written_keys_.paths = kCoreNames;
+  time_text_ = timestamp;
+  if (!are_texts_equal(row.level, level)) {
+    event.add_field("level", level);
+    written_keys_.paths[kLevelRole] = {};
+  }
+  rename_reserved_fields(event, kCoreNames[kLevelRole], level);
+  add_marked_row(event, row, timestamp_ns);
   return true;
 }
 
@@ -135,6 +143,7 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
     if (event.core_values[role].data() != nullptr) event.add_field(kCoreNames[role], event.core_values[role]);
   }
   select_candidates(event);
+  const Field level_field = candidates_[kLevelRole].field != nullptr ? *candidates_[kLevelRole].field : Field();
   Row row;
   row.level = take_level(event);
   row.message = take_message(event);
@@ -144,11 +153,48 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
   row.service = take_service(event, fallback_service);
   const std::optional<int64_t> timestamp_ns = take_timestamp(event, line_number);
   std::erase_if(event.fields, [](const Field& field) { return field.path.data() == nullptr; });
-  event.rename_reserved_fields();
-  // Queries take the fields for the line of a row that has no message, so an empty message is marked.
+  rename_reserved_fields(event, level_field.path, level_field.value);
+  // Under LabelRules::kPrevious, the line of an event with an empty message is empty, and not its fields.
   if (row.message.empty() && candidates_[kMessageRole].field != nullptr) event.add_field("message", "");
   // A detected level is marked likewise, so that it does not hide a `level` that a query parses from the message.
   if (detects_level && !row.level.empty()) event.add_field("level", "");
+  add_marked_row(event, row, timestamp_ns);
+}
+
+// A consumed field is marked by a null path, which no decoded path has.
+std::string_view EventMapper::consume_member(Field& field, CoreRole role) {
+  written_keys_.paths[role] = std::exchange(field.path, {});
+  if (role == kTimestampRole) time_text_ = field.value;
+  return field.value;
+}
+
+void EventMapper::rename_reserved_fields(FieldList& event, std::string_view level_path, std::string_view level_text) {
+  if (std::ranges::none_of(event.fields, has_core_first_key, &Field::path)) return;
+  written_paths_.clear();
+  for (const Field& field : event.fields) {
+    const bool is_level = field.value.data() == level_text.data() && field.path == kCoreNames[kLevelRole];
+    written_paths_.push_back(is_level ? level_path : field.path);
+  }
+  event.rename_reserved_fields();
+  for (size_t index = 0; index < written_paths_.size(); ++index) {
+    const std::string_view path = event.fields[index].path;
+    const std::string_view written_path = written_paths_[index];
+    const std::string_view key = path.substr(0, path.find(kPathSeparator));
+    if (path.data() == written_path.data() || path == written_path ||
+        renamed_keys_.size() >= (key.starts_with("service.") ? kMaxDottedKeyCount : kMaxRenamedKeyCount) ||
+        std::ranges::count(renamed_keys_, key, &RenamedKey<std::string_view>::stored_key) > 0) {
+      continue;
+    }
+    renamed_keys_.push_back({key, written_path.substr(0, written_path.size() - (path.size() - key.size()))});
+  }
+}
+
+void EventMapper::add_marked_row(FieldList& event, Row& row, std::optional<int64_t> timestamp_ns) {
+  if (marker_writer_) {
+    written_keys_.renamed_keys = renamed_keys_;
+    // The marker does not count towards FieldList::kMaxFieldCount.
+    event.fields.push_back(marker_writer_->make_marker(written_keys_, time_text_, timestamp_ns.value_or(0)));
+  }
   row.fields = event.fields;
   sink_.add_row(row, timestamp_ns);
 }
@@ -248,13 +294,13 @@ std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t li
   if (candidate.field == nullptr) return warn_about_timestamp_object(event, line_number), std::nullopt;
   std::optional<int64_t> timestamp_ns = parse_field_timestamp(*candidate.field, *candidate.alias);
   if (timestamp_ns && alias_counts_[kTimestampRole] > 1) replace_unlikely_timestamp(event, *timestamp_ns);
-  if (timestamp_ns) return consume_field(*candidate.field), timestamp_ns;
+  if (timestamp_ns) return consume_member(*candidate.field, kTimestampRole), timestamp_ns;
   for (Field& field : event.fields) {
     const FieldAlias* alias = kAliasTable.find_entry(field.path);
     if (alias == nullptr || alias->role != kTimestampRole || &field == candidate.field) continue;
     timestamp_ns = parse_field_timestamp(field, *alias);
     if (!timestamp_ns) continue;
-    consume_field(field);
+    consume_member(field, kTimestampRole);
     break;
   }
   sink_.add_warning(line_number, [&] {
@@ -271,7 +317,7 @@ std::string_view EventMapper::take_service(const FieldList& event, std::string_v
     if (names_containers_by_pod_label_ && candidate.alias->name.ends_with("container_name")) {
       return find_container_service(candidate.field->value, event);
     }
-    return candidate.alias->is_kept ? candidate.field->value : consume_field(*candidate.field);
+    return candidate.alias->is_kept ? candidate.field->value : consume_member(*candidate.field, kServiceRole);
   }
   return default_service_.empty() ? fallback_service : default_service_;
 }
@@ -283,9 +329,13 @@ std::string_view EventMapper::take_level(FieldList& event) {
       field->path = "level";
       return name;
     }
+    const std::string_view path = field->path;
     bool is_consumed = false;
     const std::string_view level = FieldList::convert_level(*field, is_consumed);
-    if (is_consumed) consume_field(*field);
+    if (is_consumed) {
+      field->path = path;
+      consume_member(*field, kLevelRole);
+    }
     return level;
   }
   const FieldAlias* time_alias = candidates_[kTimestampRole].alias;
@@ -306,7 +356,10 @@ std::string_view EventMapper::take_message(FieldList& event) {
     const size_t index = event.find_field("MESSAGE");
     return index < event.fields.size() ? decode_byte_array(event.fields[index].value, event.arena) : "";
   }
-  return strip_line_terminator(consume_field(*candidate.field), *candidate.alias);
+  const std::string_view text = consume_member(*candidate.field, kMessageRole);
+  const std::string_view message = strip_line_terminator(text, *candidate.alias);
+  written_keys_.line_terminator = text.substr(message.size());
+  return message;
 }
 
 }  // namespace wintrail

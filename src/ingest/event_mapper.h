@@ -1,11 +1,12 @@
 // Turns the fields of a JSON log event into a row, by finding its timestamp, service, level and message under the
-// names that loggers use. Whatever is not taken for one of those stays a field.
+// names that loggers use. Whatever is not taken for one of those stays a field, and a marker records the rest.
 #pragma once
 
 #include <array>
 
 #include "common/timestamp.h"
 #include "ingest/field_list.h"
+#include "ingest/marker_writer.h"
 #include "ingest/row_sink.h"
 
 namespace wintrail {
@@ -22,8 +23,10 @@ class EventMapper {
   EventMapper(const InsertRequest& request, RowSink& sink);
 
   // `event` comes from FieldList::read_event.
-  // `fallback_service` applies if neither the event nor the parameters name a service.
-  void add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service = kUnknownService);
+  // `fallback_service` applies if neither the event nor the parameters name a service. The last `added_field_count`
+  // fields are not from the event.
+  void add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service = kUnknownService,
+                 size_t added_field_count = 0);
   // Adds a line that is not a JSON object.
   void add_text(std::string_view text, std::span<const Field> fields = {},
                 std::string_view fallback_service = kUnknownService);
@@ -31,6 +34,8 @@ class EventMapper {
   // The rest is for JsonLineEncoder.
   bool has_custom_names() const { return has_custom_names_; }
   bool detects_wrapped_levels() const { return detects_wrapped_levels_; }
+  // Null until the cluster has kEventMarkerFormatVersion.
+  MarkerWriter* find_marker_writer() { return marker_writer_ ? &*marker_writer_ : nullptr; }
   std::string_view get_default_service() const { return default_service_; }
   std::optional<int64_t> parse_timestamp_text(std::string_view text) { return timestamp_parser_.parse_text(text); }
   std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias);
@@ -45,6 +50,10 @@ class EventMapper {
   // Returns false, with `event` unchanged, unless it has all four core values in a usual form.
   bool add_canonical_event(FieldList& event);
   void add_aliased_event(FieldList& event, uint64_t line_number, std::string_view fallback_service);
+  std::string_view consume_member(Field& field, CoreRole role);
+  // `level_path` is what the event called the field that has `level_text` and the path `level`, if there is one.
+  void rename_reserved_fields(FieldList& event, std::string_view level_path, std::string_view level_text);
+  void add_marked_row(FieldList& event, Row& row, std::optional<int64_t> timestamp_ns);
   void select_candidates(FieldList& event);
   void select_custom_candidates(FieldList& event);
   CoreRole find_custom_role(const Field& field) const;
@@ -69,6 +78,13 @@ class EventMapper {
   std::array<Candidate, kNoRole> candidates_;
   // How many fields of the event have an alias of each role.
   std::array<uint32_t, kNoRole> alias_counts_{};
+
+  std::optional<MarkerWriter> marker_writer_;
+  // For the marker of the current event.
+  WrittenKeys written_keys_;
+  std::vector<RenamedKey<std::string_view>> renamed_keys_;
+  std::string_view time_text_;
+  std::vector<std::string_view> written_paths_;
 };
 
 }  // namespace wintrail

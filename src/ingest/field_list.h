@@ -6,13 +6,9 @@
 
 #include "ingest/json_cursor.h"
 #include "ingest/string_stop_index.h"
-#include "part/row.h"
+#include "part/event_marker.h"
 
 namespace wintrail {
-
-// The parts of a row that are not fields. Indexes kCoreNames.
-enum CoreRole : uint8_t { kTimestampRole, kServiceRole, kLevelRole, kMessageRole, kNoRole };
-inline constexpr std::array<std::string_view, kNoRole> kCoreNames = {"timestamp", "service", "level", "message"};
 
 [[gnu::always_inline]] inline bool has_first_key(std::string_view path, std::string_view key) {
   return path.size() >= key.size() && (path.size() == key.size() || path[key.size()] == kPathSeparator) &&

@@ -1,5 +1,7 @@
 #include "ingest/json_line_encoder.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "ingest/line_roles.h"
 #include "part/row_fields_writer.h"
 
@@ -13,11 +15,13 @@ constexpr size_t kMaxChunkBytes = 4 * FieldList::kMaxFieldCount;
 constexpr uint32_t kMaxBackoffCallCount = 64;
 // For a level that is renamed, and the lengths of added fields.
 constexpr size_t kAddedFieldBytes = 32;
+// A line whose marker has more is declined.
+constexpr size_t kMaxMarkerBytes = 512;
 
 // Makes room for any line of up to `byte_count` bytes. Leaves and values are shorter than their JSON text. Parents
 // can repeat, so add_leaf checks for them.
 void reserve_buffers(JsonLineEncoder::Buffers& buffers, size_t byte_count, std::span<const Field> added_fields) {
-  byte_count += kAddedFieldBytes;
+  byte_count += kAddedFieldBytes + kMaxMarkerBytes;
   for (const Field& field : added_fields) byte_count += field.path.size() + field.value.size() + kAddedFieldBytes;
   buffers.shape.resize(byte_count);
   buffers.shape.reserve_tail(byte_count + (2 * FieldList::kMaxParentPathBytes));
@@ -63,6 +67,17 @@ class LeafEncoder {
     has_new_parent_ = true;
   }
 
+  // `marker` is padded, and is the last field.
+  [[gnu::always_inline]] void add_marker(const Field& marker) {
+    path_bytes_ += marker.path.size();
+    const uint32_t kind = static_cast<uint32_t>(marker.type) | values_.add_value<Padding::kPresent>(marker.value);
+    if (has_new_parent_) {
+      shape_.add_key<Padding::kPresent>(marker.path.substr(0, 0), marker.path, kind);
+    } else {
+      shape_.add_key<Padding::kPresent>(marker.path, kind);
+    }
+  }
+
   [[gnu::always_inline]] void set_fields(EncodedRow& row) const {
     row.shape = {buffers_.shape.data(), shape_.get_end()};
     row.shape_hash = shape_.get_hash();
@@ -91,7 +106,15 @@ WINTRAIL_KERNEL bool JsonLineEncoder::encode_chunk(std::string_view lines, const
   reserve_buffers(buffers_, lines.size(), added_fields);
   buffers_.arena.clear_text();
   if (std::exchange(indexed_end_, lines.end()) != lines.end()) buffers_.string_stops.index_text(lines);
-  const RoleContext context{mapper_, buffers_.arena, document.fallback_service};
+  absl::InlinedVector<RenamedKey<std::string_view>, 3> renamed_keys(added_fields.size() + 1);
+  for (size_t index = 0; index < added_fields.size(); ++index)
+    renamed_keys[index].stored_key = added_fields[index].path;
+  const RoleContext context{mapper_,
+                            buffers_.arena,
+                            document.fallback_service,
+                            {renamed_keys.data(), renamed_keys.size()},
+                            added_fields.size()};
+  MarkerWriter* const marker_writer = mapper_.find_marker_writer();
   for (const char* line = lines.begin(); line < lines.end(); line = reader_.get_next_line_address()) {
     if (*line != '{') return false;
     Roles roles(context);
@@ -103,7 +126,13 @@ WINTRAIL_KERNEL bool JsonLineEncoder::encode_chunk(std::string_view lines, const
     const auto add_field = [&](std::string_view key, std::string_view value)
                                __attribute__((always_inline)) { encoder.add_top_level_field(key, value); };
     EncodedRow row;
-    if (!roles.finish_row(row, add_field) || !reader_.skip_line(end)) return false;
+    if (!roles.finish_row(row, add_field)) return false;
+    if (marker_writer != nullptr) {
+      const Field marker = roles.make_marker(*marker_writer, row);
+      if (marker.path.size() + marker.value.size() > kMaxMarkerBytes) return false;
+      encoder.add_marker(marker);
+    }
+    if (!reader_.skip_line(end)) return false;
     encoder.set_fields(row);
     sink_.add_encoded_row(row, encoder.get_path_bytes());
     backoff_call_count_ = 0;

@@ -1,6 +1,7 @@
 // Two ways to find a line's timestamp, service, level and message among its leaves, for JsonLineEncoder. Both have:
 //   LeafUse classify_leaf(ScannedLeaf&)        May rename the leaf, which is then at the top level.
 //   bool finish_row(EncodedRow&, add_field)    Sets the four. Returns false to decline the line.
+//   Field make_marker(MarkerWriter&, const EncodedRow&)    Follows finish_row.
 #pragma once
 
 #include "ingest/event_mapper.h"
@@ -24,6 +25,9 @@ struct RoleContext {
   EventMapper& mapper;
   TextArena& arena;
   std::string_view fallback_service;
+  // The first `added_field_count` are set. One more is free, for the level.
+  std::span<RenamedKey<std::string_view>> renamed_keys;
+  size_t added_field_count = 0;
 };
 
 // For a line that has all four as strings under these very names, with a normalised level. No alias can outrank them.
@@ -46,6 +50,10 @@ class CanonicalRoles {
     const std::optional<int64_t> timestamp_ns = mapper_.parse_timestamp_text(timestamp);
     row = {timestamp_ns.value_or(0), service, level, message};
     return timestamp_ns.has_value();
+  }
+
+  [[gnu::always_inline]] Field make_marker(MarkerWriter& writer, const EncodedRow& row) const {
+    return writer.make_canonical_marker(values_[kTimestampRole], row.timestamp_ns);
   }
 
  private:
@@ -95,6 +103,16 @@ class AliasedRoles {
     return is_collected_ || message.alias->name == "log";
   }
 
+  [[gnu::always_inline]] Field make_marker(MarkerWriter& writer, const EncodedRow& row) const {
+    const auto& [timestamp, service, level, message] = roles_;
+    WrittenKeys keys{{timestamp.field.path, service.field.path, level.field.path, message.field.path},
+                     {message.field.value.begin() + row.message.size(), message.field.value.end()},
+                     context_.renamed_keys.first(context_.added_field_count + (has_raw_level_ ? 1 : 0))};
+    if (has_raw_level_)
+      context_.renamed_keys[context_.added_field_count] = {kRawLevelName, std::exchange(keys.paths[kLevelRole], {})};
+    return writer.make_marker(keys, timestamp.field.value, row.timestamp_ns);
+  }
+
  private:
   struct Role {
     const FieldAlias* alias = nullptr;
@@ -123,6 +141,7 @@ class AliasedRoles {
     const bool is_core_value = field.type == FieldType::kString && field.path == kCoreNames[kLevelRole];
     bool is_consumed = false;
     level_ = FieldList::convert_level(field, is_consumed);
+    has_raw_level_ = !is_consumed;
     appends_raw_level_ = is_core_value && !is_consumed;
     if (is_consumed || is_core_value) return LeafUse::kConsumed;
     leaf.key = kRawLevelName;
@@ -146,6 +165,7 @@ class AliasedRoles {
   std::array<Role, kNoRole> roles_;
   Role kept_service_;
   std::string_view level_;
+  bool has_raw_level_ = false;
   bool appends_raw_level_ = false;
   bool is_collected_ = false;
 };

@@ -213,8 +213,7 @@ struct ShardQueryReply {
   std::optional<ChainHash> unconfirmed_hash;   // See Snapshot.
   RoutingVersion fence_version;                // See Snapshot.
   std::vector<FenceHorizon> fence_horizons;
-  // A gateway of release 0.3.0 asks every shard if its range starts at or before this timestamp.
-  std::optional<int64_t> alias_horizon_ns;
+  std::optional<int64_t> reserved_alias_horizon_ns;
   // For a log scan, whose later rounds may read newer snapshots. See removed_lines.h.
   BlockNumber first_block;
   std::vector<TimestampBound> timestamp_bounds;  // Ascending.
@@ -244,7 +243,7 @@ struct ShardQueryRequest {
   bool reserved_has_rules = true;  // Release 0.3.0 requires it.
   // Unless it is 0, the replica keeps its snapshot, and uses it for later requests with this id.
   uint64_t lease_id = 0;
-  logql::LabelRules label_rules = logql::LabelRules::kPrevious;  // Absent from the requests of release 0.3.0.
+  logql::LabelRules label_rules = logql::LabelRules::kPrevious;
 
   // A gateway of release 0.3.0 asks for the results of an older release while its map has format version 1.
   bool needs_older_rules() const {

@@ -19,7 +19,9 @@ std::array<std::string, 2> list_source_names(std::string_view label) {
 
 }  // namespace
 
-LabelParsers::LabelParsers(std::string_view line) : line_(line) { is_json_ = add_members(line, kNoParent, "", 0); }
+LabelParsers::LabelParsers(std::string_view line, bool has_json_error) : line_(line), has_json_error_(has_json_error) {
+  is_json_ = add_members(line, kNoParent, "", 0);
+}
 
 bool LabelParsers::add_members(std::string_view object, size_t parent_index, const std::string& prefix, size_t depth) {
   JsonScanner scanner(object);
@@ -71,6 +73,8 @@ std::optional<LabelParser> LabelParsers::find_parser(std::string_view label) {
   // On an event, json repeats the stored level.
   if (label == kLevelLabel && !is_logfmt_label(label)) return std::nullopt;
   if (is_json_ && is_logfmt_label(label)) return std::nullopt;
+  // json also gives the members that ingest has taken for the timestamp, the service and the message.
+  if (!has_json_error_ && !is_logfmt_label(label)) return LabelParser{"json"};
   // As in Loki, a label from another stage of the query has the parser of its line. Without any, it would be metadata.
   return LabelParser{is_json_ ? "json" : "logfmt"};
 }

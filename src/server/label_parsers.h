@@ -17,8 +17,9 @@ struct LabelParser {
 
 class LabelParsers {
  public:
-  // `line` must outlive this. It has passed a json stage, which limits the size of its label names.
-  explicit LabelParsers(std::string_view line);
+  // `line` must outlive this. It has passed a json stage, which limits the size of its label names. If that
+  // stage has set no error on a line that is not JSON, the line is the message of an event.
+  LabelParsers(std::string_view line, bool has_json_error);
 
   // `label` is one that a query ending in `| json | logfmt` has parsed. Returns std::nullopt if it is no field of the
   // line, as when logfmt has found a pair inside a JSON string.
@@ -41,6 +42,7 @@ class LabelParsers {
   std::vector<Member> members_;
   absl::flat_hash_map<std::string, size_t> member_indexes_;  // By folded label name.
   bool is_json_ = false;
+  bool has_json_error_;
   std::optional<absl::flat_hash_set<std::string>> logfmt_labels_;
 };
 

@@ -320,7 +320,8 @@ DetectedFields collect_fields(const LogResult& sample, size_t limit, const std::
     std::string text;
     append_escaping_controls(text, line.text.get_view());
     const json::value entry = json::parse(text);
-    LabelParsers parsers(entry.at(1).as_string());
+    const json::value* const parsed = entry.at(2).as_object().if_contains("parsed");
+    LabelParsers parsers(entry.at(1).as_string(), parsed != nullptr && parsed->as_object().contains(kErrorLabel));
     for (const auto& [category, labels] : entry.at(2).as_object()) {
       for (const auto& [key, value] : labels.as_object()) {
         // A parser has folded the name.

@@ -2,6 +2,7 @@
 
 import json
 import queue
+import random
 import shutil
 import subprocess
 import threading
@@ -111,6 +112,45 @@ def test_paged_query_returns_a_whole_plain_text_batch(cluster, run_logcli):
     assert cluster.send_request("POST", "/api/v1/insert", "\n".join(messages), service="text").status == 200
     output = run_logcli("query", '{service_name="text"}', "--limit=0", "--forward", "--output=raw")
     assert output.splitlines() == messages
+
+
+def make_event(generator, index):
+    """Return an event of one of the common loggers, whose member `index` identifies it."""
+    time_ns = START_SECONDS * 10**9 + generator.randrange(10**11)
+    date = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(time_ns // 10**9)) + f".{time_ns % 10**9:09}"
+    text = generator.choice(["user_login", 'said "größe"', "n=3"])
+    event = generator.choice([
+        {"level": 30, "time": time_ns // 10**6, "pid": 7, "hostname": "h", "name": "shop", "msg": text},
+        {"level": "info", "ts": time_ns / 1e9, "caller": "main.go:12", "msg": text},
+        {"event": text, "level": "warning", "timestamp": date[:-3] + "Z", "service": "shop"},
+        {"@t": date[:-2] + "Z", "@m": text, "@l": "Warning"},
+        {"ServiceName": "shop@file", "level": "info", "msg": "", "time": date[:19] + "+00:00"},
+        {"__REALTIME_TIMESTAMP": str(time_ns // 1000), "PRIORITY": "6", "_SYSTEMD_UNIT": "a.service", "MESSAGE": text},
+        {"date": time_ns / 1e9, "log": text + "\n", "stream": "stdout", "kubernetes": {"container_name": "shop"}}])
+    for key in generator.sample(["error", "user", "9x", "größe", "a.b", "two words"], 2):
+        event[key] = generator.choice([None, "", "null", 2.5, True, [1], {}, {"id": 7, "role": None}])
+    return {**event, "index": index}
+
+
+@pytest.mark.parametrize("path", ["/api/v1/insert", "/_bulk"])
+def test_json_stage_gives_an_event_the_labels_that_logcli_gives_its_text(cluster, logcli, run_logcli, path):
+    def read_labels(output):
+        labels = (json.loads(line)["labels"] for line in output.splitlines())
+        return {int(line_labels["index"]): line_labels for line_labels in labels}
+
+    generator = random.Random(1)
+    lines = [json.dumps({**make_event(generator, index), "kind": path}) + "\n" for index in range(700)]
+    action = '{"create":{"_index":"events"}}\n' if path == "/_bulk" else ""
+    assert cluster.send_request("POST", path, "".join(action + line for line in lines)).status == 200
+    flags = ["--output=jsonl", "--include-common-labels", "--limit=1000"]
+    expected = read_labels(subprocess.run([logcli, "--stdin", "--quiet", "query", *flags, "| json"], check=True,
+                                          input="".join(lines), capture_output=True, text=True).stdout)
+    actual = read_labels(run_logcli("query", *flags, f'{{kind="{path}"}} | json'))
+    assert len(actual) == len(expected) == len(lines)
+    for index, labels in expected.items():
+        del labels["source"]
+        stream_names = {"service_name", "detected_level", "level"} - labels.keys()
+        assert {name: value for name, value in actual[index].items() if name not in stream_names} == labels
 
 
 def test_tail_survives_a_replica_that_dies(cluster, logcli):

@@ -100,7 +100,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view query = input.substr(0, input.find('\0'));
   const std::string_view remainder = input.substr(std::min(query.size() + 1, size));
   (void)wintrail::capture_failure([&] { wintrail::check_formatting(query); });
-  (void)wintrail::capture_failure([&] { wintrail::LabelParsers(remainder).find_parser(query); });
+  (void)wintrail::capture_failure(
+      [&] { wintrail::LabelParsers(remainder, /*has_json_error=*/true).find_parser(query); });
   for (const auto dialect : {wintrail::logql::Dialect::kNative, wintrail::logql::Dialect::kLoki}) {
     (void)wintrail::capture_failure([&] { wintrail::run_log_query(query, remainder, dialect); });
     (void)wintrail::capture_failure([&] { wintrail::run_metric_query(query, remainder, dialect); });

@@ -1,5 +1,6 @@
 // The methods of FieldEncoder that write sections.
 #include "part/codec/integer_codec.h"
+#include "part/event_marker.h"
 #include "part/file/field_index.h"
 #include "part/granule/field_encoder.h"
 #include "part/granule/record_codec.h"
@@ -12,7 +13,14 @@ RecordLayout FieldEncoder::write_whole_records(ByteBuffer& output) const {
   const Buffer<uint32_t> value_counts(records.size());
   std::ranges::transform(records_.get_dictionary().get_tags(), value_counts.begin(),
                          [&](uint32_t shape) { return indexed_shapes_[shape].size() - shape_hex_counts_[shape]; });
-  if (try_write_referenced_records(output, records, value_counts)) return RecordLayout::kReferenced;
+  const Buffer<uint8_t> has_marker(shape_hex_counts_.size());
+  for (size_t shape = 0; shape < has_marker.size(); ++shape) {
+    const std::span<const uint32_t> keys = indexed_shapes_[shape];
+    has_marker[shape] = !keys.empty() && is_event_marker(key_table_.get_leaf(key_ids_[keys.back()])) ? 1 : 0;
+  }
+  size_t marker_count = 0;
+  for (const uint32_t shape : records_.get_dictionary().get_tags()) marker_count += has_marker[shape];
+  if (try_write_referenced_records(output, records, value_counts, marker_count)) return RecordLayout::kReferenced;
   for (size_t index = 0; index < records.size(); ++index) {
     ByteReader record(records[index]);
     for (size_t count = value_counts[index]; count > 0; --count) read_record_value(record);

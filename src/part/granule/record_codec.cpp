@@ -99,18 +99,20 @@ WINTRAIL_KERNEL void decode_values(std::string_view input, std::span<char> outpu
 
 }  // namespace
 
-bool try_write_referenced_records(ByteBuffer& output, const StringList& records,
-                                  std::span<const uint32_t> value_counts) {
-  const size_t value_count = std::reduce(value_counts.begin(), value_counts.end(), size_t{0});
+bool try_write_referenced_records(ByteBuffer& output, const StringList& records, std::span<const uint32_t> value_counts,
+                                  size_t marker_count) {
+  const size_t value_count = std::reduce(value_counts.begin(), value_counts.end(), size_t{0}) - marker_count;
+  const size_t marker_bytes = kReferenceSize * marker_count;
   const size_t byte_count = records.bytes.size();
-  if (value_count < kMinValueCount || byte_count > std::min(kMaxMeanValueSize * value_count, kMaxTextBytes))
+  if (value_count < kMinValueCount ||
+      byte_count > std::min((kMaxMeanValueSize * value_count) + marker_bytes, kMaxTextBytes))
     return false;
   const size_t start = output.size();
   write_lengths(output, records, Effort::kLow);
   char* const header = output.reserve_tail(sizeof(uint32_t) + byte_count);
   const size_t size = run_kernel<encode_values>(records, value_counts, header + sizeof(uint32_t));
   store_unaligned<uint32_t>(header, size);
-  const bool is_small = size <= byte_count * 3 / 4;
+  const bool is_small = size <= ((byte_count * 3) + marker_bytes) / 4;
   output.set_end(is_small ? header + sizeof(uint32_t) + size : output.data() + start);
   return is_small;
 }

@@ -13,9 +13,9 @@
 namespace wintrail::columnar {
 
 // Record i must have value_counts[i] values; otherwise throws Failure(kCorrupt). Returns false, and writes nothing, if
-// the records do not suit this encoding.
-bool try_write_referenced_records(ByteBuffer& output, const StringList& records,
-                                  std::span<const uint32_t> value_counts);
+// the records do not suit this encoding. `marker_count` of the values are event markers, which do not affect that.
+bool try_write_referenced_records(ByteBuffer& output, const StringList& records, std::span<const uint32_t> value_counts,
+                                  size_t marker_count = 0);
 void read_referenced_records(ByteReader& input, size_t max_count, StringList& records);
 
 }  // namespace wintrail::columnar

@@ -1,6 +1,7 @@
 #include "part/rollup/aggregate_collector.h"
 
 #include "part/codec/integer_codec.h"
+#include "part/event_marker.h"
 #include "part/table/name_code.h"
 
 namespace wintrail::columnar {
@@ -14,6 +15,8 @@ constexpr size_t kFreeValueCount = 16;
 constexpr size_t kMinRowsPerValue = 3;
 constexpr size_t kMaxValueBytes = 256;
 constexpr size_t kMaxKeysPerName = 4;
+// All event markers have one name, and each service of a granule may have others.
+constexpr size_t kMaxMarkerCount = 64;
 // With more keys than these, they are data.
 constexpr size_t kMaxMessageKeyCount = 1024;
 constexpr size_t kMaxServiceNameCount = 1 << 14;
@@ -107,7 +110,8 @@ AggregateCollector::NamedColumns& AggregateCollector::find_columns(const Granule
   NamedColumns& named = entry->second;
   if (!is_new) return named;
   const std::span<const ColumnKey> keys = columns_->find_columns(key.source, key.name);
-  named.is_readable = keys.size() <= kMaxKeysPerName;
+  named.is_readable =
+      keys.size() <= (!keys.empty() && is_event_marker(keys[0].path) ? kMaxMarkerCount : kMaxKeysPerName);
   for (size_t index = 0; named.is_readable && index < keys.size(); ++index) {
     const ColumnKey& column_key = keys[index];
     // A key whose values look like trace ids only in part is listed twice.
@@ -152,6 +156,12 @@ bool AggregateCollector::has_few_values(const NamedColumns& named, const Service
 }
 
 bool AggregateCollector::is_worth_adding(const GranuleKey& key, const ServiceRun& run) {
+  // Every count with a json stage needs the markers, however rare the first one is.
+  static const NameCode kMarkerCode = compute_name_code(kEventMarkerPrefix);
+  if (key.source == ColumnSource::kFields && key.name == kMarkerCode &&
+      std::ranges::all_of(find_columns(key).columns, is_event_marker, &StoredColumn::path)) {
+    return tables_.accepts_new_keys();
+  }
   const uint32_t granule_row_count = decoder_->get_granule().row_count;
   if (!tables_.accepts_new_keys() || key.is_hex || key.run_row_count * kMaxRowsPerKeyRow < run.row_count ||
       key.row_count < std::min(kFrequentRowCount, granule_row_count / kMaxRowsPerKeyRow)) {
@@ -183,6 +193,11 @@ bool AggregateCollector::add_values(const GranuleKey& key, const ServiceRun& run
     }
     const std::span<uint32_t> values = tables_.find_new_values(stored.key_id);
     if (values.empty()) return false;
+    if (is_event_marker(stored.path)) {
+      // Counts read only the paths of a service's markers, and a constant takes no column of its tables.
+      std::ranges::fill(values, aggregates.intern_value(stored.key_id, padded_path_.get_view().substr(0, 0)));
+      continue;
+    }
     const uint32_t* const codes = stored.column.codes.data();
     if (stored.row_entries.empty()) {
       std::copy_n(codes + run.first_row, run.row_count, values.begin());

@@ -84,7 +84,8 @@ Task<bool> ScatterGather::keep_snapshots() {
 Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tail) {
   request_ = std::move(request);
   request_.tenant = options_.tenant;
-  request_.label_rules = options_.label_rules.value_or(select_label_rules(*get_map_()));
+  request_.label_rules =
+      std::max(options_.label_rules.value_or(select_label_rules(*get_map_())), logql::LabelRules::kPrevious);
   // A tail would later read a shard that its cursor does not name from the first block.
   min_timestamp_ns_ = is_tail ? INT64_MIN : find_min_timestamp(request_);
   std::vector<std::string> queries;
@@ -104,7 +105,7 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
 
 Task<Status> ScatterGather::select_first_shards(const std::optional<std::vector<std::string>>& services) {
   if (options_.shard) co_return co_await add_shard(*options_.shard);
-  if (services && request_.label_rules == logql::LabelRules::kCurrent) {
+  if (services) {
     service_hashes_.emplace();
     add_services(*services);
   }
@@ -260,7 +261,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (!charge) co_return charge.get_error();
     const bool is_first_reply = coverage_.positions.emplace(shard, reply->position).second;
     coverage_.statistics += reply->statistics;
-    if (request_.label_rules == logql::LabelRules::kCurrent) locator_->record_horizons(shard, reply->fence_horizons);
+    locator_->record_horizons(shard, reply->fence_horizons);
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
                                reply->unconfirmed_hash, reply->unconfirmed_session);
     if (request_.log_scan) removed_lines_.add_reply(shard, min_unread_times[shard], *reply);

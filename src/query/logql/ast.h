@@ -14,13 +14,16 @@ namespace wintrail::logql {
 // The API that a query came through. See docs/logql.md for the differences. The values are part of the wire format.
 enum class Dialect : uint8_t { kNative, kLoki };
 
-// Which label a stored value gets if it conflicts with a built-in one. All shards of an answer must agree, so the
-// gateway chooses by the cluster's format version. The values are part of the wire format.
+// Which labels a line has. All shards of an answer must agree, so the gateway chooses by the cluster's format version.
+// The values are part of the wire format.
 enum class LabelRules : uint8_t {
-  // Those of release 0.3.0: it takes the built-in label's name. Every selector then reads every shard. Also, the Loki
-  // dialect parses only the message of an event, and lists fields as labels.
+  // Those of release 0.3.0, which only an old cursor or deletion scope can name.
+  kUnsupported,
+  // Those of release 0.4.0. Only the Loki dialect has events, and `json` leaves their fields as they are. A parsed
+  // label
+  // can replace the routing label, and an event with an empty message has an empty line.
   kPrevious,
-  // It gets a suffix, so that the dialect's routing label always equals the service.
+  // `json` gives an event the labels of its text. See pipeline/event_members.h.
   kCurrent,
 };
 

@@ -219,8 +219,27 @@ class QueryParser {
     if (call.operands[0].is_scalar()) lexer_.throw_syntax_error(offset, "an aggregation needs series, not a number");
   }
 
+  // Parentheses may enclose the log query, or the log query and its range. Returns false if no range was among them.
+  bool parse_range_operand(MetricExpression& call) {
+    const auto nesting = log_parser_.enter_nesting();
+    if (!lexer_.accept_token("(")) {
+      call.log_query = log_parser_.parse_log_query();
+      return false;
+    }
+    bool has_range = parse_range_operand(call);
+    if (!has_range && lexer_.is_next("[")) {
+      parse_range(call);
+      has_range = true;
+    }
+    lexer_.expect_token(")");
+    return has_range;
+  }
+
   void parse_log_range(MetricExpression& call) {
-    call.log_query = parse_parenthesized_log_query();
+    if (!parse_range_operand(call)) parse_range(call);
+  }
+
+  void parse_range(MetricExpression& call) {
     lexer_.expect_token("[");
     const size_t offset = lexer_.peek_token().offset;
     call.range = parse_duration();

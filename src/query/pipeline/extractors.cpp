@@ -39,19 +39,25 @@ bool ParsedLabelWriter::is_key_needed(std::string_view key, bool is_prefix) cons
   return key.empty() ? is_prefix : hints_.may_read_label(key, is_prefix);
 }
 
-void ParsedLabelWriter::add_label(std::string_view key, std::string_view value, bool is_key_temporary) {
-  const auto is_named = [&](std::string_view name) {
-    return std::ranges::find(hints_.names, name) != hints_.names.end();
-  };
+bool ParsedLabelWriter::is_named(std::string_view name) const {
+  return std::ranges::find(hints_.names, name) != hints_.names.end();
+}
+
+std::string_view ParsedLabelWriter::make_label_name(std::string_view key, bool is_key_temporary) const {
   std::string buffer;
   std::string_view name = get_field_label_name(key, buffer);
-  if (line_.mark_parsed_field(name, label_indexes_)) return;
   // Loki folds non-ASCII characters, and has no query that could name them.
   if (!buffer.empty() && line_.get_dialect() == logql::Dialect::kLoki && !is_named(name) &&
       !hints_.unfolded_names.contains(name)) {
     name = buffer = logql::fold_label_name(name);
   }
-  if (is_key_temporary || !buffer.empty()) name = line_.store_text(name);
+  return is_key_temporary || !buffer.empty() ? line_.store_text(name) : name;
+}
+
+void ParsedLabelWriter::add_label(std::string_view key, std::string_view value, bool is_key_temporary) {
+  std::string buffer;
+  if (line_.is_message_derived() && line_.mark_parsed_field(get_field_label_name(key, buffer), label_indexes_)) return;
+  const std::string_view name = make_label_name(key, is_key_temporary);
   if (line_.add_parsed_label(name, clean_parsed_value(line_, value)) && hints_.is_complete && is_named(name))
     ++named_label_count_;
 }

@@ -16,7 +16,7 @@ inline constexpr std::string_view kJsonError = "JSONParserErr";
 
 inline constexpr size_t kMaxJsonDepth = 100;
 
-// The usual keys of an event's message. Ingest does not record which it was, so json gives each that the query names.
+// The usual keys of an event's message. json gives each that the query names, whichever key the message had.
 inline constexpr std::array<std::string_view, 3> kEventMessageKeys = {"message", "msg", "log"};
 // The field that has the level of an event as it was written, if that is not the normalised one.
 inline constexpr std::string_view kWrittenLevelField = "level_raw";
@@ -55,10 +55,14 @@ class ParsedLabelWriter {
   bool is_key_needed(std::string_view key, bool is_prefix = false) const;
   // `value` must live as long as the line, and so must `key` unless `is_key_temporary`.
   void add_label(std::string_view key, std::string_view value, bool is_key_temporary);
+  // Returns the name of the label for `key`, which lives as long as the line.
+  std::string_view make_label_name(std::string_view key, bool is_key_temporary) const;
   // As in Loki, a parser then stops, so a later syntax error is not reported.
   bool has_all_labels() const { return hints_.is_complete && named_label_count_ == hints_.names.size(); }
 
  private:
+  bool is_named(std::string_view name) const;
+
   LogLine& line_;
   const ParserHints& hints_;
   size_t named_label_count_ = 0;

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "common/result.h"
+#include "query/pipeline/event_members.h"
 #include "query/pipeline/extractors.h"
 #include "query/pipeline/json_scanner.h"
 #include "query/work_guard.h"
@@ -38,6 +39,7 @@ void report_json_error(LogLine& line, std::string_view details) {
   if (!line.is_event()) line.set_error(kJsonError, details);
 }
 
+// The next three functions are for logql::LabelRules::kPrevious.
 std::optional<std::string_view> find_written_level(const LogLine& line) {
   const auto field = std::ranges::find(line.get_fields(), kWrittenLevelField, &Field::path);
   return field == line.get_fields().end() ? std::nullopt : std::optional(field->value);
@@ -65,7 +67,8 @@ void add_event_members(LogLine& line, const ParserHints& hints) {
 // Adds every member that is not null or an array. The keys of nested objects are joined with '_'.
 class JsonFlattener {
  public:
-  JsonFlattener(LogLine& line, const ParserHints& hints) : line_(line), writer_(line, hints) {}
+  JsonFlattener(LogLine& line, const ParserHints& hints, std::string_view parent_key = {})
+      : line_(line), writer_(line, hints), path_(parent_key) {}
 
   // Returns false if parsing has ended early.
   bool add_members(std::string_view object, size_t depth) {
@@ -95,6 +98,21 @@ class JsonFlattener {
   ParsedLabelWriter writer_;
   std::string path_;
 };
+
+void add_event_labels(LogLine& line, const ParserHints& hints, EventMembers& members) {
+  members.load_event(line);
+  members.hide_skipped_members();
+  const bool is_json = !line.is_message_derived() && JsonFlattener(line, hints).add_members(line.get_message(), 0);
+  members.add_labels(hints, is_json, [&](std::string_view key, std::string_view text) {
+    JsonFlattener(line, hints, key).add_members(text, 1);
+  });
+}
+
+// rsyslog keeps the space before a message. A blank text stays as it is.
+std::string_view strip_leading_space(std::string_view text) {
+  const size_t start = text.find_first_not_of(" \t\r\n");
+  return start == std::string_view::npos ? text : text.substr(start);
+}
 
 // A key, or an index of an array.
 using PathSegment = std::variant<std::string, size_t>;
@@ -130,11 +148,11 @@ class JsonPathFinder {
       : line_(line), expressions_(expressions), values_(expressions.size()), missing_count_(expressions.size()) {}
 
   void add_labels() {
-    const std::string_view text = line_.get_message();
+    std::string_view text = line_.get_message();
+    if (line_.has_current_rules() && line_.get_dialect() == logql::Dialect::kNative) text = strip_leading_space(text);
     const bool is_json = text.starts_with('{') || text.starts_with('[');
     if (!line_.is_event() && !is_json) return text.empty() ? void() : line_.set_error(kJsonError, "");
-    Indexes candidates;
-    for (size_t index = 0; index < expressions_.size(); ++index) candidates.push_back(index);
+    const Indexes candidates = list_candidates();
     if (is_json && !(line_.is_event() && line_.is_message_derived())) find_values(text, candidates, 0);
     const Values message_values = line_.is_event() ? values_ : Values();
     if (line_.is_event() && missing_count_ > 0) find_event_values(candidates);
@@ -149,9 +167,45 @@ class JsonPathFinder {
     }
   }
 
+  // The same for an event under the current rules.
+  void add_member_labels(EventMembers& members) {
+    const std::string_view text = line_.is_message_derived() ? "" : strip_leading_space(line_.get_message());
+    const bool is_json = text.starts_with('{');
+    const Indexes candidates = list_candidates();
+    if (is_json || text.starts_with('[')) find_values(text, candidates, 0);
+    const Values message_values = values_;
+    if (missing_count_ > 0) {
+      members.load_event(line_);
+      find_values(members.format_object(), candidates, 0);
+    }
+    for (size_t index = 0; index < expressions_.size(); ++index) {
+      const auto& [name, path] = expressions_[index];
+      std::optional<std::string_view> value = values_[index];
+      const auto* const key = path.size() == 1 ? std::get_if<std::string>(path.data()) : nullptr;
+      if (!value && key != nullptr) value = members.find_alias(*key, is_json);
+      if (message_values[index]) {
+        line_.add_parsed_label(name, *message_values[index], /*replaces_stage_label=*/true);
+      } else if (value) {
+        line_.add_member_label({name, *value}, /*replaces_label=*/true);
+      } else {
+        for (Label& label : line_.get_mutable_labels()) {
+          if (!is_json && label.origin == Label::Origin::kField && !label.is_member && label.name == name)
+            label.visibility = Label::Visibility::kHidden;
+        }
+        line_.add_empty_label(name);
+      }
+    }
+  }
+
  private:
   using Indexes = absl::InlinedVector<size_t, 8>;
   using Values = absl::InlinedVector<std::optional<std::string_view>, 8>;
+
+  Indexes list_candidates() const {
+    Indexes candidates;
+    for (size_t index = 0; index < expressions_.size(); ++index) candidates.push_back(index);
+    return candidates;
+  }
 
   void find_event_values(const Indexes& candidates) {
     find_values(line_.get_derived_text(), candidates, 0);
@@ -237,10 +291,13 @@ LineStage make_json_stage(const logql::JsonStage& stage, const ParserHints& hint
   std::vector<JsonExpression> expressions;
   expressions.reserve(stage.extractions.size());
   for (const auto& [name, source] : stage.extractions) expressions.push_back({name, parse_json_path(source)});
-  return [expressions = std::move(expressions), hints](LogLine& line) {
+  return [expressions = std::move(expressions), hints, members = EventMembers()](LogLine& line) mutable {
     if (hints.needs_no_label()) return true;
     line.begin_parsing();
-    if (!expressions.empty()) {
+    if (line.is_event() && line.has_current_rules()) {
+      expressions.empty() ? add_event_labels(line, hints, members)
+                          : JsonPathFinder(line, expressions).add_member_labels(members);
+    } else if (!expressions.empty()) {
       JsonPathFinder(line, expressions).add_labels();
     } else {
       const bool is_json = JsonFlattener(line, hints).add_members(line.get_message(), 0);

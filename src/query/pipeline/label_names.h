@@ -58,7 +58,7 @@ inline std::string_view get_routing_label(logql::Dialect dialect) {
 
 // See LogLine::is_event.
 inline bool has_events(logql::Dialect dialect, logql::LabelRules rules) {
-  return dialect == logql::Dialect::kLoki && rules == logql::LabelRules::kCurrent;
+  return dialect == logql::Dialect::kLoki || rules == logql::LabelRules::kCurrent;
 }
 
 // False if a native line shows no renamed member under the label name `name`. See shown_fields.h.

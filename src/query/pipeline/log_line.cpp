@@ -5,10 +5,12 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/result.h"
 #include "common/timestamp.h"
 #include "common/utf8.h"
+#include "part/event_marker.h"
 #include "part/service_key.h"
 #include "query/logql/literals.h"
 #include "query/pipeline/field_json.h"
@@ -37,35 +39,43 @@ bool is_ascii(std::string_view text) {
   return bits < 0x80;
 }
 
-}  // namespace
+// Ingest marks an event that has a message key with an empty text.
+bool marks_empty_message(const Field& field) { return field.path == kMessageLabel && field.value.empty(); }
 
-bool has_derived_text(const Row& row) {
-  return row.message.empty() && !row.fields.empty() && std::ranges::none_of(row.fields, [](const Field& field) {
-           return is_stream_label(field.path) || field.path == kMessageLabel;
-         });
+bool has_derived_text(std::string_view message, std::span<const Field> fields, logql::LabelRules rules) {
+  const auto prevents_derivation = [&](const Field& field) {
+    return is_stream_label(field.path) ||
+           (field.path == kMessageLabel && !(rules == logql::LabelRules::kCurrent && field.value.empty()));
+  };
+  return message.empty() && !std::ranges::all_of(fields, marks_empty_message) &&
+         std::ranges::none_of(fields, prevents_derivation);
 }
+
+}  // namespace
 
 void LogLine::load_row(const Row& row, Dialect dialect, logql::LabelRules rules) {
   dialect_ = dialect;
+  rules_ = rules;
   timestamp_ns_ = row.timestamp_ns;
   service_ = stored_service_ = get_key_service(row.service);
   level_ = stored_level_ = row.level;
   message_ = row.message;
-  fields_ = row.fields;
+  event_marker_ = !row.fields.empty() && is_event_marker(row.fields.back().path) ? &row.fields.back() : nullptr;
+  fields_ = row.fields.first(row.fields.size() - (event_marker_ != nullptr ? 1 : 0));
   sample_label_ = {};
   has_stream_labels_ = has_non_ascii_names_ = has_error_ = is_level_removed_ = are_line_labels_hidden_ = false;
   is_level_detected_ = false;
-  is_message_derived_ = has_derived_text(row);
+  is_message_derived_ = has_derived_text(row.message, fields_, rules);
   derived_text_.clear();
   labels_.clear();
   empty_built_in_fields_.clear();
   storage_->arena.release();
   text_bytes_ = row.message.size();
-  for (const Field& field : row.fields) load_label(field);
+  for (const Field& field : fields_) load_label(field);
   // Release 0.1.0 stored plain text without a stream label, but also without a field or a level.
   is_event_ = has_events(dialect, rules) && !has_stream_labels_ && (!row.fields.empty() || !row.level.empty());
   if (has_stream_labels_) rename_conflicting_fields();
-  rename_reserved_labels(rules);
+  rename_reserved_labels();
   WorkGuard::add_input_bytes(text_bytes_);
   remaining_bytes_ = kBaseGrowthBytes + kGrowthFactor * (is_message_derived_ ? text_bytes_ : row.message.size());
 }
@@ -132,16 +142,12 @@ void LogLine::rename_conflicting_fields() {
   if (!new_names.empty() && dialect_ == Dialect::kLoki) std::erase_if(labels_, is_conflicting);
 }
 
-void LogLine::rename_reserved_labels(logql::LabelRules rules) {
+void LogLine::rename_reserved_labels() {
   const bool is_native = dialect_ == Dialect::kNative;
   const std::string_view routing_label = get_routing_label(dialect_);
   for (Label& label : labels_) {
     const bool is_other_service = label.name == routing_label && label.value != service_;
-    const bool is_renamed =
-        rules == logql::LabelRules::kPrevious
-            ? is_other_service && is_native && label.origin == Origin::kField
-            : is_other_service || (is_native && (label.name == kMessageLabel || label.name == kTimestampLabel));
-    if (is_renamed)
+    if (is_other_service || (is_native && (label.name == kMessageLabel || label.name == kTimestampLabel)))
       label.name = copy_text(name_buffer_.assign(label.name).append(is_native ? kRawSuffix : kConflictSuffix));
   }
 }
@@ -149,6 +155,7 @@ void LogLine::rename_reserved_labels(logql::LabelRules rules) {
 std::string_view LogLine::get_derived_text() const {
   if (!derived_text_.empty()) return derived_text_;
   absl::InlinedVector<Field, 32> fields(fields_.begin(), fields_.end());
+  if (is_message_derived_) fields.erase(std::ranges::remove_if(fields, marks_empty_message).begin(), fields.end());
   derived_text_.push_back('{');
   append_field_members(derived_text_, fields);
   return derived_text_.append(1, '}');
@@ -156,15 +163,26 @@ std::string_view LogLine::get_derived_text() const {
 
 Label* LogLine::find_label(std::string_view name) {
   WorkGuard::count_work(labels_.size());
-  const auto label = std::find_if(labels_.rbegin(), labels_.rend(), [&](const Label& candidate) {
-    return candidate.name == name || (has_non_ascii_names_ && is_label_named(candidate.name, name));
-  });
-  return label == labels_.rend() ? nullptr : &*label;
+  // A stage's label that only folds to `name` met no conflict when it was added, so it yields to every earlier label.
+  Label* folded_label = nullptr;
+  for (Label& label : std::views::reverse(labels_)) {
+    const bool is_exact = label.name == name;
+    if ((!is_exact && !(has_non_ascii_names_ && is_label_named(label.name, name))) ||
+        label.visibility == Label::Visibility::kHidden) {
+      continue;
+    }
+    if (is_exact || label.origin != Origin::kStage || !has_current_rules()) return &label;
+    folded_label = &label;
+  }
+  return folded_label;
 }
 
 std::optional<std::string_view> LogLine::find_renamed_value(std::string_view name) const {
-  if (dialect_ != Dialect::kNative || !may_be_renamed_label(name) ||
-      std::ranges::count(labels_, name, &Label::name) == 1)
+  if (dialect_ != Dialect::kNative || !may_be_renamed_label(name)) return std::nullopt;
+  const auto is_hidden = [&](const Label& label) {
+    return label.name == name && label.visibility == Label::Visibility::kHidden;
+  };
+  if (std::ranges::count(labels_, name, &Label::name) == 1 || std::ranges::any_of(labels_, is_hidden))
     return std::nullopt;
   WorkGuard::count_work(text_bytes_);
   const std::optional<std::string_view> value = ShownFields(*this, /*reserves_provenance_keys=*/true).find_value(name);
@@ -219,6 +237,9 @@ void LogLine::remove_level() {
 }
 
 void LogLine::set_message(std::string_view message, bool is_same_event) {
+  if (is_event_ && !is_same_event) {
+    for (Label& label : labels_) label.is_message = label.is_alias = false;
+  }
   is_event_ &= is_same_event;
   message_ = replace_invalid_utf8(message);
   is_message_derived_ = false;
@@ -237,12 +258,14 @@ void LogLine::set_label(std::string_view name, std::string_view value, bool is_r
   labels_.push_back({.name = name, .value = value, .is_renamed_null = is_renamed_null});
 }
 
+bool LogLine::check_label_count() {
+  if (labels_.size() < kMaxParsedLabelCount) return true;
+  if (!has_error_) set_error("TooManyLabels", "");
+  return false;
+}
+
 bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label) {
-  if (labels_.size() >= kMaxParsedLabelCount) {
-    if (!has_error_) set_error("TooManyLabels", "");
-    return false;
-  }
-  return add_captured_label(name, value, replaces_stage_label);
+  return check_label_count() && add_captured_label(name, value, replaces_stage_label);
 }
 
 bool LogLine::add_captured_label(std::string_view name, std::string_view value, bool replaces_stage_label) {
@@ -252,9 +275,12 @@ bool LogLine::add_captured_label(std::string_view name, std::string_view value, 
     return true;
   }
   const bool is_implicit_stream_label =
-      !has_stream_labels_ && ((name == kServiceLabel && !service_.empty() && service_ != kPlaceholderService) ||
-                              (name == kLevelLabel && !level_.empty() && !is_event_ && !is_level_detected_));
-  const bool is_renamed = is_implicit_stream_label || (existing != nullptr && existing->origin != Origin::kStage);
+      !has_stream_labels_ &&
+      ((name == kServiceLabel && has_named_service()) ||
+       (name == kLevelLabel && !level_.empty() && !is_level_detected_ && !(is_event_ && dialect_ == Dialect::kLoki)));
+  const bool is_routing_label = name == get_routing_label(dialect_) && has_named_service() && has_current_rules();
+  const bool is_renamed =
+      is_implicit_stream_label || is_routing_label || (existing != nullptr && existing->origin != Origin::kStage);
   if (is_renamed) {
     name = store_text(name_buffer_.assign(name).append(kConflictSuffix));
     existing = find_label(name);
@@ -262,7 +288,7 @@ bool LogLine::add_captured_label(std::string_view name, std::string_view value, 
   if (existing == nullptr) {
     has_non_ascii_names_ |= !is_ascii(name);
     labels_.push_back({name, accept_value(value)});
-  } else if (existing->origin == Origin::kStage ? replaces_stage_label
+  } else if (existing->origin == Origin::kStage ? replaces_stage_label || existing->is_message
                                                 : existing->origin == Origin::kField && dialect_ == Dialect::kLoki) {
     *existing = {name, accept_value(value)};
   } else {
@@ -303,6 +329,27 @@ bool LogLine::add_event_label(std::string_view name, std::string_view value) {
   if (label->origin != Origin::kField || label->value != value) return false;
   label->is_parsed = true;
   return true;
+}
+
+void LogLine::add_member_label(Label label, bool replaces_label) {
+  // Every pushed line has a service_name.
+  if ((label.name == kServiceAliasLabel || label.name == get_routing_label(dialect_)) && has_named_service())
+    label.name = store_text(name_buffer_.assign(label.name).append(kConflictSuffix));
+  Label* const existing = find_label(label.name);
+  if (existing != nullptr && !replaces_label) return;
+  if (existing != nullptr && existing->origin == Origin::kField && existing->value == label.value) {
+    existing->visibility = Label::Visibility::kListed;
+    existing->is_parsed = existing->is_member = true;
+    return;
+  }
+  if (replaces_label) std::erase_if(labels_, [&](const Label& other) { return other.name == label.name; });
+  has_non_ascii_names_ |= !is_ascii(label.name);
+  label.value = accept_value(label.value);
+  labels_.push_back(label);
+}
+
+void LogLine::remove_message_aliases() {
+  if (is_event_) std::erase_if(labels_, [](const Label& label) { return label.is_alias; });
 }
 
 void LogLine::add_empty_label(std::string_view name) {

@@ -18,11 +18,14 @@
 
 namespace wintrail {
 
-// True if the row is an event without a message key. Its line is then the JSON object of its fields.
-bool has_derived_text(const Row& row);
-
 struct Label {
   enum class Origin : uint8_t { kStream, kField, kStage };
+  // What the json stage leaves of a field that is no label of the event's text. A native line shows all three kinds.
+  enum class Visibility : uint8_t {
+    kListed,
+    kUnlisted,  // Only a query that names it finds it.
+    kHidden,
+  };
 
   std::string_view name;
   std::string_view value;
@@ -32,9 +35,16 @@ struct Label {
   bool is_parsed = false;        // A field that a parser has found in the derived text. It tells series apart.
   bool is_renamed_null = false;  // A stored JSON null, which is no quantity under its new name either.
 
+  Visibility visibility = Visibility::kListed;
+  bool is_member = false;  // A field that stands for a parsed label of an event.
+  // It has an event's message, so a parser that finds its name in that message replaces it.
+  bool is_message = false;
+  bool is_alias = false;  // And the event had another key for its message.
+
+  bool is_listed() const { return visibility == Visibility::kListed; }
   // Columns do not tell an empty field from an absent one.
   std::optional<std::string_view> find_value() const {
-    return value.empty() && origin != Origin::kStage ? std::nullopt : std::optional(value);
+    return value.empty() && origin != Origin::kStage && !is_member ? std::nullopt : std::optional(value);
   }
 };
 
@@ -47,23 +57,26 @@ class LogLine {
                 logql::LabelRules rules = logql::LabelRules::kCurrent);
 
   logql::Dialect get_dialect() const { return dialect_; }
+  bool has_current_rules() const { return rules_ == logql::LabelRules::kCurrent; }
   int64_t get_timestamp_ns() const { return timestamp_ns_; }
-  // Returns the line's text, which is derived from the fields if is_message_derived().
+  // Returns the line's text. That of an event without a message is the JSON object of its fields.
   std::string_view get_message() const { return is_message_derived_ ? get_derived_text() : message_; }
   bool is_message_derived() const { return is_message_derived_; }
-  // True in the Loki dialect for a row that ingest has made of a JSON object, until a stage replaces its text. Loki
-  // would have stored that object as the line, so json reads its members, and a parsed `level` keeps its name.
+  // True for a row that ingest has made of a JSON object, until a stage replaces its text. Loki would have stored that
+  // object as the line, so json reads its members, and in the Loki dialect a parsed `level` keeps its name.
   bool is_event() const { return is_event_; }
   // The stored fields as a JSON object.
   std::string_view get_derived_text() const;
   // The size of the stored text, and of all that stages have added.
   size_t get_text_bytes() const { return text_bytes_; }
-  // These two describe the stored row, whatever the stages have done.
+  // These three describe the stored row, whatever the stages have done.
   bool has_stream_labels() const { return has_stream_labels_; }
-  std::span<const Field> get_fields() const { return fields_; }
+  std::span<const Field> get_fields() const { return fields_; }    // Without the marker.
+  const Field* get_event_marker() const { return event_marker_; }  // Null if it has none.
 
   // All but the built-in labels. Several fields may have one name, in which case the last one counts.
   const std::vector<Label>& get_labels() const { return labels_; }
+  std::vector<Label>& get_mutable_labels() { return labels_; }
   // The empty fields under a built-in label's name, which are no labels, but which stages remove like labels.
   const std::vector<Label>& get_empty_built_in_fields() const { return empty_built_in_fields_; }
   // The built-in service_name and detected_level (without "unknown"). Empty if a stage has removed them.
@@ -102,6 +115,13 @@ class LogLine {
   // Adds a member of an event unless a label has `name`. Returns true if that label is a field with `value`, and then
   // marks it as parsed, or if there was none.
   bool add_event_label(std::string_view name, std::string_view value);
+  // Adds a member of an event, under the name that it would get on a pushed line. If a label has that name, it stays
+  // unless `replaces_label`.
+  void add_member_label(Label label, bool replaces_label = false);
+  // For a parser that has found structure in the message, which then is not the value of an alias.
+  void remove_message_aliases();
+  // Returns false, after setting __error__, if the line can take no more parsed labels.
+  bool check_label_count();
   // In the Loki dialect, adds an empty label unless the line has a value for `name`.
   void add_empty_label(std::string_view name);
   // Only the Loki dialect keeps the details.
@@ -137,7 +157,9 @@ class LogLine {
   // Keeps a copy of `text` until the next load_row. Throws Failure(kLimitExceeded) if stages inflate the line without
   // bound.
   std::string_view store_text(std::string_view text);
-  // The same for the content of a JSON string. Returns std::nullopt if it has an invalid escape.
+  // Like store_text, but without its limits: a stored line must be readable.
+  std::string_view copy_text(std::string_view text);
+  // Like store_text, for the content of a JSON string. Returns std::nullopt if it has an invalid escape.
   std::optional<std::string_view> store_unescaped_text(std::string_view content);
   // Throws as store_text would for a text of `byte_count` bytes.
   void check_growth(size_t byte_count) const;
@@ -159,14 +181,14 @@ class LogLine {
     size_t known_name_bytes = 0;
   };
 
-  // Like store_text, but without its limits: a stored line must be readable.
-  std::string_view copy_text(std::string_view text);
   // Returns `value` as valid UTF-8, and charges it, because a series key or a result will copy it.
   std::string_view accept_value(std::string_view value);
   KnownName find_field_name(std::string_view path);
   void load_label(const Field& field);
   void rename_conflicting_fields();
-  void rename_reserved_labels(logql::LabelRules rules);
+  void rename_reserved_labels();
+  // True if the line has a service that a client has named, and no stage has removed.
+  bool has_named_service() const { return !service_.empty() && service_ != kPlaceholderService; }
   Label* find_label(std::string_view name);
   // Returns the value that a native line shows under `name`, unless exactly one label has that name.
   std::optional<std::string_view> find_renamed_value(std::string_view name) const;
@@ -181,6 +203,7 @@ class LogLine {
   std::string_view replace_invalid_utf8(std::string_view text);
 
   logql::Dialect dialect_ = logql::Dialect::kNative;
+  logql::LabelRules rules_ = logql::LabelRules::kCurrent;
   int64_t timestamp_ns_ = 0;
   std::string_view service_;
   std::string_view level_;
@@ -188,6 +211,7 @@ class LogLine {
   std::string_view stored_level_;
   std::string_view message_;
   std::span<const Field> fields_;
+  const Field* event_marker_ = nullptr;
   std::vector<Label> labels_;
   std::vector<Label> empty_built_in_fields_;
   double sample_ = 0;

@@ -90,7 +90,9 @@ class LogfmtScanner {
 
 void extract_all_pairs(LogLine& line, const logql::LogfmtStage& stage, const ParserHints& hints) {
   ParsedLabelWriter writer(line, hints);
+  bool has_pair = false;
   for (LogfmtScanner scanner(line, stage.is_strict); !writer.has_all_labels() && scanner.scan_pair();) {
+    if (!scanner.get_value().empty() && !std::exchange(has_pair, true)) line.remove_message_aliases();
     if ((stage.keeps_empty_values || !scanner.get_value().empty()) && writer.is_key_needed(scanner.get_key())) {
       writer.add_label(scanner.get_key(), scanner.get_value(), /*is_key_temporary=*/false);
     }
@@ -100,6 +102,7 @@ void extract_all_pairs(LogLine& line, const logql::LogfmtStage& stage, const Par
 void extract_named_pairs(LogLine& line, const logql::LogfmtStage& stage) {
   absl::InlinedVector<std::optional<std::string_view>, 8> values(stage.extractions.size());
   std::string buffer;
+  line.remove_message_aliases();
   for (LogfmtScanner scanner(line, stage.is_strict); scanner.scan_pair();) {
     const std::string_view key = scanner.get_key();
     WorkGuard::count_work(values.size() * key.size());

@@ -172,10 +172,6 @@ class PlanBuilder {
 
   PlannedStage plan_stage(const logql::SignatureStage& source) {
     using Kind = logql::SignatureStage::Kind;
-    if (plan_.label_rules != logql::LabelRules::kCurrent) {
-      throw_failure(ErrorCode::kUnsupported,
-                    "patterns and signatures are not supported until every node runs release 0.4.0 or later");
-    }
     plan_.reads_signatures = true;
     const std::string name(kSignatureLabel);
     PlannedStage stage{.may_discard = source.kind != Kind::kLabel};
@@ -221,6 +217,7 @@ class PlanBuilder {
                        (plan_.parsers.empty() || (extractions.empty() && plan_.parsers[0]->paths.empty()));
     ColumnParser parser{.source = source, .cleans_values = plan_.dialect == logql::Dialect::kLoki};
     parser.reads_events = has_events(plan_.dialect, plan_.label_rules) && source == ColumnSource::kJsonMessage;
+    parser.restores_members = parser.reads_events && plan_.label_rules == logql::LabelRules::kCurrent;
     for (auto [name, path] : extractions) {
       has_columns &= RE2::FullMatch(path, *kPlainPath) && RE2::FullMatch(name, *kPlainPath) && name != kErrorLabel;
       if (source == ColumnSource::kJsonMessage) std::ranges::replace(path, '.', kPathSeparator);
@@ -354,6 +351,14 @@ bool LabelReference::is_computed() const {
   return format || std::ranges::any_of(parsers, [](const auto& parser) { return parser->captures != nullptr; });
 }
 
+const ColumnParser* LabelReference::find_member_parser() const {
+  const auto restores_all_members = [](const auto& parser) {
+    return parser->restores_members && parser->paths.empty();
+  };
+  const auto parser = std::ranges::find_if(parsers, restores_all_members);
+  return parser == parsers.end() ? nullptr : parser->get();
+}
+
 bool PlannedStage::may_change_label(std::string_view name) const {
   if (may_set_error && (name == kErrorLabel || name == kErrorDetailsLabel)) return true;
   if (!changes_listed_labels) return std::ranges::find(listed_labels, name) == listed_labels.end();
@@ -375,10 +380,8 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
     if (!name.ends_with(kRawSuffix) || may_be_renamed_label(source)) return std::nullopt;
     label.raw_source_code = compute_name_code(source);
   }
-  const bool has_routing_name = name == get_routing_label(dialect);
-  label.is_routing_label = has_routing_name && label_rules == logql::LabelRules::kCurrent;
-  label.ignores_other_services = label.is_routing_label || (has_routing_name && dialect == logql::Dialect::kNative);
-  label.has_events = has_events(name_dialect, label_rules);
+  label.is_routing_label = name == get_routing_label(dialect);
+  label.hides_parsed_service = label.is_routing_label && label_rules == logql::LabelRules::kCurrent;
   label.ignores_stream_fields = name == kServiceAliasLabel;
   std::ranges::copy_if(parsers, std::back_inserter(label.parsers),
                        [&](const auto& parser) { return parser->may_set_label(name); });

@@ -25,8 +25,9 @@ struct ColumnParser {
   ColumnSource source = ColumnSource::kJsonMessage;
   // The path or key of each label that it extracts. Empty if it extracts all.
   std::map<std::string, std::string> paths;
-  bool cleans_values = false;  // See clean_parsed_value.
-  bool reads_events = false;   // See LogLine::is_event.
+  bool cleans_values = false;     // See clean_parsed_value.
+  bool reads_events = false;      // See LogLine::is_event.
+  bool restores_members = false;  // See EventMembers.
   // Set for pattern and regexp, to which the other members do not apply.
   std::unique_ptr<CaptureExtractor> captures;
 
@@ -45,16 +46,17 @@ struct LabelReference {
   ColumnParsers parsers;  // Those before that point that may set the label, in order.
   LabelSource source = get_label_source(name);
   NameCode name_code = compute_name_code(name);
-  bool is_routing_label = false;        // No stored label with another value replaces the row's service.
-  bool ignores_other_services = false;  // No field with another value does.
-  bool ignores_stream_fields = false;   // A field of a row with stream labels and a service gets kConflictSuffix.
-  bool has_events = false;              // See LogLine::is_event.
+  bool is_routing_label = false;       // No stored label with another value replaces the row's service.
+  bool hides_parsed_service = false;   // Nor does a parsed label, unless the service is kPlaceholderService.
+  bool ignores_stream_fields = false;  // A field of a row with stream labels and a service gets kConflictSuffix.
   // Of the stored name that a native line may show as `name`, which ends with kRawSuffix.
   std::optional<NameCode> raw_source_code;
   std::shared_ptr<const ColumnFormat> format;  // If set, it alone gives the value.
 
   // True if its column comes from captures or a format, and so is computed only for the selected rows.
   bool is_computed() const;
+  // Returns the first of `parsers` that restores all members of events, or null.
+  const ColumnParser* find_member_parser() const;
 };
 
 // A template of line_format or label_format whose labels columns can give.

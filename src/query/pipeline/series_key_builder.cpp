@@ -37,7 +37,7 @@ void SeriesKeyBuilder::collect_labels(LogLine& line) {
       selection.mode == Mode::kAllExcept || (selection.includes_metadata && line.has_stream_labels());
   labels_.clear();
   for (const Label& label : line.get_labels()) {
-    if (!includes_fields && label.origin == Label::Origin::kField && !label.is_parsed) continue;
+    if (!label.is_listed() || (!includes_fields && label.origin == Label::Origin::kField && !label.is_parsed)) continue;
     labels_.push_back({label.name, labels_.size(), label.find_value()});
   }
   const auto add_named_label = [&](std::string_view name) {

@@ -74,8 +74,9 @@ std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const Colu
 std::optional<Verdicts> evaluate_stored_matches(OpenGranule& granule, const ColumnFilter& filter,
                                                 const ColumnKey& key) {
   const std::string& value = *filter.compared_value;
-  if (key.source != ColumnSource::kFields && !is_parsed_text_comparable(*filter.label.parsers[0], key, value))
-    return std::nullopt;
+  const ColumnParser* const parser =
+      key.source == ColumnSource::kFields ? filter.label.find_member_parser() : filter.label.parsers[0].get();
+  if (parser != nullptr && !is_parsed_text_comparable(*parser, key, value)) return std::nullopt;
   const std::optional<MatchColumn> column = granule.get_reader().match_column(key, value);
   if (!column) return std::nullopt;
   const Verdict absent = evaluate_value(filter, "");

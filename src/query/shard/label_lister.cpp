@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "part/event_marker.h"
+
 namespace wintrail {
 namespace {
 
@@ -20,10 +22,7 @@ bool LabelLister::is_listed(std::string_view built_in_name, bool has_stream_labe
   return is_built_in_visible(built_in_name, has_stream_labels, scanner_.get_plan().dialect);
 }
 
-bool LabelLister::lists_fields() const {
-  const ScanPlan& plan = scanner_.get_plan();
-  return plan.dialect == logql::Dialect::kNative || plan.label_rules == logql::LabelRules::kPrevious;
-}
+bool LabelLister::lists_fields() const { return scanner_.get_plan().dialect == logql::Dialect::kNative; }
 
 void LabelLister::add_service_name(bool has_stream_labels) {
   add_name(is_listed(kServiceLabel, has_stream_labels) ? kServiceLabel : kServiceAliasLabel);
@@ -35,7 +34,7 @@ void LabelLister::add_line_names(const LogLine& line) {
     add_name(kLevelLabel);
   }
   for (const Label& label : line.get_labels()) {
-    if (label.origin == Label::Origin::kStream || lists_fields()) add_name(label.name);
+    if (label.is_listed() && (label.origin == Label::Origin::kStream || lists_fields())) add_name(label.name);
   }
 }
 
@@ -76,7 +75,7 @@ void LabelLister::add_row_names(const RowList& rows) {
     bool needs_line = false;
     for (const uint32_t key : reader.read_record_keys(records[row])) {
       const std::string_view path = keys[key].path;
-      if (!is_stream_label(path) && !lists_fields()) continue;
+      if (!is_stream_label(path) && (!lists_fields() || is_event_marker(path))) continue;
       if (key_states[key] == KeyState::kNew) {
         const std::string_view name = get_field_label_name(path, buffer);
         key_states[key] = depends_on_row(path, name) ? KeyState::kDependsOnRow : KeyState::kListed;

@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 
+#include "part/event_marker.h"
 #include "part/service_key.h"
 #include "query/shard/capture_columns.h"
 #include "query/shard/format_columns.h"
@@ -82,14 +83,17 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
     return;
   }
 
-  for (const auto& parser : label.parsers)
-    add_rank({.unparsed_rows = find_event_member_rows(granule, *parser, label.name)});
+  const ColumnParser* const member_parser = label.find_member_parser();
+  bool has_irregular_member = false;
   std::string buffer;
   bool has_folded_name = false;
   Rank stream_labels{.has_stream_labels = true};
   Rank fields;
   for (ColumnKey key : granule.get_reader().find_columns(ColumnSource::kFields, label.name_code)) {
     const std::string_view name = get_field_label_name(key.path, buffer);
+    if (is_event_marker(key.path)) continue;
+    // The json stage may give such a field another name.
+    has_irregular_member |= member_parser != nullptr && !is_stream_label(key.path) && !has_plain_path(key);
     if (!is_label_named(name, label.name)) continue;
     has_folded_name |= name != label.name;
     key.path = granule.copy_text(key.path);  // The next find_columns overwrites it.
@@ -98,6 +102,17 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
   // A stream label hides only the fields with exactly its name.
   if (has_folded_name) std::ranges::move(std::exchange(fields.keys, {}), std::back_inserter(stream_labels.keys));
   const bool has_stored_key = !stream_labels.keys.empty() || !fields.keys.empty();
+  if (has_irregular_member) {
+    add_rank({.unparsed_rows = kUndecidedColumn});
+    return;
+  }
+  // A restored member yields to the message's JSON. It replaces a built-in label, and with an expression also a field.
+  const auto has_top_rank = [&](const ColumnParser& parser) {
+    return !parser.restores_members || label.source != LabelSource::kField || (has_stored_key && !parser.paths.empty());
+  };
+  for (const auto& parser : label.parsers) {
+    if (has_top_rank(*parser)) add_rank({.unparsed_rows = find_event_member_rows(granule, *parser, label.name)});
+  }
   add_rank(std::move(stream_labels));
   add_rank(std::move(fields));
   for (const auto& parser : label.parsers) {
@@ -108,6 +123,7 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
     if (!parser->paths.empty() && !parser->paths.contains(label.name)) continue;
     add_rank({find_parsed_keys(granule, *parser, label.name), parser.get(),
               find_unparsed_rows(granule, *parser, label.name)});
+    if (!has_top_rank(*parser)) add_rank({.unparsed_rows = find_event_member_rows(granule, *parser, label.name)});
   }
   // Labels whose names only fold to one name do not conflict, so the parsed one is the last and takes precedence.
   const auto may_replace_stored_label = [&](const Rank& rank) {
@@ -143,7 +159,7 @@ LabelColumn LabelReader::read_column() {
   for (const auto& parser : label_.parsers) {
     if (label_.name == kErrorLabel) add_layer([&] { return read_parser_errors(granule_, *parser); });
   }
-  bool needs_stream_role = label_.name == kServiceLabel || label_.name == kLevelLabel;
+  bool needs_stream_role = label_.name == kServiceLabel || label_.name == kLevelLabel || label_.hides_parsed_service;
   for (const Rank& rank : ranks_) {
     if (rank.parser != nullptr && std::exchange(needs_stream_role, false)) {
       add_layer([&] { return read_built_in_column(/*is_stream_role=*/true); });
@@ -158,15 +174,21 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
   if (rank.computed) return *rank.computed;
   if (rank.keys.size() > kMaxKeyCount) return kUndecidedColumn;
   LabelColumn result = rank.unparsed_rows;
+  const ColumnParser* const member_parser = label_.find_member_parser();
   for (const ColumnKey& key : rank.keys) {
-    LabelColumn column =
-        rank.parser == nullptr ? read_stored_column(granule_, key) : read_parsed_column(granule_, *rank.parser, key);
+    const bool is_field = rank.parser == nullptr && !is_stream_label(key.path);
+    LabelColumn column;
+    if (is_field && member_parser != nullptr) {
+      column = read_member_column(granule_, *member_parser, key, member_parser == label_.parsers[0].get());
+    } else {
+      column =
+          rank.parser == nullptr ? read_stored_column(granule_, key) : read_parsed_column(granule_, *rank.parser, key);
+    }
     if (rank.parser == nullptr && label_.source != LabelSource::kField) {
       column.codes = granule_.map_entries(
           column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
     }
-    const bool is_field = rank.parser == nullptr && !is_stream_label(key.path);
-    if (is_field ? label_.ignores_other_services : rank.parser == nullptr && label_.is_routing_label) {
+    if (rank.parser == nullptr && label_.is_routing_label) {
       const uint32_t* const stored_codes = column.codes.values.data();
       column = remove_displaced_fields(granule_, column, [](std::string_view service_key, std::string_view value) {
         return BlockNumber(value.empty() || value == get_key_service(service_key) ? 0 : UINT64_MAX);
@@ -206,12 +228,13 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
 LabelColumn LabelReader::read_built_in_column(bool is_stream_role) {
   const Granule& index = granule_.get_index();
   std::optional<EntryValues<bool>> is_hidden;
-  if (index.traits.has_stream_label && (is_stream_role || !is_built_in_visible(label_.name, true, label_.dialect))) {
+  if (index.traits.has_stream_label && !label_.hides_parsed_service &&
+      (is_stream_role || !is_built_in_visible(label_.name, true, label_.dialect))) {
     is_hidden = read_stream_presence(granule_);
     if (!is_hidden->scope) return kAbsentColumn;
   }
   // A parsed level also keeps its name on an event, and beside a detected level.
-  if (is_stream_role && label_.name == kLevelLabel && label_.has_events) return kAbsentColumn;
+  if (is_stream_role && label_.name == kLevelLabel && label_.dialect == logql::Dialect::kLoki) return kAbsentColumn;
   if (is_stream_role && label_.name == kLevelLabel && index.traits.has_level_key) {
     is_hidden = read_trait_presence(granule_, kHasStreamLabel | kHasLevelField);
   }

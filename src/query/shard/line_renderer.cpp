@@ -78,7 +78,7 @@ void LineRenderer::append_loki_labels(std::string& output, const LogLine& line, 
   if (line.has_service()) labels.push_back({kServiceAliasLabel, line.get_service(), Origin::kStream});
   if (!line.get_level().empty()) labels.push_back({kDetectedLevelLabel, line.get_level(), Origin::kField});
   if (line.has_level() && !line.has_stream_labels()) labels.push_back({kLevelLabel, line.get_level(), Origin::kStream});
-  labels.insert(labels.end(), line.get_labels().begin(), line.get_labels().end());
+  std::ranges::copy_if(line.get_labels(), std::back_inserter(labels), &Label::is_listed);
   absl::InlinedVector<std::pair<std::string_view, const Label*>, 16> order;
   for (const Label& label : labels) order.emplace_back(label.name, &label);
   std::ranges::sort(order);

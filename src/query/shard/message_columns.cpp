@@ -5,6 +5,7 @@
 #include <array>
 
 #include "common/utf8.h"
+#include "query/pipeline/event_members.h"
 #include "query/pipeline/json_scanner.h"
 
 namespace wintrail {
@@ -14,6 +15,8 @@ constexpr uint32_t kUndecidedCode = 1;
 constexpr uint32_t kErrorCode = 2;
 constexpr std::array<std::string_view, 3> kErrorValues = {"", kUndecidedValue, kJsonError};
 constexpr uint64_t kSearchRowCostNs = 10;
+// Ingest stores an object below a longer path as JSON text.
+constexpr size_t kMaxParentPathBytes = 256;
 
 bool is_json(const ColumnParser& parser) { return parser.source == ColumnSource::kJsonMessage; }
 
@@ -69,6 +72,29 @@ EntryValues<bool> read_event_presence(OpenGranule& granule) {
   return granule.combine_entries(
       read_member_presence(granule), has_stream_labels,
       [](bool has_member, bool has_stream_label) { return has_member && !has_stream_label; });
+}
+
+LabelColumn mark_event_rows(OpenGranule& granule) {
+  return make_code_column(granule, granule.map_entries(read_event_presence(granule), [](bool is_event) {
+    return is_event ? kUndecidedCode : kAbsentCode;
+  }));
+}
+
+bool has_written_level(OpenGranule& granule) {
+  return !granule.get_reader().find_columns(ColumnSource::kFields, compute_name_code(kWrittenLevelField)).empty();
+}
+
+// True if a bare json stage may give an event the label `name` from something other than a field or its message's JSON.
+bool may_restore_member(OpenGranule& granule, const std::string& name) {
+  static const NameCode kMarkerCode = compute_name_code(kEventMarkerPrefix);
+  if (std::ranges::count(kEventMessageKeys, name) > 0 || name.size() > kMaxParentPathBytes ||
+      (name == kLevelLabel && has_written_level(granule))) {
+    return true;
+  }
+  return std::ranges::any_of(
+      granule.get_reader().find_columns(ColumnSource::kFields, kMarkerCode), [&](const ColumnKey& key) {
+        return is_event_marker(key.path) && may_restore_label(EventMarker::decode_path(key.path), name);
+      });
 }
 
 // Returns a text that a logfmt pair contains if its key has the label name `name` and it has a value.
@@ -175,16 +201,38 @@ LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser,
 
 LabelColumn find_event_member_rows(OpenGranule& granule, const ColumnParser& parser, const std::string& name) {
   if (!parser.reads_events) return get_absent_column();
-  const auto has_written_level = [&] {
-    return !granule.get_reader().find_columns(ColumnSource::kFields, compute_name_code(kWrittenLevelField)).empty();
+  bool is_member = parser.paths.contains(name);
+  if (parser.paths.empty()) {
+    is_member = parser.restores_members ? may_restore_member(granule, name)
+                                        : std::ranges::count(kEventMessageKeys, name) > 0 ||
+                                              (name == kLevelLabel && has_written_level(granule));
+  }
+  return is_member ? mark_event_rows(granule) : get_absent_column();
+}
+
+LabelColumn read_member_column(OpenGranule& granule, const ColumnParser& parser, const ColumnKey& key,
+                               bool is_first_parser) {
+  LabelColumn column = read_stored_column(granule, key);
+  const auto is_skipped = [&](std::string_view value) { return is_skipped_member(key.type, value); };
+  // An earlier parser has met the skipped field as a conflict.
+  const auto is_undecided = [&](std::string_view value) {
+    return is_skipped(value) ? !is_first_parser
+                             : parser.cleans_values && value.find(kReplacementText) != std::string_view::npos;
   };
-  const bool is_member = parser.paths.empty() ? std::ranges::count(kEventMessageKeys, name) > 0 ||
-                                                    (name == kLevelLabel && has_written_level())
-                                              : parser.paths.contains(name);
-  if (!is_member) return get_absent_column();
-  return make_code_column(granule, granule.map_entries(read_event_presence(granule), [](bool is_event) {
-    return is_event ? kUndecidedCode : kAbsentCode;
-  }));
+  if (std::ranges::any_of(column.values, is_undecided)) {
+    const std::span values = granule.allocate_array<std::string_view>(column.values.size());
+    std::ranges::replace_copy_if(column.values, values.begin(), is_undecided, kUndecidedValue);
+    column.values = values;
+  }
+  if (std::ranges::any_of(column.values, is_skipped)) {
+    const std::span is_code_skipped = granule.allocate_array<bool>(column.values.size());
+    std::ranges::transform(column.values, is_code_skipped.begin(), is_skipped);
+    column.codes = granule.combine_entries(column.codes, read_stream_presence(granule),
+                                           [flags = is_code_skipped.data()](uint32_t code, bool has_stream_labels) {
+                                             return flags[code] && !has_stream_labels ? kAbsentCode : code;
+                                           });
+  }
+  return column;
 }
 
 LabelColumn read_parser_errors(OpenGranule& granule, const ColumnParser& parser) {

@@ -22,6 +22,9 @@ bool has_plain_path(const ColumnKey& key);
 LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser, const std::string& name);
 // Has kUndecidedValue on the events from which `parser` may take the label `name` although their message lacks it.
 LabelColumn find_event_member_rows(OpenGranule& granule, const ColumnParser& parser, const std::string& name);
+// The column of a field with a plain path, as it is after `parser`, which restores the members of events.
+LabelColumn read_member_column(OpenGranule& granule, const ColumnParser& parser, const ColumnKey& key,
+                               bool is_first_parser);
 // The __error__ that `parser` sets.
 LabelColumn read_parser_errors(OpenGranule& granule, const ColumnParser& parser);
 

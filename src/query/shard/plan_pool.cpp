@@ -11,7 +11,7 @@ PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query
   slice.context.reads_clock |= plan->reads_clock;
   plan_bytes_ = plan->regex_bytes;
   charge_.add_bytes(plan_bytes_);
-  if (plan->services && !(plan->selects_routing_label && plan->label_rules == logql::LabelRules::kCurrent)) {
+  if (plan->services && !plan->selects_routing_label) {
     auto [services, is_truncated] = find_aliased_services(slice, *plan->services);
     services.insert(plan->services->begin(), plan->services->end());
     plan->services.emplace(services.begin(), services.end());

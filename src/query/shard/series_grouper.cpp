@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "part/event_marker.h"
 #include "part/service_key.h"
 #include "query/series_key.h"
 #include "query/shard/format_columns.h"
@@ -148,7 +149,8 @@ void SeriesGrouper::read_key_columns() {
     }
   }
   for (const FieldKey& key : reader.read_field_keys()) {
-    if (includes_fields || is_stream_label(key.path)) names.insert(compute_name_code(key.path));
+    if (includes_fields ? !is_event_marker(key.path) : is_stream_label(key.path))
+      names.insert(compute_name_code(key.path));
     if (names.size() > kMaxKeyColumnCount) return columns_.push_back(get_undecided_column());
   }
   for (const std::string_view name : {kServiceLabel, kServiceAliasLabel, kLevelLabel})

@@ -53,13 +53,7 @@ ShardQueryReply make_reply(const Snapshot& snapshot, const ShardQueryRequest& re
                         .unconfirmed_hash = snapshot.unconfirmed_hash,
                         .fence_version = snapshot.fence_version,
                         .unconfirmed_session = snapshot.unconfirmed_session};
-  if (request.label_rules == logql::LabelRules::kCurrent) {
-    reply.fence_horizons = snapshot.fence_horizons;
-  } else {
-    // A gateway of release 0.3.0 then asks every shard too. It must not skip a former shard either, whose remote alias
-    // rows stand for lines of any time.
-    reply.alias_horizon_ns = INT64_MAX;
-  }
+  reply.fence_horizons = snapshot.fence_horizons;
   reply.fence_restore_count = snapshot.fence_restore_count;
   reply.lineage_id = snapshot.lineage_id;
   if (request.log_scan) describe_removable_lines(snapshot, request.tenant, reply);

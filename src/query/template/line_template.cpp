@@ -184,6 +184,7 @@ class TemplateInterpreter {
     if (label_map_) return label_map_;
     TemplateMap map{.default_value = std::string()};
     for (const Label& label : line_.get_labels()) {
+      if (label.visibility == Label::Visibility::kHidden) continue;
       count_copy(kStepCost + label.name.size() + label.value.size());
       map.members.insert_or_assign(std::string(label.name), std::string(label.value));
     }

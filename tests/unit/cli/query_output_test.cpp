@@ -79,6 +79,8 @@ TEST(LogSearchTest, WordStaysLiteralInTheQuery) {
                         make_expected_pattern(R"(a\\.b)"), kNonLetter));
   EXPECT_EQ(add_word_filters("{}", {".*", "\"x\""}), R"re({} |~ any_field("\\.\\*") |~ any_field("\\\"x\\\""))re");
   EXPECT_THAT(add_word_filters("{} // comment", {"a"}), testing::HasSubstr("comment\n|~"));
+  EXPECT_EQ(add_word_filters("{} |= `| line_format ''` | json | line_format `a` | line_format `b`", {".*"}),
+            R"re({} |= `| line_format ''` | json  |~ any_field("\\.\\*") | line_format `a` | line_format `b`)re");
   EXPECT_THROW(add_word_filters("rate({}[1m])", {"a"}), Failure);
 }
 

@@ -5,6 +5,7 @@
 
 #include "common/timestamp.h"
 #include "ingest/batch_decoder.h"
+#include "part/event_marker.h"
 
 namespace wintrail {
 
@@ -21,12 +22,13 @@ inline DecodedBatch decode_request(InsertRequest request, size_t shard_count = 1
 
 // "timestamp|service|level|message|path='string'|path=json". A slash stands for the path separator, # for the prefix of
 // a stream label, and "arrival" for a time in the second of kArrivalTimeNs.
-inline std::string format_row(const Row& row) {
+inline std::string format_row(const Row& row, bool shows_marker = false) {
   std::string text = fmt::format(
       "{}|{}|{}|{}",
       row.timestamp_ns / 1'000'000'000 == kArrivalTimeNs / 1'000'000'000 ? "arrival" : std::to_string(row.timestamp_ns),
       row.service, row.level, row.message);
   for (const Field& field : row.fields) {
+    if (is_event_marker(field.path) && !shows_marker) continue;
     std::string path(field.path);
     if (is_stream_label(path)) path.replace(0, kStreamLabelPrefix.size(), "#");
     std::ranges::replace(path, kPathSeparator, '/');
@@ -35,10 +37,10 @@ inline std::string format_row(const Row& row) {
   return text;
 }
 
-inline std::vector<std::string> format_rows(const DecodedBatch& batch) {
+inline std::vector<std::string> format_rows(const DecodedBatch& batch, bool shows_markers = false) {
   std::vector<std::string> rows;
   for (const DecodedPiece& piece : batch.pieces) {
-    visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) { rows.push_back(format_row(row)); });
+    visit_batch_rows(piece.rows.encode_rows(), [&](const Row& row) { rows.push_back(format_row(row, shows_markers)); });
   }
   return rows;
 }

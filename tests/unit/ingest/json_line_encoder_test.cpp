@@ -75,7 +75,8 @@ TEST(JsonLineEncoder, AgreesWithEventMapper) {
     }
     const DecodedBatch actual = decode_request(encoded);
     const DecodedBatch expected = decode_request(mapped);
-    ASSERT_EQ(format_rows(actual), format_rows(expected)) << encoded.body;
+    ASSERT_EQ(format_rows(actual, /*shows_markers=*/true), format_rows(expected, /*shows_markers=*/true))
+        << encoded.body;
     ASSERT_EQ(actual.report.warning_count, expected.report.warning_count) << encoded.body;
     ASSERT_EQ(actual.identifies_retry, expected.identifies_retry) << encoded.body;
   }

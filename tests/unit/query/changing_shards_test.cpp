@@ -153,10 +153,10 @@ TEST_F(ChangingShardsTest, RoutingLabelNeedsOneShardAfterExpiry) {
   }
 }
 
-// The gateway's map has the format version of release 0.3.0.
+// The gateway's map has the format version of the previous release.
 class PreviousLabelRulesTest : public ChangingShardsTest {
  protected:
-  PreviousLabelRulesTest() { set_format_version(2); }
+  PreviousLabelRulesTest() { set_format_version(kClusterFormatVersion - 1); }
 
   void set_format_version(uint32_t version) {
     ClusterMap map = *cluster.get_node(2).map;
@@ -164,65 +164,37 @@ class PreviousLabelRulesTest : public ChangingShardsTest {
     cluster.get_node(2).map = std::make_shared<const ClusterMap>(std::move(map));
   }
 
-  void insert_conflicting_stream(int64_t timestamp_ns = 1000, bool has_remote_alias_row = true) {
-    cluster.insert_rows(
-        {{timestamp_ns, "stored", "", "conflict", {{std::string(kStreamLabelPrefix) + "service", "alias"}}},
-         make_alias_row("alias", "stored", "stored")});
-    if (has_remote_alias_row) cluster.insert_rows({make_alias_row("alias", "stored", "alias")});
+  // Every third has a null, which kQuery takes for an error only under the previous rules.
+  void insert_events(int count) {
+    std::vector<TestRow> rows;
+    for (int index = 0; index < count; ++index) {
+      const TestField error{"error", index % 3 == 0 ? "null" : "1", FieldType::kJson};
+      rows.push_back({1000 + index, "stored", "", std::to_string(index), {error}});
+    }
+    cluster.insert_rows(rows);
   }
+
+  static constexpr auto kQuery = R"({service="stored"} | json | error != "")";
+  const LogScan event_scan{.query = kQuery, .limit = 1000};
 };
 
-TEST_F(PreviousLabelRulesTest, SelectorChangesItsMeaningAtTheRaise) {
-  insert_conflicting_stream();
-  const LogScan stored_scan{.query = R"({service="stored"})", .limit = 1000};
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  EXPECT_EQ(query_logs(stored_scan)->lines.size(), 0);
+TEST_F(PreviousLabelRulesTest, FilterChangesItsMeaningAtTheRaise) {
+  insert_events(30);
+  EXPECT_EQ(query_logs(event_scan)->lines.size(), 30);
+  EXPECT_EQ(query_logs(event_scan)->coverage.positions.size(), 1);
   set_format_version(kClusterFormatVersion);
-  EXPECT_EQ(query_logs(scan)->lines.size(), 0);
-  EXPECT_EQ(query_logs(stored_scan)->lines.size(), 1);
-  EXPECT_EQ(query_logs(scan)->coverage.positions.size(), 1);
-}
-
-TEST_F(PreviousLabelRulesTest, LineOfAnyTimeIsFoundAfterItsRemoteAliasRowHasExpired) {
-  const int64_t future_ns = cluster.clock.get_unix_time_ns() + Duration(1000h).count();
-  insert_conflicting_stream(future_ns);
-  expire_first_part();
-  for (const int64_t min_ns : {int64_t{0}, future_ns}) {
-    scan.time_range.min_ns = min_ns;
-    EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  }
-}
-
-TEST_F(PreviousLabelRulesTest, LineOfAPartlyStoredBatchIsFoundAndNotReplayed) {
-  insert_conflicting_stream(1000, /*has_remote_alias_row=*/false);
-  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
-  const TailRequest tail{.query = scan.query, .cursor = start_tail().cursor};
-  insert_conflicting_stream(500);
-  EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(tail))->lines.size(), 1);
-}
-
-TEST_F(PreviousLabelRulesTest, ReplicaMakesAGatewayOfThePreviousReleaseAskEveryShard) {
-  const ShardQueryRequest request{.shard = kAliasShard, .timeout = 10s, .log_scan = scan};
-  const auto reply = cluster.run_query(call_node(cluster.get_node(2).context.network, NodeId(0), request));
-  EXPECT_EQ(reply->alias_horizon_ns, INT64_MAX);
+  EXPECT_EQ(query_logs(event_scan)->lines.size(), 20);
 }
 
 TEST_F(PreviousLabelRulesTest, AnswerKeepsItsRulesAcrossTheRaise) {
-  insert_conflicting_stream();
-  insert_lines(2000);
-  EXPECT_EQ(stream_timestamps(scan, [this] { set_format_version(kClusterFormatVersion); })->size(), 101);
+  insert_events(120);
+  EXPECT_EQ(stream_timestamps(event_scan, [this] { set_format_version(kClusterFormatVersion); })->size(), 120);
 }
 
 TEST_F(PreviousLabelRulesTest, TailKeepsItsRulesUntilItHasFinishedItsBlocks) {
   cluster.get_node(2).context.options.page_bytes = 4 << 20;
-  std::vector<TestRow> rows;
-  for (int index = 0; index < 30; ++index) {
-    const TestField label{std::string(kStreamLabelPrefix) + "service", index % 3 == 0 ? "other" : "stored"};
-    rows.push_back({1000, "stored", "", std::to_string(index), {label}});
-  }
-  rows.push_back(make_alias_row("other", "stored", "stored"));
-  cluster.insert_rows(rows);
-  TailRequest tail{.query = R"({service="stored"})", .cursor = TailCursor(), .limit = 10, .wait = 0s};
+  insert_events(30);
+  TailRequest tail{.query = kQuery, .cursor = TailCursor(), .limit = 10, .wait = 0s};
   const auto count_new_lines = [&] {
     const TailResult result = *cluster.run_query(cluster.get_gateway().tail_logs(tail));
     tail.cursor = result.cursor;
@@ -231,9 +203,9 @@ TEST_F(PreviousLabelRulesTest, TailKeepsItsRulesUntilItHasFinishedItsBlocks) {
   ASSERT_EQ(count_new_lines(), 10);
   set_format_version(kClusterFormatVersion);
   tail.limit = 100;
-  EXPECT_EQ(count_new_lines(), 10);
-  cluster.insert_rows(rows);
-  EXPECT_EQ(count_new_lines(), 30);
+  EXPECT_EQ(count_new_lines(), 20);
+  insert_events(30);
+  EXPECT_EQ(count_new_lines(), 20);
 }
 
 TEST_F(OtherServiceLabelTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {

@@ -43,23 +43,21 @@ TEST(IndexShortcutTest, AParsedLevelKeepsItsNameOnlyBesideADetectedOne) {
   }
 }
 
-TEST(IndexShortcutTest, LokiDialectKeepsThePreviousRulesForEventsUntilTheRaise) {
+TEST(IndexShortcutTest, EventsKeepThePreviousRulesUntilTheRaise) {
   TestShard shard;
   for (int index = 0; index < 50; ++index) {
-    shard.insert_rows({{1, "api", "error", "text", {{"level_raw", "ERROR"}}},
+    shard.insert_rows({{1, "api", "error", "text", {{"level_raw", "ERROR"}, {"error", "null", FieldType::kJson}}},
                        {2, "api", "info", fmt::format(R"({{"level":"debug","id":{}}})", index), {{"pod", "p"}}}});
   }
   for (int round = 0; round < 2; ++round, shard.merge_all_parts()) {
     for (const logql::LabelRules rules : {logql::LabelRules::kPrevious, logql::LabelRules::kCurrent}) {
       shard.label_rules = rules;
       const size_t previous_count = rules == logql::LabelRules::kPrevious ? 50 : 0;
-      for (const char* query : {"{} | json | level=`error`", "{} | json | level=`info`", "{} | json | __error__!=``"})
-        expect_line_count(shard, query, previous_count, logql::Dialect::kLoki);
-      const CountScan names{.query = "{}",
-                            .time_range = {1, 2},
-                            .labels = {.mode = LabelSelection::Mode::kLabelNames},
-                            .dialect = logql::Dialect::kLoki};
-      EXPECT_EQ(shard.run_scan(names).size(), previous_count > 0 ? 4 : 2);
+      for (const char* query : {"{} | json | level=`error`", "{} | json | __error__!=``"}) {
+        expect_line_count(shard, query, previous_count);
+        expect_line_count(shard, query, 0, logql::Dialect::kLoki);
+      }
+      expect_line_count(shard, "{} | json | error=`null`", previous_count, logql::Dialect::kLoki);
     }
   }
 }

@@ -113,7 +113,7 @@ TEST(LokiStageTest, TheDotOfALabelFilterMatchesNoLineFeed) {
 TEST(LokiStageTest, BuiltInNamesHideNoPushedOrParsedName) {
   check_stages({
       {"| logfmt", "app=1 trace=2 service=3 level=4 service_name=5",
-       "app_extracted=1; trace_extracted=2; service=3; level=4; service_name=5"},
+       "app_extracted=1; trace_extracted=2; service=3; level=4; service_name_extracted=5"},
       {"| line_format `{{.service}}|{{.level}}|{{.message}}|{{.service_name}}|{{.detected_level}}`", "m",
        "|||shop|warn"},
       {"{service=`shop`} | service=``", "m", ""},
@@ -146,7 +146,7 @@ TEST(LokiStageTest, JsonReadsTheMembersOfAnEvent) {
   EXPECT_EQ(run_stages("| json status, id=`user.id`, text=`message`, level, none", event),
             "id=7; text={main} done; level=error; none=");
   EXPECT_THAT(run_stages("| line_format `text` | json", event), testing::HasSubstr("JSONParserErr"));
-  EXPECT_THAT(run_stages("| json", event, Dialect::kNative), testing::HasSubstr("JSONParserErr"));
+  EXPECT_EQ(run_stages("| json", event, Dialect::kNative), "");
   EXPECT_THAT(run_stages("| json", {0, "api", "", "text"}), testing::HasSubstr("JSONParserErr"));
 
   event.message = "\x1b[31mred";

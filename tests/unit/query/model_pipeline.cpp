@@ -131,29 +131,66 @@ std::optional<std::vector<Member>> start_parser(ModelLine& line, bool is_json) {
   return (line.row.syntax >= Syntax::kJson) == is_json ? line.row.members : std::vector<Member>();
 }
 
+// The model's rows have no markers, like those of release 0.4.0.
 bool is_event(const ModelLine& line) {
-  return line.query.is_loki && line.row.stream.empty() && (!line.row.fields.empty() || !line.row.level.empty());
+  return line.row.stream.empty() && (!line.row.fields.empty() || !line.row.level.empty());
+}
+
+bool is_skipped_json(const Member& member) {
+  return !member.is_string && (member.value == "null" || member.value[0] == '[');
+}
+
+// Of several fields with one name, the last that `json` does not skip remains.
+void hide_skipped_fields(ModelLine& line) {
+  Labels fields;
+  for (const Member& field : line.row.fields) {
+    const std::string name = field.get_label_name();
+    if (line.fields.contains(name) && !is_skipped_json(field)) fields[name] = field.value;
+  }
+  line.fields = fields;
 }
 
 void add_event_members(ModelLine& line) {
-  for (const auto& [name, value] : line.fields) {
-    if (line.row.syntax != Syntax::kJson && value != "null" && !value.starts_with('['))
+  const bool is_envelope = line.row.syntax == Syntax::kJson;
+  std::set<std::string> names;
+  for (const Member& field : line.row.fields) {
+    const std::string name = field.get_label_name();
+    if (is_envelope || is_skipped_json(field) || !names.insert(name).second) continue;
+    const bool is_folded = line.query.is_loki && !absl::ascii_isascii(name[0]);
+    if (line.fields.contains(name) && !is_folded) {
+      line.fields[name] = field.value;
       line.parsed_field_names.insert(name);
+      continue;
+    }
+    line.fields.erase(name);
+    if (!is_folded || line.query.read_names.contains(name) || line.query.grouping_names.contains(name)) {
+      line.parsed.emplace(name, field.value);
+    } else if (!line.parsed.contains("状態")) {
+      line.parsed.emplace("__", field.value);
+    }
   }
-  for (const char* name : {"message", "msg"}) {
-    if (line.query.read_names.contains(name) && !line.is_text_derived) line.parsed.emplace(name, line.text);
+  for (const std::string name : {"message", "msg"}) {
+    if (line.query.read_names.contains(name) && !line.is_text_derived &&
+        (name == "msg" ? !is_envelope : line.query.is_loki) && line.parsed.emplace(name, line.text).second) {
+      line.message_names.insert(name);
+    }
   }
 }
 
 // Returns false if the event has no field with `path`.
 bool extract_event_field(ModelLine& line, const std::string& name, const std::string& path) {
   const auto field = std::ranges::find(line.row.fields, path, &Member::path);
-  if (field == line.row.fields.end()) return false;
+  if (field == line.row.fields.end()) {
+    const bool is_message_json = line.row.syntax >= Syntax::kJson && !line.is_text_derived;
+    if (!is_message_json && !line.parsed_field_names.contains(name)) line.fields.erase(name);
+    return false;
+  }
   const std::string value = field->value == "null" ? "" : field->value;
   if (line.fields.contains(name) && line.fields.at(name) == value) {
     line.parsed_field_names.insert(name);
   } else {
-    line.add_parsed_label(name, value, /*replaces_parsed_label=*/true);
+    line.remove_label(name);
+    line.parsed[name] = value;
   }
   return true;
 }
@@ -161,20 +198,12 @@ bool extract_event_field(ModelLine& line, const std::string& name, const std::st
 bool extract_all_members(ModelLine& line, bool is_json) {
   const std::optional<std::vector<Member>> members = start_parser(line, is_json);
   if (!members) return true;
+  if (is_json && is_event(line)) hide_skipped_fields(line);
+  if (is_json && line.is_text_derived) return add_event_members(line), true;
   std::set<std::string> missing_names = line.query.read_names;
   for (const Member& member : *members) {
-    const bool is_skipped =
-        is_json ? !member.is_string && (member.value == "null" || member.value[0] == '[') : member.value.empty();
-    std::string name = member.get_label_name();
-    if (line.is_text_derived && line.fields.contains(name)) {
-      if (!is_skipped) line.parsed_field_names.insert(name);
-      continue;
-    }
-    // Loki's spelling of the two non-ASCII names is "__", which either of them takes.
-    if (line.query.is_loki && !absl::ascii_isascii(name[0]) && !line.query.read_names.contains(name)) {
-      if (line.parsed.contains("状態") || line.parsed.contains("状態_extracted")) continue;
-      name = line.fields.contains("状態") || line.fields.contains("地域") ? "___extracted" : "__";
-    }
+    const bool is_skipped = is_json ? is_skipped_json(member) : member.value.empty();
+    const std::string name = member.get_label_name();
     if (!is_skipped && line.add_parsed_label(name, member.value)) missing_names.erase(name);
   }
   if (is_json && is_event(line)) return add_event_members(line), true;
@@ -323,7 +352,8 @@ std::optional<std::string> ModelLine::find_value(const std::string& name) const 
              (!has_run_parser || (!query.is_loki && row.stream.empty()))) {
     value = text;
   }
-  return value.empty() ? std::nullopt : std::optional(value);
+  return value.empty() && !(fields.contains(name) && parsed_field_names.contains(name)) ? std::nullopt
+                                                                                        : std::optional(value);
 }
 
 bool ModelLine::add_parsed_label(std::string name, const std::string& value, bool replaces_parsed_label) {
@@ -332,11 +362,12 @@ bool ModelLine::add_parsed_label(std::string name, const std::string& value, boo
                                                                                   : "")
                                                                    .value_or("")
                                                                    .empty();
-  const bool is_taken = (is_implicit_stream_label && !(name == "level" && is_event(*this))) || stream.contains(name) ||
+  const bool is_taken = (is_implicit_stream_label && !(name == "level" && query.is_loki && is_event(*this))) ||
+                        (name == "service" && !query.is_loki && service) || stream.contains(name) ||
                         fields.contains(name);
   if (is_taken) name += "_extracted";
   if (query.is_loki) fields.erase(name);
-  if (replaces_parsed_label) parsed.erase(name);
+  if (message_names.erase(name) > 0 || replaces_parsed_label) parsed.erase(name);
   return !fields.contains(name) && parsed.emplace(name, value).second && !is_taken;
 }
 

@@ -33,7 +33,8 @@ struct ModelLine {
   Labels stream;
   Labels fields;
   Labels parsed;
-  std::set<std::string> parsed_field_names;  // Those that `json` has found in a derived text.
+  std::set<std::string> parsed_field_names;  // Those that `json` has found in an event.
+  std::set<std::string> message_names;       // The parsed labels that have the message of an event.
   double sample = 0;
 };
 
@@ -48,6 +49,7 @@ struct ModelQuery {
   std::string text;
   std::vector<ModelStage> stages;
   std::set<std::string> read_names;  // By stages, and by the grouping if is_grouped.
+  std::set<std::string> grouping_names;
   std::set<std::string> kept_names;
   bool is_grouped = false;  // The range aggregation has, or takes over, a `by` clause.
   std::string sample_name;

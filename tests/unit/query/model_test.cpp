@@ -73,6 +73,7 @@ struct MetricQuery {
                                  !grouping->names.contains(pipeline.sample_name);
     groups_lines = grouping && (outer.empty() || (outer == "sum" && is_additive) || is_same_extreme);
     pipeline.is_grouped = grouping && groups_lines && !grouping->is_without;
+    if (grouping) pipeline.grouping_names = grouping->names;
     if (grouping && pipeline.is_grouped) pipeline.read_names.insert(grouping->names.begin(), grouping->names.end());
   }
 

@@ -232,12 +232,11 @@ TEST(SignatureScan, IsTheSameOnInsertedMergedMaskedAndTieredParts) {
   }
 }
 
-TEST(SignatureScan, IsRefusedWhileANodeMayRunAnEarlierRelease) {
+TEST(SignatureScan, IsServedDuringAnUpgrade) {
   TestShard shard;
+  shard.insert_rows({{1, "api", "", "text"}});
   shard.label_rules = logql::LabelRules::kPrevious;
-  const Status status = capture_failure([&] { shard.run_scan(CountScan{"{} | signature", {0, 1}}); });
-  ASSERT_FALSE(status);
-  EXPECT_EQ(status.get_error().code, ErrorCode::kUnsupported);
+  EXPECT_EQ(shard.run_scan(CountScan{"{} | signature", {0, 1}}).size(), 1);
 }
 
 Task<Result<PatternCounts>> count_cluster_patterns(QueryGateway& gateway, PatternCountRequest request) {

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "query/cursor.h"
+#include "query/pipeline/field_json.h"
 #include "query/series_key.h"
 #include "unit/query/test_cluster.h"
 
@@ -56,6 +57,18 @@ void insert_random_batch(TestCluster& cluster, uint64_t max_row_count) {
 // Every fourth seed has enough rows for several granules and slices.
 void fill_cluster(TestCluster& cluster, uint64_t seed) {
   for (int batch = 0; batch < 12; ++batch) insert_random_batch(cluster, seed % 4 == 0 ? 12'000 : 150);
+}
+
+// The text that line filters read.
+std::string get_text(const TestRow& row) {
+  if (!row.message.empty()) return row.message;
+  std::vector<Field> fields;
+  for (const auto& [path, value, type] : row.fields) {
+    if (path != "message") fields.push_back({path, value, type});
+  }
+  std::string text = "{";
+  append_field_members(text, fields);
+  return text + "}";
 }
 
 std::string get_label(const TestRow& row, const std::string& name) {
@@ -138,7 +151,7 @@ Filter draw_line_filter(SeededRandom& random) {
   return {fmt::format(" {}{} `{}`", is_negated ? '!' : '|', is_regex ? '~' : '=', fmt::join(alternatives, "` or `")),
           [=](const TestRow& row) {
             return is_negated != std::ranges::any_of(regexes, [&](const auto& regex) {
-                     return RE2::PartialMatch(row.message, *regex);
+                     return RE2::PartialMatch(get_text(row), *regex);
                    });
           }};
 }
@@ -213,7 +226,8 @@ void check_counts(TestCluster& cluster, const CountQuery& query) {
     for (const std::string& name : query.names) append_key_label(key, name, get_label(row, name));
     for (uint32_t point = 0; query.start_ns + point * query.step_ns <= query.end_ns; ++point) {
       const int64_t age_ns = query.start_ns + point * query.step_ns - query.offset_ns - row.timestamp_ns;
-      if (age_ns >= 0 && age_ns < query.range_ns) expected[{key, point}] += query.counts_bytes ? row.message.size() : 1;
+      if (age_ns >= 0 && age_ns < query.range_ns)
+        expected[{key, point}] += query.counts_bytes ? get_text(row).size() : 1;
     }
   }
   std::map<std::pair<std::string, uint32_t>, double> actual;
@@ -450,7 +464,7 @@ TEST(FragmentSearchTest, NewSubstringsReadFewGranules) {
     for (const std::string word : {"timeout", "retry", "xx\n\tat"}) {
       const uint64_t old_row_count = scanned_row_count;
       const Filter search{fmt::format("{} |= `{}`", selector.text, word), [&](const TestRow& row) {
-                            return selector.matches(row) && row.message.find(word) != std::string::npos;
+                            return selector.matches(row) && get_text(row).find(word) != std::string::npos;
                           }};
       ASSERT_NO_FATAL_FAILURE(check_counts(cluster, {search, {"level"}, kTimeSpanNs, kTimeSpanNs, 1, 5000}));
       EXPECT_LT(scanned_row_count - old_row_count, cluster.get_rows().size() / 4) << search.text;

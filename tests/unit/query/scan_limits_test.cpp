@@ -172,8 +172,7 @@ TEST(ScanTenantTest, AliasesAreResolvedWithinTheTenant) {
   const std::string label = std::string(kStreamLabelPrefix) + "service";
   shard.insert_rows({{1, "worker", "", "own", {{label, "billing"}}},
                      {1, make_service_key("other", "secret"), "", "foreign", {{label, "billing"}}}});
-  shard.label_rules = logql::LabelRules::kPrevious;
-  const LogScan scan{.query = R"({service="billing"})", .limit = 10};
+  const LogScan scan{.query = R"({service="billing"})", .limit = 10, .dialect = logql::Dialect::kLoki};
   EXPECT_THAT(shard.read_all_pages(scan), testing::ElementsAre(testing::HasSubstr("own")));
   EXPECT_THAT(shard.read_all_pages(scan, "third"), testing::IsEmpty());
 }
