@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 
 // Twice the time for which a retry is promised to be stored once.
 constexpr auto kMaxClaimAge = 2h;
+// Among all runs, because a shipper may start one each second, and the directory then has thousands of claims.
+constexpr auto kExpiryInterval = 10min;
 
 fs::path get_claim_directory() { return get_default_save_directory() / "batches"; }
 
@@ -33,6 +35,26 @@ Result<BatchClaim> read_claim(const fs::path& path) {
   return capture_failure([&] { return decode_value<BatchClaim>(bytes.view()); });
 }
 
+// By the age of each claim, because a refused run also changes its directory.
+void remove_expired_claims() {
+  const fs::path marker_path = get_claim_directory() / "last-expiry";
+  std::error_code marker_error;
+  const fs::file_time_type last_expiry_time = fs::last_write_time(marker_path, marker_error);
+  if (!marker_error && std::chrono::abs(fs::file_time_type::clock::now() - last_expiry_time) < kExpiryInterval) return;
+  fs::create_directories(marker_path.parent_path(), marker_error);
+  std::ofstream(marker_path) << '\n';
+  const auto remove_if_expired = [](const fs::path& path) {
+    std::error_code error;
+    const fs::file_time_type write_time = fs::last_write_time(path, error);
+    return !error && write_time < fs::file_time_type::clock::now() - kMaxClaimAge && fs::remove(path, error);
+  };
+  for (const fs::path& directory : list_paths(get_claim_directory())) {
+    if (remove_if_expired(directory)) continue;  // It is empty.
+    std::error_code ignored_error;
+    if (std::ranges::count_if(list_paths(directory), remove_if_expired) > 0) fs::remove(directory, ignored_error);
+  }
+}
+
 }  // namespace
 
 BatchClaims::BatchClaims(std::string context, uint64_t run_id) : context_(std::move(context)), run_id_(run_id) {}
@@ -49,7 +71,8 @@ fs::path BatchClaims::get_claim_path(size_t input_index, const LineBatch& batch)
   return get_claim_directory() / fmt::format("{:016x}/{:016x}", compute_checksum(name), run_id_);
 }
 
-std::optional<BatchClaim> BatchClaims::claim_batch(size_t input_index, const LineBatch& batch, int64_t now_seconds) {
+std::optional<BatchClaim> BatchClaims::claim_batch(size_t input_index, const LineBatch& batch,
+                                                   int64_t now_seconds) const {
   remove_expired_claims();
   const fs::path path = get_claim_path(input_index, batch);
   const BatchClaim claim{compute_checksum(batch.body), now_seconds, batch.end_offset, batch.final_records,
@@ -73,41 +96,6 @@ std::optional<BatchClaim> BatchClaims::claim_batch(size_t input_index, const Lin
 void BatchClaims::release_batch(size_t input_index, const LineBatch& batch) const {
   std::error_code ignored_error;
   fs::remove(get_claim_path(input_index, batch), ignored_error);
-}
-
-// By the age of each claim, because a refused run also changes its directory.
-void BatchClaims::remove_expired_claims() {
-  if (std::chrono::steady_clock::now() < next_expiry_time_) return;
-  next_expiry_time_ = std::chrono::steady_clock::now() + kMaxClaimAge;
-  const auto remove_if_expired = [](const fs::path& path) {
-    std::error_code error;
-    const fs::file_time_type write_time = fs::last_write_time(path, error);
-    return !error && write_time < fs::file_time_type::clock::now() - kMaxClaimAge && fs::remove(path, error);
-  };
-  for (const fs::path& directory : list_paths(get_claim_directory())) {
-    if (remove_if_expired(directory)) continue;  // It is empty, or a file of release 0.3.0.
-    std::error_code ignored_error;
-    if (std::ranges::count_if(list_paths(directory), remove_if_expired) > 0) fs::remove(directory, ignored_error);
-  }
-}
-
-bool differs_from_previous_release(std::string_view log_name, const LineBatch& batch, int64_t now_seconds) {
-  // By the checksum of the body and the run's id. A second line cancels a batch that was refused.
-  std::map<std::pair<uint64_t, uint64_t>, bool> is_refused_by_attempt;
-  const int64_t last_hour = std::chrono::seconds(now_seconds) / 1h;
-  for (int64_t hour = last_hour - kMaxClaimAge.count(); hour <= last_hour; ++hour) {
-    std::ifstream file(get_claim_directory() / fmt::format("{:016x}-{}", compute_checksum(log_name), hour));
-    for (std::string line; std::getline(file, line);) {
-      std::array<uint64_t, 6> fields{};
-      std::istringstream stream(line);
-      for (uint64_t& field : fields) stream >> field;
-      const auto [start_offset, byte_count, first_line_checksum, checksum, run_id, is_refused] = fields;
-      if (stream && start_offset == batch.start_offset) is_refused_by_attempt[{checksum, run_id}] |= is_refused != 0;
-    }
-  }
-  return std::ranges::any_of(is_refused_by_attempt, [&](const auto& attempt) {
-    return !attempt.second && attempt.first.first != compute_checksum(batch.body);
-  });
 }
 
 }  // namespace wintrail

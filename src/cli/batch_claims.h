@@ -1,6 +1,6 @@
 // Records the batches that `insert` sends under a key, in the user's state directory. A batch's key covers its body, so
 // a run that starts a batch with the same line as an earlier run, but ends it elsewhere, would store lines twice.
-// Blocking. Only release_batch may be called concurrently with another method.
+// Blocking.
 #pragma once
 
 #include <filesystem>
@@ -25,21 +25,15 @@ class BatchClaims {
 
   // Returns another run's claim if that has a different body, and then claims nothing. Of two concurrent runs, at least
   // one sees the other. Throws Failure(kInternal) if there is no such claim, but this one cannot be written.
-  std::optional<BatchClaim> claim_batch(size_t input_index, const LineBatch& batch, int64_t now_seconds);
+  std::optional<BatchClaim> claim_batch(size_t input_index, const LineBatch& batch, int64_t now_seconds) const;
   // For a batch that this run has certainly not stored.
   void release_batch(size_t input_index, const LineBatch& batch) const;
 
  private:
   std::filesystem::path get_claim_path(size_t input_index, const LineBatch& batch) const;
-  void remove_expired_claims();
 
   std::string context_;
   uint64_t run_id_;
-  TimePoint next_expiry_time_;
 };
-
-// True if release 0.3.0 has sent another body from the same offset of a pipe. It cut batches at pauses, and did not put
-// an object on one line. `log_name` is KEY/INPUT_INDEX/BATCH_SIZE/ENCODED_DECODE_PARAMETERS.
-bool differs_from_previous_release(std::string_view log_name, const LineBatch& batch, int64_t now_seconds);
 
 }  // namespace wintrail

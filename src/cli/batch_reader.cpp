@@ -134,10 +134,22 @@ void BatchReader::append_final_records(const FinalRecords& records, size_t byte_
 
 void BatchReader::skip_stored_records() {
   const ResumePoint& point = options_.resume_point;
-  if (taken_offset_ >= point.stored_offset || records_.empty()) return;
-  const LineBatch batch = take_batch(std::min<uint64_t>(records_.size(), point.stored_offset - taken_offset_));
-  skipped_line_count_ = next_line_number_ - 1;
-  if (taken_offset_ == point.stored_offset && batch.checksum != point.stored_checksum) {
+  if (taken_offset_ < point.stored_offset && !records_.empty()) {
+    const uint64_t byte_count = point.stored_offset - taken_offset_;
+    byte_count <= records_.size() ? skip_batch(byte_count, point.stored_checksum) : skip_batch(records_.size(), {});
+  }
+  if (taken_offset_ < point.stored_offset) return;
+  for (auto end = point.batch_ends.upper_bound(taken_offset_); end != point.batch_ends.end(); ++end) {
+    const auto checksum = point.acknowledged_checksums.find(*end);
+    if (checksum == point.acknowledged_checksums.end() || *end - taken_offset_ > records_.size()) return;
+    skip_batch(*end - taken_offset_, checksum->second);
+  }
+}
+
+void BatchReader::skip_batch(size_t byte_count, std::optional<uint32_t> expected_checksum) {
+  const LineBatch batch = take_batch(byte_count);
+  skipped_line_count_ += batch.line_count;
+  if (expected_checksum && batch.checksum != expected_checksum) {
     throw_changed_input_error("or an option differs from that of");
   }
 }
@@ -175,7 +187,6 @@ size_t BatchReader::limit_line_count(size_t byte_count) const {
 LineBatch BatchReader::take_batch(size_t byte_count) {
   LineBatch batch{.body = records_.substr(0, byte_count),
                   .first_line_number = next_line_number_,
-                  .start_offset = taken_offset_,
                   .end_offset = taken_offset_ + byte_count,
                   .final_records = final_records_};
   records_.erase(0, byte_count);
@@ -184,12 +195,12 @@ LineBatch BatchReader::take_batch(size_t byte_count) {
   batch.checksum = static_cast<uint32_t>(checksum_.get_value());
   batch.is_repeated = taken_offset_ <= options_.resume_point.get_sent_offset();
   batch.is_cut_by_stop = options_.is_cut_by_size && is_stopped_ && is_at_end_ && records_.empty() && !batch.is_repeated;
-  const uint64_t line_count = std::ranges::count(batch.body, '\n');
-  next_line_number_ += line_count;
-  // The body then equals the input, as in release 0.3.0, and so has the same key. Without any line feed, a node would
-  // divide it at carriage returns.
+  batch.line_count = std::ranges::count(batch.body, '\n');
+  next_line_number_ += batch.line_count;
+  // The body then equals the input, as in earlier releases, and so has the same key. Without any line feed, a node
+  // would divide it at carriage returns.
   if (byte_count > 0 && added_newline_ends_.contains(taken_offset_) &&
-      (line_count > 1 || batch.body.find('\r') == std::string::npos)) {
+      (batch.line_count > 1 || batch.body.find('\r') == std::string::npos)) {
     batch.body.pop_back();
   }
   return batch;

@@ -21,8 +21,8 @@ struct FinalRecordsStart {
 struct LineBatch {
   std::string body;
   uint64_t first_line_number = 1;
+  uint64_t line_count = 0;
   // See ResumePoint. The checksum covers all records before the end.
-  uint64_t start_offset = 0;
   uint64_t end_offset = 0;
   uint32_t checksum = 0;
   std::optional<FinalRecordsStart> final_records;  // Set once the input has ended.
@@ -57,7 +57,7 @@ class BatchReader {
   const InputStream& get_input() const { return input_; }
   bool has_unsent_records() const { return !records_.empty(); }
   bool has_undecided_line() const { return framer_.has_undecided_line(); }
-  // The lines before ResumePoint::stored_offset.
+  // The lines that earlier runs have stored or saved.
   uint64_t get_skipped_line_count() const { return skipped_line_count_; }
 
  private:
@@ -68,6 +68,7 @@ class BatchReader {
   void finish_input();
   void append_final_records(const FinalRecords& records, size_t byte_count);
   void skip_stored_records();
+  void skip_batch(size_t byte_count, std::optional<uint32_t> expected_checksum);
   [[noreturn]] void throw_changed_input_error(std::string_view change) const;
   size_t find_batch_size() const;
   size_t limit_line_count(size_t byte_count) const;

@@ -1,7 +1,9 @@
 #include "cli/command_line.h"
 
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -79,6 +81,13 @@ void refuse_empty_values(const CLI::App& app, std::span<const char* const> argum
   }
 }
 
+// A socket or file would otherwise take the number of a closed standard stream. Reading standard input still fails.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_WRONLY);
+  }
+}
+
 // A server installs its handler only after it has read its files. SignalWatcher then receives the pending signal.
 void defer_reload_signal(std::string_view command) {
   if (command != "node" && command != "coordinator") return;
@@ -91,6 +100,7 @@ void defer_reload_signal(std::string_view command) {
 }  // namespace
 
 int run_command_line(int argument_count, const char* const* arguments) {
+  reserve_standard_descriptors();
   if (argument_count > 1) defer_reload_signal(arguments[1]);
   spdlog::set_default_logger(spdlog::stderr_color_mt("wintrail"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);

@@ -15,6 +15,8 @@ class InputProgress {
   // stored it.
   std::optional<int64_t> record_attempt(const LineBatch& batch, int64_t now_seconds);
   void record_acknowledgement(uint64_t end_offset);
+  // The batch is in a file, so no later run sends it.
+  void record_saved_batch(const LineBatch& batch);
   // No attempt of this run has stored the batch.
   void record_refusal(uint64_t end_offset);
   ResumePoint get_resume_point() const;

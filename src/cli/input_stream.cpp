@@ -17,6 +17,13 @@ namespace {
 constexpr size_t kChunkBytes = size_t{256} << 10;
 // Covers the magic numbers at the start of a file.
 constexpr size_t kSignatureBytes = 10;
+// How long a pipe's lines of text wait behind a line that starts with a part of a stream.
+constexpr Duration kHeaderTimeout = 1s;
+
+bool may_start_stream(std::string_view bytes) {
+  return (bytes.starts_with('\x1f') || bytes.starts_with('\x28')) &&
+         find_stream_header(bytes.substr(0, kSignatureBytes)) == 0;
+}
 
 }  // namespace
 
@@ -91,7 +98,10 @@ bool InputStream::append_bytes(std::string& output, Duration timeout) {
     read_input(timeout);
     if (detect_compression(input_) != Compression::kNone) verify_compressed_file();
   }
-  return append_next_bytes(output, timeout);
+  const size_t old_size = output.size();
+  const bool has_more = append_next_bytes(output, timeout);
+  remove_holes(output, old_size);
+  return has_more;
 }
 
 bool InputStream::append_next_bytes(std::string& output, Duration timeout) {
@@ -139,25 +149,57 @@ void InputStream::end_line(std::string& output) {
   if (std::exchange(state_.is_within_line, false)) output += '\n';
 }
 
+// A line may quote a stream or a part of one, so only a line's first byte can start a stream.
 bool InputStream::append_text(std::string& output) {
-  size_t byte_count = find_stream_header(input_);
-  if (byte_count == 0) {
-    const StreamProbe probe = probe_stream(input_);
-    if (probe == StreamProbe::kValid) {
-      // Within a line, it may be a value that the line quotes, which must not end the insert.
-      state_.checks_output = !state_.is_within_line;
-      end_line(output);
+  if (!state_.is_within_line && may_start_stream(input_)) {
+    const std::optional<bool> is_stream = classify_header();
+    if (!is_stream) return false;
+    state_.header_time.reset();
+    if (*is_stream) {
       start_stream(detect_compression(input_));
       return true;
     }
-    if (probe != StreamProbe::kInvalid && !is_at_end()) return false;
-    if (probe == StreamProbe::kTruncated && !state_.is_within_line) throw_truncation_error();
-    byte_count = 1 + find_stream_header(std::string_view(input_).substr(1));
   }
+  size_t byte_count = 0;
+  do {
+    byte_count = std::min(input_.find('\n', byte_count), input_.size() - 1) + 1;
+  } while (byte_count < input_.size() && !may_start_stream(std::string_view(input_).substr(byte_count)));
   output.append(input_, 0, byte_count);
   state_.is_within_line = !output.ends_with('\n');
   input_.erase(0, byte_count);
   return true;
+}
+
+// Returns whether the header at the start of input_ starts a stream, or std::nullopt if more input must tell.
+std::optional<bool> InputStream::classify_header() {
+  size_t frame_size = 0;
+  const StreamProbe probe = probe_stream(input_, &frame_size);
+  if (probe == StreamProbe::kInvalid) return false;
+  if (probe == StreamProbe::kValid && (frame_size < input_.size() || is_at_end())) {
+    return frame_size == 0 || !continues_line(std::string_view(input_).substr(frame_size));
+  }
+  // A decompressor may take many later lines for the rest of a block that a line has cut.
+  const bool has_later_line = ends_with_text_line(input_);
+  if (is_at_end()) {
+    if (probe == StreamProbe::kTruncated && !has_later_line) throw_truncation_error();
+    return false;
+  }
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (!state_.header_time) state_.header_time = now;
+  const bool has_timed_out = !is_regular_file_ && now - *state_.header_time >= kHeaderTimeout;
+  return has_later_line && has_timed_out ? std::optional(false) : std::nullopt;
+}
+
+// logrotate's copytruncate leaves a hole of NULs before the next line of a writer that does not append.
+void InputStream::remove_holes(std::string& output, size_t start) {
+  size_t size = std::min(output.find('\0', start), output.size());
+  if (size > start) is_at_line_start_ = output[size - 1] == '\n';
+  for (const char byte : std::string_view(output).substr(size)) {
+    if (byte == '\0' && is_at_line_start_) continue;
+    is_at_line_start_ = byte == '\n';
+    output[size++] = byte;
+  }
+  output.resize(size);
 }
 
 bool InputStream::append_decompressed_bytes(std::string& output) {

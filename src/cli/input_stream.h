@@ -1,8 +1,9 @@
-// A file or pipe, whose gzip and zstd streams are decompressed, also between text as from `cat app.log*`. Unlike
-// gzread, it returns bytes as they arrive.
+// A file or pipe, whose gzip and zstd streams are decompressed, also between lines of text as from `cat app.log*`.
+// Unlike gzread, it returns bytes as they arrive. It omits the NUL bytes that precede a line.
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -50,6 +51,8 @@ class InputStream {
     // The decompressor filled its output, so it may hold more without further input.
     bool has_pending_output = false;
     bool is_within_line = false;
+    // Since when the header at the start of input_ has been undecided.
+    std::optional<TimePoint> header_time;
   };
 
   bool is_at_end() const { return is_at_end_ || is_stopped_; }
@@ -60,6 +63,8 @@ class InputStream {
   bool detect_format(std::string& output);
   bool append_text(std::string& output);
   bool append_decompressed_bytes(std::string& output);
+  std::optional<bool> classify_header();
+  void remove_holes(std::string& output, size_t start);
   void start_stream(Compression compression);
   void end_line(std::string& output);
   void refuse_binary_format(std::string_view first_bytes) const;
@@ -74,6 +79,7 @@ class InputStream {
   bool is_stopped_ = false;
   bool needs_input_ = true;
   bool is_corrupt_ = false;
+  bool is_at_line_start_ = true;  // Of the output.
   State state_;
   std::unique_ptr<StreamDecompressor> decompressor_;
 };

@@ -68,13 +68,10 @@ class Uploader {
     if (options_.paths.empty()) options_.paths = {"-"};
     if (options_.save_directory.empty()) options_.save_directory = get_default_save_directory();
     key_ = parse_resume_key(options_.idempotency_key, options_.save_directory);
-    if (!key_.base.empty()) {
-      const std::string_view tenant = client_.get_tenant().empty() ? kDefaultTenantName : client_.get_tenant();
-      claims_ = std::make_shared<BatchClaims>(
-          fmt::format("{}/{}{}", tenant, key_.base, encode_value(options_.decoding)), loop.draw_random());
-    }
+    if (!key_.base.empty()) claims_ = std::make_shared<BatchClaims>(describe_job(), loop.draw_random());
     if (key_.base.empty()) key_.base = fmt::format("{:016x}{:016x}", loop.draw_random(), loop.draw_random());
     for (const std::string& path : options_.paths) measure_input(path);
+    for (const auto& [input_index, point] : key_.points) earlier_saved_line_count_ += point.saved_line_count;
   }
 
   Task<ExitCode> upload_inputs() {
@@ -87,10 +84,16 @@ class Uploader {
     }
     co_await limit_uploads(0);
     print_progress("");
+    if (earlier_saved_line_count_ > 0) {
+      print_diagnostic(
+          fmt::format("an earlier run has saved {} lines as unconfirmed-*.log in its --save-directory, and "
+                      "this run has not sent them",
+                      format_count(earlier_saved_line_count_)));
+    }
     if (error_) throw Failure(explain_error(*error_));
     print_summary();
     if (binary_input_error_) throw Failure(*binary_input_error_);
-    co_return has_saved_batch_ ? ExitCode::kBatchesSaved : ExitCode::kSuccess;
+    co_return has_saved_batch_ || earlier_saved_line_count_ > 0 ? ExitCode::kBatchesSaved : ExitCode::kSuccess;
   }
 
   // The first signal ends the input, so that `tail -f FILE | wintrail insert` loses nothing that it has read. A
@@ -104,6 +107,12 @@ class Uploader {
   }
 
  private:
+  // What the runs that repeat each other's batches have in common.
+  std::string describe_job() const {
+    const std::string_view tenant = client_.get_tenant().empty() ? kDefaultTenantName : client_.get_tenant();
+    return fmt::format("{}/{}{}", tenant, key_.base, encode_value(options_.decoding));
+  }
+
   // Fails on a mistyped name before anything is stored.
   void measure_input(const std::string& path) {
     std::error_code error;
@@ -142,8 +151,8 @@ class Uploader {
       read_input_bytes_ = earlier_input_bytes + reader->get_input().get_read_byte_count();
       explain_wait(*reader, **batch);
       if ((*batch)->body.empty()) continue;
-      if ((*batch)->is_cut_by_stop) co_return save_interrupted_batch(input_name, **batch);
-      if (!check_for_compressed_data(input_name, **batch)) co_return;
+      if ((*batch)->is_cut_by_stop) co_return save_interrupted_batch(input_index, input_name, **batch);
+      if (!check_for_compressed_data(reader->get_input(), **batch)) co_return;
 
       // Lines without a timestamp are ordered by their arrival time, so their batches must not overtake each other.
       const bool is_json = contains_json_line((*batch)->body);
@@ -163,15 +172,6 @@ class Uploader {
     const std::string location =
         fmt::format("the lines from {}:{} on were not stored", input.get_name(), batch.first_line_number);
     const int64_t now_seconds = Duration(loop_.get_unix_time_ns()) / 1s;
-    const std::string log_name =
-        fmt::format("{}/{}/{}/{}", key_.base, input_index, options_.batch_bytes, encode_value(options_.decoding));
-    if (differs_from_previous_release(log_name, batch, now_seconds)) {
-      record_error(make_error(ErrorCode::kBadRequest,
-                              "{}, because release 0.3.0 has sent other batches under this key; repeat the run with "
-                              "that release's wintrail, or use another key for another input",
-                              location));
-      co_return false;
-    }
     const auto write_claim = [=, claims = claims_, batch = std::move(batch)] {
       return claims->claim_batch(input_index, batch, now_seconds);
     };
@@ -207,17 +207,19 @@ class Uploader {
               "text sends each line at once, and --format json each element of an array");
   }
 
-  // Returns the path.
-  std::string save_batch(const std::string& body) const {
-    const std::filesystem::path path =
-        std::filesystem::path(options_.save_directory) / fmt::format("unconfirmed-{:016x}.log", compute_checksum(body));
-    save_file(path, body);
+  // Returns the path. Only a repetition of the same batch replaces the file, and not another batch with equal lines.
+  std::string save_batch(size_t input_index, const LineBatch& batch) const {
+    const std::string identity =
+        fmt::format("{}/{}/{}/{}", describe_job(), input_index, batch.first_line_number, compute_checksum(batch.body));
+    const std::filesystem::path path = std::filesystem::path(options_.save_directory) /
+                                       fmt::format("unconfirmed-{:016x}.log", compute_checksum(identity));
+    save_file(path, batch.body);
     return path;
   }
 
   // The lines may exist nowhere else.
-  void save_interrupted_batch(const std::string& input_name, const LineBatch& batch) {
-    const Result<std::string> path = capture_failure([&] { return save_batch(batch.body); });
+  void save_interrupted_batch(size_t input_index, const std::string& input_name, const LineBatch& batch) {
+    const Result<std::string> path = capture_failure([&] { return save_batch(input_index, batch); });
     record_error(make_error(ErrorCode::kInternal,
                             "interrupted: the lines from {}:{} on were not stored, because a repeated run with this "
                             "key would store them again; {}",
@@ -227,12 +229,17 @@ class Uploader {
 
   // Returns false, and records the error, if the batch must not be stored. A log may only quote such bytes, so declared
   // text is stored, and the run fails at its end.
-  bool check_for_compressed_data(const std::string& input_name, const LineBatch& batch) {
-    const std::optional<size_t> offset = binary_input_error_ ? std::nullopt : find_compressed_data(batch.body);
+  bool check_for_compressed_data(const InputStream& input, const LineBatch& batch) {
+    if (binary_input_error_) return true;
+    // False for a batch that a pause of a live pipe has cut, where an error would lose all later lines.
+    const bool is_complete = input.is_regular_file() || batch.final_records || input.has_ended() ||
+                             2 * batch.body.size() > options_.batch_bytes;
+    const std::optional<size_t> offset = find_joined_file(batch.body, is_complete);
     if (!offset) return true;
     Error error = make_error(
-        ErrorCode::kBadRequest, "{}:{}: compressed data that is damaged, or neither gzip nor zstd, follows text, ",
-        input_name, batch.first_line_number + std::count(batch.body.data(), &batch.body[*offset], '\n'));
+        ErrorCode::kBadRequest,
+        "{}:{}: compressed data follows text, but is damaged, starts within a line, or is neither gzip nor zstd, ",
+        input.get_name(), batch.first_line_number + std::count(batch.body.data(), &batch.body[*offset], '\n'));
     if (options_.format == InputFormat::kText) {
       error.message += "and was stored as text";
       binary_input_error_ = error;
@@ -267,12 +274,11 @@ class Uploader {
                           {"message_field", decoding.message_field}};
     std::erase_if(request.parameters, [](const auto& parameter) { return parameter.second.empty(); });
     request.parameters.emplace_back("framing", "lines");
-    // Release 0.3.0 ignores `framing`, but reads the same rows from a body whose content type mentions text/plain.
     const bool has_warnings = options_.format == InputFormat::kAuto ? is_json : options_.format == InputFormat::kJson;
-    request.headers = {{"content-type", has_warnings ? R"(application/x-ndjson; fallback="text/plain"; arrays=split)"
-                                                     : "text/plain; arrays=split"},
-                       {"idempotency-key", fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index,
-                                                       batch.first_line_number)}};
+    request.headers = {
+        {"content-type", has_warnings ? "application/x-ndjson; arrays=split" : "text/plain; arrays=split"},
+        {"idempotency-key",
+         fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index, batch.first_line_number)}};
     return request;
   }
 
@@ -295,8 +301,8 @@ class Uploader {
         co_await send_batch(make_request(input_index, batch, is_json), input_name, batch, earlier_attempt_seconds);
     Error error = status ? Error{} : status.get_error();
     const std::string location = fmt::format("the batch at {}:{}", input_name, batch.first_line_number);
-    if (status || save_unconfirmed_batch(batch, location, error)) {
-      progress.record_acknowledgement(batch.end_offset);
+    if (status || save_unconfirmed_batch(input_index, batch, location, error)) {
+      status ? progress.record_acknowledgement(batch.end_offset) : progress.record_saved_batch(batch);
       co_return Ok{};
     }
     if (!error.is_outcome_unknown) progress.record_refusal(batch.end_offset);
@@ -333,13 +339,14 @@ class Uploader {
 
   // After a 409, only the user can choose between missing lines and duplicates. Returns false for any other `error`,
   // and adds the cause to it if the batch cannot be saved.
-  bool save_unconfirmed_batch(const LineBatch& batch, const std::string& location, Error& error) {
+  bool save_unconfirmed_batch(size_t input_index, const LineBatch& batch, const std::string& location, Error& error) {
     if (error.code != ErrorCode::kRetryTooOld && error.code != ErrorCode::kRetryIncomplete) return false;
-    const Result<std::string> path = capture_failure([&] { return save_batch(batch.body); });
+    const Result<std::string> path = capture_failure([&] { return save_batch(input_index, batch); });
     if (!path) return error.message += "; " + path.get_error().message, false;
     print_diagnostic(
-        fmt::format("{} may be stored in part: {}\nIt is saved in {}. Inserting that file with --format text "
-                    "and no --idempotency-key stores all its lines, some of them perhaps twice.",
+        fmt::format("{} may be stored in part: {}\nIt is saved in {}. Inserting that file with the same flags, but "
+                    "with --format text "
+                    "and no --idempotency-key, stores all its lines, some of them perhaps twice.",
                     location, error.message, *path));
     return has_saved_batch_ = true;
   }
@@ -391,8 +398,10 @@ class Uploader {
     } else if (!options_.is_quiet) {
       std::string summary = "Inserted " + describe_throughput();
       if (deduplicated_count_ > 0) summary += fmt::format("; {} already stored", format_count(deduplicated_count_));
-      if (skipped_line_count_ > 0)
-        summary += fmt::format("; skipped {} that an earlier run stored", format_count(skipped_line_count_));
+      if (skipped_line_count_ > earlier_saved_line_count_) {
+        summary += fmt::format("; skipped {} that an earlier run stored",
+                               format_count(skipped_line_count_ - earlier_saved_line_count_));
+      }
       if (warning_count_ > 0) summary += fmt::format("; {} with warnings", format_count(warning_count_));
       write_output(summary + '\n');
     }
@@ -425,6 +434,7 @@ class Uploader {
   uint64_t warning_count_ = 0;
   Positions positions_;
   uint64_t skipped_line_count_ = 0;
+  uint64_t earlier_saved_line_count_ = 0;
   // Since when lines have waited in the reader.
   TimePoint wait_start_time_;
   bool has_explained_wait_ = false;

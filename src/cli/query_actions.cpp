@@ -27,8 +27,11 @@ void print_lines(const LinePrinter& printer, const std::vector<std::string>& lin
 // Text without a selector is most likely what the user searches for. A number is valid LogQL, so it gets only a note.
 void check_for_bare_text(const std::string& text) {
   if (text.empty() || text.find('{') != std::string::npos) return;
-  const std::string advice =
-      fmt::format("To search all lines for this text, use --word '{}'", absl::StrReplaceAll(text, {{"'", R"('\'')"}}));
+  const std::string quoted_text = absl::StrReplaceAll(text, {{"'", R"('\'')"}});
+  const bool is_pipeline = text.starts_with('|') || text.starts_with("!=") || text.starts_with("!~");
+  const std::string advice = is_pipeline
+                                 ? fmt::format("A query starts with a selector, as in '{{}} {}'", quoted_text)
+                                 : fmt::format("To search all lines for this text, use --word '{}'", quoted_text);
   const Status status = capture_failure([&] { logql::parse_query(text); });
   if (!status) throw_failure(ErrorCode::kBadRequest, "{}\n{}", status.get_error().message, advice);
   if (text.find_first_of("( ") == std::string::npos) print_diagnostic("the query is a number in LogQL. " + advice);
@@ -136,6 +139,9 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
   LogSearch search = make_search(options, loop.get_unix_time_ns());
   const bool is_log_query = logql::is_log_query(search.logql);
   if (!is_log_query) {
+    if (options.limit != QueryCommandOptions().limit || options.before_count > 0 || options.after_count > 0) {
+      print_diagnostic("--limit, --all, -C, -B and -A have no effect on a metric query");
+    }
     loop.run_task(print_metric_query(client, printer, options, search));
   } else if (options.before_count > 0 || options.after_count > 0) {
     const LineRange matches = loop.run_task(read_lines(client, search));

@@ -14,8 +14,8 @@
 namespace wintrail {
 namespace {
 
-// Raise it with any change of RecordFramer's output, because the offsets of a key count that. Release 0.3.0 and earlier
-// ones print BASE__ends_OFFSETS.
+// Raise it with any change of RecordFramer's output, because the offsets of a key count that. The keys of version 1
+// have the form BASE__ends_OFFSETS.
 constexpr std::string_view kFramingVersion = "2";
 constexpr size_t kMaxPrintedBytes = 2000;
 

@@ -18,13 +18,19 @@ struct ResumePoint {
   // The records before this offset were acknowledged, so they are skipped if they have this checksum.
   uint64_t stored_offset = 0;
   uint32_t stored_checksum = 0;
-  // The ends of the later batches, which may be stored. A batch's key covers its body, so they are repeated exactly.
+  // The ends of the later batches. A batch's key covers its body, so those that may be stored are repeated exactly.
   std::set<uint64_t> batch_ends;
-  // The Unix time of the earliest attempt of one of those batches.
+  // The Unix time of the earliest attempt of a batch that may be stored.
   int64_t first_attempt_seconds = 0;
   // The end of an input decides its last records, which a longer input may not have. For each size of the decompressed
   // input at which a run has sent such records: the offset after them.
   std::map<uint64_t, uint64_t> final_record_ends;
+  // The batch_ends that were acknowledged, with the checksum of the records before each. These batches are skipped.
+  std::map<uint64_t, uint32_t> acknowledged_checksums;
+  // The batch_ends that no attempt has stored.
+  std::set<uint64_t> refused_ends;
+  // How many of the skipped lines were saved in files instead of being acknowledged.
+  uint64_t saved_line_count = 0;
 };
 
 struct ResumeKey {

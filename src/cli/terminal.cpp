@@ -1,6 +1,7 @@
 #include "cli/terminal.h"
 
 #include <absl/strings/ascii.h>
+#include <poll.h>
 #include <unistd.h>
 #include <iostream>
 
@@ -36,6 +37,22 @@ ControlCharacter match_control_character(std::string_view text) {
 
 size_t count_code_points(std::string_view text) {
   return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+// Unlike stdio, it waits for a pipe that the parent process has made non-blocking. Returns false, and sets errno.
+bool write_text(int descriptor, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t byte_count = write(descriptor, text.data(), text.size());
+    if (byte_count >= 0) {
+      text.remove_prefix(byte_count);
+    } else if (errno == EAGAIN) {
+      pollfd request{.fd = descriptor, .events = POLLOUT};
+      poll(&request, 1, /*timeout=*/-1);
+    } else if (errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -86,7 +103,7 @@ std::string format_table(const TextStyler& styler, const std::vector<TableRow>& 
 std::string format_count(uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }
 
 void write_output(std::string_view text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) return;
+  if (std::fflush(stdout) == 0 && write_text(STDOUT_FILENO, text)) return;
   // The event loop ignores SIGPIPE, so do what that signal would have done.
   if (errno == EPIPE) std::quick_exit(128 + SIGPIPE);
   throw_failure(ErrorCode::kInternal, "cannot write to standard output: {}", std::strerror(errno));
@@ -101,7 +118,7 @@ void print_diagnostic(std::string_view message) {
         fmt::format("{}{}\n", start == 0 ? "" : "  ", escape_control_characters(message.substr(start, end - start)));
     start = end + 1;
   }
-  std::fputs(text.c_str(), stderr);
+  write_text(STDERR_FILENO, text);
 }
 
 void require_confirmation(std::string_view question) {

@@ -111,13 +111,42 @@ std::optional<int64_t> parse_time_of_day(std::string_view text) {
   return ((int64_t{(hour * 3600) + (minute * 60) + second} - *offset) * kNanosecondsPerSecond) + fraction;
 }
 
+// Replaces the name of a zone with its offset. Names of several zones, such as IST, stay.
+std::string replace_zone_name(std::string_view text) {
+  struct Zone {
+    std::string_view name;
+    std::string_view offset;
+    bool is_only_in_mail = false;  // RFC 5322 defines it, but China, Cuba or the Philippines also use it.
+  };
+  static constexpr auto kZones = std::to_array<Zone>(
+      {{"UTC", "+0000"},       {"GMT", "+0000"},       {"UT", "+0000"},       {"WET", "+0000"},  {"WEST", "+0100"},
+       {"CET", "+0100"},       {"CEST", "+0200"},      {"EET", "+0200"},      {"EEST", "+0300"}, {"SAST", "+0200"},
+       {"MSK", "+0300"},       {"HKT", "+0800"},       {"AWST", "+0800"},     {"JST", "+0900"},  {"KST", "+0900"},
+       {"ACST", "+0930"},      {"ACDT", "+1030"},      {"AEST", "+1000"},     {"AEDT", "+1100"}, {"NZST", "+1200"},
+       {"NZDT", "+1300"},      {"HST", "-1000"},       {"AKST", "-0900"},     {"AKDT", "-0800"}, {"PDT", "-0700"},
+       {"MST", "-0700"},       {"MDT", "-0600"},       {"EST", "-0500"},      {"EDT", "-0400"},  {"BST", "+0100"},
+       {"PST", "-0800", true}, {"CST", "-0600", true}, {"CDT", "-0500", true}});
+  const bool is_mail_date = text[3] == ',';
+  for (size_t start = text.find(' ') + 1; start > 0; start = text.find(' ', start) + 1) {
+    const std::string_view word = text.substr(start, text.find(' ', start) - start);
+    const auto* zone = std::ranges::find(kZones, word, &Zone::name);
+    if (zone == kZones.end() || (zone->is_only_in_mail && !is_mail_date)) continue;
+    return std::string(text).replace(start, word.size(), zone->offset);
+  }
+  return std::string(text);
+}
+
 std::optional<int64_t> parse_other_date(std::string_view text) {
   static constexpr std::array kFormats = {
-      "%a, %d %b %E4Y %H:%M:%E*S GMT", "%a, %d %b %E4Y %H:%M:%E*S UTC", "%a, %d %b %E4Y %H:%M:%E*S %z",
-      "%d %b %E4Y %H:%M:%E*S %z",      "%d/%b/%E4Y:%H:%M:%E*S %z",      "%a %b %d %H:%M:%E*S %E4Y",
-      "%a %b %d %H:%M:%E*S UTC %E4Y",  "%a %b %d %H:%M:%E*S %z %E4Y",   "%E4Y%m%dT%H%M%E*S%z"};
+      "%a, %d %b %E4Y %H:%M:%E*S %z", "%d %b %E4Y %H:%M:%E*S %z", "%d/%b/%E4Y:%H:%M:%E*S %z", "%E4Y%m%dT%H%M%E*S%z",
+      // ctime, and date(1) in the English locales.
+      "%a %b %d %H:%M:%E*S %E4Y", "%a %b %d %H:%M:%E*S %z %E4Y", "%a %b %d %I:%M:%E*S %p %z %E4Y",
+      "%a %d %b %H:%M:%E*S %z %E4Y", "%a %d %b %E4Y %H:%M:%E*S %z", "%a %d %b %E4Y %I:%M:%E*S %p %z"};
   if (text.size() < 16 || text.size() > 48 || text.find('\0') != std::string_view::npos) return std::nullopt;
-  const std::string input(text);
+  // Mail may repeat the zone in a comment: "+0100 (CET)".
+  const size_t comment_offset = text[3] == ',' && text.ends_with(')') ? text.find(" (", 16) : text.size();
+  const std::string input = replace_zone_name(text.substr(0, comment_offset));
+  if (const std::optional<int64_t> nanoseconds = parse_rfc3339(input)) return nanoseconds;
   for (const char* format : kFormats) {
     absl::Time time;
     if (!absl::ParseTime(format, input, &time, nullptr)) continue;
@@ -243,8 +272,10 @@ bool is_date_without_separators(std::string_view text, int64_t now_ns) {
     return read_field(6) >= 1 && read_field(6) <= 31 && read_field(8) <= 24 && read_field(10) <= 60 &&
            read_field(12) <= 60 && is_plausible(parse_rfc3339(digits.substr(0, 6).insert(4, "-") + "-01"));
   };
-  const std::string digits(absl::StripAsciiWhitespace({text.data(), text.size()}));
-  if (!std::ranges::all_of(digits, is_digit) || is_plausible(parse_epoch_time(digits))) return false;
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  if (stripped.size() > 14 || !std::ranges::all_of(stripped, is_digit)) return false;
+  const std::string digits(stripped);
+  if (is_plausible(parse_epoch_time(digits))) return false;
   // YYYY, and a date whose year comes last.
   if ((digits.size() == 4 || digits.size() == 8) && is_plausible_date(digits.substr(digits.size() - 4) + "0101"))
     return true;

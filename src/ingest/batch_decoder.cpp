@@ -84,7 +84,7 @@ std::string encode_key_context(const InsertRequest& request, const DecodeContext
   // Pieces are deduplicated shard by shard. So two decodings of one body that give other rows must have other keys, or
   // a retry would lose each row that has moved to a group which stored a piece of the first attempt.
   if (context.cursor.has_read_non_finite_number()) text += "\xff";
-  if (context.has_repaired) text += request.follows_text ? "\xfc" : "\xfe";
+  if (context.has_repaired) text += "\xfe";
   if (context.has_json_as_text) text += "\xfd";
   if (context.has_nested_service) text += "\xfb";
   return text;

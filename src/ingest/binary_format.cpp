@@ -20,6 +20,8 @@ constexpr size_t kPrefixBytes = 32;
 constexpr size_t kMinTextLineBytes = 6;
 // Bounds the time for a body that quotes many headers.
 constexpr int kMaxProbeCount = 16;
+// More binary data than a line quotes.
+constexpr size_t kMinJoinedFileBytes = size_t{1} << 20;
 constexpr std::string_view kXzOrBzip2Pattern =
     R"(\xfd7zXZ\x00\x00[\x00\x01\x04\x0a]|BZh[1-9]1AY&SY(?s:.{4})[\x00-\x06])";
 
@@ -85,6 +87,10 @@ bool has_many_control_characters(std::string_view sample) {
   return 25 * control_count >= sample.size() && kinds.count() >= (is_mostly_invalid ? 3 : 8);
 }
 
+bool is_text_line(std::string_view line) {
+  return line.size() >= kMinTextLineBytes && is_valid_utf8(line) && std::ranges::none_of(line, is_binary_control);
+}
+
 // True if at least half of the lines are clean text, as in a log whose first line quotes some binary data.
 bool has_mostly_text_lines(std::string_view sample) {
   int text_line_surplus = 0;
@@ -92,23 +98,44 @@ bool has_mostly_text_lines(std::string_view sample) {
   for (const absl::string_view piece : absl::StrSplit(absl::string_view(sample.data(), sample.size()), '\n')) {
     const std::string_view line(piece.data(), piece.size());
     if (line.size() < kMinTextLineBytes) continue;
-    const bool is_text = is_valid_utf8(line) && std::ranges::none_of(line, is_binary_control);
+    const bool is_text = is_text_line(line);
     has_text_line |= is_text;
     text_line_surplus += is_text ? 1 : -1;
   }
   return has_text_line && text_line_surplus >= 0;
 }
 
-// A file that `cat` has joined to others is not both preceded by some of a line and followed by that line's end.
+// A file that `cat` has joined to others is not both preceded by some of a line and followed by more of that line.
 bool is_quoted_stream(std::string_view body, size_t offset, size_t frame_size) {
-  return offset > 0 && body[offset - 1] != '\n' && frame_size > 0 &&
-         body.substr(offset + frame_size, 1).find_first_of("\r\n\"'") == 0;
+  return offset > 0 && body[offset - 1] != '\n' && frame_size > 0 && continues_line(body.substr(offset + frame_size));
 }
 
-std::optional<size_t> find_match(std::string_view text, const RE2& pattern) {
+// Returns the offset of the first header from `start` on, or text.size().
+size_t find_header(std::string_view text, size_t start, const RE2& pattern) {
   re2::StringPiece match;
-  if (!pattern.Match({text.data(), text.size()}, 0, text.size(), RE2::UNANCHORED, &match, 1)) return std::nullopt;
-  return match.data() - text.data();
+  const bool has_match = pattern.Match({text.data(), text.size()}, start, text.size(), RE2::UNANCHORED, &match, 1);
+  return has_match ? match.data() - text.data() : text.size();
+}
+
+// Of gzip, zstd, lz4, zip, xz and bzip2.
+const RE2& get_header_pattern() {
+  static const RE2 kPattern(
+      fmt::format(R"(\x1f\x8b\x08[\x00-\x1f]|\x28\xb5\x2f\xfd|\x04\x22\x4d\x18[\x40-\x7f]|PK\x03\x04(?s:.)\x00|{})",
+                  kXzOrBzip2Pattern),
+      RE2::Latin1);
+  return kPattern;
+}
+
+std::optional<size_t> find_joined_header(std::string_view text, bool is_complete, const RE2& pattern) {
+  size_t offset = find_header(text, 0, pattern);
+  for (int count = 0; offset < text.size() && count < kMaxProbeCount; ++count) {
+    const bool starts_line = offset == 0 || text[offset - 1] == '\n';
+    const bool is_long = text.size() - offset >= kMinJoinedFileBytes && (starts_line || !ends_with_text_line(text));
+    const bool may_be_file = is_long || (is_complete && (starts_line || !text.ends_with('\n')));
+    if (may_be_file && !has_mostly_text_lines(text.substr(offset, kBinarySampleBytes))) return offset;
+    offset = find_header(text, offset + 1, pattern);
+  }
+  return std::nullopt;
 }
 
 [[noreturn]] void throw_embedded_stream(std::string_view body, size_t offset) {
@@ -127,7 +154,7 @@ std::string_view find_binary_format(std::string_view bytes) {
   if (is_utf16(sample) && !has_mostly_text_lines(sample)) return "UTF-16";
   if (const std::string_view format = find_serialization_format(bytes); !format.empty()) return format;
   // A compressed file may follow a short text.
-  const size_t text_size = std::min(find_stream_header(sample), find_compressed_data(sample).value_or(sample.size()));
+  const size_t text_size = std::min(find_stream_header(sample), find_header(sample, 0, get_header_pattern()));
   return has_many_control_characters(sample.substr(0, text_size)) && !has_mostly_text_lines(sample) ? "binary" : "";
 }
 
@@ -137,13 +164,19 @@ void refuse_binary_body(std::string_view body) {
   }
 }
 
-std::optional<size_t> find_compressed_data(std::string_view text) {
-  static const RE2 kHeader(fmt::format(R"((?m)^(?:\x1f\x8b\x08[\x00-\x1f]|\x28\xb5\x2f\xfd)|{})", kXzOrBzip2Pattern),
-                           RE2::Latin1);
-  return is_valid_utf8(text) ? std::nullopt : find_match(text, kHeader);
+bool continues_line(std::string_view bytes) { return bytes.substr(0, 1).find_first_of("\r\n\t \"'`,;)]}>|") == 0; }
+
+bool ends_with_text_line(std::string_view bytes) {
+  if (!bytes.ends_with('\n')) return false;
+  bytes.remove_suffix(1);
+  return is_text_line(bytes.substr(bytes.rfind('\n') + 1));
 }
 
-void refuse_embedded_stream(std::string_view body, bool is_whole_input) {
+std::optional<size_t> find_joined_file(std::string_view text, bool is_complete) {
+  return is_valid_utf8(text) ? std::nullopt : find_joined_header(text, is_complete, get_header_pattern());
+}
+
+void refuse_embedded_stream(std::string_view body) {
   size_t offset = find_stream_header(body);
   for (int probe_count = 0; offset < body.size() && probe_count < kMaxProbeCount; ++probe_count) {
     size_t frame_size = 0;
@@ -154,8 +187,9 @@ void refuse_embedded_stream(std::string_view body, bool is_whole_input) {
     offset += 1 + find_stream_header(body.substr(offset + 1));
   }
   static const RE2 kHeader(std::string(kXzOrBzip2Pattern), RE2::Latin1);
-  if (const auto header = is_whole_input ? find_match(body, kHeader) : std::nullopt)
+  if (const auto header = find_joined_header(body, /*is_complete=*/true, kHeader)) {
     throw_embedded_stream(body, *header);
+  }
 }
 
 }  // namespace wintrail

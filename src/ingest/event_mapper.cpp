@@ -79,6 +79,15 @@ std::string_view find_container_service(std::string_view container_name, const F
   return service;
 }
 
+// Without --all, journalctl writes null for a value of 4,096 bytes or more.
+void warn_about_omitted_message(const FieldList& event, uint64_t line_number, RowSink& sink) {
+  const size_t index = event.find_field("MESSAGE");
+  if (index == event.fields.size() || event.fields[index].type != FieldType::kJson ||
+      event.fields[index].value != "null")
+    return;
+  sink.add_warning(line_number, [] { return "MESSAGE is null: run journalctl with --all, or it omits long messages"; });
+}
+
 }  // namespace
 
 std::string_view find_level_name(std::string_view level_text, std::span<const Field> fields) {
@@ -124,7 +133,7 @@ void EventMapper::add_event(FieldList& event, uint64_t line_number, std::string_
 bool EventMapper::add_canonical_event(FieldList& event) {
   const auto& [timestamp, service, level, message] = event.core_values;
   if (level.data() == nullptr || message.empty() || !is_valid_service(service) || is_level_number(level)) return false;
-  const std::optional<int64_t> timestamp_ns = timestamp_parser_.parse_text(timestamp);
+  const std::optional<int64_t> timestamp_ns = parse_timestamp_text(timestamp);
   Row row{.service = service, .level = normalize_level(level), .message = message};
   if (!timestamp_ns || row.level.empty()) return false;
   written_keys_.paths = kCoreNames;
@@ -147,6 +156,7 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
   Row row;
   row.level = take_level(event);
   row.message = take_message(event);
+  if (row.message.empty()) warn_about_omitted_message(event, line_number, sink_);
   const bool detects_level = detects_wrapped_levels_ && row.level.empty() && candidates_[kLevelRole].field == nullptr &&
                              is_collected_line(event);
   if (detects_level) row.level = normalize_level(detect_line_level(row.message));
@@ -249,7 +259,7 @@ void EventMapper::select_custom_candidates(FieldList& event) {
 }
 
 std::optional<int64_t> EventMapper::parse_field_timestamp(const Field& field, const FieldAlias& alias) {
-  const std::optional<int64_t> timestamp_ns = timestamp_parser_.parse_text(field.value);
+  const std::optional<int64_t> timestamp_ns = parse_timestamp_text(field.value);
   if (!timestamp_ns || !is_ambiguous_time_name(alias)) return timestamp_ns;
   if (*timestamp_ns < kMinPlausibleTimeNs || (field.value.size() == kDateLength && parse_rfc3339(field.value))) {
     return std::nullopt;

@@ -37,7 +37,14 @@ class EventMapper {
   // Null until the cluster has kEventMarkerFormatVersion.
   MarkerWriter* find_marker_writer() { return marker_writer_ ? &*marker_writer_ : nullptr; }
   std::string_view get_default_service() const { return default_service_; }
-  std::optional<int64_t> parse_timestamp_text(std::string_view text) { return timestamp_parser_.parse_text(text); }
+  std::optional<int64_t> parse_timestamp_text(std::string_view text) {
+    const std::optional<int64_t> timestamp_ns = timestamp_parser_.parse_text(text);
+    // As a Unix time, 202701101000 is in 1976, and 2027011010 in 2034.
+    const int64_t now_ns = sink_.get_arrival_time_ns();
+    const bool is_usual =
+        !timestamp_ns || (*timestamp_ns >= int64_t{1'000'000'000'000'000'000} && *timestamp_ns <= now_ns);
+    return is_usual || !is_date_without_separators(text, now_ns) ? timestamp_ns : std::nullopt;
+  }
   std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias);
 
  private:

@@ -125,8 +125,10 @@ void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
       [&](std::string_view key) { read_value(cursor, arena.join_padded(parent, key)); });
 }
 
+std::string FieldList::describe_field_limit() { return fmt::format("more than {} fields", kMaxFieldCount); }
+
 void FieldList::throw_too_many_fields() {
-  throw_failure(ErrorCode::kTooLarge, "a line has more than {} fields", kMaxFieldCount);
+  throw_failure(ErrorCode::kTooLarge, "a line has {}", describe_field_limit());
 }
 
 size_t FieldList::find_field(std::string_view path) const {

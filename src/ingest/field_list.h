@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "common/result.h"
 #include "ingest/json_cursor.h"
 #include "ingest/string_stop_index.h"
 #include "part/event_marker.h"
@@ -42,6 +43,8 @@ struct FieldList {
   static constexpr size_t kMaxParentPathBytes = 256;
   // A field takes up to 60 times the memory of its JSON text.
   static constexpr size_t kMaxFieldCount = 250'000;
+  // Room for the fields that a decoder adds to an event.
+  static constexpr size_t kMaxAddedFieldCount = 16;
 
   void clear_fields() {
     fields.clear();
@@ -50,7 +53,8 @@ struct FieldList {
   [[gnu::always_inline]] void add_field(std::string_view path, std::string_view value,
                                         FieldType type = FieldType::kString) {
     // Counting bytes saves a division.
-    if (std::span(fields).size_bytes() >= kMaxFieldCount * sizeof(Field)) throw_too_many_fields();
+    if (std::span(fields).size_bytes() >= (kMaxFieldCount + kMaxAddedFieldCount) * sizeof(Field))
+      throw_too_many_fields();
     // Arguments of emplace_back would be stored in words and reloaded in vectors, which stalls store forwarding.
     Field& field = fields.emplace_back();
     field.path = path;
@@ -68,6 +72,16 @@ struct FieldList {
   bool scan_event(std::string_view line);
   // Reads any value and adds it, or its leaves, at `path`.
   void read_value(JsonCursor& cursor, std::string_view path);
+
+  // Calls read_fields(). Returns false, with this list in any state, if that exceeds kMaxFieldCount.
+  template <class Reader>
+  bool read_within_limit(Reader read_fields) try {
+    read_fields();
+    return fields.size() <= kMaxFieldCount;
+  } catch (const Failure&) {
+    return false;
+  }
+  static std::string describe_field_limit();
 
   // Returns the index of the first field at `path`, or fields.size().
   size_t find_field(std::string_view path) const;

@@ -58,8 +58,6 @@ struct InsertRequest {
   // False if the client has split any array, and has checked the format of its input. A body that starts like an array
   // or a binary format is then a part of some text.
   bool may_be_array = true;
-  // A client of release 0.3.0 has cut the body from its input after a line of text. See RecordFramer.
-  bool follows_text = false;
   // With kLines: each line is a record, as with kText, and the body has the key that it has with kText.
   bool is_framed_by_lines = false;
   std::optional<std::string> idempotency_key;

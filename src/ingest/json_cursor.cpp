@@ -74,6 +74,7 @@ bool JsonCursor::index_text(std::string_view text) {
   end_token_ = token_ + (is_indexed ? parser->n_structural_indexes : 0);
   text_ = next_backslash_ = text.data();
   depth_ = 0;
+  has_lone_surrogate_ = false;
   max_depth_ = kMaxDepth;
   error_ = JsonError::kNone;
   if (!is_indexed) set_error();
@@ -150,7 +151,10 @@ std::string_view JsonCursor::read_unusual_string(TextArena& arena) {
   char* output = arena.reserve_bytes(content.size() + kBodyPadding);
   const char* end = unescape_json_string(content.begin(), output).output_end;
   if (end == nullptr) end = index_->unescape_content(content.begin(), output);
-  if (end == nullptr) end = index_->unescape_content(replace_lone_surrogates(content).data(), output);
+  if (end == nullptr) {
+    end = index_->unescape_content(replace_lone_surrogates(content).data(), output);
+    has_lone_surrogate_ = true;
+  }
   if (end != nullptr) return arena.commit_bytes(end - output);
   --token_;
   set_error();

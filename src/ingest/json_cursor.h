@@ -64,6 +64,14 @@ class JsonCursor {
     next_backslash_ = text_;
   }
 
+  // Also leaves the containers within which an exception was thrown, until `depth` of them are open.
+  void restore_checkpoint(Checkpoint checkpoint, int depth) {
+    restore_checkpoint(checkpoint);
+    depth_ = depth;
+  }
+  // True if a string has had a lone surrogate since the last call, or since index_text.
+  bool take_lone_surrogate_flag() { return std::exchange(has_lone_surrogate_, false); }
+
   JsonError get_error() const { return error_; }
   std::string describe_error() const;
   void set_error(JsonError error = JsonError::kSyntax);
@@ -231,6 +239,7 @@ class JsonCursor {
   JsonError error_ = JsonError::kNone;
   bool accepts_non_finite_numbers_ = false;
   bool has_read_non_finite_number_ = false;
+  bool has_lone_surrogate_ = false;
   size_t error_offset_ = 0;
   std::string json_text_;
 };

@@ -115,15 +115,29 @@ constexpr std::array<bool, 256> make_byte_set(std::string_view bytes) {
   return set;
 }
 
-// Returns the level that the word at `offset` names. After a colon, it is part of a compound such as "cache:error".
+bool ends_with_color_code(std::string_view text) {
+  if (!text.ends_with('m')) return false;
+  text.remove_suffix(1);
+  return text.substr(0, text.find_last_not_of("0123456789;") + 1).ends_with("\x1b[");
+}
+
+// Returns the level that the word at `offset` names. Beside other punctuation, only a word in upper case is a level, as
+// in "production.ERROR:". In lower case, it is a part of a name such as "cache:error" or "/var/log/error.log".
 [[gnu::noinline]] std::string_view match_level_word(std::string_view line, size_t offset) {
-  static constexpr auto kLeftBoundaries = make_byte_set(" \t\n[({\"=");
-  static constexpr auto kRightBoundaries = make_byte_set(" \t\n[](){}:,!\"=");
-  if (offset > 0 && !kLeftBoundaries[static_cast<uint8_t>(line[offset - 1])]) return {};
+  static constexpr auto kLeftBoundaries = make_byte_set(" \t\n[({<|\"=");
+  static constexpr auto kRightBoundaries = make_byte_set(" \t\n\r\x1b[](){}>|:,!\"=");
+  static constexpr auto kUpperCaseBoundaries = make_byte_set("./:;,])*'");
+  const uint8_t left = offset > 0 ? line[offset - 1] : ' ';
+  const bool has_left_boundary = kLeftBoundaries[left] || ends_with_color_code(line.substr(0, offset));
+  if (!has_left_boundary && !kUpperCaseBoundaries[left]) return {};
   const std::string_view text = line.substr(offset, kMaxWordLength + 1);
-  const size_t length = std::ranges::find_if_not(text, absl::ascii_isalpha) - text.begin();
-  if (length < text.size() && !kRightBoundaries[static_cast<uint8_t>(text[length])]) return {};
-  const Spelling* spelling = kSpellingTable.find_entry(text.substr(0, length));
+  const std::string_view word(text.begin(), std::ranges::find_if_not(text, absl::ascii_isalpha));
+  const uint8_t right = word.size() < text.size() ? text[word.size()] : ' ';
+  if (!kRightBoundaries[right] && !kUpperCaseBoundaries[right]) return {};
+  if ((!has_left_boundary || !kRightBoundaries[right]) && !std::ranges::all_of(word, absl::ascii_isupper)) return {};
+  // Of java.util.logging. In lower case, it is an ordinary adjective.
+  if (word == "SEVERE") return "error";
+  const Spelling* spelling = kSpellingTable.find_entry(word);
   return spelling != nullptr && spelling->is_word ? spelling->level : std::string_view();
 }
 
@@ -148,7 +162,7 @@ WINTRAIL_KERNEL LineScan scan_line(std::string_view line) {
     };
     scan.may_have_level_key |= (match_letters("eve") | match_letters("lvl")) != 0;
     uint64_t words = match_letters("tra") | match_letters("deb") | match_letters("inf") | match_letters("war") |
-                     match_letters("err") | match_letters("cri") | match_letters("fat");
+                     match_letters("err") | match_letters("cri") | match_letters("fat") | match_letters("sev");
     for (; words != 0 && scan.first_word_level.empty(); words &= words - 1) {
       scan.first_word_level = match_level_word(line, offset + std::countr_zero(words));
     }

@@ -1,4 +1,4 @@
-// Finds the level of a line that has no level field, with the results that Loki gives as `detected_level`. Loki's
+// Finds the level of a line that has no level field, like Loki's `detected_level` but in more layouts. Loki's
 // levels are those of kLevelNames and "critical". Each function returns an empty string if it finds none.
 #pragma once
 

@@ -28,16 +28,32 @@ bool index_event_array(std::string_view body, DecodeContext& context) {
   if (cursor.get_error() != JsonError::kNone || !cursor.is_at_end()) return false;
 
   cursor.restore_checkpoint(checkpoint);
+  cursor.take_lone_surrogate_flag();
   return true;
 }
 
-void decode_event_array(EventMapper& mapper, JsonCursor& cursor, FieldList& event) {
+void decode_event_array(EventMapper& mapper, JsonCursor& cursor, FieldList& event, RowSink& sink) {
   uint64_t event_number = 0;
   cursor.visit_elements([&] {
     event.clear_fields();
-    event.read_event(cursor);
-    mapper.add_event(event, ++event_number);
+    ++event_number;
+    const JsonCursor::Checkpoint checkpoint = cursor.get_checkpoint();
+    if (event.read_within_limit([&] { event.read_event(cursor); })) {
+      warn_about_lone_surrogate(cursor, event_number, sink);
+      return mapper.add_event(event, event_number);
+    }
+    cursor.restore_checkpoint(checkpoint, /*depth=*/1);
+    mapper.add_text(cursor.read_unparsed_container());
+    sink.add_warning(event_number,
+                     [] { return FieldList::describe_field_limit() + ": the line is stored as a message"; });
   });
+}
+
+// A file that was truncated under its writer starts with a hole. The rest of the line stays text, because as an event
+// it would select another shard than in an earlier attempt at a node of release 0.4.0.
+std::string_view remove_hole(std::string_view line) {
+  const size_t hole_size = line.find_first_not_of('\0');
+  return hole_size == std::string_view::npos ? line.substr(0, 1) : line.substr(hole_size);
 }
 
 }  // namespace
@@ -50,13 +66,12 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
   const bool detects_json = request.format == BodyFormat::kLines && !request.is_framed_by_lines;
   EventMapper mapper(request, context.sink);
   if (index_event_array(body, context)) {
-    if (detects_json) return decode_event_array(mapper, context.cursor, context.row_fields);
+    if (detects_json) return decode_event_array(mapper, context.cursor, context.row_fields, context.sink);
     context.has_json_as_text = true;
   }
   // Only a number that becomes a field may change the key.
   if (!detects_json) context.cursor.reset_non_finite_numbers(/*are_accepted=*/true);
   RecordFramer framer(detects_json ? InputFormat::kAuto : InputFormat::kText);
-  if (request.follows_text) framer.mark_preceding_text();
   // An array with an irregular element is read as NDJSON, so that the other elements are not affected.
   LineReader reader(request.may_be_array ? framer.split_body(body) : body, context.cursor, &context.sink);
   JsonLineEncoder encoder(reader, mapper, context.sink, context.line_buffers);
@@ -69,13 +84,13 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
       mapper.add_event(event, reader.get_line_number());
       continue;
     }
-    mapper.add_text(reader.get_line());
+    mapper.add_text(remove_hole(reader.get_line()));
     if (request.format == BodyFormat::kLines) reader.warn_about_text_line();
     context.has_json_as_text |= !detects_json && framer.starts_indented_object(reader, event);
   }
   context.has_repaired = framer.has_repaired();
   // Every compressed format has bytes that are invalid in UTF-8, so valid text needs no search.
-  if (reader.has_read_invalid_utf8()) refuse_embedded_stream(body, /*is_whole_input=*/request.may_be_array);
+  if (request.may_be_array && reader.has_read_invalid_utf8()) refuse_embedded_stream(body);
 }
 
 }  // namespace wintrail

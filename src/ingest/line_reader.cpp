@@ -27,6 +27,11 @@ std::string_view strip_leading_whitespace(std::string_view text) {
 
 }  // namespace
 
+void warn_about_lone_surrogate(JsonCursor& cursor, uint64_t line_number, RowSink& sink) {
+  if (!cursor.take_lone_surrogate_flag()) return;
+  sink.add_warning(line_number, [] { return "invalid UTF-16 escape: each lone surrogate is stored as U+FFFD"; });
+}
+
 LineReader::LineReader(std::string_view body, JsonCursor& cursor, RowSink* sink)
     : cursor_(cursor),
       sink_(sink),
@@ -77,27 +82,24 @@ void LineReader::warn_about_invalid_utf8() {
 bool LineReader::read_object(FieldList& event) {
   if (content_[0] != '{') return false;
   event.clear_fields();
-  return event.scan_event(content_) || read_indexed_object(event, content_);
+  bool is_scanned = false;
+  has_too_many_fields_ = !event.read_within_limit([&] { is_scanned = event.scan_event(content_); });
+  return !has_too_many_fields_ && (is_scanned || read_indexed_object(event, content_));
 }
 
 bool LineReader::read_indexed_object(FieldList& event, std::string_view text) {
   event.clear_fields();
   if (!cursor_.index_text(text)) return false;
-  event.read_event(cursor_);
-  return cursor_.get_error() == JsonError::kNone && cursor_.is_at_end();
+  has_too_many_fields_ = !event.read_within_limit([&] { event.read_event(cursor_); });
+  if (has_too_many_fields_ || cursor_.get_error() != JsonError::kNone || !cursor_.is_at_end()) return false;
+  if (sink_ != nullptr) warn_about_lone_surrogate(cursor_, line_number_, *sink_);
+  return true;
 }
 
 bool LineReader::read_object_text(FieldList& event, std::string_view text) {
   if (is_valid_utf8(text)) return read_indexed_object(event, text);
   repaired_object_ = repair_utf8(text, kBodyPadding);
   return read_indexed_object(event, repaired_object_);
-}
-
-bool LineReader::is_object_text(std::string_view text) const {
-  JsonCursor cursor;
-  cursor.reset_non_finite_numbers(/*are_accepted=*/true);
-  FieldList event;
-  return LineReader({end_, end_}, cursor, /*sink=*/nullptr).read_object_text(event, text);
 }
 
 void LineReader::extend_line(std::string_view object, const char* next) {
@@ -109,7 +111,10 @@ void LineReader::extend_line(std::string_view object, const char* next) {
 
 void LineReader::warn_about_text_line() const {
   sink_->add_warning(line_number_, [this] {
-    return (content_[0] == '{' ? cursor_.describe_error() : "not a JSON object") + ": the line is stored as a message";
+    const std::string cause = content_[0] != '{'     ? "not a JSON object"
+                              : has_too_many_fields_ ? FieldList::describe_field_limit()
+                                                     : cursor_.describe_error();
+    return cause + ": the line is stored as a message";
   });
 }
 

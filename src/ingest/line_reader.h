@@ -6,6 +6,9 @@
 
 namespace wintrail {
 
+// Call this after `cursor` has read the record `line_number`.
+void warn_about_lone_surrogate(JsonCursor& cursor, uint64_t line_number, RowSink& sink);
+
 class LineReader {
  public:
   // `body` must be followed by a NUL and padding. Repaired lines are reported to `sink`, unless it is null.
@@ -36,12 +39,11 @@ class LineReader {
     return true;
   }
 
-  // Replaces `event` with the current line. Returns false, with `event` in any state, if it is not one JSON object.
+  // Replaces `event` with the current line. Returns false, with `event` in any state, if it is not one JSON object
+  // of at most FieldList::kMaxFieldCount fields.
   bool read_object(FieldList& event);
   // The same for `text` of the body, which may span lines and have invalid UTF-8.
   bool read_object_text(FieldList& event, std::string_view text);
-  // Like read_object_text, but leaves no trace in the cursor.
-  bool is_object_text(std::string_view text) const;
   // Makes `object`, which starts in the current line, a part of it. The next line starts at `next`.
   void extend_line(std::string_view object, const char* next);
   // Reports why the last read_object failed.
@@ -68,6 +70,7 @@ class LineReader {
   std::string repaired_line_;
   std::string repaired_object_;
   bool has_read_invalid_utf8_ = false;
+  bool has_too_many_fields_ = false;
 };
 
 }  // namespace wintrail

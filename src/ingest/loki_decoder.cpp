@@ -247,9 +247,20 @@ void read_json_stream(StreamWriter& writer, DecodeContext& context) {
   JsonCursor& cursor = context.cursor;
   FieldList& labels = context.shared_fields;
   labels.clear_fields();
+  const JsonCursor::Checkpoint start = cursor.get_checkpoint();
+  bool has_labels = false;
+  const auto read_labels = [&] {
+    has_labels = true;
+    read_json_labels(writer, context);
+  };
   cursor.visit_header_and_list(
-      "stream", "values", labels.arena, [&] { read_json_labels(writer, context); }, [&] { writer.start_stream(); },
+      "stream", "values", labels.arena, read_labels, [&] { writer.start_stream(); },
       [&] { read_json_entry(writer, context); });
+  if (has_labels) return;
+  cursor.restore_checkpoint(start);
+  cursor.visit_member("labels", labels.arena, [] {
+    throw_failure(ErrorCode::kBadRequest, R"(a stream has the member "labels"; put its labels in the object "stream")");
+  });
 }
 
 }  // namespace

@@ -1,10 +1,13 @@
 // ExportLogsServiceRequest in OTLP's JSON mapping: lowerCamelCase keys, hexadecimal ids, and 64-bit integers as
-// strings or numbers. Unknown keys are ignored, and null means the default.
+// strings or numbers. Unknown keys are ignored, and null means the default. Within a record or a value, a key may
+// also have its protobuf name, such as string_value, or another letter case.
 #include <absl/strings/ascii.h>
 
 #include <charconv>
 #include <cmath>
+#include <ranges>
 
+#include "common/utf8.h"
 #include "ingest/level.h"
 #include "ingest/otlp_writer.h"
 
@@ -22,6 +25,22 @@ uint64_t parse_severity_name(std::string_view name) {
   return level == kLevelNames.end() ? 0 : (4 * (level - kLevelNames.begin())) + (has_digit ? name.back() - '0' : 1);
 }
 
+constexpr auto kRecordKeys =
+    std::to_array<std::string_view>({"timeUnixNano", "observedTimeUnixNano", "severityNumber", "severityText", "body",
+                                     "attributes", "traceId", "spanId", "flags", "eventName"});
+constexpr auto kPairKeys = std::to_array<std::string_view>({"key", "value"});
+constexpr auto kValueKeys = std::to_array<std::string_view>(
+    {"stringValue", "bytesValue", "intValue", "doubleValue", "boolValue", "arrayValue", "kvlistValue"});
+
+// Returns the element of `names` that differs from `key` only in letter case and underscores, or an empty string.
+std::string_view find_canonical_key(std::string_view key, std::span<const std::string_view> names) {
+  const auto name = std::ranges::find_if(names, [key](std::string_view candidate) {
+    return std::ranges::equal(key | std::views::filter([](char byte) { return byte != '_'; }), candidate, {},
+                              absl::ascii_tolower, absl::ascii_tolower);
+  });
+  return name != names.end() ? *name : std::string_view();
+}
+
 class JsonDecoder {
  public:
   JsonDecoder(const DecodeParameters& parameters, DecodeContext& context)
@@ -34,7 +53,7 @@ class JsonDecoder {
   void read_resource_logs() {
     shared_.clear_fields();
     const auto read_resource = [&] {
-      cursor_.visit_member("attributes", shared_.arena, [&] { read_attributes(shared_); });
+      cursor_.visit_member("attributes", shared_.arena, [&] { read_attributes(shared_, /*is_resource=*/true); });
     };
     cursor_.visit_header_and_list(
         "resource", "scopeLogs", shared_.arena, read_resource, [&] { writer_.start_resource(); },
@@ -92,6 +111,8 @@ class JsonDecoder {
       record.flags = read_unsigned(key);
     } else if (key == "eventName") {
       record.event_name = cursor_.read_as_text(arena);
+    } else if (const std::string_view name = find_canonical_key(key, kRecordKeys); !name.empty()) {
+      read_record_member(name, record);
     } else {
       cursor_.skip_value(arena);
     }
@@ -126,11 +147,20 @@ class JsonDecoder {
     return attributes_.arena.store_text(absl::AsciiStrToLower({id.data(), id.size()}));
   }
 
-  void read_attributes(FieldList& list) {
+  void read_attributes(FieldList& list, bool is_resource = false) {
     cursor_.visit_elements([&] {
+      irregular_key_ = {};
       const auto [key, value] =
           is_at_compact_string_attribute() ? read_compact_string_attribute(list.arena) : read_key_value(list.arena);
-      if (cursor_.get_error() == JsonError::kNone) writer_.add_attribute(list, key, value);
+      if (cursor_.get_error() != JsonError::kNone) return;
+      // The service selects the shard that recognises a retry, and a node of release 0.4.0 ignores such a key.
+      if (is_resource && key == "service.name" && !irregular_key_.empty()) {
+        throw_failure(ErrorCode::kBadRequest,
+                      R"(the resource attribute service.name has the member "{}"; write it as )"
+                      R"({{"key":"service.name","value":{{"stringValue":"NAME"}}}})",
+                      repair_utf8(irregular_key_.substr(0, 64)));
+      }
+      writer_.add_attribute(list, key, value);
     });
   }
 
@@ -153,6 +183,10 @@ class JsonDecoder {
     std::pair<std::string_view, AnyValue> pair("", {});
     cursor_.visit_members(arena, [&](std::string_view key) {
       if (cursor_.consume_null()) return;
+      if (key != "key" && key != "value") {
+        const std::string_view name = find_canonical_key(key, kPairKeys);
+        if (!name.empty()) irregular_key_ = std::exchange(key, name);
+      }
       if (key == "key") {
         pair.first = cursor_.read_string(arena);
       } else if (key == "value") {
@@ -165,21 +199,29 @@ class JsonDecoder {
   }
 
   AnyValue read_any_value(TextArena& arena) {
-    AnyValue value;
+    std::optional<AnyValue> value;
     cursor_.visit_members(arena, [&](std::string_view key) {
-      if (cursor_.consume_null()) return;
-      if (key == "stringValue" || key == "bytesValue") {
-        value = {cursor_.read_as_text(arena), FieldType::kString};
-      } else if (key == "intValue" || key == "doubleValue" || key == "boolValue") {
-        const std::string_view text = cursor_.read_as_text(arena);
-        value = {text, is_json_literal(text) ? FieldType::kJson : FieldType::kString};
-      } else if (key == "arrayValue" || key == "kvlistValue") {
-        value = read_container(key == "kvlistValue", arena);
-      } else {
-        cursor_.skip_value(arena);
-      }
+      if (!cursor_.consume_null()) read_value_member(key, value, arena);
     });
-    return value;
+    return value.value_or(AnyValue{});
+  }
+
+  void read_value_member(std::string_view key, std::optional<AnyValue>& value, TextArena& arena) {
+    if (key == "stringValue" || key == "bytesValue") {
+      value = {cursor_.read_as_text(arena), FieldType::kString};
+    } else if (key == "intValue" || key == "doubleValue" || key == "boolValue") {
+      const std::string_view text = cursor_.read_as_text(arena);
+      value = {text, is_json_literal(text) ? FieldType::kJson : FieldType::kString};
+    } else if (key == "arrayValue" || key == "kvlistValue") {
+      value = read_container(key == "kvlistValue", arena);
+    } else if (value) {
+      cursor_.skip_value(arena);
+    } else {
+      // The content of an unknown kind of value is kept as text, because it may be the record's body.
+      irregular_key_ = key;
+      const std::string_view name = find_canonical_key(key, kValueKeys);
+      read_value_member(name.empty() ? "stringValue" : name, value, arena);
+    }
   }
 
   AnyValue read_container(bool is_map, TextArena& arena) {
@@ -199,6 +241,8 @@ class JsonDecoder {
   JsonCursor& cursor_;
   FieldList& shared_;
   FieldList& attributes_;
+  // A member of the current attribute whose name is not that of OTLP's JSON mapping.
+  std::string_view irregular_key_;
 };
 
 }  // namespace

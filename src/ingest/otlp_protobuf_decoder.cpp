@@ -78,7 +78,14 @@ class ProtobufDecoder {
     shared_.clear_fields();
     visit_bytes_fields(find_bytes_field(message, 1), 1, [&](std::string_view pair) { read_attribute(pair, shared_); });
     writer_.start_resource();
-    visit_bytes_fields(message, 2, [&](std::string_view scope_logs) { read_scope_logs(scope_logs); });
+    bool has_scope_logs = false;
+    visit_bytes_fields(message, 2, [&](std::string_view scope_logs) {
+      has_scope_logs = true;
+      read_scope_logs(scope_logs);
+    });
+    if (has_scope_logs) return;
+    // The deprecated instrumentation_library_logs has the same layout. An exporter that sets both repeats its records.
+    visit_bytes_fields(message, 1000, [&](std::string_view scope_logs) { read_scope_logs(scope_logs); });
   }
 
  private:

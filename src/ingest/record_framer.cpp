@@ -2,8 +2,6 @@
 
 #include <re2/re2.h>
 
-#include <cstring>
-
 #include "common/utf8.h"
 #include "http/http.h"
 #include "ingest/multiline_object.h"
@@ -32,13 +30,6 @@ void append_object_line(std::string_view object, const char* next, std::string& 
   std::ranges::replace_copy_if(
       object, std::back_inserter(lines), [](char byte) { return byte == '\n' || byte == '\r'; }, ' ');
   lines.append(std::count(object.begin(), next, '\n'), '\n');
-}
-
-// `object` starts `suffix`, which ends the lines that `body` was split into. Later arrays make it differ from `body`.
-uint64_t find_line_number(std::string_view body, std::string_view suffix, std::string_view object) {
-  const void* start = body.ends_with(suffix) ? body.end() - suffix.size()
-                                             : memmem(body.data(), body.size(), object.data(), object.size());
-  return 1 + std::count(body.begin(), start != nullptr ? static_cast<const char*>(start) : body.end(), '\n');
 }
 
 }  // namespace
@@ -138,7 +129,7 @@ std::string_view RecordFramer::split_body(std::string_view body) {
   held_lines_ = body;
   array_splitter_.rewrite_suffix(held_lines_, 0, /*is_at_end=*/true);
   if (!array_splitter_.has_split_array()) return body;
-  split_body_ = body;
+  has_repaired_ = true;
   held_lines_.reserve(held_lines_.size() + kBodyPadding);
   return held_lines_;
 }
@@ -196,14 +187,6 @@ RecordFramer::ObjectMatch RecordFramer::match_irregular_object(LineReader& reade
   if (extent.state == ObjectExtent::State::kUnfinished && !is_at_end) return {Match::kUndecided};
   irregular_search_end_ = get_offset(reader, text.data() + extent.size);
   if (extent.state != ObjectExtent::State::kComplete) return {};
-  if (!split_body_.empty()) {
-    // Release 0.3.0 stores such an object as text. As an event, its retry across an upgrade would be stored twice.
-    if (!reader.is_object_text(extent.object)) return {};
-    throw_failure(ErrorCode::kBadRequest,
-                  "line {} starts a joined or irregularly indented object after a JSON array; send the array in a "
-                  "request of its own",
-                  find_line_number(split_body_, text, extent.object));
-  }
   if (!reader.read_object_text(event, extent.object)) return {};
   has_repaired_ = true;
   return {Match::kObject, extent.object, text.data() + extent.size};

@@ -49,8 +49,6 @@ class RecordFramer {
 
   // Returns the padded lines to read, with one for each element if `body` is an array. Throws Failure(kBadRequest).
   std::string_view split_body(std::string_view body);
-  // The body continues an input after a line of text.
-  void mark_preceding_text() { text_end_ = 0; }
   // Moves `reader` to the next record, and fills `event` if it is one. The caller may skip events between calls.
   RecordType read_record(LineReader& reader, FieldList& event, bool is_at_end = true) {
     const uint64_t start_offset = get_offset(reader, reader.get_next_line_address());
@@ -64,7 +62,7 @@ class RecordFramer {
     return reader.get_line() == "{" && match_indented_object(reader, event, /*is_at_end=*/true).match == Match::kObject;
   }
   // True once an array has been split, or an object has had an irregular layout or invalid UTF-8.
-  bool has_repaired() const { return has_repaired_ || !split_body_.empty(); }
+  bool has_repaired() const { return has_repaired_; }
 
  private:
   enum class Match : uint8_t { kObject, kNoObject, kUndecided };
@@ -106,7 +104,6 @@ class RecordFramer {
   uint64_t irregular_search_end_ = 0;
   std::string_view last_object_;  // In the reader's text. Set by read_record if the record spans lines.
   bool has_repaired_ = false;
-  std::string_view split_body_;  // The argument of split_body, if it is an array.
 };
 
 }  // namespace wintrail

@@ -1,10 +1,12 @@
 #include "server/elasticsearch_endpoints.h"
 
+#include <boost/json/parse.hpp>
 #include <boost/json/value.hpp>
 
 #include "common/json_text.h"
 #include "common/utf8.h"
 #include "http/url.h"
+#include "ingest/decompressor.h"
 #include "server/ingest_requests.h"
 #include "server/positions.h"
 #include "server/responses.h"
@@ -111,6 +113,22 @@ Task<HttpResponse> serve_document(IngestGateway& gateway, HttpRequest request) {
   co_return add_product_header(std::move(response));
 }
 
+// False for a file that `curl -T` uploads.
+bool is_index_definition(std::string_view body) {
+  constexpr size_t kMaxDefinitionBytes = 4 << 20;
+  Decompressor decompressor;
+  if (const Compression compression = detect_compression(body); compression != Compression::kNone) {
+    body = decompressor.decompress_body(body, compression, kMaxDefinitionBytes);
+  }
+  if (body.find_first_not_of(" \t\r\n") == std::string_view::npos) return true;
+  if (body.size() > kMaxDefinitionBytes) return false;
+  boost::system::error_code error;
+  const boost::json::value definition = boost::json::parse(body, error, {}, {.max_depth = 100});
+  return definition.is_object() && std::ranges::all_of(definition.get_object(), [](const auto& member) {
+           return member.key() == "settings" || member.key() == "mappings" || member.key() == "aliases";
+         });
+}
+
 // Logstash checks for its rollover alias, and creates an index with a name such as <logstash-{now/d}-000001>. An index
 // is only a field here, so each one exists.
 Task<HttpResponse> serve_index(HttpRequest request) {
@@ -119,6 +137,11 @@ Task<HttpResponse> serve_index(HttpRequest request) {
   // A PUT to any other path may carry lines, and must not be acknowledged.
   if (!has_date_math && (name.starts_with('_') || name.find('/') != std::string_view::npos)) {
     throw_failure(ErrorCode::kNotFound, "no endpoint {} {}", request.method, request.path);
+  }
+  if (!is_index_definition(request.body)) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "a PUT to this path takes only the settings, mappings and aliases of an Elasticsearch index, and "
+                  "stores no lines; send lines with POST /api/v1/insert");
   }
   co_return add_product_header(
       make_json_response({{"acknowledged", true}, {"shards_acknowledged", true}, {"index", repair_utf8(name)}}));
@@ -157,6 +180,11 @@ void add_elasticsearch_routes(Routes& routes, IngestGateway& gateway) {
   add_probe("/_xpack", R"({"features":{}})");
   add_probe("/_nodes", R"({"nodes":{}})");
   add_constant({"GET", "HEAD"}, "/_cat/health", make_response("wintrail green\n", "text/plain"));
+  // An acknowledged line is already visible.
+  for (const char* path : {"/_refresh", "/*/_refresh"}) {
+    add_constant({"GET", "POST"}, path,
+                 make_json_text_response(R"({"_shards":{"total":1,"successful":1,"failed":0}})"));
+  }
   // Shippers install mappings and lifecycle policies at start-up. Fields need no mapping here, so nothing is kept.
   for (const char* path :
        {"/_ilm/policy/*", "/_index_template/*", "/_component_template/*", "/_template/*", "/_ingest/pipeline/*",

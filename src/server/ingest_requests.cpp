@@ -73,7 +73,7 @@ void apply_framing(const HttpRequest& request, InsertRequest& insert) {
     throw_failure(ErrorCode::kBadRequest, "framing must be lines or auto, not \"{}\"", repair_utf8(*framing));
   }
   insert.is_framed_by_lines = framing == "lines";
-  // `insert` also names text/plain in a parameter of the type, which makes release 0.3.0 read each line as a record.
+  // `insert` of release 0.4.0 also names text/plain in a parameter of another type.
   const bool is_text = get_lower_case_header(request, "content-type").starts_with("text/plain");
   if (insert.is_framed_by_lines && !is_text) insert.format = BodyFormat::kLines;
 }
@@ -84,11 +84,14 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
     throw_failure(ErrorCode::kUnsupported,
                   "a multipart form is not supported; send the file itself, as curl --data-binary does");
   }
+  // HTTP gives such a request no body, so the lines that follow its headers would be acknowledged and ignored.
+  if (request.body.empty() && !request.find_header("content-length") && !request.find_header("transfer-encoding")) {
+    throw_failure(ErrorCode::kBadRequest, "an insert needs a body with Content-Length or Transfer-Encoding: chunked");
+  }
   InsertRequest insert{.format = format,
                        .compression = select_compression(request, format),
                        .parameters = parse_decode_parameters(request, default_index),
                        .may_be_array = !has_content_type(request, "arrays=split"),
-                       .follows_text = has_content_type(request, "follows=text"),
                        .retry_age = parse_retry_age(request),
                        .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),

@@ -82,14 +82,19 @@ def test_run_that_refuses_compressed_data_resumes_with_its_text(cluster, module)
     assert list_values(cluster, service) == ["first", "second", "rotated"]
 
 
-@pytest.mark.parametrize("first_line", [b"first\n", b"first"])
-def test_gzip_after_text_is_decompressed_by_the_command_and_refused_in_a_request(cluster, first_line):
-    service = f"concatenated-{len(first_line)}"
-    content = first_line + gzip.compress(b"rotated\n") + gzip.compress(b"older") + b"last\n"
-    response = cluster.send_request("POST", "/api/v1/insert", content, service=service)
+def test_gzip_after_text_is_decompressed_by_the_command_and_refused_in_a_request(cluster):
+    content = b"first\n" + gzip.compress(b"rotated\n") + gzip.compress(b"older") + b"last\n"
+    response = cluster.send_request("POST", "/api/v1/insert", content, service="joined-files")
     assert response.status == 400 and b"gzip" in response.body
-    cluster.run_command("insert", "--service", service, stdin=content)
-    assert list_values(cluster, service) == ["first", "rotated", "older", "last"]
+    cluster.run_command("insert", "--service", "joined-files", stdin=content)
+    assert list_values(cluster, "joined-files") == ["first", "rotated", "older", "last"]
+
+
+def test_gzip_file_after_an_unfinished_line_is_refused(cluster):
+    content = b"first" + gzip.compress(b"rotated\n")
+    assert cluster.send_request("POST", "/api/v1/insert", content, service="unfinished").status == 400
+    result = cluster.run_command("insert", "--service", "unfinished", stdin=content, expected_exit_code=2)
+    assert b"starts within a line" in result.stderr and not list_values(cluster, "unfinished")
 
 
 def test_framing_by_lines_disables_detection(cluster):
@@ -99,16 +104,6 @@ def test_framing_by_lines_disables_detection(cluster):
     cluster.run_command("insert", "--service", "lines", "--format", "text", stdin="\n".join(lines).encode())
     assert list_values(cluster, "lines") == 2 * [*lines[:4], "c"]
     assert cluster.send_request("POST", "/api/v1/insert", "a", framing="words").status == 400
-
-
-def test_node_that_does_not_know_the_framing_stores_the_same_rows_under_the_same_key(cluster):
-    lines = ['{"msg":"a"}', "results:", "  {", '    "id": 1', "  }", '[{"id":2}]']
-    arguments = ["insert", "--service", "unframed", "--idempotency-key", "unframed", "--batch-size", "21"]
-    with run_tcp_proxy(cluster.list_urls()[0],
-                       transform_request=lambda chunk: chunk.replace(b"framing=lines", b"unknown=lines")) as url:
-        cluster.run_command(*arguments, "--url", url, stdin="\n".join(lines).encode())
-    cluster.run_command(*arguments, stdin="\n".join(lines).encode())
-    assert list_values(cluster, "unframed") == ["a", *lines[1:]]
 
 
 def test_container_named_app_has_the_service_of_its_pod_and_the_level_of_its_text(cluster):

@@ -2,8 +2,6 @@
 
 import re
 import subprocess
-import time
-from pathlib import Path
 
 import pytest
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
@@ -86,22 +84,13 @@ def test_claims_expire_and_an_unwritable_directory_gives_a_warning(cluster, tmp_
     insert_under_key(cluster, "expired", TEXT, XDG_STATE_HOME=str(tmp_path))
     [claim] = tmp_path.glob("wintrail/batches/*/*")
     subprocess.run(["touch", "--date", "3 hours ago", claim], check=True)
+    insert_under_key(cluster, "expired", b"soon\n", XDG_STATE_HOME=str(tmp_path))
+    assert claim.exists()  # Not every run lists the directory.
+    subprocess.run(["touch", "--date", "11 minutes ago", tmp_path / "wintrail/batches/last-expiry"], check=True)
     insert_under_key(cluster, "expired", b"later\n", XDG_STATE_HOME=str(tmp_path))
     assert not claim.parent.exists()
     assert b"cannot write" in insert_under_key(cluster, "expired", b"last\n", XDG_STATE_HOME="/dev/null").stderr
-    assert list_messages(cluster, "expired") == [*LINES, "later", "last"]
-
-
-@pytest.mark.parametrize(("content", "name", "record", "exit_code"), [
-    (b'{\n"msg": "a"\n}\n', "6a99891b31d2f6a2", "0 15 13993931029986270494 17935800565796205456 1 0 4121287966", 2),
-    (b"one\ntwo\n", "2aceba12c02d9ae9", "0 8 10457265594366419360 7954065206909648925 2 0 840950176", 0)])
-def test_pipe_of_the_previous_release_is_repeated_only_with_equal_batches(cluster, content, name, record, exit_code):
-    """Each `record` is shortened from one that release 0.3.0 wrote for `content`, under the same key and service."""
-    directory = Path(cluster.environment["XDG_STATE_HOME"]) / "wintrail/batches"
-    directory.mkdir(parents=True, exist_ok=True)
-    (directory / f"{name}-{int(time.time()) // 3600}").write_text(f"{record}\n")
-    result = insert_under_key(cluster, f"upgraded-{exit_code}", content, expected_exit_code=exit_code)
-    assert (b"release 0.3.0" in result.stderr) == (exit_code == 2)
+    assert list_messages(cluster, "expired") == [*LINES, "soon", "later", "last"]
 
 
 def test_run_for_another_tenant_is_no_repetition(cluster):

@@ -208,6 +208,34 @@ TEST(BatchReaderTest, TextThatQuotesAHeaderIsUnchanged) {
   }
 }
 
+TEST(BatchReaderTest, LineThatQuotesAStreamIsUnchanged) {
+  for (const Encoding encoding : {Encoding::kGzip, Encoding::kZstd}) {
+    const std::string stream = compress_text("{\"service\":\"other\"}", encoding);
+    for (const std::string& line :
+         {"body=" + stream + "&size=1", stream, stream + " was refused", stream.substr(0, 14)}) {
+      const std::string text = "the first line\n" + line + "\nlast one\n";
+      EXPECT_THAT(read_batches(text, 1000), testing::ElementsAre(text));
+    }
+  }
+}
+
+TEST(BatchReaderTest, OmitsTheHoleOfATruncatedFile) {
+  using namespace std::string_literals;
+  const std::string text = std::string(RecordFramer::kMaxRecordBytes + 1, '\0') + "{\"a\":1}\n\0\0b\0c\n"s;
+  for (const Encoding encoding : {Encoding::kPlain, Encoding::kZstd}) {
+    const FileDescriptor file = make_file({text}, encoding);
+    BatchReader reader(get_descriptor_path(file), {});
+    EXPECT_EQ(read_all_batches(reader), "{\"a\":1}\nb\0c\n"s);
+  }
+}
+
+TEST(BatchReaderTest, PassesALineWithTooManyFields) {
+  std::string text = "{";
+  for (int count = 0; count < 300'000; ++count) text += R"("a":1,)";
+  text += "\"b\":1}\nlast\n";
+  EXPECT_TRUE(read_batches(text, 8 << 20) == std::vector{text});
+}
+
 class PipeReaderTest : public testing::Test {
  protected:
   // Each call starts a new pipe.
@@ -260,7 +288,8 @@ TEST_F(PipeReaderTest, PauseFlushesTheDecidedRecords) {
 }
 
 TEST_F(PipeReaderTest, NoPauseChangesTheRecords) {
-  const std::string streams = "a" + compress_text("b\nc", Encoding::kGzip) + compress_text("d", Encoding::kZstd) + "e(";
+  const std::string streams =
+      "a\n" + compress_text("b\nc", Encoding::kGzip) + compress_text("d", Encoding::kZstd) + "e(";
   ASSERT_THAT(read_batches(streams, 1000), testing::ElementsAre("a\nb\ncd\ne("));
   for (const std::string& text :
        {std::string("[{\"a\":1},{\"a\":2}]\ntext\n"), std::string("[{\"a\":1},...]\n[{\"b\":2}]"),
@@ -271,6 +300,18 @@ TEST_F(PipeReaderTest, NoPauseChangesTheRecords) {
       const std::string flushed = read_until_pause();
       EXPECT_EQ(flushed + finish_input(text.substr(offset)), expected) << offset;
     }
+  }
+}
+
+TEST_F(PipeReaderTest, LinesAfterAQuotedPartOfAStreamNeedNoMoreInput) {
+  using namespace std::string_literals;
+  const std::string stored_block_start = "\x1f\x8b\x08\0\0\0\0\0\0\x03\0\xff\xff\0\0"s;
+  for (const std::string& line : {"body: " + stored_block_start, stored_block_start}) {
+    const std::string text = "the first line\n" + line + "\na later line\n";
+    open_pipe(text);
+    std::string lines;
+    for (int count = 0; count < 600 && lines.size() < text.size(); ++count) lines += reader->read_batch(50ms)->body;
+    EXPECT_EQ(lines, text);
   }
 }
 
@@ -401,6 +442,32 @@ TEST(ResumedRun, KeepsTheTimeOfTheFirstAttemptAndNoRefusedLastBatch) {
   EXPECT_EQ(second.record_attempt({.end_offset = 4}, 200), 100);
   second.record_refusal(4);
   EXPECT_EQ(second.get_resume_point(), (ResumePoint{.batch_ends = {4}, .first_attempt_seconds = 100}));
+}
+
+TEST(ResumedRun, SendsNoBatchThatWasAcknowledgedOrSavedAfterAFailedOne) {
+  const FileDescriptor file = make_file({"unknown\nstored\nrefused\nsaved\nunsent\n"}, Encoding::kPlain);
+  BatchReader first_reader(get_descriptor_path(file), {.max_bytes = 1});
+  InputProgress first;
+  std::vector<LineBatch> batches;
+  while (batches.size() < 4) first.record_attempt(batches.emplace_back(*first_reader.read_batch(1s)), 100);
+  first.record_acknowledgement(batches[1].end_offset);
+  first.record_refusal(batches[2].end_offset);
+  first.record_saved_batch(batches[3]);
+  const BatchOptions options{.is_cut_by_size = true, .resume_point = first.get_resume_point()};
+  BatchReader reader(get_descriptor_path(file), options);
+  InputProgress second(options.resume_point);
+  std::vector<std::string> attempts;
+  while (const std::optional<LineBatch> batch = reader.read_batch(1s)) {
+    attempts.push_back(fmt::format("{} {}", second.record_attempt(*batch, 200).value_or(0), batch->body));
+    second.record_acknowledgement(batch->end_offset);
+  }
+  EXPECT_THAT(attempts, testing::ElementsAre("100 unknown\n", "0 refused\n", "0 unsent\n"));
+  EXPECT_EQ(reader.get_skipped_line_count(), 2U);
+  EXPECT_EQ(second.get_resume_point().saved_line_count, 1U);
+
+  const FileDescriptor changed_file = make_file({"unknown\nSTORED\nrefused\nsaved\n"}, Encoding::kPlain);
+  BatchReader changed_reader(get_descriptor_path(changed_file), options);
+  EXPECT_THROW(read_all_batches(changed_reader), Failure);
 }
 
 TEST(ResumeKey, OfAnotherReleaseOrWithMissingCharactersIsRefused) {

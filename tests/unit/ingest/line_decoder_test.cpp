@@ -58,13 +58,11 @@ TEST(LineDecoder, MemberOfAServiceObjectDoesNotRepeatADottedName) {
               ElementsAre("arrival|a|||service.node/id=1|service.node/role=2|service.node.id=3"));
 }
 
-TEST(LineDecoder, RefusesJoinedObjectsAfterAnArray) {
+TEST(LineDecoder, ReadsJoinedObjectsAfterAnArray) {
   const std::string array = "[\n  {\"a\": 1},\n  {\"a\": 2}\n]\n";
   for (const std::string objects : {"text\n{\n  \"a\": 3\n}{\n  \"a\": 4\n}\n", "\n{\"a\":\n3}\n[{\"a\":4}]\n"}) {
     ASSERT_THAT(decode_rows(objects), testing::Contains("arrival|unknown_service|||a=3"));
-    const Error error = get_decode_error({.body = array + objects});
-    EXPECT_EQ(error.code, ErrorCode::kBadRequest);
-    EXPECT_THAT(error.message, testing::StartsWith("line 6 "));
+    EXPECT_THAT(decode_rows(array + objects), testing::Contains("arrival|unknown_service|||a=3"));
   }
   EXPECT_EQ(decode_rows(array + "{\n  \"a\": 3\n}\n{\"a\":\nTrue}\n").size(), 5U);
 }
@@ -264,7 +262,6 @@ TEST(LineDecoder, ReadsEveryLayoutOfObjectsThatSpanLines) {
 TEST(LineDecoder, IndentedObjectWithinTextStaysText) {
   const std::string dump = "  {\n    \"id\": 1\n  },\n  {\n    \"id\": 2\n  }\n";
   EXPECT_EQ(decode_request({.body = "results: [\n\n" + dump}).report.warning_count, 7U);
-  EXPECT_EQ(decode_request({.body = dump, .follows_text = true}).report.warning_count, 6U);
   EXPECT_EQ(decode_request({.body = "{\n \"id\": 1\n} is done\n"}).report.warning_count, 3U);
 }
 
@@ -286,12 +283,6 @@ TEST(LineDecoder, LongParentPathIsNotRepeatedForEachLeaf) {
   const std::string key(300, 'k');
   EXPECT_THAT(decode_rows(fmt::format(R"({{"{}":{{"a":1,"b":2}}}})", key)),
               ElementsAre(fmt::format(R"(arrival|unknown_service|||{}={{"a":1,"b":2}})", key)));
-}
-
-TEST(LineDecoder, RefusesALineWithTooManyFields) {
-  std::string line = "{";
-  for (int count = 0; count < 250'000; ++count) line += R"("a":1,)";
-  EXPECT_THAT(get_decode_error({.body = line + R"("b":1})"}).message, HasSubstr("250000 fields"));
 }
 
 // A valid line with up to two random edits.

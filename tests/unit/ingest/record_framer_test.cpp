@@ -71,8 +71,6 @@ TEST(RecordFramer, StreamHasTheRowsOfOneRequest) {
     const FramedInput framed = frame_chunks(input, InputFormat::kAuto, [&] { return random.draw_index(30); });
     const Result<DecodedBatch> request = capture_failure([&] { return decode_request({.body = input}); });
     if (!request) {
-      // Only a request is refused for joined objects after an array.
-      if (request.get_error().message.find("after a JSON array") != std::string::npos) continue;
       ASSERT_EQ(framed.error_message, request.get_error().message) << seed << '\n' << input;
       continue;
     }

@@ -95,9 +95,6 @@ TEST(ReleasedKeys, CoverObjectsThatSpanLines) {
       {{.body = "{\n \"service\":\"a\"\n}{\n \"service\":\"b\"\n},\n"},
        "3ad96c891526ec11e3c86606 <2>arrival|b|| <7>arrival|a||"},
       {{.body = " {\"service\":\n\"a\"}\n"}, "44abde104d6391312d4dbe34 <7>arrival|a||"},
-      {{.body = " {\"service\":\n\"a\"}\n{\"n\":\n1}", .may_be_array = false, .follows_text = true},
-       "1aaac05e14dff70c25c09551 <7>arrival|unknown_service|| {\"service\":|#service_name='unknown_service' "
-       "<7>arrival|unknown_service||\"a\"}|#service_name='unknown_service' <7>arrival|unknown_service|||n=1"},
       {{.body = "{\n  name: 'caf\xe9'\n}\n"},
        "32a78543803d308ad97f3d29 <7>arrival|unknown_service||{|#service_name='unknown_service' "
        "<7>arrival|unknown_service||  name: 'caf�'|#service_name='unknown_service' "
