@@ -2,8 +2,9 @@
 """A program for rsyslog's omprog. Usage: rsyslog_insert.py SPOOL_DIRECTORY wintrail insert [FLAG...]
 
 It appends each line to a file in SPOOL_DIRECTORY before it confirms it, and runs the command for each finished file.
-The file's name is its key, so every later process repeats the same request. A file is locked while it is written or
-sent, because the program of an earlier rsyslog may still be running.
+The file's name is its key, so every later process repeats the same request, or resumes with the key that a failed
+run has printed. A file is locked while it is written or sent, because the program of an earlier rsyslog may still be
+running.
 
 If this program dies between appending a line and confirming it, rsyslog passes that line to the next program first. Its
 member "uuid" tells it from an equal event, and is not sent to the cluster.
@@ -31,10 +32,17 @@ MAX_FILE_BYTES = 32 << 20
 RESERVED_BYTES = 384 << 20
 SMALL_SPOOL_BYTES = 64 << 20
 POLL_SECONDS = 0.1
+# Each file costs a process, so lines are collected for this long.
+FILE_INTERVAL_SECONDS = 1
 # After the end of the input, files start for this long, and the last one gets as long again. A file that is
 # abandoned may be stored, and needs an operator if its key expires before the next start.
 STOP_TIMEOUT_SECONDS = 10
+# In an outage, a run ends within STOP_TIMEOUT_SECONDS. Only a run that has ended tells which batches were refused.
+RETRY_TIMEOUT = "3s"
 LONG_DURATION = "365d"
+# The cluster was unavailable or has denied the request. The command has then printed a key, unless no batch may be stored.
+REFUSAL_EXIT_CODES = (3, 4)
+RESUME_KEY_PATTERN = re.compile(rb"repeat the command with --idempotency-key (\S+__resume\S+)\n")
 # The command has saved the batches whose retry the cluster cannot recognise, and has stored all others.
 SAVED_BATCHES_EXIT_CODE = 6
 LINE_ID_PATTERN = re.compile(rb'^\{"uuid":"([0-9A-F]{32})", ?', re.MULTILINE)
@@ -108,7 +116,7 @@ def repeat_until_success(action: Callable[..., None], *arguments: object) -> Non
 
 
 def record_attempt(marker: Path) -> list[str]:
-    """Returns the flags that tell the cluster when an earlier process first sent the file of `marker`."""
+    """Returns the flags that tell the cluster when a run with an unknown result first sent the file of `marker`."""
     if not marker.exists():
         marker.touch()
         return []
@@ -116,19 +124,44 @@ def record_attempt(marker: Path) -> list[str]:
     return ["--retry-age", f"{math.ceil(age_seconds)}s" if age_seconds >= 0 else LONG_DURATION]
 
 
-def insert_lines(lines: bytes, path: Path, command: list[str], retry_flags: list[str]) -> None:
-    # One run must outlast an outage, because only it knows that a refused attempt has stored nothing.
-    defaults = {"--retry-timeout": LONG_DURATION, "--save-directory": str(path.parent / "unconfirmed")}
-    arguments = [*command, "--idempotency-key", path.stem, *retry_flags]
-    for flag, value in defaults.items():
-        if not any(argument.startswith(flag) for argument in command):
-            arguments += [flag, value]
+def run_command(arguments: list[str], lines: bytes) -> tuple[int, bytes | None]:
+    """Returns the exit code, and the key that resumes the run if it has printed one."""
+    resume_key = None
     with open(os.memfd_create("lines"), "w+b") as body:
         body.write(lines)
         body.seek(0)
-        result = subprocess.run(["setpriv", "--pdeathsig", "KILL", *arguments], stdin=body, stdout=subprocess.DEVNULL)
-    if result.returncode != SAVED_BATCHES_EXIT_CODE:
-        result.check_returncode()
+        with subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *arguments], stdin=body, stdout=subprocess.DEVNULL,
+                              stderr=subprocess.PIPE) as process:
+            for line in process.stderr or ():
+                resume_key = match[1] if (match := RESUME_KEY_PATTERN.search(line)) else resume_key
+                with suppress(OSError):
+                    os.write(sys.stderr.fileno(), line)
+    return process.returncode, resume_key
+
+
+def save_key(path: Path, key: bytes) -> None:
+    with path.with_suffix(".temporary").open("wb") as file:
+        file.write(key)
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, path)
+
+
+def insert_lines(lines: bytes, path: Path, command: list[str], retry_flags: list[str]) -> None:
+    key_path = path.with_suffix(".key")
+    defaults = {"--retry-timeout": RETRY_TIMEOUT, "--save-directory": str(path.parent / "unconfirmed")}
+    arguments = [*command, "--idempotency-key", key_path.read_text() if key_path.exists() else path.stem, *retry_flags]
+    for flag, value in defaults.items():
+        if not any(argument.startswith(flag) for argument in command):
+            arguments += [flag, value]
+    exit_code, resume_key = run_command(arguments, lines)
+    if exit_code in (0, SAVED_BATCHES_EXIT_CODE):
+        return
+    if resume_key:
+        save_key(key_path, resume_key)
+    if not retry_flags and (resume_key or exit_code in REFUSAL_EXIT_CODES):
+        path.with_suffix(".attempted").unlink()
+    raise subprocess.CalledProcessError(exit_code, command[0])
 
 
 def remove_sent_file(path: Path, last_line_id: str | None) -> None:
@@ -155,11 +188,13 @@ def send_file(path: Path, command: list[str]) -> bool:
         insert_lines(LINE_ID_PATTERN.sub(b"{", lines), path, command, retry_flags)
         remove_sent_file(path, find_line_id(lines[lines.rfind(b"\n", 0, -1) + 1:]))
         attempt_marker.unlink()
+        path.with_suffix(".key").unlink(missing_ok=True)
         return True
     return False
 
 
 def send_files(spool: Spool, command: list[str], input_ended: threading.Event, must_stop: threading.Event) -> None:
+    next_file_time = 0.0
     while not must_stop.is_set():
         is_complete = input_ended.is_set()
         if any(send_file(path, command) for path in spool.list_files()):
@@ -167,7 +202,9 @@ def send_files(spool: Spool, command: list[str], input_ended: threading.Event, m
         if is_complete:
             return
         time.sleep(POLL_SECONDS)
-        spool.finish_file()
+        if time.monotonic() >= next_file_time and spool.current_file:
+            next_file_time = time.monotonic() + FILE_INTERVAL_SECONDS
+            spool.finish_file()
 
 
 def main() -> None:

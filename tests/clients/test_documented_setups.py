@@ -176,3 +176,21 @@ def test_documented_setup_stores_each_line_once(failures, name, program):
     if name not in failures:
         pytest.skip(f"{program} is not installed")
     assert failures[name] is None
+
+
+@pytest.mark.skipif(not has_javascript_runtime(), reason="needs node")
+@pytest.mark.usefixtures("failures")  # It installs the SDK.
+@pytest.mark.parametrize(("status", "main_code", "expected_batch_count"), [
+    (200, "logger.emit({ body: 'a' }); provider.forceFlush(); await sleep(0); logger.emit({ body: 'b' });", 2),
+    (409, "logger.emit({ body: 'a' }); logger.emit({ body: 'b' });", 1)], ids=["pending_flush", "conflict"])
+def test_sdk_setup_sends_each_record_once_before_shutdown_returns(status, main_code, expected_batch_count):
+    page = (Path(__file__).parents[2] / "docs/shippers/opentelemetry.md").read_text()
+    program = page.partition("```js\n")[2].partition("```")[0] + f"""
+        let batchCount = 0;
+        globalThis.fetch = () => sleep(100).then(() => (batchCount++, new Response("", {{ status: {status} }})));
+        {main_code}
+        await provider.shutdown();
+        console.log(batchCount);"""
+    result = subprocess.run(["node", "--input-type=module", "-e", program], cwd=Path(__file__).parent, check=True,
+                            stdout=subprocess.PIPE, timeout=TIMEOUT_SECONDS)
+    assert int(result.stdout) == expected_batch_count

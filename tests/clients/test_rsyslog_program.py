@@ -137,3 +137,23 @@ def test_retry_after_the_deduplication_window_is_saved_instead_of_stored_twice(t
                        "the next line is stored")
         assert [line["message"] for line in cluster.export_lines("late")] == ["first", "second"]
     assert [path.read_bytes() for path in tmp_path.glob("spool/unconfirmed/*")] == [b"first\n"]
+
+
+@pytest.mark.parametrize(("first_run", "expected_flags"), [
+    ("exit 3", r"[-\w]+ --retry-timeout"), ("kill -9 $$", r"[-\w]+ --retry-age"),
+    ("echo repeat the command with --idempotency-key a__resume2_00 >&2; exit 3", "a__resume2_00 --retry-timeout")])
+def test_only_a_run_with_an_unknown_result_makes_the_next_one_a_late_retry(tmp_path, first_run, expected_flags):
+    with start_rsyslog_program(tmp_path, f"mkdir {tmp_path}/ran && {{ {first_run}; }}; echo $1 $2 >&2") as program:
+        output = program.communicate(b"line\n", TIMEOUT_SECONDS)[1]
+    assert re.fullmatch(expected_flags, output.decode().splitlines()[-1])
+    assert not any((tmp_path / "spool").iterdir())
+
+
+def test_steady_lines_share_a_run(tmp_path):
+    with start_rsyslog_program(tmp_path, "echo run >&2") as program:
+        start_time = time.monotonic()
+        for _ in range(30):
+            program.stdin.write(b"line\n")
+            time.sleep(0.05)
+        run_count = program.communicate(timeout=TIMEOUT_SECONDS)[1].count(b"run")
+    assert 1 <= run_count <= time.monotonic() - start_time + 2
