@@ -33,9 +33,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The coordination store was wiped or rolled back"
+      # The other critical alerts need a running node. This one also fires while no node is scraped.
       - alert: WintrailShardUnavailable
         expr: >
-          scalar(max(wintrail_cluster_shards))
+          scalar(max(wintrail_cluster_shards) or max(last_over_time(wintrail_cluster_shards[1d])) or vector(1))
           - (count(sum by (shard) (wintrail_replica_active) >= 1 and count by (shard) (wintrail_replica_active) >= 2)
              or vector(0)) > 0
         for: 1m

@@ -13,6 +13,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "1 shards have fewer than two running replicas, or none that serves queries"}
+  - name: the alert stays through a total outage of any length
+    interval: 1m
+    input_series:
+      - {series: 'wintrail_cluster_shards{instance="a"}', values: 2x10 stale}
+      - {series: 'wintrail_replica_active{instance="a", shard="0"}', values: 1x10 stale}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: WintrailShardUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "2 shards have fewer than two running replicas, or none that serves queries"}
+      - eval_time: 25h
+        alertname: WintrailShardUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "1 shards have fewer than two running replicas, or none that serves queries"}
   - name: queries that time out get 400, and still raise an alert
     interval: 1m
     input_series:

@@ -10,6 +10,8 @@ namespace {
 constexpr CallOptions kAcquireOptions{.timeout = 1s};
 // After this many failed calls, a gateway uses a bucket of its own rather than delay the request further.
 constexpr int kMaxFailedCallCount = 2;
+// The owner, and the nodes that take over from it.
+constexpr size_t kDebtHolderCount = 3;
 // All gateways together hold at most this fraction of a second's bytes.
 constexpr uint64_t kLeaseDivisor = 4;
 // A client must notice a raised quota, and some give up at once if the delay exceeds their retry limit.
@@ -52,7 +54,7 @@ IngestQuotas::IngestQuotas(NodeEnvironment environment) : environment_(environme
   serve_requests<AcquireQuotaRequest>(environment.network, [this](NodeId /*sender*/, AcquireQuotaRequest request) {
     return serve_request(std::move(request));
   });
-  tasks_.spawn_task(remove_outdated_state());
+  tasks_.spawn_task(maintain_state());
 }
 
 std::shared_ptr<IngestQuotas::Account> IngestQuotas::find_account(std::string_view tenant) {
@@ -129,7 +131,27 @@ Task<QuotaGrant> IngestQuotas::request_grant(AcquireQuotaRequest request) {
 
 Task<Result<QuotaGrant>> IngestQuotas::serve_request(AcquireQuotaRequest request) {
   if (request.bytes_per_second == 0) co_return make_error(ErrorCode::kBadRequest, "bytes_per_second must be positive");
+  buckets_[request.tenant].merge_debt(request.bytes_per_second, request.debt_byte_count,
+                                      environment_.runtime.get_time());
   co_return grant_bytes(request);
+}
+
+// Each holder of a debt repeats it to the first owners, so it also outlasts a rolling restart.
+void IngestQuotas::share_debts() {
+  const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
+  for (auto& [tenant, bucket] : buckets_) {
+    const uint64_t rate = map->ingest_rates.at(tenant);
+    const uint64_t debt = bucket.merge_debt(rate, 0, environment_.runtime.get_time());
+    if (debt <= rate) continue;
+    const std::vector<NodeId> owners = rank_quota_owners(*map, tenant);
+    for (const NodeId node : std::span(owners).first(std::min(owners.size(), kDebtHolderCount))) {
+      if (node != environment_.node) tasks_.spawn_task(send_debt(node, {tenant, rate, 0, 0, debt}));
+    }
+  }
+}
+
+Task<> IngestQuotas::send_debt(NodeId node, AcquireQuotaRequest request) {
+  (void)co_await call_node(environment_.network, node, request, kAcquireOptions);
 }
 
 QuotaGrant IngestQuotas::grant_bytes(const AcquireQuotaRequest& request) {
@@ -137,13 +159,14 @@ QuotaGrant IngestQuotas::grant_bytes(const AcquireQuotaRequest& request) {
                                                 request.max_leased_byte_count, environment_.runtime.get_time());
 }
 
-Task<> IngestQuotas::remove_outdated_state() {
+Task<> IngestQuotas::maintain_state() {
   while (true) {
     co_await environment_.directory.wait_for_tick();
     const auto& rates = environment_.directory.get_map()->ingest_rates;
     const auto has_no_quota = [&rates](const auto& entry) { return !rates.contains(entry.first); };
     std::erase_if(accounts_, has_no_quota);
     std::erase_if(buckets_, has_no_quota);
+    share_debts();
     const TimePoint min_time = environment_.runtime.get_time() - kPaidBatchTime;
     for (const auto& [tenant, account] : accounts_)
       std::erase_if(account->paid_batches, [min_time](const auto& batch) { return batch.second < min_time; });

@@ -1,7 +1,7 @@
 // Limits each tenant to its ClusterMap::ingest_rates across all gateways. For the event loop thread.
 //
 // One node owns a tenant's QuotaBucket, and gateways lease bytes from it. Nothing is stored: when the owner fails, the
-// next node starts a new bucket. See journal/ingest-quotas.md.
+// next node starts a new bucket, with any long debt that the owner has passed on. See journal/ingest-quotas.md.
 #pragma once
 
 #include <map>
@@ -20,6 +20,8 @@ struct AcquireQuotaRequest {
   uint64_t bytes_per_second = 0;
   uint64_t byte_count = 0;
   uint64_t max_leased_byte_count = 0;
+  // Of the sender's own bucket.
+  uint64_t debt_byte_count = 0;
 };
 
 class IngestQuotas {
@@ -61,7 +63,9 @@ class IngestQuotas {
   Task<QuotaGrant> request_grant(AcquireQuotaRequest request);
   Task<Result<QuotaGrant>> serve_request(AcquireQuotaRequest request);
   QuotaGrant grant_bytes(const AcquireQuotaRequest& request);
-  Task<> remove_outdated_state();
+  void share_debts();
+  Task<> send_debt(NodeId node, AcquireQuotaRequest request);
+  Task<> maintain_state();
 
   NodeEnvironment environment_;
   std::map<std::string, std::shared_ptr<Account>, std::less<>> accounts_;

@@ -23,8 +23,7 @@ class QuotaBucket {
   QuotaGrant acquire_bytes(uint64_t bytes_per_second, uint64_t byte_count, uint64_t max_leased_byte_count,
                            TimePoint now) {
     const auto rate = static_cast<double>(bytes_per_second);
-    balance_ = update_time_ ? std::min(rate, balance_ + (rate * convert_to_seconds(now - *update_time_))) : rate;
-    update_time_ = now;
+    update_balance(rate, now);
     if (balance_ < 0) return {std::chrono::ceil<Duration>(std::chrono::duration<double>(-balance_ / rate))};
     balance_ -= static_cast<double>(byte_count);
     const uint64_t leased_byte_count = std::min(max_leased_byte_count, static_cast<uint64_t>(std::max(balance_, 0.0)));
@@ -32,7 +31,19 @@ class QuotaBucket {
     return {.leased_byte_count = leased_byte_count};
   }
 
+  // Raises the debt to at least `byte_count`, unless that is 0, and returns it.
+  uint64_t merge_debt(uint64_t bytes_per_second, uint64_t byte_count, TimePoint now) {
+    update_balance(static_cast<double>(bytes_per_second), now);
+    if (byte_count > 0) balance_ = std::min(balance_, -static_cast<double>(byte_count));
+    return static_cast<uint64_t>(std::max(-balance_, 0.0));
+  }
+
  private:
+  void update_balance(double rate, TimePoint now) {
+    balance_ = update_time_ ? std::min(rate, balance_ + (rate * convert_to_seconds(now - *update_time_))) : rate;
+    update_time_ = now;
+  }
+
   double balance_ = 0;
   std::optional<TimePoint> update_time_;
 };

@@ -9,7 +9,7 @@
 namespace wintrail {
 namespace {
 
-// Any token can cause a record, so its length is bounded.
+// Any token can cause the record of a refusal, so its length is bounded.
 constexpr size_t kMaxTextBytes = 512;
 constexpr size_t kMaxParameterCount = 16;
 constexpr size_t kMaxFormBytes = size_t{1} << 20;
@@ -37,7 +37,7 @@ void write_record(std::string_view event, std::string_view members) {
 
 }  // namespace
 
-AuditRecord::AuditRecord(const HttpRequest& request, std::string_view token_name) {
+AuditRecord::AuditRecord(const HttpRequest& request, std::string_view token_name, bool is_authorized) {
   append_member(request_members_, "token", token_name);
   append_member(request_members_, "method", request.method);
   append_member(request_members_, "path", request.path);
@@ -50,14 +50,19 @@ AuditRecord::AuditRecord(const HttpRequest& request, std::string_view token_name
     std::ignore = capture_failure([&] { std::ranges::move(parse_query_string(request.body), back_inserter(pairs)); });
   }
   std::erase_if(pairs, [&](const auto& pair) { return !is_logged_parameter(request, pair.first); });
-  pairs.resize(std::min(pairs.size(), kMaxParameterCount));
+  if (!is_authorized) pairs.resize(std::min(pairs.size(), kMaxParameterCount));
   std::string parameters;
   for (const auto& [name, value] : pairs) append_member(parameters, name, value);
   request_members_ += fmt::format(R"(,"parameters":{{{}}})", parameters);
   write_record("request", request_members_);
 }
 
-void AuditRecord::log_response(const HttpResponse& response) const {
+AuditRecord::~AuditRecord() {
+  if (!has_response_) write_record("response", request_members_ + R"(,"status":null,"outcome":"unknown")");
+}
+
+void AuditRecord::log_response(const HttpResponse& response) {
+  has_response_ = true;
   std::string members = fmt::format(R"({},"status":{})", request_members_, response.status);
   if (const auto deletion_id = response.find_header(kDeletionIdHeader))
     append_member(members, "deletion", *deletion_id);

@@ -14,12 +14,18 @@ inline constexpr std::string_view kDeletionIdHeader = "X-Wintrail-Deletion-Id";
 class AuditRecord {
  public:
   // Logs the start, so that a request that is cancelled, or whose node dies, leaves a record too.
-  AuditRecord(const HttpRequest& request, std::string_view token_name);
+  // Of a request that is not authorized, only the first few parameters are logged.
+  AuditRecord(const HttpRequest& request, std::string_view token_name, bool is_authorized);
+  AuditRecord(const AuditRecord&) = delete;
+  AuditRecord& operator=(const AuditRecord&) = delete;
+  // Logs an unknown outcome if there was no response, as after a disconnection.
+  ~AuditRecord();
 
-  void log_response(const HttpResponse& response) const;
+  void log_response(const HttpResponse& response);
 
  private:
   std::string request_members_;  // Of a JSON object.
+  bool has_response_ = false;
 };
 
 }  // namespace wintrail

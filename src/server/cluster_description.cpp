@@ -78,14 +78,14 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
     node["disk"] = "disk_slow";
     node["disk_problem"] = fmt::format("a write with an fsync takes {} ms", status->slow_write_time / 1ms);
   }
+  node["token_problem"] = repair_utf8(status->token_problem);
   json::array& deletions = node["unrepeated_deletions"].emplace_array();
   for (const std::string& text : status->unrepeated_deletions) deletions.emplace_back(repair_utf8(text));
   // No shard lists a replica that has been replaced, and a listed one shows only its first problem.
   for (const ReplicaStatus& replica : status->replicas) {
     const bool is_listed = replica.shard.value < map.shards.size() &&
-                           std::ranges::any_of(
-                               map.shards[replica.shard.value].replicas,
-                               [&](NodeId id) { return map.nodes.at(id.value).name == record.name; });
+                           std::ranges::any_of(map.shards[replica.shard.value].replicas,
+                                               [&](NodeId id) { return map.nodes.at(id.value).name == record.name; });
     if (!replica.branch_problem.empty() && !(is_listed && replica.problem == replica.branch_problem))
       node["branch_problem"] = fmt::format("shard {}: {}", replica.shard, repair_utf8(replica.branch_problem));
   }
@@ -183,7 +183,7 @@ Health add_nodes(const ClusterMap& map, const ClusterReport& report, json::objec
     nodes.push_back(describe_node(map, report, node));
     const std::optional<NodeStatus>& status = report.nodes.at(node.value);
     if (!status || !status->has_store_quorum || status->disk_problem || status->slow_write_time > 0s ||
-        status->is_shutting_down || !list_broken_links(report, *status).empty()) {
+        status->is_shutting_down || !status->token_problem.empty() || !list_broken_links(report, *status).empty()) {
       health = Health::kDegraded;
     }
     if (map.format_version < kClusterFormatVersion && (!status || status->max_format_version < kClusterFormatVersion)) {

@@ -66,6 +66,8 @@ void Node::reload_token_file() {
   } else {
     spdlog::error("keeping the previous tokens: {}", status.get_error().message);
   }
+  token_problem_ = status ? "" : status.get_error().message;
+  if (services_) services_->set_token_problem(token_problem_);
 }
 
 Routes Node::make_startup_routes() {
@@ -158,6 +160,7 @@ Task<Status> Node::serve_cluster() {
   if (!status) co_return status;
   status = capture_failure([&] {
     services_.emplace(options_, *node, loop_, *file_system_, cluster_store_, *store_client_, directory_);
+    services_->set_token_problem(token_problem_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),
                                    [this] { return check_format_version(*directory_.get_map()); });

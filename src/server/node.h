@@ -48,6 +48,7 @@ class Node {
   ClusterDirectory directory_;
   ClusterStore cluster_store_{store_, directory_};
   std::optional<NodeServices> services_;
+  std::string token_problem_;
   RequestDispatcher dispatcher_;
   std::unique_ptr<HttpServer> server_;
   // Set by a signal, or when serve_cluster ends.

@@ -188,6 +188,7 @@ NodeStatus NodeServices::get_node_status() const {
                     .disk_problem = disk_monitor_.find_problem(),
                     .quarantined_block_count = replicas_.get_statistics().quarantined_block_count};
   status.slow_write_time = disk_monitor_.get_slow_write_time();
+  status.token_problem = token_problem_;
   status.unrepeated_deletions = replicas_.get_statistics().unrepeated_deletions;
   for (const ShardId shard : replicas_.list_shards()) {
     Result<ReplicaStatus> replica = replicas_.get_replica_status(shard, StatusDetail::kSummary);

@@ -36,6 +36,7 @@ class NodeServices {
   IngestGateway& get_gateway() { return gateway_; }
   RuleService& get_rules() { return rules_; }
   TailRecords& get_tail_records() { return tail_records_; }
+  void set_token_problem(std::string problem) { token_problem_ = std::move(problem); }
   void collect_metrics(MetricSet& metrics) const;
   // Makes gateways choose other writers, and returns when every piece that this node has accepted is answered.
   Task<> drain_inserts();
@@ -63,6 +64,7 @@ class NodeServices {
   mutable UsageMetrics usage_metrics_{environment_};
   TimePoint start_time_;
   bool is_shutting_down_ = false;
+  std::string token_problem_;
 };
 
 }  // namespace wintrail

@@ -32,6 +32,8 @@ struct NodeStatus {
   RecentRequests inserts;                    // Only in a reply.
   std::vector<std::string> unrepeated_deletions;
   Duration slow_write_time{};  // See DiskMonitor.
+  // Why the last reload of the token file has failed. Empty if it has not.
+  std::string token_problem;
 };
 
 struct NodeStatusRequest {

@@ -142,26 +142,41 @@ std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& requ
   if (route->right == Right::kNone && declares_body(request)) {
     return refuse_request(request, make_error(ErrorCode::kBadRequest, "{} takes no request body", request.path));
   }
-  const Result<std::string> tenant = access_control_.resolve_tenant(request, *route);
+  const Result<std::string> tenant = select_tenant(request, *route);
   if (!tenant) return refuse_request(request, tenant.get_error());
   if (route->right == Right::kInsert || route->is_tenant_scoped) {
     if (const Status availability = check_availability_(); !availability)
       return refuse_request(request, availability.get_error());
   }
   request.tenant = *tenant;
-  if (route->may_list_tenants && !request.find_header("x-scope-orgid")) {
-    const Token* token = access_control_.find_request_token(request);
-    if (token == nullptr || token->tenants.empty()) request.tenant = kAllTenants;
-  }
   request.needs_open_input = is_administrative_command(*route, request);
   if (route->right == Right::kInsert) request.kind = RequestKind::kInsert;
   if (route->right == Right::kQuery && route->is_tenant_scoped) request.kind = RequestKind::kQuery;
   return std::nullopt;
 }
 
+Status RequestDispatcher::repeat_authorization(const HttpRequest& request, const Route& route) const {
+  if (!has_reloaded_tokens_) return Ok{};
+  if (const Status status = access_control_.authorize_request(request, route.right); !status) return status;
+  const Result<std::string> tenant = select_tenant(request, route);
+  if (!tenant) return tenant.get_error();
+  if (*tenant == request.tenant) return Ok{};
+  return make_error(ErrorCode::kForbidden, "the token's tenants changed during the request");
+}
+
+Result<std::string> RequestDispatcher::select_tenant(const HttpRequest& request, const Route& route) const {
+  Result<std::string> tenant = access_control_.resolve_tenant(request, route);
+  if (!tenant || !route.may_list_tenants || request.find_header("x-scope-orgid")) return tenant;
+  const Token* token = access_control_.find_request_token(request);
+  return token == nullptr || token->tenants.empty() ? std::string(kAllTenants) : tenant;
+}
+
 Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
   const Route* route = select_route(request);
   WINTRAIL_CHECK(route != nullptr, "a request without a route passed inspect_headers");
+  // The tokens may have been reloaded while the body arrived.
+  if (const Status status = repeat_authorization(request, *route); !status)
+    co_return refuse_request(request, status.get_error());
   const TimePoint start_time = runtime_.get_time();
   const bool is_insert = route->right == Right::kInsert;
   const bool ignores_status = is_rsyslog(request);
@@ -169,7 +184,7 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
   std::optional<AuditRecord> audit_record;
   if (is_administrative_command(*route, request)) {
     const Token* token = access_control_.find_request_token(request);
-    audit_record.emplace(request, token != nullptr ? token->name : "");
+    audit_record.emplace(request, token != nullptr ? token->name : "", /*is_authorized=*/true);
   }
   HttpResponse response;
   try {
@@ -201,7 +216,7 @@ HttpResponse RequestDispatcher::refuse_request(const HttpRequest& request, const
   if (route != nullptr && is_administrative_command(*route, request)) {
     // Without this condition, anyone could fill the log.
     if (const Token* token = access_control_.find_request_token(request)) {
-      AuditRecord(request, token->name).log_response(response);
+      AuditRecord(request, token->name, /*is_authorized=*/false).log_response(response);
     }
   }
   return finish_response(route, std::move(response));

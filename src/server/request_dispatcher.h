@@ -21,7 +21,10 @@ class RequestDispatcher {
   RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes);
 
   void add_service_routes(Routes routes, AvailabilityCheck check_availability);
-  void set_access_control(AccessControl access_control) { access_control_ = std::move(access_control); }
+  void set_access_control(AccessControl access_control) {
+    access_control_ = std::move(access_control);
+    has_reloaded_tokens_ = true;
+  }
 
   // Returns the refusal of a request whose body need not be read, or else sets its tenant.
   std::optional<HttpResponse> inspect_headers(HttpRequest& request);
@@ -45,11 +48,14 @@ class RequestDispatcher {
 
   RouteStatistics& get_route_statistics(const Route* route);
   const Route* select_route(const HttpRequest& request);
+  Result<std::string> select_tenant(const HttpRequest& request, const Route& route) const;
+  Status repeat_authorization(const HttpRequest& request, const Route& route) const;
   HttpResponse refuse_unrouted_request(const HttpRequest& request);
   HttpResponse finish_response(const Route* route, HttpResponse response);
 
   Runtime& runtime_;
   AccessControl access_control_;
+  bool has_reloaded_tokens_ = false;
   // Neither changes once it is set, so running handlers can refer to their routes.
   Routes startup_routes_;
   Routes service_routes_;

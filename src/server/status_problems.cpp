@@ -95,6 +95,10 @@ void find_node_problems(const json::value& status, const json::value& node, Find
   for (const json::value& report : get_array(node, "unrepeated_deletions")) {
     findings.add_finding(fmt::format("Deletions to repeat, as {} reports", name), report.as_string().c_str());
   }
+  if (const std::string problem = get_text(node, "token_problem"); !problem.empty()) {
+    findings.add_finding(fmt::format("{} still accepts its previous tokens, because their reload failed", name),
+                         problem);
+  }
   if (const std::string problem = get_text(node, "branch_problem"); !problem.empty()) {
     findings.add_finding(fmt::format("Keep the disk of {}", name), problem);
   }

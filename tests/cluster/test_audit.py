@@ -1,8 +1,11 @@
 """The metrics right, the audit log, and requests that carry cookies."""
 
+import http.client
 import json
 import signal
+import ssl
 from datetime import datetime, timezone
+from urllib.parse import urlsplit
 
 import pytest
 from local_cluster import LocalCluster, make_lines, wait_until
@@ -83,3 +86,56 @@ def test_request_with_cookie_is_refused_from_another_origin(cluster):
     for site, expected_status in [("same-origin", 200), ("same-site", 403), ("cross-site", 403)]:
         headers = {"Cookie": "session=1", "Sec-Fetch-Site": site}
         assert get_status(cluster, "/api/v1/status", ALICE_SECRET, **headers) == expected_status
+
+
+def start_request(cluster, path, secret, body_length):
+    context = ssl.create_default_context(cafile=cluster.directory / "config/ca.pem")
+    connection = http.client.HTTPSConnection(urlsplit(cluster.get_process("node-0")["url"]).netloc, context=context)
+    connection.putrequest("POST", path)
+    connection.putheader("Authorization", f"Bearer {secret}")
+    connection.putheader("Content-Length", body_length)
+    connection.putheader("Expect", "100-continue")
+    connection.endheaders()
+    return connection
+
+
+@pytest.mark.parametrize("path", ["/api/v1/insert", "/loki/api/v1/delete"])
+def test_revoked_token_cannot_finish_its_request(cluster, path):
+    secret, token_path = "bob-secret-0123456789", cluster.directory / "config/node-0/tokens.toml"
+    tokens = token_path.read_text()
+
+    def load_tokens(text, expected_status):
+        token_path.write_text(text)
+        cluster.send_signal(signal.SIGHUP, "node-0")
+        wait_until(lambda: get_status(cluster, "/api/v1/status", secret) == expected_status, "the tokens are reloaded")
+
+    rights = '["insert", "query", "admin"]'
+    load_tokens(f'{tokens}\n[[tokens]]\nname = "bob"\nsecret = "{secret}"\nrights = {rights}\n', 200)
+    connection = start_request(cluster, path, secret, 3)
+    assert connection.sock.recv(100).startswith(b"HTTP/1.1 100")
+    load_tokens(tokens, 401)
+    connection.send(b"a=b")
+    assert connection.getresponse().status == 401
+
+
+def test_status_reports_a_failed_reload_of_the_tokens(cluster):
+    token_path = cluster.directory / "config/node-0/tokens.toml"
+    tokens = token_path.read_text()
+    for text in (tokens + "[[", tokens):
+        token_path.write_text(text)
+        cluster.send_signal(signal.SIGHUP, "node-0")
+        wait_until(lambda: (b"node-0 still accepts its previous tokens" in
+                            cluster.run_command("status", expected_exit_code=None).stdout) == (text != tokens),
+                   "the status shows the outcome of the reload")
+
+
+def test_command_whose_client_disconnects_is_logged_with_an_unknown_outcome(cluster):
+    # The command waits for the other nodes' answers.
+    cluster.send_signal(signal.SIGSTOP, "node-1", "node-2")
+    try:
+        connection = start_request(cluster, "/api/v1/admin/restore-log", ALICE_SECRET, 0)
+        wait_for_record(cluster, event="request", path="/api/v1/admin/restore-log")
+        connection.close()
+        assert wait_for_record(cluster, event="response", path="/api/v1/admin/restore-log")["outcome"] == "unknown"
+    finally:
+        cluster.send_signal(signal.SIGCONT, "node-1", "node-2")

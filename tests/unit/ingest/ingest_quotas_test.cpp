@@ -104,6 +104,25 @@ TEST_F(Quotas, ExcessIsRefusedWhateverTheRequestSize) {
   }
 }
 
+TEST_F(Quotas, DebtOutlastsARollingRestartAndThenEnds) {
+  const auto send_batch = [&](NodeId node, uint64_t byte_count) {
+    nodes.at(node)->calls.spawn_task(send_request(*nodes.at(node)->quotas, byte_count));
+    runtime.run_for(10ms);
+  };
+  send_batch(owners[0], 100 * kRate);
+  runtime.run_for(2s);
+  for (const NodeId node : owners) {
+    nodes.erase(node);
+    start_node(node);
+    runtime.run_for(2s);
+    send_batch(node, 1);
+  }
+  EXPECT_EQ(accepted_byte_count, 100 * kRate);
+  runtime.run_for(85s);
+  send_batch(owners[0], 1);
+  EXPECT_EQ(accepted_byte_count, (100 * kRate) + 1);
+}
+
 TEST_F(Quotas, EachChangeOfTheOwnerAddsAtMostOneSecond) {
   send_requests(3, 10'000);
   for (int index = 0; index < 4; ++index) {

@@ -1,0 +1,14 @@
+# A restart cancelled a tenant's quota debt
+
+**Found by** an independent tester (a model) of rules and tenants.
+
+**How it showed.** A tenant with 10 kB/s sent 5 MB, and could send 5 MB again after each node's restart.
+
+**Cause.** Only the owner's bucket knew the debt, in memory.
+
+**Fix.** Once a second, every node whose bucket owes over a second's bytes sends that debt to the tenant's first three owners, which keep the larger one. Telling only
+the gateway would have failed when it is the owner, and would not have outlasted a rolling restart. The store was not used, because quotas must work without it.
+
+**What remains.** A debt is lost if all three of those nodes restart together, or if its only holder stops within the second.
+
+**Test.** `Quotas.DebtOutlastsARollingRestartAndThenEnds`.
