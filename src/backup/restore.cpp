@@ -144,10 +144,11 @@ class NodeSeeder {
         incomplete_shards.push_back(shard);
     }
     if (!incomplete_shards.empty()) {
-      throw_failure(ErrorCode::kConflict,
-                    "{} lacks parts of shard {} that the cluster has rewritten since the backup. Start a node that "
-                    "holds them. If all such disks are lost, run restore-node for one of those nodes on an empty disk",
-                    data_directory_, fmt::join(incomplete_shards, ", "));
+      throw_failure(
+          ErrorCode::kConflict,
+          "{} lacks parts of shard {} that the cluster has rewritten since the backup. Start a node that "
+          "holds them. If all such disks are lost, only a new cluster can restore those lines from the backup",
+          data_directory_, fmt::join(incomplete_shards, ", "));
     }
     return pool.get_progress();
   }
