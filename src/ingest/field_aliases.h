@@ -107,7 +107,7 @@ inline bool is_level_number(std::string_view text) {
   return !text.empty() && absl::ascii_isdigit(text.front()) && absl::ascii_isdigit(text.back());
 }
 
-inline bool has_expected_type(const Field& field, CoreRole role) {
+[[gnu::always_inline]] inline bool has_expected_type(const Field& field, CoreRole role) {
   const bool is_string = field.type == FieldType::kString;
   switch (role) {
     case kServiceRole:

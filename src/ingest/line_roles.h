@@ -140,7 +140,9 @@ class AliasedRoles {
     // FieldList::read_event moves this member behind the others.
     const bool is_core_value = field.type == FieldType::kString && field.path == kCoreNames[kLevelRole];
     bool is_consumed = false;
-    level_ = FieldList::convert_level(field, is_consumed);
+    // If the address of `field` escaped, copying it above would load words as a vector, which stalls store forwarding.
+    Field level_field{field.path, field.value, field.type};
+    level_ = FieldList::convert_level(level_field, is_consumed);
     has_raw_level_ = !is_consumed;
     appends_raw_level_ = is_core_value && !is_consumed;
     if (is_consumed || is_core_value) return LeafUse::kConsumed;

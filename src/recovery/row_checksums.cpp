@@ -2,6 +2,7 @@
 
 #include "common/checksum.h"
 #include "common/encoding.h"
+#include "part/event_marker.h"
 #include "part/reader.h"
 #include "part/service_key.h"
 
@@ -29,6 +30,8 @@ uint64_t compute_row_checksum(const Row& row, std::string& buffer) {
   encoding::append_varint(buffer, row.timestamp_ns);
   for (const std::string_view text : {row.service, row.level, row.message}) append_text(text);
   for (const Field& field : row.fields) {
+    // A batch that was retried across an upgrade has markers in only one of its copies.
+    if (is_event_marker(field.path)) continue;
     append_text(field.path);
     append_text(field.value);
     buffer += static_cast<char>(field.type);

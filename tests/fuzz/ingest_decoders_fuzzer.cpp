@@ -4,14 +4,23 @@
 
 #include <boost/json/parse.hpp>
 
+#include "common/timestamp.h"
 #include "ingest/batch_decoder.h"
 #include "ingest/text.h"
+#include "part/event_marker.h"
 #include "part/service_alias.h"
 
 namespace wintrail {
 namespace {
 
-void check_field(const Field& field) {
+void check_field(const Field& field, int64_t timestamp_ns) {
+  if (is_event_marker(field.path)) {
+    const EventMarker marker = EventMarker::decode_path(field.path);
+    const std::string time_text = marker.restore_time_text(field.value, timestamp_ns);
+    WINTRAIL_CHECK(marker.encode_path() == field.path, "a marker has changed");
+    WINTRAIL_CHECK(time_text.empty() || parse_timestamp(time_text) == timestamp_ns, "{} is another time", time_text);
+    return;
+  }
   const bool is_label = is_stream_label(field.path);
   std::string path(field.path.substr(is_label ? kStreamLabelPrefix.size() : 0));
   std::ranges::replace(path, kPathSeparator, '.');
@@ -31,7 +40,7 @@ void check_batch(const DecodedBatch& batch) {
       WINTRAIL_CHECK(is_valid_service(row.service), "invalid service of {} bytes", row.service.size());
       WINTRAIL_CHECK(is_valid_utf8(row.service) && is_valid_utf8(row.level) && is_valid_utf8(row.message),
                      "a core field is not valid UTF-8");
-      for (const Field& field : row.fields) check_field(field);
+      for (const Field& field : row.fields) check_field(field, row.timestamp_ns);
     });
   }
   WINTRAIL_CHECK(row_count == batch.report.line_count, "{} rows for {} lines", row_count, batch.report.line_count);
@@ -42,7 +51,7 @@ void check_batch(const DecodedBatch& batch) {
 
 // Returns the rows of one line, or nothing if it is refused or is not a JSON object.
 std::string describe_json_line(std::string line, const ShardRouter& router) {
-  InsertRequest request{.body = std::move(line)};
+  InsertRequest request{.body = std::move(line), .format_version = kClusterFormatVersion};
   const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 17); });
   if (!batch || (batch->report.warning_count > 0 && batch->report.warnings.back().message.ends_with("message")))
     return {};
