@@ -14,3 +14,5 @@ The test then showed a second way to the same state. The store was lost within a
 **Cost.** One more request, and one exchange of maps.
 
 **Test.** `test_recover_quarantine` in `tests/cluster/test_killed_commands.py`.
+
+A tester also saw, by reading, that a restored cluster inherited the open run of its backup. The restore now ends it. Test: `BackupTest.RestoredClusterInheritsNoUnfinishedRecovery`.

@@ -224,7 +224,9 @@ class BackupRun {
     return lease.image;
   }
 
-  // Any read renews a lease. After a failure, the transfer finds out for itself whether the lease has ended.
+  // Any read renews a lease, but one that fails on a damaged file ends it, so this one has no bytes. Release 0.4.0
+  // renews the lease and then refuses that. After a failure, the transfer finds out for itself whether the lease has
+  // ended.
   void renew_lease(const NodeRecord& source, const BackupLease& lease, const std::stop_token& stop) const {
     std::mutex mutex;
     std::unique_lock lock(mutex);
@@ -234,7 +236,7 @@ class BackupRun {
       const uint64_t file_id = lease.image.files.front().id.value;
       std::ignore = capture_failure([&] {
         connect_to_source(source)(
-            make_request("GET", "file", {{"lease", lease.id}, {"file", file_id}, {"offset", 0}, {"length", 1}}));
+            make_request("GET", "file", {{"lease", lease.id}, {"file", file_id}, {"offset", 0}, {"length", 0}}));
       });
     }
   }

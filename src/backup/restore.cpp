@@ -311,6 +311,8 @@ void assign_restored_shards(RestoreSpecification& specification, ClusterId clust
   assign_first_position(map, specification.first_position);
   map.format_version = kClusterFormatVersion;
   map.are_merges_paused = map.is_rebalancing = false;
+  // No insert of the old cluster's unfinished recover-quarantine, which an odd count means, can reach the new one.
+  map.quarantine_run_count += map.quarantine_run_count % 2;
   // No disk of the new cluster has been given up.
   map.collection_lineage_id = get_lineage(map).get_id();
   map.nodes = std::move(nodes);

@@ -89,8 +89,9 @@ Task<Result<std::string>> BackupSource::read_file(uint64_t lease_id, PartId file
   }
   lease->second.expiry_time = context_.get_time() + kLeaseTimeout;
   const PinnedFile pinned = lease->second.files.at(file_id);
-  if (offset >= pinned.byte_count || max_byte_count == 0) {
-    co_return make_error(ErrorCode::kBadRequest, "offset must be below {}, and length above 0", pinned.byte_count);
+  if (max_byte_count == 0) co_return std::string();
+  if (offset >= pinned.byte_count) {
+    co_return make_error(ErrorCode::kBadRequest, "offset must be below {}", pinned.byte_count);
   }
   const uint64_t byte_count = std::min({pinned.byte_count - offset, max_byte_count, context_.get_max_chunk_bytes()});
   const TimePoint deadline = context_.get_time() + kBudgetTimeout;

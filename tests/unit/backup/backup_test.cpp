@@ -127,7 +127,10 @@ TEST_F(BackupTest, OutlastsAnOutageOfEveryReplicaButNotBeyondItsRetryTimeout) {
 
 TEST_F(BackupTest, RenewsItsLeaseWhileTheStoreIsBusy) {
   std::atomic<int> request_count = 0;
-  on_request_ = [&](const HttpRequest& request) { request_count += request.find_parameter("lease") == "1" ? 1 : 0; };
+  // A read of any byte could fail, and so end the lease.
+  on_request_ = [&](const HttpRequest& request) {
+    request_count += request.find_parameter("lease") == "1" && request.find_parameter("length") == "0" ? 1 : 0;
+  };
   int renewal_count = 0;
   const BackupRepository repository(std::make_unique<ObservedStore>(location_, [&](const std::string& name) {
     const int first_count = request_count;
@@ -188,6 +191,14 @@ TEST_F(BackupTest, RestoredRetentionOutranksALogThatIsAheadOfTheMap) {
   const ClusterMap map = select_backup({.location = location_, .retention = 90 * 24h}).map;
   EXPECT_EQ(map.retention, 90 * 24h);
   EXPECT_GT(map.retention_version, state_.retention.version);
+}
+
+TEST_F(BackupTest, RestoredClusterInheritsNoUnfinishedRecovery) {
+  map_.quarantine_run_count = 7;
+  run_backup();
+  RestoreSpecification restore = select_backup({.location = location_});
+  assign_restored_shards(restore, ClusterId(6), map_.nodes);
+  EXPECT_EQ(restore.map.quarantine_run_count, 8);
 }
 
 TEST_F(BackupTest, NewerFormatsAreRefused) {
