@@ -20,4 +20,4 @@ counts every tenant. The number of retained entries falls as their mean size exc
 
 **Cost.** Format version 5. An entry still takes 3 to 5 bytes for each tenant that has lines in its block. The writer looks each name of the table up once for each block.
 
-**Tests.** `tests/unit/shard_state/received_fold_test.cpp`, `ManyTenants.BlockWithThousandsOfNewTenantsCountsEach` and `ManyTenants.StoreKeepsABoundedNumberOfBytes`. The simulator decodes the indexes by itself.
+**Tests.** `tests/unit/shard_state/received_fold_test.cpp`, `ManyTenants.BlockWithThousandsOfNewTenantsCountsEach` and `ManyTenants.StoreKeepsABoundedNumberOfBytes`. The simulator decodes the indexes by itself, and finds the planted bug `share-new-tenant-index` in seed 14.

@@ -13,4 +13,4 @@ carries no totals, because the kept log has counted it.
 **What remains.** Lines are exact, and so are the bytes of a whole block. If retries have stored some of a block's batches, the others count the block's mean. If the branch had trimmed the block's entry, they count the tenant's mean in the kept log. Exact bytes
 would need each batch's size in the part file, for as long as its key.
 
-**Tests.** `ReturningTenants.BlocksOfAGivenUpHistoryCountOnce` and `ManyTenants.ReturningCopyOfALostPartCountsNothing`.
+**Tests.** `ReturningTenants.BlocksOfAGivenUpHistoryCountOnce` and `ManyTenants.ReturningCopyOfALostPartCountsNothing`. `ReturningTenants.BlockWhoseEntryWasTrimmedCountsItsOwnBytes` is the expected failure for what remains.

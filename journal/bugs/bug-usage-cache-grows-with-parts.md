@@ -13,4 +13,4 @@ each part, a shard can count 100,000 services of each tenant.
 
 **Cost.** Some unchanged parts are measured again: under 20 for each part that expires from 2,000, in the unit test. A deletion or an upload in the middle of a shard makes the next report read up to about a third of its indexes.
 
-**Test.** `tests/unit/replica/usage_cache_test.cpp`.
+**Test.** `tests/unit/replica/usage_cache_test.cpp`. The simulator finds the planted bug `keep-outdated-usage-run` in seed 92.

@@ -3,6 +3,7 @@
 
 #include "replica/usage/usage_messages.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -28,10 +29,14 @@ class ManyTenants : public Scenario {
     for (const PendingInsert& insert : inserts) ASSERT_TRUE(wait_for_insert(insert));
   }
 
-  void expect_exact_usage(NodeId node) {
-    const auto usage = cluster->run_call(cluster->run_on_node<UsageByTenant>(node, [](NodeProcess& process) {
+  Result<UsageByTenant> read_usage(NodeId node) {
+    return cluster->run_call(cluster->run_on_node<UsageByTenant>(node, [](NodeProcess& process) {
       return call_node(*process.network, process.node, ShardUsageRequest{}, kUsageCallOptions);
     }));
+  }
+
+  void expect_exact_usage(NodeId node) {
+    const auto usage = read_usage(node);
     ASSERT_TRUE(usage) << usage.get_error().message;
     ASSERT_EQ(usage->size(), expected_totals.size());
     for (const auto& [tenant, totals] : expected_totals) {
@@ -126,30 +131,54 @@ TEST_F(ManyTenants, ReturningCopyOfALostPartCountsNothing) {
   expect_exact_usage(kNodeC);
 }
 
-// The parameter is --log-retention-entries. With 8, the returning log has trimmed the entries of some blocks.
-class ReturningTenants : public ManyTenants, public testing::WithParamInterface<uint64_t> {};
+class ReturningTenants : public ManyTenants {
+ protected:
+  // Gives up a history of 13 blocks, whose holder then returns. The lines of the first have an unusual size. Returns
+  // the bytes that the cluster then counts too few.
+  int64_t count_missing_bytes() {
+    start_unchecked_cluster();
+    insert_block(kNodeA, 3);
+    cluster->run_for(5s);
+    const StoreImage old_store = cluster->get_store().get_image();
+    cluster->kill_node(kNodeA);
+    insert_large_piece(kNodeC);
+    for (int block = 0; block < 12; ++block) insert_block(kNodeC, 5);
+    cluster->kill_node(kNodeC);
+    cluster->replace_disk(kNodeB);
+    cluster->roll_back_store(old_store);
+    for (const NodeId node : {kNodeA, kNodeB}) cluster->start_node(node);
+    cluster->run_for(15s);
+    cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true})).throw_if_error();
+    cluster->run_for(10s);
+    cluster->start_node(kNodeC);
+    cluster->run_for(60s);
+    UsageByTenant usage = *read_usage(kNodeA);
+    int64_t byte_count = 0;
+    for (const auto& [tenant, totals] : expected_totals) {
+      EXPECT_EQ(usage[tenant].received.line_count, totals.line_count);
+      byte_count += static_cast<int64_t>(totals.byte_count - usage[tenant].received.byte_count);
+    }
+    return byte_count;
+  }
 
-TEST_P(ReturningTenants, BlocksOfAGivenUpHistoryCountOnce) {
-  options.replica.log_retention_entries = GetParam();
-  start_unchecked_cluster();
-  insert_block(kNodeA, 3);
-  cluster->run_for(5s);
-  const StoreImage old_store = cluster->get_store().get_image();
-  cluster->kill_node(kNodeA);
-  for (int block = 0; block < 12; ++block) insert_block(kNodeC, 5);
-  cluster->kill_node(kNodeC);
-  cluster->replace_disk(kNodeB);
-  cluster->roll_back_store(old_store);
-  for (const NodeId node : {kNodeA, kNodeB}) cluster->start_node(node);
-  cluster->run_for(15s);
-  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true})));
-  cluster->run_for(10s);
-  cluster->start_node(kNodeC);
-  cluster->run_for(60s);
-  expect_exact_usage(kNodeA);
+  void insert_large_piece(NodeId writer) {
+    TestPiece piece = cluster->make_piece();
+    piece.service = make_service_key("large", "api");
+    ShardBatch batch = make_insert_request(piece);
+    batch.usage.received_byte_count = 100'001;
+    expected_totals["large"] += {batch.usage.received_byte_count, batch.usage.line_count};
+    ASSERT_TRUE(cluster->run_call(cluster->run_on_node<InsertPieceReply>(
+        writer, [&](NodeProcess& process) { return insert_one_piece(*process.host, batch); })));
+  }
+};
+
+TEST_F(ReturningTenants, BlocksOfAGivenUpHistoryCountOnce) { EXPECT_EQ(count_missing_bytes(), 0); }
+
+TEST_F(ReturningTenants, BlockWhoseEntryWasTrimmedCountsItsOwnBytes) {
+  options.replica.log_retention_entries = 8;
+  const int64_t missing_byte_count = count_missing_bytes();
+  EXPECT_KNOWN_BUG(EXPECT_EQ(missing_byte_count, 0), "missing_byte_count");
 }
-
-INSTANTIATE_TEST_SUITE_P(Retention, ReturningTenants, testing::Values(8, 1000));
 
 }  // namespace
 }  // namespace wintrail

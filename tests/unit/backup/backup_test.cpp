@@ -111,6 +111,20 @@ TEST_F(BackupTest, IncludesShardsThatAreAddedMeanwhile) {
   EXPECT_EQ(decode_value<ClusterMap>(manifest.cluster_map), map_);
 }
 
+TEST_F(BackupTest, ReadsALargeStateInChunks) {
+  state_.indexed_tenants.assign(5000, {std::string(150, 't'), {100, 1}});
+  const std::string lease = answer_request({.path = "lease"});
+  const NodeClient client = [&](const HttpRequest& request) {
+    if (request.path.ends_with("lease")) return encode_value(BackupLease{.id = 1, .encoded_byte_count = lease.size()});
+    if (request.find_parameter("file") != fmt::to_string(kLeaseFileId.value)) return answer_request(request);
+    return lease.substr(std::stoul(std::string(request.find_parameter("offset").value_or(""))), 100'000);
+  };
+  const BackupResult result = create_backup(
+      repository_,
+      {.cluster_client = client, .connect_to_node = [&](const std::string&) { return NodeClient(client); }});
+  EXPECT_EQ(repository_.read_manifest(result.entry).shards.at(0).state, encode_value(state_));
+}
+
 TEST_F(BackupTest, OutlastsAnOutageOfEveryReplicaButNotBeyondItsRetryTimeout) {
   int remaining_failure_count = 9;
   on_request_ = [&](const HttpRequest& request) {
