@@ -40,7 +40,7 @@ STOP_TIMEOUT_SECONDS = 10
 # In an outage, a run ends within STOP_TIMEOUT_SECONDS. Only a run that has ended tells which batches were refused.
 RETRY_TIMEOUT = "3s"
 LONG_DURATION = "365d"
-# The cluster was unavailable or has denied the request. The command has then printed a key, unless no batch may be stored.
+# The cluster was unavailable, or denied the request. The command then prints a key if any batch may be stored.
 REFUSAL_EXIT_CODES = (3, 4)
 RESUME_KEY_PATTERN = re.compile(rb"repeat the command with --idempotency-key (\S+__resume\S+)\n")
 # The command has saved the batches whose retry the cluster cannot recognise, and has stored all others.
@@ -118,7 +118,8 @@ def repeat_until_success(action: Callable[..., None], *arguments: object) -> Non
 def record_attempt(marker: Path) -> list[str]:
     """Returns the flags that tell the cluster when a run with an unknown result first sent the file of `marker`."""
     if not marker.exists():
-        marker.touch()
+        with marker.open("wb") as file:
+            os.fsync(file.fileno())  # After a power cut, a file without it counts as not stored.
         return []
     age_seconds = time.time() - marker.stat().st_mtime
     return ["--retry-age", f"{math.ceil(age_seconds)}s" if age_seconds >= 0 else LONG_DURATION]

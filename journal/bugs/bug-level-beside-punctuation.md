@@ -6,10 +6,11 @@
 
 **Cause.** The detection had Loki's few word boundaries.
 
-**Fix.** `|`, angle brackets and colour codes delimit a word. Other punctuation does so only for a word in upper case.
+**Fix.** `|`, angle brackets and colour codes delimit a word. Other punctuation does so only for a word in upper case. PostgreSQL's
+`error_severity` names the level of its events.
 
 **Options.** Accepting every boundary would make an error of each line with `/var/log/error.log` or `cache:error`.
 
 **Cost.** One more prefix in the vector scan. Pushed lines in these layouts get a level where Loki finds none.
 
-**Test.** `IrregularInput.LevelMayAdjoinPunctuationOrAColorCode`.
+**Tests.** `IrregularInput.LevelMayAdjoinPunctuationOrAColorCode` and `ErrorSeverityIsTheLevelOnlyOfPostgresql`.

@@ -7,11 +7,12 @@
 **Cause.** The limit of 250,000 fields failed the whole request, and also the client's framer. A shipper's batch was dropped in the same way.
 
 **Fix.** Such a line, array element or bulk document is stored as a message with a warning, like one that is nested too deeply. Release 0.4.0 refuses the whole body, so no
-retry meets rows that it has routed otherwise.
+retry meets rows that it has routed otherwise. A pipe's line that exceeds the size of a request is saved in a file, and the command goes on and exits with 6.
 
 **Options.** Splitting the batch in the client would have helped no other shipper, and would change batch keys. Keeping only the wide member as JSON text fails if the members
 are at the top level.
 
-**Cost.** The line has the default service and its arrival time. A record of over 64 MiB still ends the command.
+**Cost.** The line has the default service and its arrival time. A line of over 512 MiB, or an object of several lines and over 64 MiB, still ends the command.
 
-**Tests.** `IrregularInput.LineWithTooManyFieldsIsAMessageAmongItsNeighbours` and `BatchReaderTest.PassesALineWithTooManyFields`.
+**Tests.** `IrregularInput.LineWithTooManyFieldsIsAMessageAmongItsNeighbours`, `BatchReaderTest.PassesALineWithTooManyFields` and
+`test_oversized_line_of_a_pipe_is_saved_and_later_lines_are_stored`.

@@ -7,6 +7,8 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kStopCheckInterval = 100ms;
+// No node stores a line this long, but `insert` saves it and goes on. It is the longest string of Node.js.
+constexpr size_t kMaxPipeLineBytes = size_t{512} << 20;
 
 // Removes the first line, and returns it without its terminator.
 std::string_view take_line(std::string_view& lines) {
@@ -29,7 +31,9 @@ void remove_repeated_lines(std::string_view& lines, std::string& repeated_lines)
 }  // namespace
 
 BatchReader::BatchReader(const std::string& path, BatchOptions options)
-    : input_(path), options_(std::move(options)), framer_(options_.format) {
+    : input_(path),
+      options_(std::move(options)),
+      framer_(options_.format, input_.is_regular_file() ? RecordFramer::kMaxRecordBytes : kMaxPipeLineBytes) {
   checksum_.append(options_.checksum_context);
 }
 

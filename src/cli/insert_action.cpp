@@ -14,6 +14,7 @@
 #include "common/units.h"
 #include "ingest/batch_decoder.h"
 #include "ingest/binary_format.h"
+#include "ingest/retry_refusal.h"
 #include "runtime/async.h"
 #include "server/access_control.h"
 #include "server/positions.h"
@@ -157,13 +158,14 @@ class Uploader {
       // Lines without a timestamp are ordered by their arrival time, so their batches must not overtake each other.
       const bool is_json = contains_json_line((*batch)->body);
       bool is_concurrent = false;
-      if (is_json && upload_count_ > 0) {
+      if (is_json && upload_count_ > 0 && (*batch)->body.size() <= RecordFramer::kMaxRecordBytes) {
         const auto check_timestamps = std::bind_front(has_timestamp_on_every_line, (*batch)->body, options_.decoding);
         is_concurrent = *co_await run_work(loop_, WorkClass::kDecode, check_timestamps);
       }
       co_await limit_uploads(is_concurrent ? options_.concurrency - 1 : 0);
       if (error_ || (claims_ && !co_await claim_batch(input_index, reader->get_input(), **batch))) co_return;
-      uploads_.spawn_task(upload_batch(input_index, input_name, std::move(**batch), is_json));
+      uploads_.spawn_task(
+          upload_batch(input_index, input_name, std::move(**batch), is_json, !reader->get_input().is_regular_file()));
     }
   }
 
@@ -293,7 +295,7 @@ class Uploader {
     return policy;
   }
 
-  Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, bool is_json) {
+  Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, bool is_json, bool is_from_pipe) {
     ++upload_count_;
     InputProgress& progress = progress_.at(input_index);
     const auto earlier_attempt_seconds = progress.record_attempt(batch, Duration(loop_.get_unix_time_ns()) / 1s);
@@ -301,7 +303,10 @@ class Uploader {
         co_await send_batch(make_request(input_index, batch, is_json), input_name, batch, earlier_attempt_seconds);
     Error error = status ? Error{} : status.get_error();
     const std::string location = fmt::format("the batch at {}:{}", input_name, batch.first_line_number);
-    if (status || save_unconfirmed_batch(input_index, batch, location, error)) {
+    // A pipe's later lines exist nowhere else, so one line that exceeds a limit must not end it.
+    const bool is_oversized_line = is_from_pipe && error.code == ErrorCode::kTooLarge && batch.line_count == 1;
+    const bool must_save = is_oversized_line || is_retry_refusal(error);
+    if (status || (must_save && save_unconfirmed_batch(input_index, batch, location, error))) {
       status ? progress.record_acknowledgement(batch.end_offset) : progress.record_saved_batch(batch);
       co_return Ok{};
     }
@@ -315,6 +320,9 @@ class Uploader {
 
   Task<Status> send_batch(HttpRequest request, const std::string& input_name, const LineBatch& batch,
                           std::optional<int64_t> earlier_attempt_seconds) {
+    if (batch.body.size() > RecordFramer::kMaxRecordBytes) {
+      co_return make_error(ErrorCode::kTooLarge, "the line is longer than {} MiB", RecordFramer::kMaxRecordBytes >> 20);
+    }
     request.body = batch.body;
     if (client_.has_remote_url()) {
       request.headers.emplace_back("content-encoding", "zstd");
@@ -337,17 +345,19 @@ class Uploader {
     co_return Ok{};
   }
 
-  // After a 409, only the user can choose between missing lines and duplicates. Returns false for any other `error`,
-  // and adds the cause to it if the batch cannot be saved.
+  // After a 409, only the user can choose between missing lines and duplicates. Returns false, and adds the
+  // cause to `error`, if the batch cannot be saved.
   bool save_unconfirmed_batch(size_t input_index, const LineBatch& batch, const std::string& location, Error& error) {
-    if (error.code != ErrorCode::kRetryTooOld && error.code != ErrorCode::kRetryIncomplete) return false;
     const Result<std::string> path = capture_failure([&] { return save_batch(input_index, batch); });
     if (!path) return error.message += "; " + path.get_error().message, false;
-    print_diagnostic(
-        fmt::format("{} may be stored in part: {}\nIt is saved in {}. Inserting that file with the same flags, but "
-                    "with --format text "
-                    "and no --idempotency-key, stores all its lines, some of them perhaps twice.",
-                    location, error.message, *path));
+    if (error.code == ErrorCode::kTooLarge) {
+      print_diagnostic(fmt::format("{} is too large: {}\nIt is saved in {}.", location, error.message, *path));
+    } else {
+      print_diagnostic(fmt::format(
+          "{} may be stored in part: {}\nIt is saved in {}. Inserting that file with the same flags, but with --format "
+          "text and no --idempotency-key, stores all its lines, some of them perhaps twice.",
+          location, error.message, *path));
+    }
     return has_saved_batch_ = true;
   }
 

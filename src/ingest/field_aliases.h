@@ -67,6 +67,7 @@ inline constexpr auto kAliases = std::to_array<FieldAlias>({
     {"severity_text", kLevelRole},
     {"severitytext", kLevelRole},
     {"level_name", kLevelRole},
+    {"error_severity", kLevelRole, {"backend_type", "session_id"}},
     {"priority", kLevelRole, {"__realtime_timestamp", "_systemd_unit", "timereported"}},
     {"message", kMessageRole},
     {"msg", kMessageRole},

@@ -34,7 +34,8 @@ void append_object_line(std::string_view object, const char* next, std::string& 
 
 }  // namespace
 
-RecordFramer::RecordFramer(InputFormat format) : format_(format) {
+RecordFramer::RecordFramer(InputFormat format, size_t max_line_bytes)
+    : format_(format), max_line_bytes_(max_line_bytes) {
   if (format == InputFormat::kJson) array_splitter_.expect_array();
 }
 
@@ -49,9 +50,9 @@ void RecordFramer::append_input(std::string_view bytes, std::string& lines) {
   hold_lines(status ? bytes : split_lines);
   if (bytes.empty() || !status || held_lines_.size() >= next_scan_size_) release_records(/*is_at_end=*/false, lines);
   status.throw_if_error();
-  if (std::max(partial_line_.size(), next_scan_size_ / 2) > kMaxRecordBytes) {
+  if (partial_line_.size() > max_line_bytes_ || next_scan_size_ / 2 > kMaxRecordBytes) {
     throw_failure(ErrorCode::kBadRequest, "line {} starts a record that is longer than {} MiB", held_line_number_,
-                  kMaxRecordBytes >> 20);
+                  (partial_line_.size() > max_line_bytes_ ? max_line_bytes_ : kMaxRecordBytes) >> 20);
   }
 }
 

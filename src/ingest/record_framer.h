@@ -30,7 +30,8 @@ class RecordFramer {
  public:
   static constexpr size_t kMaxRecordBytes = size_t{64} << 20;
 
-  explicit RecordFramer(InputFormat format);
+  // `max_line_bytes` limits a line of a stream. A record of several lines is limited by kMaxRecordBytes.
+  explicit RecordFramer(InputFormat format, size_t max_line_bytes = kMaxRecordBytes);
 
   // For a stream.
 
@@ -86,6 +87,7 @@ class RecordFramer {
   size_t release_records(bool is_at_end, std::string& lines);
 
   InputFormat format_;
+  size_t max_line_bytes_;
   JsonArraySplitter array_splitter_;
   // After array_splitter_: the complete lines from the first undecided record on, and the incomplete last line.
   std::string held_lines_;

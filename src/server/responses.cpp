@@ -100,7 +100,8 @@ Error parse_error_response(const HttpResponse& response) {
     return error;
   }
   const bool is_transient = response.status >= 500 || response.status == 429 || response.status == 408;
-  return {is_transient ? ErrorCode::kOverloaded : ErrorCode::kBadRequest,
+  const ErrorCode refusal_code = response.status == 413 ? ErrorCode::kTooLarge : ErrorCode::kBadRequest;
+  return {is_transient ? ErrorCode::kOverloaded : refusal_code,
           fmt::format("HTTP status {}: {}", response.status, response.body.substr(0, 200)), is_transient};
 }
 

@@ -11,6 +11,7 @@ import subprocess
 from urllib.parse import urlsplit
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
 from tcp_proxy import run_tcp_proxy
 
@@ -36,6 +37,16 @@ def test_equal_batches_are_saved_apart_and_a_resumed_run_reports_them(cluster, t
     key = re.search(r"with --idempotency-key (.+)", failure.stderr.decode())[1]
     result = cluster.run_command(*arguments, "--idempotency-key", key, stdin=b"same\n" * 3, expected_exit_code=6)
     assert b"has saved 3 lines" in result.stderr and b"earlier run stored" not in result.stdout
+
+
+def test_oversized_line_of_a_pipe_is_saved_and_later_lines_are_stored(cluster, tmp_path):
+    long_line = b"x" * (65 << 20) + b"\n"
+    cluster.run_command("insert", "--service", "oversized", "--save-directory", tmp_path,
+                        stdin=b"first\n" + long_line + b"last\n", expected_exit_code=6)
+    assert [line["message"] for line in cluster.export_lines("oversized")] == ["first", "last"]
+    [path] = tmp_path.iterdir()
+    assert path.read_bytes() == long_line
+    path.unlink()
 
 
 def test_put_of_an_index_accepts_only_its_definition(cluster):
@@ -78,3 +89,11 @@ def test_export_waits_for_a_non_blocking_pipe(cluster):
 
 def test_pipeline_without_a_selector_gets_a_hint(cluster):
     assert b"'{} |= \"timeout\"'" in cluster.run_command("query", '|= "timeout"', expected_exit_code=2).stderr
+
+
+@known_bug("each byte that is invalid in UTF-8 is stored as U+FFFD")
+def test_lines_in_a_legacy_encoding_stay_distinct(cluster):
+    cluster.run_command("insert", "--service", "latin", stdin="caf\xe9\ncaf\xe8\n".encode("latin-1"))
+    first_line, second_line = (line | {"timestamp": None} for line in cluster.export_lines("latin"))
+    with expect_known_bug():
+        assert first_line != second_line

@@ -82,6 +82,13 @@ TEST(IrregularInput, LevelMayAdjoinPunctuationOrAColorCode) {
   EXPECT_EQ(detect_line_level("a severe storm"), "");
 }
 
+TEST(IrregularInput, ErrorSeverityIsTheLevelOnlyOfPostgresql) {
+  EXPECT_THAT(decode_rows(R"({"error_severity":"ERROR","backend_type":"client backend"})"),
+              ElementsAre(HasSubstr("|error|")));
+  EXPECT_THAT(decode_rows(R"({"error_severity":"high"})"),
+              ElementsAre("arrival|unknown_service|||error_severity='high'"));
+}
+
 std::string make_otlp_request(std::string_view service_value, std::string_view record) {
   return fmt::format(R"({{"resourceLogs":[{{"resource":{{"attributes":[{{"key":"service.name","value":{}}}]}},)"
                      R"("scopeLogs":[{{"logRecords":[{}]}}]}}]}})",
@@ -126,10 +133,10 @@ TEST(IrregularInput, QuotedHeaderIsNoJoinedFile) {
   for (const std::string& header : {"\xfd\x37zXZ\0\0\x04"s, "BZh91AY&SY\xff\xff\xff\xff\0"s, "\x04\x22\x4d\x18\x64"s,
                                     "PK\x03\x04\x14\0"s, "\x1f\x8b\x08\0"s}) {
     const std::string short_file = header + data.substr(0, 40);
-    EXPECT_EQ(find_joined_file(text + header + data, /*is_complete=*/false), text.size());
+    EXPECT_EQ(find_joined_file(fmt::format("{}{}{}", text, header, data), /*is_complete=*/false), text.size());
     EXPECT_EQ(find_joined_file(text + short_file, /*is_complete=*/true), text.size());
     EXPECT_EQ(find_joined_file(text + short_file + '\n', /*is_complete=*/false), std::nullopt);
-    for (const std::string& lines : {"body: " + short_file + '\n', header + '\n' + text}) {
+    for (const std::string& lines : {"body: " + short_file + '\n', fmt::format("{}\n{}", header, text)}) {
       EXPECT_EQ(find_joined_file(text + lines, /*is_complete=*/true), std::nullopt);
       EXPECT_GE(decode_rows(text + lines).size(), 2U);
     }
