@@ -28,7 +28,24 @@ those parts grew by 11 to 20%. That choice now ignores markers.
 **Left as it is.** Every member tells series apart, as in Loki, and that includes a shipper's `log_offset` beside a line that is not JSON. Of two equal keys,
 logcli 3.5.8 takes the last and Wintrail the first, however the event was sent.
 
-**Cost.** See below.
+**Cost.** 480,000 generated lines of 300 services were decoded, built into parts of 10,000 lines and merged, in one thread, with and without markers. The shapes of
+pino, zap and slog are the `standard` lines under those loggers' keys and time formats. Bytes are exact. Decoding is the best of 36 runs, against the decoder of 0.4.0.
+
+| Shape | Merged, B a line | Inserted, B a line | Decoding, ns a line |
+|---|---|---|---|
+| `standard` | 20.85 to 20.86 (+0.1%) | 37.76 to 37.93 (+0.5%) | 126 to 146 |
+| `incident` | 33.36 to 33.41 (+0.1%) | 75.74 to 76.17 (+0.6%) | |
+| pino | 20.00 to 20.01 (+0.1%) | 37.76 to 38.09 (+0.9%) | 197 to 224 |
+| zap, whose fractions vary in length | 22.09 to 22.33 (+1.1%) | 39.20 to 40.48 (+3.2%) | |
+| slog, likewise | 22.45 to 22.61 (+0.7%) | 40.88 to 41.58 (+1.7%) | 188 to 209 |
+
+A cluster of three nodes spends about 1,400 ns on a `standard` line, so decoding adds 1.4 to 1.9%. About 8 ns of `standard` remain without markers, probably because
+the compiler's profile no longer covers the changed functions. Building a part took up to 20 ns more, and the time of a merge varied more than that between equal
+runs, so the whole cost may be 2 to 4% for lines with aliases. The machine was busy: three alternating runs of whole clusters gave 712, 738 and 695 thousand lines per
+CPU-second for 0.4.0, and 672, 766 and 659 for this change, which does not resolve 2%.
+
+Queries read row by row after `json` when they name a restored member, such as `event` or `time`. In the native API that now also holds for `level`, if a granule has
+a level that ingest has normalised, and for an expression that the message does not answer.
 
 **Tests.** `EventLabelsTest.EventHasTheLabelsOfItsPushedText` compares NDJSON, `_bulk` and a push on 100,000 generated events in both dialects. The other tests of
 that file cover expressions, rows of earlier formats, and the agreement of columns and rollups with the stages.

@@ -68,14 +68,14 @@ def test_text_that_resembles_a_function_stays_text(open_search, browser):
 
 @pytest.mark.parametrize("parser, message", [("json", '{"service": "inner", "level": "NOTICE"}'),
                                              ("logfmt", "service=inner level=NOTICE")])
-@pytest.mark.parametrize("label, value", [("service", "inner"), ("level", "NOTICE")])
-def test_a_parsed_service_or_level_filters_after_its_parser(cluster, open_search, browser, parser, message, label,
-                                                            value):
-    push_lines(cluster, {"app": f"{parser}-{label}"}, [message] * 3 + ["other"])
-    open_search(query=f'{{app="{parser}-{label}"}} | {parser}')
+def test_a_parsed_level_filters_after_its_parser_and_a_parsed_service_is_no_service(cluster, open_search, browser,
+                                                                                    parser, message):
+    push_lines(cluster, {"app": f"{parser}-app"}, [message] * 3 + ["other"])
+    open_search(query=f'{{app="{parser}-app"}} | {parser}')
     browser.wait_for_texts("#total", ["4 lines"])
-    browser.wait_for_texts(f'#fields [title="Only {value}"] + span', ["3"])
-    browser.click_element(f'#fields [title="Only {value}"]')
+    browser.wait_for_texts(f'#fields [title="Only {parser}-app"] + span', ["4"])
+    browser.wait_for_texts('#fields [title="Only NOTICE"] + span', ["3"])
+    browser.click_element('#fields [title="Only NOTICE"]')
     browser.wait_for_texts("#total", ["3 lines"])
 
 

@@ -135,7 +135,8 @@ TEST(EventLabelsTest, ColumnsAndRollupsAgreeWithTheStages) {
                                "| json | json", "| json status=`user.id`, error, time", ""});
       const std::string filter = random.draw_element(
           {"", "", "=``", "!=``", "=`null`", "=`a b`", "=`timeout`", "=`ERROR`", "=`shop`", "=~`.*1.*`", ">=500"});
-      const std::string query = fmt::format("{{}} {} {}", parsers, filter.empty() ? "" : "| " + name + filter);
+      const std::string query =
+          fmt::format("{{}} {} {}", parsers, filter.empty() ? "" : fmt::format("| {}{}", name, filter));
       const Dialect dialect = random.draw_element(kDialects);
       shard.label_rules = random.draw_bool(0.9) ? LabelRules::kCurrent : LabelRules::kPrevious;
       // Release 0.4.0 has two answers for these.
