@@ -124,7 +124,10 @@ Task<> HttpSession::serve_requests() {
   TimePoint deadline = refusal_ ? header_deadline : server_.loop.get_time() + limits.idle_timeout;
   std::optional<TimePoint> response_time;
   // A busy server accepts late, so the request has usually arrived.
-  if (server_.is_busy() && !connection_.read_available()) co_return;
+  if (server_.is_busy()) {
+    record_arrival();
+    if (!connection_.read_available()) co_return;
+  }
   while (co_await wait_for_request(deadline, response_time.has_value())) {
     std::optional<Duration> idle_time;
     if (response_time) idle_time = server_.loop.get_time() - *response_time;
@@ -162,15 +165,22 @@ Task<bool> HttpSession::wait_for_request(TimePoint deadline, bool follows_reques
   // Yields to other connections between pipelined requests.
   if (connection_.get_unparsed_size() > 0 && follows_request) {
     has_pipelined_ = true;
+    record_arrival();
     co_await yield_to_sockets(server_.loop);
   }
   while (connection_.get_unparsed_size() == 0) {
-    if (server_.is_stopping) co_return connection_.read_available() > 0;
-    if (!co_await connection_.get_stream().wait_until_readable(deadline) || !connection_.read_available()) {
-      co_return false;
-    }
+    const bool is_stopping = server_.is_stopping;
+    if (!is_stopping && !co_await connection_.get_stream().wait_until_readable(deadline)) co_return false;
+    record_arrival();
+    if (is_stopping) co_return connection_.read_available() > 0;
+    if (!connection_.read_available()) co_return false;
   }
   co_return true;
+}
+
+void HttpSession::record_arrival() {
+  const TimePoint now = server_.loop.get_time();
+  arrival_time_ = now - connection_.get_stream().get_input_age();
 }
 
 Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
@@ -179,6 +189,7 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   Exchange exchange;
   exchange.request.connection_idle_time = idle_time;
   exchange.request.connection_start_time = start_time_;
+  exchange.request.arrival_time = arrival_time_;
   exchange.request.client_host_hash = host_.get_host_hash();
   exchange.request.connection_tag = connection_tag_;
   if (!co_await receive_request(exchange)) co_return false;

@@ -53,6 +53,8 @@ class HttpSession {
   Task<bool> send_status_prefix(Exchange& exchange);
   Task<bool> send_response(Exchange& exchange);
 
+  // Sets arrival_time_. Call this before a request's first read, which may let the client send more.
+  void record_arrival();
   Task<> receive_body(Exchange& exchange);
   Task<> start_body_step(Exchange& exchange, BodyProgress progress);
   Task<> run_handler(Exchange& exchange);
@@ -68,6 +70,8 @@ class HttpSession {
   TransferDeadline make_body_deadline() const;
 
   HttpServerContext& server_;
+  // See HttpRequest::arrival_time.
+  TimePoint arrival_time_ = kNoDeadline;
   TimePoint start_time_ = server_.loop.get_time();
   ClientHosts::Connection host_;
   HttpConnection connection_;

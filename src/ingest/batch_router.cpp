@@ -12,6 +12,8 @@ namespace {
 
 // For key lookups and for new cluster maps. Each delivery has its own timeout.
 constexpr Duration kRoutingTimeout = 5s;
+// A lookup that takes this long will probably fail, perhaps after its client has left.
+constexpr Duration kKeyRenewalDelay = 500ms;
 
 uint64_t count_rows(const std::vector<DecodedPiece>& pieces) {
   return std::transform_reduce(pieces.begin(), pieces.end(), uint64_t{0}, std::plus(),
@@ -55,11 +57,6 @@ std::vector<FormerGroup> list_holders(const RoutedBatch& batch, const std::vecto
 
 Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOptions options) {
   const TimePoint deadline = environment_.runtime.get_time() + kRoutingTimeout;
-  auto update_retry_age = [&, time = environment_.runtime.get_time()]() mutable {
-    if (batch.retry_age == 0s) return;
-    const TimePoint now = environment_.runtime.get_time();
-    batch.retry_age += now - std::exchange(time, now);
-  };
   BatchReceipt receipt;
   bool may_have_stored = false;
   Status status = Ok{};
@@ -72,14 +69,12 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
   }
   while (status) {
     key_finder_.follow_epoch();
-    update_retry_age();
     if (std::vector<FormerGroup> groups = list_groups_to_check(batch); !groups.empty()) {
       const auto timer = start_slow_lookup_timer(environment_.runtime, [&options] {
         if (options.on_transferred) std::exchange(options.on_transferred, nullptr)(0s);
       });
       status = co_await remove_stored_rows(batch, std::move(groups), receipt, deadline);
       if (!status) break;
-      update_retry_age();
     }
     // A later delivery is a resend, so that it does not wait for a second part interval.
     const auto replies = co_await sender_.send_pieces(
@@ -107,12 +102,13 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
   co_return Error{status.get_error().code, status.get_error().message, may_have_stored};
 }
 
-std::vector<FormerGroup> BatchRouter::list_groups_to_check(const RoutedBatch& batch) const {
+std::vector<FormerGroup> BatchRouter::list_groups_to_check(const RoutedBatch& batch) {
   std::vector<FormerGroup> groups;
+  const bool is_old = key_finder_.is_old_batch(batch.origin_time);
   for (const DecodedPiece& piece : batch.pieces) {
     for (const FormerGroup& former : batch.router.get_former_groups(piece.group)) {
       // Only the shard itself can tell whether it has forgotten the key of an old retry.
-      if (batch.retry_age > 0s || key_finder_.may_hold_key(make_lookup(batch, former))) groups.push_back(former);
+      if (is_old || key_finder_.may_hold_key(make_lookup(batch, former))) groups.push_back(former);
     }
   }
   std::ranges::sort(groups, {}, [](const FormerGroup& former) {
@@ -131,8 +127,13 @@ Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<For
   groups = std::move(*held_groups);
   std::vector<KeyLookup> lookups;
   lookups.reserve(groups.size());
-  for (const FormerGroup& former : groups) lookups.emplace_back(make_lookup(batch, former)).retry_age = batch.retry_age;
-  const auto positions = co_await key_finder_.find_keys(lookups, deadline);
+  for (const FormerGroup& former : groups) lookups.push_back(make_lookup(batch, former));
+  Runtime& runtime = environment_.runtime;
+  const TimePoint renewal_time = runtime.get_time() + kKeyRenewalDelay;
+  const TimerId renewal_timer = runtime.schedule_timer(renewal_time, [&] { renew_piece_keys(batch); });
+  absl::Cleanup cancel_renewal = [&] { runtime.cancel_timer(renewal_timer); };
+  const auto positions = co_await key_finder_.find_keys(lookups, deadline, batch.origin_time);
+  std::move(cancel_renewal).Invoke();
   if (!positions) co_return positions.get_error();
   std::vector<FormerGroup> stored_groups;
   for (size_t index = 0; index < groups.size(); ++index) {
@@ -150,6 +151,11 @@ Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<For
   const Status status = co_await split_batch(batch, std::move(stored_groups));
   receipt.duplicate_row_count += row_count - count_rows(batch.pieces);
   co_return status;
+}
+
+void BatchRouter::renew_piece_keys(const RoutedBatch& batch) {
+  for (const DecodedPiece& piece : batch.pieces)
+    key_finder_.start_lookup(make_lookup(batch, {batch.router.get_group(piece.group), batch.router.get_version() + 1}));
 }
 
 // Lost rows are not stored again: their piece's key is taken, and a later attempt might not find them under another.
@@ -195,7 +201,7 @@ OutgoingBatch BatchRouter::make_outgoing_batch(const RoutedBatch& batch) {
   return {std::move(pieces),
           batch.is_sender_waiting,
           batch.router.get_restore_count(),
-          batch.retry_age,
+          batch.origin_time,
           environment_.directory.get_map()->lineage.get_id(),
           batch.quarantine_run_id};
 }

@@ -16,7 +16,7 @@ struct RoutedBatch {
   std::vector<DecodedPiece> pieces;
   bool is_sender_waiting = false;
   std::function<PieceClass(const DecodedPiece&)> classify_piece;
-  Duration retry_age{};  // See ShardBatch.
+  TimePoint origin_time;  // See OutgoingBatch.
   // Of the whole request. Its pieces share the bytes by their lines.
   ReceivedTotals received;
   uint64_t quarantine_run_id = 0;  // See ShardBatch.
@@ -34,8 +34,8 @@ struct BatchReceipt {
 class BatchRouter {
  public:
   // `sender` must outlive this.
-  BatchRouter(NodeEnvironment environment, PieceSender& sender)
-      : environment_(environment), sender_(sender), key_finder_(environment) {}
+  BatchRouter(NodeEnvironment environment, PieceSender& sender, Duration deduplication_time)
+      : environment_(environment), sender_(sender), key_finder_(environment, deduplication_time) {}
 
   const ShardRouter& get_router() { return routers_.get_router(*environment_.directory.get_map()); }
   // On an error, Error::is_outcome_unknown is false only if this call stored no row, and never will.
@@ -46,9 +46,11 @@ class BatchRouter {
   uint64_t get_key_lookup_count() const { return key_finder_.get_lookup_count(); }
 
  private:
-  std::vector<FormerGroup> list_groups_to_check(const RoutedBatch& batch) const;
+  std::vector<FormerGroup> list_groups_to_check(const RoutedBatch& batch);
   Task<Status> remove_stored_rows(RoutedBatch& batch, std::vector<FormerGroup> groups, BatchReceipt& receipt,
                                   TimePoint deadline);
+  // For a batch whose pieces cannot be sent: restarts the deduplication window of those that are stored.
+  void renew_piece_keys(const RoutedBatch& batch);
   // Fails with kRetryIncomplete if a stored piece of `holders` omits rows that no other group has any more.
   Task<Status> check_omitted_rows(const RoutedBatch& batch, std::vector<FormerGroup> holders);
   Task<Status> split_batch(RoutedBatch& batch, std::vector<FormerGroup> stored_groups);

@@ -54,12 +54,12 @@ class IngestGateway::Pipeline {
         directory_(environment.directory),
         dated_keys_(runtime_, kDatedKeyDuration),
         undated_keys_(runtime_, kUndatedKeyDuration),
-        min_retry_age_((options.deduplication_time / 2) - Admission::kMaxWaitTime - options.request_timeout),
+        deduplication_time_(options.deduplication_time),
         admission_(environment, options, health),
         report_budget_(std::make_shared<FairBudget>(options.buffer_bytes / 4)),
         decoder_(runtime_, options.decode, options.max_request_bytes),
         sender_(environment, options.part_interval, options.deduplication_time, options.request_timeout),
-        batch_router_(environment, sender_),
+        batch_router_(environment, sender_, options.deduplication_time),
         traffic_(environment),
         quotas_(environment) {}
 
@@ -112,7 +112,7 @@ class IngestGateway::Pipeline {
     if (const Status quota = account ? quotas_.check_upload(*account, upload_bytes) : Ok{}; !quota)
       co_return quota.get_error();
 
-    const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
+    const TimePoint arrival_time = std::min(request.arrival_time, runtime_.get_time() - request.credit_wait_time);
     Result<Admission::Ticket> admitted = co_await admission_.admit_request(request);
     if (!admitted) co_return admitted.get_error();
     // The delivery's callback shares it, because the writers work on after a client has left.
@@ -126,7 +126,7 @@ class IngestGateway::Pipeline {
     request.names_containers_by_pod_label = directory_.get_map()->names_containers_by_pod_label;
     const BodyFormat format = request.format;
     const uint64_t quarantine_run_id = request.quarantine_run_id;
-    Duration retry_age = request.retry_age >= min_retry_age_ ? request.retry_age : 0s;
+    Duration retry_age = request.retry_age;
     // Its request is late already, and its client can move only after the response, so it waits for no regular seal.
     const bool is_connection_closing = admission_.is_connection_closing(request);
     const bool is_sender_waiting = request.is_sender_waiting;
@@ -156,14 +156,14 @@ class IngestGateway::Pipeline {
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_buffer_error("decoded lines");
     traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
-    advance_retry_age(retry_age, runtime_.get_time() - start_time);
+    if (!batch->identifies_retry) retry_age = 0s;
     auto receipt = co_await batch_router_.send_batch(
         {std::move(router),
          key,
          std::move(batch->pieces),
          is_sender_waiting,
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); },
-         batch->identifies_retry ? retry_age : 0s,
+         get_origin_time(arrival_time, retry_age, deduplication_time_),
          {batch->body_bytes, batch->report.line_count},
          quarantine_run_id},
         {flow.tenant_hash, std::move(reservation),
@@ -173,6 +173,12 @@ class IngestGateway::Pipeline {
       // This request may be a second event, so its retry stores it under a new key.
       key_lease.discard_key();
       co_return Error{ErrorCode::kDataUnavailable, "an equal batch has lost some of its lines; send this one again",
+                      /*is_outcome_unknown=*/true};
+    }
+    if (!receipt && receipt.get_error().code == ErrorCode::kRetryTooOld &&
+        retry_age < get_assumed_retry_age(deduplication_time_)) {
+      // The cause is this request's wait, and a 409 would make its client discard the batch.
+      co_return Error{ErrorCode::kTimeout, "the request has waited for so long that a shard may have forgotten its key",
                       /*is_outcome_unknown=*/true};
     }
     if (!receipt) co_return receipt.get_error();
@@ -219,8 +225,7 @@ class IngestGateway::Pipeline {
   ClusterDirectory& directory_;
   BatchKeyPool dated_keys_;
   BatchKeyPool undated_keys_;
-  // Every shard knows the key of a younger retry, even after its waits here, so it needs no further lookups.
-  Duration min_retry_age_;
+  Duration deduplication_time_;
   // These outlive decoder_ and sender_, which hold reservations.
   Admission admission_;
   std::shared_ptr<FairBudget> report_budget_;

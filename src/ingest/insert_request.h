@@ -62,7 +62,9 @@ struct InsertRequest {
   bool is_framed_by_lines = false;
   std::optional<std::string> idempotency_key;
   Duration retry_age{};  // See kRetryAgeHeader.
-  std::string tenant;    // Empty for the default tenant.
+  // When retry_age was true; see HttpRequest. By default, when the gateway gets the request.
+  TimePoint arrival_time = kNoDeadline;
+  std::string tenant;  // Empty for the default tenant.
   // The gateway sets it to ClusterMap::format_version. The key and the routing of lines must not depend on it.
   uint32_t format_version = 2;
   bool names_containers_by_pod_label = false;  // The gateway copies it from ClusterMap.

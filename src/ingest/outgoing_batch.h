@@ -22,7 +22,7 @@ struct OutgoingBatch {
   std::vector<OutgoingPiece> pieces;
   bool is_sender_waiting = false;
   uint32_t restore_count = UINT32_MAX;
-  Duration retry_age{};
+  TimePoint origin_time;  // ShardBatch::retry_age counts from it.
   GiveUpId lineage_id;
   uint64_t quarantine_run_id = 0;
 };

@@ -24,11 +24,13 @@ bool is_message_full(const PieceMessage& message, uint64_t row_bytes) {
 
 }  // namespace
 
-PieceOutbox::PieceOutbox(NodeEnvironment environment, Duration part_interval, RequestOutcomes& outcomes)
+PieceOutbox::PieceOutbox(NodeEnvironment environment, Duration part_interval, Duration deduplication_time,
+                         RequestOutcomes& outcomes)
     : environment_(environment),
       part_interval_(part_interval),
+      max_sharing_age_(get_assumed_retry_age(deduplication_time) + get_retry_age_margin(deduplication_time)),
       schedule_(part_interval),
-      client_(environment, part_interval, outcomes) {}
+      client_(environment, part_interval, deduplication_time, outcomes) {}
 
 PieceOutbox::~PieceOutbox() {
   for (const auto& [key, held] : held_messages_) environment_.runtime.cancel_timer(*held.flush_timer);
@@ -38,7 +40,7 @@ void PieceOutbox::send_piece(const OutgoingBatch& batch, const Destination& dest
                              TimePoint now) {
   Runtime& runtime = environment_.runtime;
   const OutgoingPiece& piece = batch.pieces[attempt.piece_index];
-  const auto [writer, deadline, is_resent, tenant_hash, retry_age] = destination;
+  const auto [writer, deadline, is_resent, tenant_hash] = destination;
   std::optional<Flow> offer_flow;
   MessageKey key(writer, TransferMode::kPush, 0, 0);
   const TransferMode mode = client_.select_transfer_mode(writer, piece, now);
@@ -64,7 +66,8 @@ void PieceOutbox::send_piece(const OutgoingBatch& batch, const Destination& dest
   }
   message.deadline = std::max(message.deadline, deadline);
   message.is_resent |= is_resent;
-  PendingBatch& pending = select_batch(held, traffic, batch, piece, retry_age);
+  PendingBatch& pending = select_batch(held, traffic, batch, piece, now);
+  pending.origin_time = std::min(pending.origin_time, batch.origin_time);
   pending.batch.is_sender_waiting &= batch.is_sender_waiting;
   pending.entries.push_back({piece.key, piece.rows.get_row_count(), static_cast<uint32_t>(piece.rows.size()),
                              static_cast<uint32_t>(piece.service_hash), piece.usage});
@@ -91,7 +94,7 @@ void PieceOutbox::send_piece(const OutgoingBatch& batch, const Destination& dest
 }
 
 PendingBatch& PieceOutbox::select_batch(HeldMessage& held, ShardTraffic& traffic, const OutgoingBatch& batch,
-                                        const OutgoingPiece& piece, Duration retry_age) {
+                                        const OutgoingPiece& piece, TimePoint now) {
   std::vector<PendingBatch>& batches = held.message.batches;
   const auto may_join = [&](const PendingBatch& pending) {
     const ShardBatch& other = pending.batch;
@@ -99,8 +102,8 @@ PendingBatch& PieceOutbox::select_batch(HeldMessage& held, ShardTraffic& traffic
            other.piece_class == piece.piece_class && other.restore_count == batch.restore_count &&
            other.lineage_id == batch.lineage_id;
   };
-  const bool is_shared = retry_age == 0s && batch.quarantine_run_id == 0 && piece.omission_keys.empty() &&
-                         piece.rows.size() <= kMaxSharingPieceBytes;
+  const bool is_shared = now - batch.origin_time <= max_sharing_age_ && batch.quarantine_run_id == 0 &&
+                         piece.omission_keys.empty() && piece.rows.size() <= kMaxSharingPieceBytes;
   if (is_shared && traffic.message == &held && may_join(batches[traffic.batch_index]))
     return batches[traffic.batch_index];
   traffic.message = &held;
@@ -115,7 +118,6 @@ PendingBatch& PieceOutbox::select_batch(HeldMessage& held, ShardTraffic& traffic
                    .piece_class = piece.piece_class,
                    .fence_version = piece.fence_version,
                    .restore_count = batch.restore_count,
-                   .retry_age = retry_age,
                    .lineage_id = batch.lineage_id,
                    .usage = piece.usage,
                    .quarantine_run_id = batch.quarantine_run_id};

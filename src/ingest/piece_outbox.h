@@ -20,10 +20,10 @@ class PieceOutbox {
     TimePoint deadline;
     bool is_resent = false;
     uint64_t tenant_hash = 0;
-    Duration retry_age{};  // Of the batch, at this attempt.
   };
 
-  PieceOutbox(NodeEnvironment environment, Duration part_interval, RequestOutcomes& outcomes);
+  PieceOutbox(NodeEnvironment environment, Duration part_interval, Duration deduplication_time,
+              RequestOutcomes& outcomes);
   PieceOutbox(const PieceOutbox&) = delete;
   PieceOutbox& operator=(const PieceOutbox&) = delete;
   ~PieceOutbox();
@@ -63,13 +63,15 @@ class PieceOutbox {
 
   // Returns the batch of `held` that the piece joins or starts.
   PendingBatch& select_batch(HeldMessage& held, ShardTraffic& traffic, const OutgoingBatch& batch,
-                             const OutgoingPiece& piece, Duration retry_age);
+                             const OutgoingPiece& piece, TimePoint now);
   bool is_piece_awaited(ShardTraffic& traffic, bool is_sender_waiting, TimePoint now);
   Duration select_flush_delay(const PieceMessage& message, bool is_sender_waiting);
   void flush_message(MessageKey key);
 
   NodeEnvironment environment_;
   Duration part_interval_;
+  // The pieces of a batch share the age of the oldest, so an older one travels alone.
+  Duration max_sharing_age_;
   SealSchedule schedule_;
   absl::node_hash_map<MessageKey, HeldMessage> held_messages_;
   absl::flat_hash_map<NodeId, TimePoint> last_flush_times_;

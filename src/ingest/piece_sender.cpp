@@ -218,10 +218,7 @@ class PieceSender::Delivery final : public AttemptObserver {
     }
     states_[piece_index].node = *node;
     ++active_attempt_count_;
-    Duration retry_age = batch_.retry_age;
-    advance_retry_age(retry_age, now - start_time_);
-    sender_.outbox_.send_piece(batch_,
-                               {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash, retry_age},
+    sender_.outbox_.send_piece(batch_, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash},
                                {self, &states_[piece_index], piece_index}, now);
   }
 
@@ -323,7 +320,7 @@ PieceSender::PieceSender(NodeEnvironment environment, Duration part_interval, Du
       part_interval_(part_interval),
       request_timeout_(request_timeout + std::max<Duration>(part_interval - 1s, 0s)),
       outages_(outcomes_, part_interval + kProbeAllowance, deduplication_time),
-      outbox_(environment, part_interval, outcomes_) {}
+      outbox_(environment, part_interval, deduplication_time, outcomes_) {}
 
 std::optional<NodeId> PieceSender::select_writer(ShardId shard, TimePoint now) {
   if (shard.value >= routes_.size()) routes_.resize(shard.value + 1);

@@ -41,13 +41,18 @@ bool covers_every_piece(const InsertPiecesReply& reply, const PieceMessage& mess
 
 }  // namespace
 
-WriterClient::WriterClient(NodeEnvironment environment, Duration part_interval, RequestOutcomes& outcomes)
+WriterClient::WriterClient(NodeEnvironment environment, Duration part_interval, Duration deduplication_time,
+                           RequestOutcomes& outcomes)
     : environment_(environment),
       part_interval_(part_interval),
       outcomes_(outcomes),
+      preceding_blocks_(deduplication_time),
       last_call_id_(environment.runtime.draw_random() / 2) {
   serve_requests<ReadRowsRequest>(environment.network,
                                   [this](NodeId /*writer*/, ReadRowsRequest request) { return serve_rows(request); });
+  serve_requests<ReadCallAgeRequest>(environment.network, [this](NodeId /*writer*/, ReadCallAgeRequest request) {
+    return serve_call_age(request.id);
+  });
 }
 
 WriterClient::Writer& WriterClient::get_writer(NodeId node) {
@@ -179,6 +184,10 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, Call& 
   InsertPiecesRequest request{id, {}, message.deadline - call.send_time, message.is_resent};
   request.hold_time = call.send_time - message.start_time;
   request.batches.reserve(message.batches.size());
+  for (PendingBatch& pending : message.batches) {
+    pending.batch.retry_age = message.start_time - pending.origin_time;
+    pending.batch.preceding_block = preceding_blocks_.find_block(pending.batch.shard, pending.origin_time);
+  }
   CallOptions options{.timeout = request.timeout};
   if (message.offer_flow) {
     request.offer = {*message.offer_flow,
@@ -215,18 +224,19 @@ bool WriterClient::report_outcomes(Call& call, const InsertPiecesReply& reply) {
       __builtin_prefetch(attempts[index].prefetch_address);
     };
     for (size_t index = 0; index < kPrefetchDistance; ++index) prefetch_attempt(index);
-    bool has_success = false;
+    const InsertPieceReply* success = nullptr;
     for (size_t index = 0; index < attempts.size(); ++index, --remaining_count) {
       prefetch_attempt(index + kPrefetchDistance);
       if (remaining_count == 0) remaining_count = reply.get_run_length(next_run++);
       PieceAttempt& attempt = attempts[index];
       if (const std::optional<PieceOutcome>& outcome = reply.outcomes[next_run - 1]; attempt.observer && outcome) {
-        has_success |= !outcome->error;
+        if (!outcome->error) success = &outcome->reply;
         std::exchange(attempt.observer, {})->record_outcome(attempt.piece_index, *outcome);
       }
       is_complete &= !attempt.observer;
     }
-    if (!has_success) continue;
+    if (success == nullptr) continue;
+    preceding_blocks_.record_block(pending.batch.shard, success->preceding_block, now);
     success_times_[{call.message.writer, pending.batch.shard}] = now;
     outcomes_.record_success(pending.batch.shard, now);
   }
@@ -263,6 +273,13 @@ Task<Result<std::vector<SharedBytes>>> WriterClient::serve_rows(ReadRowsRequest 
   }
   if (!call->second.is_transferred) finish_transfer(call->second, request);
   co_return fragments;
+}
+
+Task<Result<Duration>> WriterClient::serve_call_age(InsertCallId id) {
+  const auto call = calls_.find(id);
+  if (call == calls_.end())
+    co_return make_error(ErrorCode::kNotFound, "node {} has ended this call", environment_.node);
+  co_return environment_.runtime.get_time() - call->second.send_time;
 }
 
 void WriterClient::finish_transfer(Call& call, const ReadRowsRequest& request) {

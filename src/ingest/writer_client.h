@@ -9,6 +9,7 @@
 #include "flow_control/node_environment.h"
 #include "flow_control/request_outcomes.h"
 #include "ingest/outgoing_batch.h"
+#include "ingest/preceding_blocks.h"
 
 namespace wintrail {
 
@@ -31,9 +32,10 @@ struct PieceAttempt {
 
 // The pieces that travel in one ShardBatch.
 struct PendingBatch {
-  // Gets its table and rows when the message is sent.
+  // Gets its table, rows, age and preceding block when the message is sent.
   ShardBatch batch;
-  bool is_shared = false;  // Further pieces may join it.
+  bool is_shared = false;               // Further pieces may join it.
+  TimePoint origin_time = kNoDeadline;  // The earliest of its pieces.
   // For each piece. The first two are empty from then on.
   std::vector<PieceEntry> entries;
   std::vector<RowSelection> selections;
@@ -63,7 +65,8 @@ class WriterClient {
   static constexpr uint64_t kMaxPushedMessageBytes = 256 << 10;
 
   // `outcomes` gets each shard's successes, and must outlive this.
-  WriterClient(NodeEnvironment environment, Duration part_interval, RequestOutcomes& outcomes);
+  WriterClient(NodeEnvironment environment, Duration part_interval, Duration deduplication_time,
+               RequestOutcomes& outcomes);
 
   // The credit of a pushed piece returns when its message is answered.
   TransferMode select_transfer_mode(NodeId writer, const OutgoingPiece& piece, TimePoint now);
@@ -115,6 +118,7 @@ class WriterClient {
   bool report_outcomes(Call& call, const InsertPiecesReply& reply);
   void fail_call(Call& call, Error error) const;
   Task<Result<std::vector<SharedBytes>>> serve_rows(ReadRowsRequest request);
+  Task<Result<Duration>> serve_call_age(InsertCallId id);
   void finish_transfer(Call& call, const ReadRowsRequest& request);
   void reduce_credit(const Call& call);
   Task<> monitor_calls();
@@ -127,6 +131,7 @@ class WriterClient {
   NodeEnvironment environment_;
   Duration part_interval_;
   RequestOutcomes& outcomes_;
+  PrecedingBlocks preceding_blocks_;
   std::vector<Writer> writers_;  // Indexed by node.
   // Indexed by shard, so that a guarantee moves with a handover.
   std::vector<GuaranteedRate> guaranteed_rates_;

@@ -93,6 +93,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .parameters = parse_decode_parameters(request, default_index),
                        .may_be_array = !has_content_type(request, "arrays=split"),
                        .retry_age = parse_retry_age(request),
+                       .arrival_time = request.arrival_time,
                        .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag,

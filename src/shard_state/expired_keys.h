@@ -1,5 +1,5 @@
-// The batch keys of parts that had deleted rows, and expired within the deduplication window. Without them, a retry
-// would store the deleted lines again.
+// The batch keys of parts that expired within the deduplication window. Without them, a retry would store expired or
+// deleted lines again.
 #pragma once
 
 #include <map>
@@ -10,6 +10,8 @@ namespace wintrail {
 
 // Keeps an entry under about 130 kB.
 inline constexpr size_t kMaxExpiredKeyCount = 4096;
+// Of the state, which every checkpoint carries. The keys of parts with deleted rows may exceed it by one entry.
+inline constexpr size_t kMaxKeptKeyCount = 4 * kMaxExpiredKeyCount;
 
 struct ExpiredKey {
   BlockNumber block;

@@ -26,7 +26,7 @@ struct RenewedKey {
   // The key expires as if it were in this block, and had this insert time.
   BlockNumber renewal_block;
   int64_t renewal_time_ns = 0;
-  // The block has expired in a part with deleted rows, which a retry must not store again.
+  // The block has expired in a part with deleted rows, which a retry must not store again. Only release 0.4.0 reads it.
   bool guards_deletion = false;
 
   bool operator==(const RenewedKey&) const = default;

@@ -1,6 +1,7 @@
 """Retries that outlast the deduplication window, with and without their age."""
 
 import math
+import signal
 import time
 
 import pytest
@@ -45,6 +46,20 @@ def test_late_retry_is_refused_only_with_its_age(cluster):
     send_batch(cluster, "young", 1).require_success()
     send_batch(cluster, "late").require_success()
     assert len(cluster.export_lines("late")) == 2
+
+
+def test_request_that_waited_at_a_paused_node_stores_no_second_copy(cluster):
+    connection = cluster.open_connection("node-2")
+    cluster.send_signal(signal.SIGSTOP, "node-2")
+    try:
+        connection.request("POST", "/api/v1/insert?service=paused", b"line", {"Idempotency-Key": "key"})
+        send_batch(cluster, "paused").require_success()
+        advance_window(cluster, WINDOW_SECONDS + 2)
+    finally:
+        cluster.send_signal(signal.SIGCONT, "node-2")
+    assert connection.getresponse().status == 503
+    connection.close()
+    assert len(cluster.export_lines("paused")) == 1
 
 
 @pytest.mark.parametrize("age", ["-1", "1.5", "1h", "4294967296", "Sun, 10 Jan 2027 03:00:00 GMT"])

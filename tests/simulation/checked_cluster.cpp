@@ -163,7 +163,9 @@ void CheckedCluster::run_for(Duration duration) {
 
 Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<TestPiece> pieces) {
   const ShardBatch first = make_insert_request(pieces.front());
-  OutgoingBatch batch{.is_sender_waiting = first.is_sender_waiting, .retry_age = first.retry_age};
+  OutgoingBatch batch{.is_sender_waiting = first.is_sender_waiting};
+  // A paused gateway learns from its socket when the request arrived.
+  batch.origin_time = get_origin_time(get_time(), first.retry_age, get_options().replica.deduplication_time);
   for (const TestPiece& piece : pieces) {
     const KeyedRows rows = make_insert_request(piece).batch;
     // The key selects half of the pieces, which leaves the seed's other draws as they are.

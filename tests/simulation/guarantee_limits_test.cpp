@@ -163,33 +163,5 @@ TEST_F(GuaranteeLimits, RetryWithoutItsAgeIsStoredOnceAfterItsKeyHasExpired) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(copy_count, 1), "copy_count");
 }
 
-TEST_F(GuaranteeLimits, AttemptWithItsAgeIsStoredOnceAfterItsGatewayWasSuspended) {
-  use_short_window();
-  options.node_count = 4;
-  start_unchecked_cluster();
-  piece.retry_age = 0s;
-  cluster->pause_node(kNodeD);
-  const PendingInsert first_attempt = start_insert(cluster->insert_batch(kNodeD, {piece}));
-  cluster->run_for(1s);
-  piece.retry_age = 1s;
-  insert_piece(kNodeA, piece);
-  advance_window();
-  cluster->resume_node(kNodeD);
-  (void)wait_for_insert(first_attempt);
-  const size_t copy_count = count_copies();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(copy_count, 1), "copy_count");
-}
-
-TEST_F(GuaranteeLimits, RetryWithinTheWindowDoesNotStoreAnExpiredLineAgain) {
-  options.replica.retention = 10s;
-  start_unchecked_cluster();
-  insert_piece(kNodeA, piece);
-  cluster->run_for(40s);
-  ASSERT_EQ(count_copies(), 0);
-  insert_piece(kNodeA, piece);
-  const size_t copy_count = count_copies();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(copy_count, 0), "copy_count");
-}
-
 }  // namespace
 }  // namespace wintrail

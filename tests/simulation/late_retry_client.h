@@ -1,4 +1,5 @@
 // Clients that retry a batch after pauses beyond the deduplication window, and send the age of their first attempt.
+// Meanwhile, a node may be paused for longer than that window.
 #pragma once
 
 #include "simulation/routed_client.h"
@@ -12,7 +13,7 @@ class LateRetryClient {
 
   // Sends new batches and retries earlier ones until it is cancelled. The attempts run in `calls`.
   Task<> generate_attempts(TaskScope& calls);
-  // P6 without a window: no piece is in two live blocks. Call this once the cluster has converged.
+  // P6 without a window: no piece is in two blocks. Call this once the cluster has converged.
   void check_stored_pieces();
 
  private:
@@ -20,27 +21,18 @@ class LateRetryClient {
     std::vector<TestPiece> pieces;
     TimePoint first_attempt_time;
     bool is_in_flight = false;
-    // The start of the round's first attempt during which a fault may have held it in transit.
-    TimePoint delayed_attempt_time = kNoDeadline;
   };
 
   Batch& add_batch();
   Task<> send_attempt(Batch& batch);
-  Task<> watch_transit(bool& may_be_delayed);
-  Duration get_transit_margin() const;
-  uint64_t count_network_faults() const;
-  bool may_delay_requests() const;
-  void check_piece(const Batch& batch, PieceId id);
+  Task<> pause_beyond_window();
+  void check_piece(PieceId id);
   bool is_in_store(const ModelBlock& block);
 
   CheckedCluster& cluster_;
   RoutedClient& routed_client_;
   SeededRandom random_;
   std::deque<Batch> batches_;
-  // In the rounds before this one.
-  uint64_t earlier_network_fault_count_ = 0;
-  // By write time, which a restore preserves.
-  std::set<std::pair<PieceId, TimePoint>> delayed_copies_;
 };
 
 }  // namespace wintrail

@@ -1,6 +1,7 @@
 // Retries that outlast the deduplication window.
 #include <gmock/gmock.h>
 
+#include "ingest/omitted_rows.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 
@@ -78,16 +79,13 @@ TEST_F(LongRetries, ThatOutlastTheRetentionStoreNoDeletedLine) {
   EXPECT_FALSE(try_insert(kNodeA, piece)->front().is_duplicate);
 }
 
-TEST_F(LongRetries, ThatOutlastTheRetentionStoreOtherLinesAgain) {
+TEST_F(LongRetries, ThatOutlastTheRetentionStoreNoExpiredLine) {
   options.replica.retention = 3 * kWindow;
   start_cluster();
   const TestPiece piece = cluster->make_piece();
   insert_piece(kNodeA, piece);
-  retry_for(kNodeA, piece, 2 * kWindow);
-  for (int round = 0; try_insert(kNodeA, piece)->front().is_duplicate; ++round) {
-    ASSERT_LT(round, 60);
-    insert_for(kNodeA, 1s);
-  }
+  retry_for(kNodeA, piece, 6 * kWindow);
+  EXPECT_THAT(*read_pieces(kNodeA), testing::Not(testing::Contains(piece.id)));
 }
 
 TEST_F(LongRetries, OfManyBatchesShareTheirEntries) {
@@ -181,12 +179,12 @@ TEST_P(RenewalDuringACommit, MakesThePieceADuplicate) {
   insert_pieces(kNodeA, options.replica.deduplication_blocks);
   // The key stays in the window until the next block.
   cluster->run_for(2 * kWindow);
-  ASSERT_TRUE(try_insert(GetParam(), piece)->front().is_duplicate);
   bool has_proposed = false;
   cluster->intercept_messages([&](const NetworkMessage& message) {
     const bool is_proposal = message.type == MessageType::kSyncLog && !message.is_reply && message.sender == GetParam();
     return is_proposal && !std::exchange(has_proposed, true) ? 800ms : 0ms;
   });
+  const PendingInsert first_retry = start_insert(cluster->insert_at_writer(GetParam(), piece));
   wait_until([&] { return has_proposed; });
   insert_pieces(kNodeA, 1);
   bool has_sent_renewal = false;
@@ -201,6 +199,7 @@ TEST_P(RenewalDuringACommit, MakesThePieceADuplicate) {
   wait_until([&] { return list_part_paths(kNodeC).size() > part_count; });
   ASSERT_EQ(count_entries(EntryType::kRenewKeys), 0U);
   EXPECT_TRUE(wait_for_insert(retry)->front().is_duplicate);
+  EXPECT_TRUE(wait_for_insert(first_retry)->front().is_duplicate);
   EXPECT_EQ(count_entries(EntryType::kRenewKeys), 1U);
   heal_faults();
   expect_convergence();
@@ -281,10 +280,20 @@ TEST_F(LongRetries, KeepTheOmissionKeysOfTheirPieces) {
   };
   ASSERT_TRUE(retry_until_refused(first_attempt, 2 * kWindow));
   ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2, /*shards_per_group=*/2)));
-  // The first attempt's rows expire long after the omitting piece has left the index.
-  const Status status = retry_until_refused(batch, 9 * kWindow / 2);
-  ASSERT_FALSE(status);
-  EXPECT_EQ(status.get_error().code, ErrorCode::kRetryIncomplete);
+  ASSERT_TRUE(retry_until_refused(batch, 9 * kWindow / 2));
+  // The omitting piece has long left the index.
+  const ShardRouter grown_router(cluster->get_newest_map());
+  const BatchKey key = compute_piece_key(batch.front().id);
+  const ShardId shard = grown_router.get_group(0).select_shard(key);
+  const FormerGroup source{router.get_group(router.select_group(batch.front().service)), RoutingVersion(1)};
+  FindKeysRequest request;
+  for (const BatchKey& omission_key :
+       list_omission_keys(grown_router.get_group(0).make_piece_key(key), grown_router, 0, {&source, 1}))
+    request.lookups.push_back({shard, omission_key, RoutingVersion(2), RoutingVersion(1)});
+  const auto results = cluster->run_call(cluster->run_on_node<FindKeysRequest::Reply>(
+      kNodeA, [request](NodeProcess& process) { return call_node(*process.network, kNodeA, request); }));
+  ASSERT_EQ(results->size(), 2U);
+  for (const KeyLookupResult& result : *results) EXPECT_TRUE(result.position);
   stop_load();
 }
 

@@ -184,10 +184,20 @@ void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added)
           earlier->entry->entry.part.min_insert_time_ns == added.entry.part.min_insert_time_ns)
         block.write_time = std::min(block.write_time, earlier->write_time);
       piece.is_stored_twice |= is_predecessor(earlier, &block);
-      if (is_predecessor(earlier, &block) && earlier->number >= added.blocks.first &&
-          !has_left_window(earlier->number, earlier->write_time, block.number)) {
+      if (piece.is_recovered && earlier->number < added.blocks.first) continue;
+      // Only a client that retries late excuses a copy. No wait in the cluster does.
+      const Duration age = piece.last_attempt_time - earlier->write_time;
+      const BlockNumber window_block = earlier->number >= added.blocks.first ? block.number : BlockNumber(UINT64_MAX);
+      if (is_predecessor(earlier, &block) && !has_left_window(earlier->number, age, window_block)) {
         report_violation("P6: piece {} is in blocks {} and {}", id, earlier->number, block.number);
       }
+    }
+    // A retry renews a key that is a quarter of the window old. A restore keeps blocks, but not every renewal.
+    if (!piece.blocks.empty() && !piece.is_recovered && is_predecessor(piece.blocks.back(), &block) &&
+        piece.last_acknowledged_time > last_restore_time_ &&
+        piece.last_attempt_time - piece.last_acknowledged_time <
+            cluster_.get_options().replica.deduplication_time / 4) {
+      report_violation("P6: piece {} is in block {}, although a retry had just renewed its key", id, block.number);
     }
     piece.blocks.push_back(&block);
   }
@@ -196,16 +206,16 @@ void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added)
   record_deleted_keys(block, file_contents);
 }
 
-bool PromiseChecker::has_left_window(BlockNumber earlier_block, TimePoint earlier_time, BlockNumber block) const {
+bool PromiseChecker::has_left_window(BlockNumber earlier_block, Duration age, BlockNumber block) const {
   const ReplicaOptions& options = cluster_.get_options().replica;
-  return block > earlier_block + options.deduplication_blocks &&
-         cluster_.get_time() - earlier_time >= options.deduplication_time / 2;
+  return block > earlier_block + options.deduplication_blocks && age >= options.deduplication_time / 2;
 }
 
 // P6: the window of a renewed key starts again, whichever replica writes.
 void PromiseChecker::check_renewed_keys(const ModelEntry& added, std::string_view file_contents) {
   for (const ModelEntry* renewal = added.last_renewal;
-       renewal != nullptr && !has_left_window(renewal->blocks.last, renewal_times_[renewal], added.blocks.last);
+       renewal != nullptr &&
+       !has_left_window(renewal->blocks.last, cluster_.get_time() - renewal_times_[renewal], added.blocks.last);
        renewal = renewal->previous->last_renewal) {
     const auto input = make_part_input(SharedBytes(std::string(file_contents)));
     for (const BlockKeys& block : read_batch_keys(*input, 0, INT64_MAX)) {
@@ -262,6 +272,7 @@ void PromiseChecker::check_dropped_blocks(const ModelEntry& added) {
 
 std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint head) {
   check_disks();
+  last_restore_time_ = cluster_.get_time();
   ShardRecord& record = shards_[shard.value];
   const ModelEntry* const head_entry = record.model.find_entry(head);
   ModelBlock* const tip = head_entry != nullptr ? head_entry->last_block : nullptr;
@@ -360,6 +371,14 @@ std::optional<std::string> PromiseChecker::find_unrecovered_block(const ClusterM
   return std::nullopt;
 }
 
+void PromiseChecker::record_attempt(const TestPiece& piece) {
+  PieceRecord& record = pieces_[piece.id];
+  ++record.attempt_count;
+  ++record.unrefused_attempt_count;
+  record.last_attempt_time = cluster_.get_time();
+  record.is_recovered |= piece.quarantine_run_id != 0;
+}
+
 void PromiseChecker::check_refusal(const TestPiece& piece) {
   PieceRecord& record = pieces_[piece.id];
   if (--record.unrefused_attempt_count == 0 && !record.blocks.empty()) {
@@ -400,6 +419,7 @@ std::optional<std::string> PromiseChecker::record_acknowledgement(const TestPiec
         block.protected_since = std::max(block.protected_since.value_or(start_time), start_time);
         if (is_predecessor(record.last_acknowledged_block, &block)) record.last_acknowledged_block = &block;
         record.reported_positions.try_emplace({position, std::nullopt}, *candidate);
+        pieces_[piece.id].last_acknowledged_time = std::max(pieces_[piece.id].last_acknowledged_time, start_time);
         return std::nullopt;
       } else {
         problem = fmt::format("block {} is on another fork than the last acknowledged block", block.number);

@@ -46,10 +46,7 @@ class PromiseChecker {
   }
   void record_quarantine_run() { has_consent_ = true; }
 
-  void record_attempt(const TestPiece& piece) {
-    ++pieces_[piece.id].attempt_count;
-    ++pieces_[piece.id].unrefused_attempt_count;
-  }
+  void record_attempt(const TestPiece& piece);
   // P5.
   void check_refusal(const TestPiece& piece);
   // P1, for an attempt that started at `start_time`.
@@ -89,6 +86,8 @@ class PromiseChecker {
     return std::ranges::any_of(pieces_[id].blocks,
                                [](const ModelBlock* block) { return block->protected_since.has_value(); });
   }
+  TimePoint get_last_attempt_time(PieceId id) { return pieces_[id].last_attempt_time; }
+  bool is_recovered(PieceId id) { return pieces_[id].is_recovered; }
   bool is_retried(PieceId id) { return pieces_[id].attempt_count > 1; }
   // True if one history holds it twice, which P6 allows once its key has expired.
   bool is_stored_twice(PieceId id) { return pieces_[id].is_stored_twice; }
@@ -102,6 +101,11 @@ class PromiseChecker {
     std::vector<ModelBlock*> key_only_blocks;
     uint64_t attempt_count = 0;
     bool is_stored_twice = false;
+    // Each run of recover-quarantine has its own batch key, and stores the rows if it does not find them.
+    bool is_recovered = false;
+    TimePoint last_attempt_time;
+    // The latest start of an attempt that was acknowledged.
+    TimePoint last_acknowledged_time;
   };
   struct ShardRecord {
     LogModel model;
@@ -112,7 +116,7 @@ class PromiseChecker {
 
   std::vector<PieceId> read_logged_pieces(const LoggedPart& part) const;
   void check_created_block(ShardId shard, const ModelEntry& added);
-  bool has_left_window(BlockNumber earlier_block, TimePoint earlier_time, BlockNumber block) const;
+  bool has_left_window(BlockNumber earlier_block, Duration age, BlockNumber block) const;
   void check_renewed_keys(const ModelEntry& added, std::string_view file_contents);
   void record_deleted_keys(ModelBlock& block, std::string_view file_contents);
   void check_merged_part(ShardId shard, const ModelEntry& added);
@@ -132,6 +136,7 @@ class PromiseChecker {
   std::vector<ShardRecord> shards_;
   std::map<PieceId, PieceRecord> pieces_;
   std::map<const ModelEntry*, TimePoint> renewal_times_;
+  TimePoint last_restore_time_;
   std::set<PieceId> deletable_pieces_;
   std::set<NodeId> damaged_nodes_;
   std::set<NodeId> given_up_nodes_;

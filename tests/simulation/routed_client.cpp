@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration kRoutingTimeout = 3s;
 
-Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, NodeProcess& process) {
+Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, TimePoint origin_time,
+                                      NodeProcess& process) {
   std::vector<DecodedPiece> rows;
   rows.reserve(pieces.size());
   ReceivedTotals received;
@@ -23,7 +24,7 @@ Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, Node
                     split_pieces(rows, router, {}),
                     pieces.front().is_sender_waiting,
                     [](const DecodedPiece& /*piece*/) { return PieceClass::kOrdinary; },
-                    pieces.front().retry_age,
+                    origin_time,
                     received};
   batch.quarantine_run_id = pieces.front().quarantine_run_id;
   return process.batch_router->send_batch(std::move(batch));
@@ -39,7 +40,9 @@ Task<Result<ClusterMap>> wait_for_map(RoutingVersion version, NodeProcess& proce
 }  // namespace
 
 Task<Result<BatchReceipt>> send_routed_batch(CheckedCluster& cluster, NodeId gateway, std::vector<TestPiece> pieces) {
-  return cluster.run_on_node<BatchReceipt>(gateway, std::bind_front(send_batch, std::move(pieces)));
+  const TimePoint origin_time =
+      get_origin_time(cluster.get_time(), pieces.front().retry_age, cluster.get_options().replica.deduplication_time);
+  return cluster.run_on_node<BatchReceipt>(gateway, std::bind_front(send_batch, std::move(pieces), origin_time));
 }
 
 std::vector<TestPiece> RoutedClient::make_batch(const std::vector<std::string>& services) {
@@ -71,7 +74,7 @@ void RoutedClient::check_acknowledgement(TestPiece piece, const Positions& posit
   std::string problem = "no reported shard holds it";
   bool is_too_old = false;
   for (const ModelBlock* const block : checker_.get_piece_blocks(piece.id)) {
-    is_too_old |= has_left_window(*block, cluster_.get_time());
+    is_too_old |= has_left_window(*block, cluster_.get_time(), cluster_.get_time());
     const auto position = positions.find(block->shard);
     if (position == positions.end()) continue;
     piece.shard = block->shard;
@@ -151,7 +154,10 @@ void RoutedClient::check_stored_pieces() {
                                   block->shard);
       }
       for (const ModelBlock* const earlier : earlier_blocks) {
-        if (earlier->shard == block->shard || has_left_window(*earlier, block->write_time)) continue;
+        if (earlier->shard == block->shard || (earlier->is_dropped && checker_.is_recovered(id)) ||
+            has_left_window(*earlier, std::min(block->write_time, checker_.get_last_attempt_time(id)),
+                            block->write_time))
+          continue;
         checker_.report_violation("P6: piece {} is in block {} of shard {} and block {} of shard {}", id,
                                   earlier->number, earlier->shard, block->number, block->shard);
       }
@@ -160,10 +166,10 @@ void RoutedClient::check_stored_pieces() {
   }
 }
 
-bool RoutedClient::has_left_window(const ModelBlock& block, TimePoint time) const {
+bool RoutedClient::has_left_window(const ModelBlock& block, TimePoint attempt_time, TimePoint time) const {
   const ReplicaOptions& options = cluster_.get_options().replica;
-  if (block.is_dropped) return true;
-  return time - block.write_time >= options.deduplication_time / 2 &&
+  if (attempt_time - block.write_time < options.deduplication_time / 2) return false;
+  return block.is_dropped ||
          std::ranges::any_of(checker_.get_model(block.shard).get_blocks(), [&](const ModelBlock& later) {
            return later.number >= block.number + options.deduplication_blocks && later.write_time <= time;
          });

@@ -26,7 +26,7 @@ class RoutedClient {
 
  private:
   void check_acknowledgement(TestPiece piece, const Positions& positions, TimePoint start_time);
-  bool has_left_window(const ModelBlock& block, TimePoint time) const;
+  bool has_left_window(const ModelBlock& block, TimePoint attempt_time, TimePoint time) const;
 
   CheckedCluster& cluster_;
   PromiseChecker& checker_;

@@ -129,7 +129,8 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
       std::make_unique<ReplicaHost>(process.get_environment(), replica, kDataDirectory, create_node_recovery);
   process.sender = std::make_unique<PieceSender>(process.get_environment(), options_.replica.part_interval,
                                                  options_.replica.deduplication_time);
-  process.batch_router = std::make_unique<BatchRouter>(process.get_environment(), *process.sender);
+  process.batch_router =
+      std::make_unique<BatchRouter>(process.get_environment(), *process.sender, options_.replica.deduplication_time);
   if (options_.has_quotas) process.quotas = std::make_unique<IngestQuotas>(process.get_environment());
   if (options_.repair) {
     process.self_repair =

@@ -266,6 +266,9 @@ TEST_P(TrimmedLog, RebuildOnAFullDiskGetsTheSpaceOfMergedParts) {
 
 // Without sessions, nothing shows that the blocks are no acknowledged fork, so they are kept where no query sees them.
 TEST_P(TrimmedLog, ExpiredPrefixInARestoredShardIsQuarantinedOnlyWithoutSessions) {
+  // Their batch keys would show it too.
+  options.replica.deduplication_time = 5s;
+  options.replica.deduplication_blocks = 0;
   start_cluster();
   restore_shard();
   miss_expiry();

@@ -6,7 +6,6 @@
 #include <limits>
 #include <ranges>
 
-#include "replica/insert/insert_messages.h"
 #include "replica/tier/object_work.h"
 #include "shard_state/lost_parts.h"
 
@@ -76,16 +75,20 @@ Task<Status> Deduplicator::complete_index() {
     const KeyWindow window = get_window();
     auto page = co_await collect_keys(list_window_ranges(range, window), window);
     if (!page) co_return page.get_error();
+    std::ranges::sort(page->blocks, {}, &BlockKeys::block_index);
+    BlockNumber skipped_block = page->last_block.value_or(range.last);
+    for (const BlockKeys& block : page->blocks | std::views::reverse) {
+      if (block.block_index == skipped_block.value) skipped_block = skipped_block - 1;
+    }
+    if (skipped_block >= range.first) index->last_skipped_block = skipped_block;
     // Compacting millions of keys would stall the event loop. Nothing else touches the index meanwhile.
-    (void)co_await run_work(core_.context.runtime, WorkClass::kSeal,
-                            [index, blocks = std::move(page->blocks)]() mutable {
-                              std::ranges::sort(blocks, {}, &BlockKeys::block_index);
-                              for (const BlockKeys& block : blocks) {
-                                index->keys.add_keys(BlockNumber(block.block_index), block.keys);
-                                index->insert_times.emplace_back(block.block_index, block.insert_time_ns);
-                              }
-                              index->keys.compact_tables();
-                            });
+    (void)co_await run_work(core_.context.runtime, WorkClass::kSeal, [index, blocks = std::move(page->blocks)] {
+      for (const BlockKeys& block : blocks) {
+        index->keys.add_keys(BlockNumber(block.block_index), block.keys);
+        index->insert_times.emplace_back(block.block_index, block.insert_time_ns);
+      }
+      index->keys.compact_tables();
+    });
     index->last_block = page->last_block.value_or(range.last);
     if (index == index_) expire_keys();
   }
@@ -117,11 +120,8 @@ std::optional<BlockNumber> Deduplicator::find_indexed_block(const BatchKey& key,
 std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key, const ArchivedKeys& archived) const {
   const ShardState& state = core_.log.get_state();
   const std::optional<BlockNumber> block = find_indexed_block(key, archived);
-  // The rows of a dropped or lost block are gone, so a retry must store them again, unless some had been deleted.
-  if (block && *block >= state.blocks.first && find_lost_part(state, *block) == nullptr) return block;
-  if (const auto guard = state.renewed_keys.find(key);
-      guard != state.renewed_keys.end() && guard->second.guards_deletion)
-    return guard->second.block;
+  // The rows of a lost block are gone before their time, so a retry must store them again.
+  if (block && find_lost_part(state, *block) == nullptr) return block;
   const auto expired = state.expired_keys.find(key);
   return expired == state.expired_keys.end() ? std::nullopt : std::optional(expired->second.block);
 }
@@ -161,7 +161,7 @@ KeyFilter Deduplicator::build_filter(size_t max_key_count) const {
 
 BlockNumber Deduplicator::get_first_indexed_block() const {
   const auto& times = index_->insert_times;
-  return std::max(core_.log.get_state().blocks.first, times.empty() ? index_->last_block + 1 : times.front().first);
+  return times.empty() ? index_->last_block + 1 : times.front().first;
 }
 
 int64_t Deduplicator::get_insert_time_ns(BlockNumber block) const {
@@ -172,35 +172,74 @@ int64_t Deduplicator::get_insert_time_ns(BlockNumber block) const {
 bool Deduplicator::covers_blocks_after(BlockNumber block) const {
   // The replacement of a lost part has no batch key to index.
   while (const LoggedPart* const lost = find_lost_part(core_.log.get_state(), block + 1)) block = lost->blocks.last;
-  return get_first_indexed_block() <= block + 1;
+  return std::max(core_.log.get_state().blocks.first, get_first_indexed_block()) <= block + 1;
 }
 
-Duration Deduplicator::get_max_retry_age(BlockNumber last_block) const {
+BlockNumber Deduplicator::get_last_unindexed_block() const {
+  return std::max(get_first_indexed_block() - 1, index_->last_skipped_block);
+}
+
+bool Deduplicator::has_keys_after(EpochBlock block) const {
+  return (block.epoch == core_.log.get_epoch() ? block.number : BlockNumber(0)) >= get_last_unindexed_block();
+}
+
+bool Deduplicator::is_index_readable() const {
+  return index_ && !is_loading_ && index_->generation == core_.log.get_generation();
+}
+
+bool Deduplicator::is_recent_block(EpochBlock block) const {
   const ShardState& state = core_.log.get_state();
-  // The index has every block from `first_block` on. No earlier one was inserted after `forgotten_time_ns`.
-  BlockNumber first_block = state.blocks.last + 1;
-  int64_t forgotten_time_ns = INT64_MAX;
-  for (const auto& [block, insert_time_ns] : index_->insert_times | std::views::reverse) {
-    if (block + 1 != first_block) break;
-    first_block = block;
-    // A recovered block is older than its predecessors.
-    if (block > state.last_recovered_block) forgotten_time_ns = insert_time_ns;
-  }
-  // The rows of dropped blocks are gone, so storing them again makes no duplicate.
-  const auto parts = find_target_parts(state, {state.blocks.first, std::min(last_block, first_block - 1)});
-  if (parts.empty()) return Duration::max();
-  forgotten_time_ns =
-      std::min(forgotten_time_ns, std::ranges::max(parts | std::views::transform(&LoggedPart::max_insert_time_ns)));
-  const Duration window = core_.context.options.deduplication_time;
-  // The margin covers the retry's own upload and transit, and the drift of its client's clock.
-  return std::max(window, Duration(core_.log.get_time_bounds().min_time_ns - forgotten_time_ns)) - (window / 16);
+  const ReplicaOptions& options = core_.context.options;
+  const BlockNumber next_block = (block.epoch == core_.log.get_epoch() ? block.number : BlockNumber(0)) + 1;
+  if (is_index_readable() ? !has_keys_after(block) : next_block < state.blocks.first) return false;
+  if (next_block + (options.deduplication_blocks / 2) > state.blocks.last) return true;
+  const int64_t insert_time_ns = is_index_readable()
+                                     ? get_insert_time_ns(next_block)
+                                     : find_target_parts(state, {next_block, next_block}).front().min_insert_time_ns;
+  const Duration max_age = (get_assumed_retry_age(options.deduplication_time) + options.deduplication_time) / 2;
+  return insert_time_ns > core_.log.get_time_bounds().min_time_ns - max_age.count();
 }
 
-Error Deduplicator::make_old_retry_error(Duration retry_age) const {
-  return make_error(ErrorCode::kRetryTooOld,
-                    "shard {} cannot tell whether an attempt of {} s ago stored this batch; without that retry age, "
-                    "the batch is stored, perhaps twice",
-                    core_.shard, retry_age / 1s);
+EpochBlock Deduplicator::select_preceding_block() const {
+  if (!is_index_readable()) return {};
+  const Duration age = get_assumed_retry_age(core_.context.options.deduplication_time);
+  const auto& times = index_->insert_times;
+  // Recovered blocks and wrong clocks put times out of order, which can only make this block too early or too late.
+  const auto later = std::ranges::upper_bound(times, core_.log.get_time_bounds().min_time_ns - age.count(), {},
+                                              &std::pair<BlockNumber, int64_t>::second);
+  const BlockNumber block = later == times.end() ? index_->last_block : later->first - 1;
+  return {core_.log.get_epoch(), std::max(block, get_last_unindexed_block())};
+}
+
+bool Deduplicator::has_dropped_keys() const {
+  const ShardState& state = core_.log.get_state();
+  const Duration age(core_.log.get_time_bounds().min_time_ns - state.dropped_insert_time_ns);
+  return is_index_readable() && get_first_indexed_block() < state.blocks.first &&
+         age < core_.context.options.deduplication_time;
+}
+
+Status Deduplicator::check_retry_age(Duration retry_age, BlockNumber last_block) const {
+  const Duration window = core_.context.options.deduplication_time;
+  if (is_age_in_window(retry_age, window)) return Ok{};
+  const Duration max_age = retry_age + get_retry_age_margin(window);
+  const ShardState& state = core_.log.get_state();
+  const BlockNumber last_unindexed_block = get_last_unindexed_block();
+  // No block whose keys are forgotten was inserted later.
+  int64_t forgotten_time_ns = state.dropped_insert_time_ns;
+  for (const LoggedPart& part :
+       find_target_parts(state, {state.blocks.first, std::min(last_block, last_unindexed_block)}))
+    forgotten_time_ns = std::max(forgotten_time_ns, part.max_insert_time_ns);
+  // A merged part also has later blocks. A recovered block is older than its predecessors.
+  if (const int64_t time_ns = get_insert_time_ns(std::max(last_unindexed_block, state.last_recovered_block) + 1);
+      time_ns != 0)
+    forgotten_time_ns = std::min(forgotten_time_ns, time_ns);
+  if (forgotten_time_ns == 0 || max_age <= Duration(core_.log.get_time_bounds().min_time_ns - forgotten_time_ns))
+    return Ok{};
+  return Error{ErrorCode::kRetryTooOld,
+               fmt::format("shard {} cannot tell whether an attempt of {} s ago stored this batch; without that retry "
+                           "age, the batch is stored, perhaps twice",
+                           core_.shard, retry_age / 1s),
+               /*is_outcome_unknown=*/true};
 }
 
 void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys) {

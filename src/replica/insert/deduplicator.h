@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "replica/insert/insert_messages.h"
 #include "replica/insert/key_archive.h"
 #include "replica/parts/part_messages.h"
 
@@ -32,6 +33,7 @@ class Deduplicator {
   // For a key that find_block does not know. Fails with kRetryIncomplete if it was in a lost part with deleted lines.
   Status check_lost_batch(const BatchKey& key, const ArchivedKeys& archived) const;
   void prefetch_key(const BatchKey& key) const { index_->keys.prefetch_key(key); }
+  // It may have been dropped.
   BlockNumber get_first_indexed_block() const;
   // Returns 0 for a block that is not indexed.
   int64_t get_insert_time_ns(BlockNumber block) const;
@@ -39,9 +41,17 @@ class Deduplicator {
   BlockNumber get_first_known_block() const;
   KeyFilter build_filter(size_t max_key_count) const;
   bool covers_blocks_after(BlockNumber block) const;
-  // find_block knows the key of every retry up to this age that a block up to `last_block` holds.
-  Duration get_max_retry_age(BlockNumber last_block) const;
-  Error make_old_retry_error(Duration retry_age) const;
+  // True if find_block knows the keys of every block after `block`.
+  bool has_keys_after(EpochBlock block) const;
+  // Fails with kRetryTooOld unless find_block knows every key that the blocks up to `last_block` got within
+  // `retry_age`.
+  Status check_retry_age(Duration retry_age, BlockNumber last_block) const;
+  // These two need no complete index. The first predicts that has_keys_after will hold at the next commit.
+  bool is_recent_block(EpochBlock block) const;
+  // Returns the last block that is older than get_assumed_retry_age, or not indexed.
+  EpochBlock select_preceding_block() const;
+  // True if only this index may know some keys of the window, because their blocks have been dropped.
+  bool has_dropped_keys() const;
   // Avoids reading back the keys of a block that this replica has just appended.
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
   // Frees the index; the next complete_index builds it again.
@@ -66,9 +76,14 @@ class Deduplicator {
     BlockNumber last_archived_block;
     // The insert time of each indexed block, in block order.
     std::deque<std::pair<BlockNumber, int64_t>> insert_times;
+    // The last block that had left the window when the index reached it.
+    BlockNumber last_skipped_block;
   };
 
   std::optional<BlockNumber> find_indexed_block(const BatchKey& key, const ArchivedKeys& archived) const;
+  bool is_index_readable() const;
+  // The index has every block after it.
+  BlockNumber get_last_unindexed_block() const;
   // The time until the batch keys of `part` may be forgotten, by the clocks alone.
   Duration get_remaining_key_time(const LoggedPart& part) const;
   Task<Status> read_peer_clock();

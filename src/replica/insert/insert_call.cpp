@@ -20,7 +20,8 @@ InsertCall::InsertCall(Runtime& runtime, std::span<const ShardBatch> batches, Du
 
 void InsertCall::set_reply(size_t piece_index, InsertPieceReply reply) {
   if (states_[piece_index].has_outcome) return;
-  states_[piece_index] = {reply.position, 0, reply.is_duplicate, reply.has_omitted_rows, /*has_outcome=*/true};
+  states_[piece_index] = {reply.position,     reply.preceding_block,  0,
+                          reply.is_duplicate, reply.has_omitted_rows, /*has_outcome=*/true};
   count_outcome(/*is_failure=*/false);
 }
 
@@ -75,7 +76,8 @@ InsertPiecesReply InsertCall::list_outcomes() const {
     if (state.failure_number > 0) {
       outcome = failures_[state.failure_number - 1];
     } else if (state.has_outcome) {
-      outcome = PieceOutcome{.reply = {state.position, state.is_duplicate, state.has_omitted_rows}};
+      outcome =
+          PieceOutcome{.reply = {state.position, state.is_duplicate, state.has_omitted_rows, state.preceding_block}};
     }
   }
   if (reply.outcomes.size() == states_.size()) reply.run_lengths.clear();

@@ -40,6 +40,7 @@ class InsertCall {
     bool operator==(const PieceState&) const = default;
 
     Position position;
+    EpochBlock preceding_block;
     uint32_t failure_number = 0;  // 1 more than an index in failures_, or 0.
     bool is_duplicate = false;
     bool has_omitted_rows = false;

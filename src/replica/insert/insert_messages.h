@@ -5,6 +5,7 @@
 #include "common/encoding.h"
 #include "flow_control/fair_queue.h"
 #include "part/part.h"
+#include "replica/insert/retry_limits.h"
 #include "rpc/network.h"
 #include "shard_state/lineage.h"
 #include "shard_state/routing_state.h"
@@ -40,6 +41,14 @@ struct PieceEntry {
   PieceUsage usage;
 };
 
+// A later epoch may use the number of a given-up block again.
+struct EpochBlock {
+  bool operator==(const EpochBlock&) const = default;
+
+  Epoch epoch;
+  BlockNumber number;
+};
+
 // One row batch with the pieces that a gateway has collected for a shard since its last flush.
 struct ShardBatch {
   size_t count_pieces() const { return std::max<size_t>(piece_table.size() / sizeof(PieceEntry), 1); }
@@ -64,23 +73,22 @@ struct ShardBatch {
   RoutingVersion fence_version;
   // ShardRouter::get_restore_count. The default passes every check.
   uint32_t restore_count = UINT32_MAX;
-  // An attempt this long ago may have stored the piece. A shard that cannot tell answers kRetryTooOld.
+  // The time since the batch's origin; see get_origin_time. Any attempt since then may have stored the piece. A shard
+  // that cannot tell answers kRetryTooOld.
   Duration retry_age{};
   // Of the gateway's map. Another history may give `fence_version` another meaning.
   GiveUpId lineage_id;
-  // A PieceEntry for each piece, in row order. They have neither omission keys nor a retry age. Release 0.3.0 would
+  // A PieceEntry for each piece, in row order. They have no omission keys. Release 0.3.0 would
   // ignore the table, so it is sent only at the newest format version.
   SharedBytes piece_table;
   // Of a single piece.
   PieceUsage usage;
   // Not 0 for the rows of a QuarantineRun. A shard refuses them once that run has ended or was superseded.
   uint64_t quarantine_run_id = 0;
+  // The shard had this block before the batch's origin, so every copy since then is in a later one. Release 0.4.0 sends
+  // none, and only the ages that clients state.
+  std::optional<EpochBlock> preceding_block;
 };
-
-// An age of zero marks a piece that is no retry, and stays zero.
-inline void advance_retry_age(Duration& retry_age, Duration wait_time) {
-  if (retry_age > 0s) retry_age += wait_time;
-}
 
 // True for the error of a piece whose shard has logged a later fence. No replica will take the piece.
 inline bool is_stale_routing(const Error& error) { return error.code == ErrorCode::kConflict; }
@@ -103,6 +111,8 @@ struct InsertPieceReply {
   bool is_duplicate = false;
   // That request had omission keys.
   bool has_omitted_rows = false;
+  // A ShardBatch::preceding_block for the requests that arrive later.
+  EpochBlock preceding_block;
 };
 
 struct PieceOutcome {
@@ -175,6 +185,15 @@ struct ReadRowsRequest {
   Duration wait_time{};
   // The offer has waited for long, or would have without its guarantee.
   bool is_congested = false;
+};
+
+// From a writer to a gateway, if a preceding_block proves nothing. The reply is the time since the call was sent, which
+// the writer cannot know: the message may have waited in a socket.
+struct ReadCallAgeRequest {
+  static constexpr MessageType kType = MessageType::kReadCallAge;
+  using Reply = Duration;
+
+  InsertCallId id;
 };
 
 // The pieces of one shard. No gateway sends it; it lets a test address one writer.

@@ -54,8 +54,11 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
       co_return Error{status.get_error().code, status.get_error().message};
     }
   }
+  const Duration call_age = co_await measure_call_age(gateway, request, shards, start_time);
+  for (ShardBatch& batch : request.batches) {
+    if (batch.preceding_block || batch.retry_age > 0s) batch.retry_age += request.hold_time + call_age;
+  }
   const Duration wait_time = request.hold_time + (context_.get_time() - start_time);
-  for (ShardBatch& batch : request.batches) advance_retry_age(batch.retry_age, wait_time);
   // A busy service's offer is late by design.
   const bool is_busy = request.offer && request.offer->flow.service_hash != 0;
   const Duration age = is_busy ? 0s : wait_time;
@@ -156,15 +159,35 @@ Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& reques
   co_return Ok{};
 }
 
+Task<Duration> InsertServer::measure_call_age(NodeId gateway, const InsertPiecesRequest& request,
+                                              BatchesByShard& shards, TimePoint start_time) {
+  bool needs_age = false;
+  for (ShardBatches& batches : shards) {
+    const auto inserter = batches.inserter ? batches.inserter : find_inserter_(batches.shard);
+    if (!inserter) continue;
+    for (const uint32_t index : batches.batch_indexes) {
+      if ((*inserter)->needs_call_age(request.batches[index])) batches.dated_block = (*inserter)->get_last_block();
+    }
+    needs_age |= batches.dated_block.has_value();
+  }
+  if (!needs_age) co_return context_.get_time() - start_time;
+  const TimePoint request_time = context_.get_time();
+  const Result<Duration> age =
+      co_await call_node(context_.network, gateway, ReadCallAgeRequest{request.id}, {kReadTimeout});
+  if (age) co_return *age + (context_.get_time() - request_time);
+  for (ShardBatches& batches : shards) batches.dated_block.reset();
+  co_return context_.get_time() - start_time;
+}
+
 InsertServer::Inserters InsertServer::submit_batches(const std::shared_ptr<InsertCall>& call,
                                                      InsertPiecesRequest request, BatchesByShard shards, Duration age) {
   Inserters inserters;
   for (ShardBatches& batches : shards) {
     auto inserter = batches.inserter ? batches.inserter : find_inserter_(batches.shard);
-    const Status status =
-        inserter ? (*inserter)->submit_batches({call, request.batches, batches.batch_indexes, request.is_resent, age},
-                                               std::move(batches.reservations))
-                 : inserter.get_error();
+    const Status status = inserter ? (*inserter)->submit_batches({call, request.batches, batches.batch_indexes,
+                                                                  request.is_resent, age, batches.dated_block},
+                                                                 std::move(batches.reservations))
+                                   : inserter.get_error();
     if (status) {
       inserters.push_back(std::move(*inserter));
     } else {

@@ -24,6 +24,7 @@ class InsertServer {
     // Its budget must outlive `reservations`, even if the replica is removed meanwhile.
     std::shared_ptr<Inserter> inserter;
     Inserter::Reservations reservations;
+    std::optional<EpochBlock> dated_block;  // See Inserter::Arrival.
   };
   using BatchesByShard = std::vector<ShardBatches>;
   using Inserters = absl::InlinedVector<std::shared_ptr<Inserter>, 12>;
@@ -34,6 +35,10 @@ class InsertServer {
   // Fails with kOverloaded if the link has no room by `start_deadline`, or the rows have not arrived by `deadline`.
   Task<Status> read_rows(NodeId gateway, InsertPiecesRequest& request, Duration wait_time, TimePoint start_deadline,
                          TimePoint deadline);
+  // Yields the time since the gateway sent `request`. It asks for that time, and sets each dated_block, only if a batch
+  // has no recent preceding_block. Otherwise, and after a failure, it yields the time since `start_time`.
+  Task<Duration> measure_call_age(NodeId gateway, const InsertPiecesRequest& request, BatchesByShard& shards,
+                                  TimePoint start_time);
   // Returns the inserters that must live until `call` is complete or its deadline has passed.
   Inserters submit_batches(const std::shared_ptr<InsertCall>& call, InsertPiecesRequest request, BatchesByShard shards,
                            Duration age);

@@ -86,6 +86,10 @@ Task<Result<Inserter::Reservations>> Inserter::wait_for_buffer(uint64_t service_
   co_return make_buffer_error(byte_count);
 }
 
+bool Inserter::needs_call_age(const ShardBatch& batch) const {
+  return batch.preceding_block && !deduplicator_.is_recent_block(*batch.preceding_block);
+}
+
 // The second replica is the first one's standby. After a failover both others are, because either may be next.
 void Inserter::follow_writer(NodeId writer) {
   if (core_.get_rank() > 1 && writer == core_.context.get_placement(core_.shard).replicas.front()) return;
@@ -132,7 +136,7 @@ void Inserter::buffer_batches(const Arrival& arrival, const std::shared_ptr<Subm
     }
     const size_t previous_count = buffer_.size();
     const uint64_t byte_count =
-        buffer_pieces(batch, arrival.call->get_first_piece_index(index), submission, is_reserved);
+        buffer_pieces(batch, arrival.call->get_first_piece_index(index), submission, is_reserved, arrival.dated_block);
     if (buffer_.size() == previous_count) continue;
     seal_policy_.record_piece({now, regular_seal_time, byte_count, arrival.is_resent, batch.is_sender_waiting,
                                arrival.age, buffer_.size() - previous_count});
@@ -142,12 +146,12 @@ void Inserter::buffer_batches(const Arrival& arrival, const std::shared_ptr<Subm
 }
 
 uint64_t Inserter::buffer_pieces(ShardBatch& batch, uint32_t outcome_index,
-                                 const std::shared_ptr<Submission>& submission, bool is_reserved) {
+                                 const std::shared_ptr<Submission>& submission, bool is_reserved,
+                                 std::optional<EpochBlock> dated_block) {
   InsertCall& call = *submission->call;
   submission->batches.push_back({batch.batch.rows, std::move(batch.batch.omission_keys), &call, call.get_deadline(),
-                                 batch.fence_version, batch.restore_count,
-                                 batch.retry_age > 0s ? core_.context.get_time() - batch.retry_age : kNoDeadline,
-                                 batch.quarantine_run_id});
+                                 batch.fence_version, batch.restore_count, core_.context.get_time() - batch.retry_age,
+                                 batch.quarantine_run_id, batch.preceding_block, dated_block});
   const std::shared_ptr<const Batch> shared_batch(submission, &submission->batches.back());
   const size_t piece_count = batch.count_pieces();
   uint64_t buffered_bytes = is_reserved ? get_charged_bytes(batch.batch.rows.size(), piece_count) : 0;
@@ -220,7 +224,7 @@ Task<> Inserter::wait_for_first_piece() {
   while (buffer_.empty()) {
     if (!co_await seal_needed_.wait_until(core_.context.get_time() + kIndexIdleTime,
                                           [this] { return !buffer_.empty() || has_keys_to_follow_; })) {
-      deduplicator_.reset_index();
+      if (!deduplicator_.has_dropped_keys()) deduplicator_.reset_index();
       continue;
     }
     if (std::exchange(has_keys_to_follow_, false) && buffer_.empty()) follow_start_time_ = core_.context.get_time();
@@ -373,7 +377,7 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
   }
   std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
   // This needs the index, which a confirmation resets if it fails at once.
-  const bool had_old_retries = refuse_old_retries(pieces);
+  const bool had_old_retries = refuse_old_pieces(pieces);
   // The first copy may never have been confirmed, so a duplicate is acknowledged under the same condition.
   for (auto& [block, duplicates] : duplicates_by_block) {
     tasks_.spawn_task(confirm_pieces(std::move(duplicates), {block, block}, true));
@@ -381,26 +385,36 @@ bool Inserter::remove_duplicates(Pieces& pieces) {
   return had_old_retries || had_lost_batch || !duplicates_by_block.empty();
 }
 
-bool Inserter::refuse_old_retries(Pieces& pieces) {
-  if (std::ranges::all_of(pieces, [](const Piece& piece) { return piece.batch->first_attempt_time == kNoDeadline; }))
-    return false;
-  const Duration max_age = deduplicator_.get_max_retry_age(core_.log.get_state().blocks.last);
+bool Inserter::refuse_old_pieces(Pieces& pieces) {
   // By key, because a repeated piece is acknowledged with the first one's rows.
-  std::map<BatchKey, Duration> ages;
-  for (const Piece& piece : pieces) {
-    if (piece.batch->first_attempt_time == kNoDeadline) continue;
-    const Duration age = core_.context.get_time() - piece.batch->first_attempt_time;
-    if (age > max_age) ages[piece.key] = age;
+  std::map<BatchKey, Error> errors;
+  Status status = Ok{};
+  for (const Batch* last_batch = nullptr; const Piece& piece : pieces) {
+    if (std::exchange(last_batch, piece.batch.get()) != piece.batch.get()) status = check_origin(*piece.batch);
+    if (!status) errors.emplace(piece.key, status.get_error());
   }
+  if (errors.empty()) return false;
   std::erase_if(pieces, [&](const Piece& piece) {
-    const auto age = ages.find(piece.key);
-    if (age == ages.end()) return false;
-    Error error = deduplicator_.make_old_retry_error(age->second);
-    error.is_outcome_unknown = true;
-    piece.batch->call->set_failure(piece.outcome_index, error);
-    return true;
+    const auto error = errors.find(piece.key);
+    if (error != errors.end()) fail_pieces({piece}, error->second);
+    return error != errors.end();
   });
-  return !ages.empty();
+  return true;
+}
+
+Status Inserter::check_origin(const Batch& batch) const {
+  if (batch.preceding_block) {
+    if (deduplicator_.has_keys_after(*batch.preceding_block)) return Ok{};
+    // The age is no proof if the window has moved by more than this process has seen, as in a suspended machine.
+    if (!batch.dated_block || !deduplicator_.has_keys_after(*batch.dated_block)) {
+      return Error{ErrorCode::kReplicaBehind,
+                   fmt::format("node {} may have forgotten batch keys of shard {} since this piece was sent",
+                               core_.context.node, core_.shard),
+                   has_lost_conflict_};
+    }
+  }
+  const Duration age = core_.context.get_time() - batch.origin_time;
+  return deduplicator_.check_retry_age(age, core_.log.get_state().blocks.last);
 }
 
 BlockRows Inserter::make_block_rows(const Pieces& pieces) {
@@ -462,20 +476,22 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
 
 Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates) {
   const Position position = core_.log.get_position();
+  const EpochBlock block = deduplicator_.select_preceding_block();
   const TimePoint start_time = core_.context.get_time();
-  const Status status = co_await quorum_.confirm_blocks(blocks, find_last_deadline(pieces));
+  const TimePoint deadline = find_last_deadline(pieces);
+  std::vector<BatchKey> retried_keys;
+  if (are_duplicates) std::ranges::transform(pieces, std::back_inserter(retried_keys), &Piece::key);
+  const Status status = co_await (are_duplicates ? key_renewer_.confirm_retries(blocks.last, retried_keys, deadline)
+                                                 : quorum_.confirm_blocks(blocks, deadline));
   record_step("confirming", start_time);
   if (!status) {
-    // If the block is lost everywhere, a new index leaves its keys out after the retry period, and a retry is stored.
-    if (are_duplicates && !core_.parts.holds_blocks(blocks)) deduplicator_.reset_index();
     fail_pieces(std::move(pieces), {status.get_error().code, status.get_error().message, true});
     co_return;
   }
   for (const Piece& piece : pieces) {
-    if (are_duplicates) key_renewer_.record_retry(piece.key);
     const bool is_duplicate = are_duplicates || piece.is_repeated;
     core_.context.statistics.duplicate_piece_count += is_duplicate ? 1 : 0;
-    piece.batch->call->set_reply(piece.outcome_index, {position, is_duplicate, piece.has_omitted_rows});
+    piece.batch->call->set_reply(piece.outcome_index, {position, is_duplicate, piece.has_omitted_rows, block});
   }
 }
 

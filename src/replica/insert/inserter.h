@@ -28,6 +28,8 @@ class Inserter {
     // See InsertShardRequest.
     bool is_resent = false;
     Duration age{};
+    // The log had it before the gateway told the age of the call, which the batches' retry_age includes.
+    std::optional<EpochBlock> dated_block;
   };
 
   Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, KeyRenewer& key_renewer,
@@ -39,6 +41,9 @@ class Inserter {
   // call's deadline. Without `reservations`, a piece for which the buffer has no room is refused.
   Status submit_batches(const Arrival& arrival, Reservations reservations = {});
   Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertShardRequest request);
+  // True if the commit may be unable to prove by `batch`'s preceding_block that no copy has been forgotten.
+  bool needs_call_age(const ShardBatch& batch) const;
+  EpochBlock get_last_block() const { return {core_.log.get_epoch(), core_.log.get_state().blocks.last}; }
   // Call this after confirming a block that `writer` has appended.
   void follow_writer(NodeId writer);
   // Call this when `writer` stages an inserted part here.
@@ -58,9 +63,11 @@ class Inserter {
     TimePoint deadline;
     RoutingVersion fence_version;
     uint32_t restore_count = 0;
-    // When ShardBatch::retry_age was zero, or kNoDeadline for a piece that is no retry.
-    TimePoint first_attempt_time = kNoDeadline;
+    // When ShardBatch::retry_age was zero. It leaves out the message's transit, unless there is a dated_block.
+    TimePoint origin_time;
     uint64_t quarantine_run_id = 0;
+    std::optional<EpochBlock> preceding_block;
+    std::optional<EpochBlock> dated_block;  // See Arrival.
   };
   // One request. It lives until its last piece has left the write path, even if the caller has timed out.
   struct Submission {
@@ -91,7 +98,7 @@ class Inserter {
   void buffer_batches(const Arrival& arrival, const std::shared_ptr<Submission>& submission);
   // Unless the submission `is_reserved`, each piece needs room of its own. Returns the bytes that are buffered.
   uint64_t buffer_pieces(ShardBatch& batch, uint32_t outcome_index, const std::shared_ptr<Submission>& submission,
-                         bool is_reserved);
+                         bool is_reserved, std::optional<EpochBlock> dated_block);
   Status check_routing(const ShardBatch& batch) const;
   Task<> seal_buffers();
   Task<> wait_for_first_piece();
@@ -107,7 +114,9 @@ class Inserter {
   // Answers the pieces that are or may be stored already, and keeps the rest. Returns true if it removed any.
   bool remove_duplicates(Pieces& pieces);
   // The step of remove_duplicates for the pieces whose keys may have been forgotten.
-  bool refuse_old_retries(Pieces& pieces);
+  bool refuse_old_pieces(Pieces& pieces);
+  // Fails unless the index has every key that the shard has stored since the origin of `batch`.
+  Status check_origin(const Batch& batch) const;
   static BlockRows make_block_rows(const Pieces& pieces);
   Task<Result<Proposal>> build_proposal(const Pieces& pieces);
   // Yields false after a conflict, or if the proposal must be checked or staged again.

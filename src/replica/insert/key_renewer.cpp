@@ -7,18 +7,48 @@
 namespace wintrail {
 namespace {
 
-// The retries of this fraction of the renewal period share an entry: 3.5 s by default.
-constexpr int kEntriesPerPeriod = 256;
-constexpr Duration kMinEntryDelay = 100ms;
-// More than an entry takes, because most retried keys are too young for a renewal.
-constexpr size_t kMaxSearchedKeyCount = 4 * kMaxRenewalKeyCount;
+// The retries that arrive within this time of an entry share the next one.
+constexpr Duration kMinEntryInterval = 100ms;
 
 }  // namespace
 
-void KeyRenewer::record_retry(const BatchKey& key) {
-  if (retried_keys_.size() >= kMaxRenewedKeyCount) return;
-  retried_keys_.insert(key);
+Task<Status> KeyRenewer::confirm_retries(BlockNumber block, std::vector<BatchKey> keys, TimePoint deadline) {
+  const BlockRange blocks{block, block};
+  const uint64_t generation = core_.log.get_generation();
+  if (deduplicator_.is_complete())
+    std::erase_if(keys, [&](const BatchKey& key) { return !is_renewal_due(key, block); });
+  // The key of a part that is lost everywhere must expire, so a renewal needs a copy, but not two.
+  Status status = Ok{};
+  if (keys.empty() || !core_.parts.holds_blocks(blocks)) status = co_await quorum_.confirm_blocks(blocks, deadline);
+  // A new index leaves the keys of such a part out after the retry period, and a retry is then stored.
+  if (!status && !core_.parts.holds_blocks(blocks)) deduplicator_.reset_index();
+  if (!status || keys.empty()) co_return status;
+  if (generation == core_.log.get_generation()) status = co_await wait_for_renewal(block, std::move(keys), deadline);
+  if (status && generation != core_.log.get_generation())
+    status = make_error(ErrorCode::kReplicaBehind, "the log of shard {} was replaced during a renewal", core_.shard);
+  co_return status ? co_await quorum_.confirm_blocks(blocks, deadline) : status;
+}
+
+bool KeyRenewer::is_renewal_due(const BatchKey& key, BlockNumber block) const {
+  const ShardState& state = core_.log.get_state();
+  const auto renewed = state.renewed_keys.find(key);
+  const auto expired = state.expired_keys.find(key);
+  int64_t time_ns = deduplicator_.get_insert_time_ns(block);
+  if (expired != state.expired_keys.end() && expired->second.block == block) time_ns = expired->second.insert_time_ns;
+  if (renewed != state.renewed_keys.end() && renewed->second.block == block) time_ns = renewed->second.renewal_time_ns;
+  return time_ns <= core_.log.get_time_bounds().max_time_ns - get_renewal_period().count();
+}
+
+Task<Status> KeyRenewer::wait_for_renewal(BlockNumber block, std::vector<BatchKey> keys, TimePoint deadline) {
+  for (const BatchKey& key : keys) {
+    if (pending_keys_.size() >= kMaxRenewedKeyCount) break;
+    if (pending_keys_.insert_or_assign(key, std::pair(core_.log.get_generation(), block)).second)
+      retried_keys_.insert(key);
+  }
   start_renewals();
+  const auto is_pending = [this](const BatchKey& key) { return pending_keys_.contains(key); };
+  if (co_await renewed_.wait_until(deadline, [&] { return std::ranges::none_of(keys, is_pending); })) co_return Ok{};
+  co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} could not renew a batch key in time", core_.shard);
 }
 
 void KeyRenewer::record_block() {
@@ -33,9 +63,14 @@ void KeyRenewer::start_renewals() {
 
 Task<> KeyRenewer::renew_keys() {
   do {
-    co_await sleep_for(core_.context.runtime, std::max(get_renewal_period() / kEntriesPerPeriod, kMinEntryDelay));
-    while (co_await propose_renewal() && retried_keys_.size() >= kMaxRenewalKeyCount) {
-    }
+    // Even without a delay, this collects the other duplicates of the seal.
+    co_await sleep_until(core_.context.runtime, std::max(next_entry_time_, core_.context.get_time() + 1ms));
+    const bool is_logged = co_await propose_renewal();
+    if (!is_logged || retried_keys_.size() < kMaxRenewalKeyCount)
+      next_entry_time_ = core_.context.get_time() + kMinEntryInterval;
+    if (!is_logged) continue;
+    std::erase_if(pending_keys_, [this](const auto& pair) { return !retried_keys_.contains(pair.first); });
+    renewed_.notify_all();
   } while (!retried_keys_.empty());
 }
 
@@ -43,7 +78,7 @@ Task<bool> KeyRenewer::propose_renewal() {
   if (!core_.check_proposal()) co_return false;
   // Keys that arrive during the search wait for the next entry.
   std::set<BatchKey> keys;
-  while (!retried_keys_.empty() && keys.size() < kMaxSearchedKeyCount)
+  while (!retried_keys_.empty() && keys.size() < kMaxRenewalKeyCount)
     keys.insert(retried_keys_.extract(retried_keys_.begin()));
   ArchivedKeys archived;
   if (!co_await search_keys(keys, archived)) {
@@ -59,12 +94,14 @@ Task<bool> KeyRenewer::propose_renewal() {
   size_t dropped_count = 0;
   while (!keys.empty() && renewal.blocks.size() < kMaxRenewalKeyCount) {
     const BatchKey key = keys.extract(keys.begin()).value();
-    const std::optional<BlockNumber> block = deduplicator_.find_block(key, archived);
+    std::optional<BlockNumber> block = deduplicator_.find_block(key, archived);
+    const auto pending = pending_keys_.find(key);
+    if (!block && pending != pending_keys_.end() && pending->second.first == core_.log.get_generation())
+      block = pending->second.second;
     if (!block) continue;
     const auto renewed = state.renewed_keys.find(key);
     const bool is_renewed = renewed != state.renewed_keys.end() && renewed->second.block == *block;
-    const int64_t time_ns = is_renewed ? renewed->second.renewal_time_ns : deduplicator_.get_insert_time_ns(*block);
-    if (time_ns > time.max_time_ns - get_renewal_period().count()) continue;
+    if (!is_renewal_due(key, *block)) continue;
     if (is_renewed || ++key_count <= kMaxRenewedKeyCount) {
       renewal.blocks[key] = *block;
       // A piece's key must not outlive them, or it would stand for the rows that the piece omits.

@@ -133,34 +133,41 @@ std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<
   return find_parts_past(core_, core_.get_retention().get_longest_duration(), peer_time_ns);
 }
 
-// A part whose keys cannot be read, or do not fit, stays until they have left the deduplication window.
+// A part stays while its keys cannot be read. If they do not fit, only a part with deleted rows stays, until they have
+// left the deduplication window. The keys of another are then left to the indexes in memory.
 Task<size_t> RetentionEnforcer::save_batch_keys(std::vector<LoggedPart> parts, TimeBounds time,
                                                 ExpiredKeyChange& change) {
   NodeContext& context = core_.context;
   change.window_start_ns = time.min_time_ns - context.options.deduplication_time.count();
-  ExpiredKeys kept_keys = core_.log.get_state().expired_keys;
-  apply_key_change(kept_keys, change);
-  const Duration retention = core_.get_retention().get_longest_duration();
+  if (core_.get_retention().get_longest_duration() >= context.options.deduplication_time) co_return parts.size();
+  const size_t kept_count = std::ranges::count_if(core_.log.get_state().expired_keys, [&](const auto& pair) {
+    return pair.second.insert_time_ns > change.window_start_ns;
+  });
   for (size_t index = 0; index < parts.size(); ++index) {
     const LoggedPart& part = parts[index];
-    // A time in the future came from a wrong clock, and would never leave the window.
-    if (part.get_deleted_row_count() == 0 || part.max_insert_time_ns <= change.window_start_ns ||
-        part.max_insert_time_ns > time.max_time_ns || retention >= context.options.deduplication_time) {
+    const bool has_deleted_rows = part.get_deleted_row_count() > 0;
+    const size_t max_count = kMaxKeptKeyCount + (has_deleted_rows ? kMaxExpiredKeyCount : 0);
+    const size_t added_count = change.added_keys.size();
+    if (part.max_insert_time_ns <= change.window_start_ns ||
+        (!has_deleted_rows && kept_count + added_count >= max_count))
       continue;
-    }
     if (context.get_time() < key_retry_time_) co_return index;
     const auto page = co_await deduplicator_.read_recent_keys(part.blocks, change.window_start_ns);
-    size_t key_count = kept_keys.size() + change.added_keys.size();
+    size_t key_count = 0;
     if (page) {
       for (const BlockKeys& block : page->blocks) key_count += block.keys.size();
     }
-    if (!page || key_count > kMaxExpiredKeyCount) {
+    const bool fits = key_count <= kMaxExpiredKeyCount && kept_count + added_count + key_count <= max_count;
+    if (!page || (!fits && has_deleted_rows)) {
       key_retry_time_ = context.get_time() + kKeyRetryDelay;
       co_return index;
     }
+    if (!fits) continue;
+    if (added_count + key_count > kMaxExpiredKeyCount) co_return index;
+    // A time in the future came from a wrong clock, and would never leave the window.
+    const int64_t insert_time_ns = std::min(part.max_insert_time_ns, time.max_time_ns);
     for (const BlockKeys& block : page->blocks) {
-      for (const BatchKey& key : block.keys)
-        change.added_keys[key] = {BlockNumber(block.block_index), part.max_insert_time_ns};
+      for (const BatchKey& key : block.keys) change.added_keys[key] = {BlockNumber(block.block_index), insert_time_ns};
     }
   }
   co_return parts.size();

@@ -68,30 +68,27 @@ Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<Key
     if (!status) co_return status.get_error();
   }
   std::vector<KeyLookupResult> results(lookups.size(), {.expired_version = find_expired_version()});
-  std::set<BlockNumber> found_blocks;
+  std::map<BlockNumber, std::vector<BatchKey>> found_keys;
   for (size_t index = 0; index < lookups.size(); ++index) {
     const auto block = deduplicator_.find_block(lookups[index].key, archived);
     // A later piece with this key lacks the services that have left.
     if (!block || find_block_version(get_routing().fences, *block) >= lookups[index].end_version) {
-      advance_retry_age(lookups[index].retry_age, core_.context.get_time() - start_time);
-      if (is_too_old(lookups[index]))
-        results[index].error = deduplicator_.make_old_retry_error(lookups[index].retry_age);
+      if (const Status status = check_lookup_age(lookups[index], core_.context.get_time() - start_time); !status)
+        results[index].error = status.get_error();
       if (const Status status = deduplicator_.check_lost_batch(lookups[index].key, archived); !block && !status)
         results[index].error = status.get_error();
       continue;
     }
     results[index].position = core_.log.get_position();
-    found_blocks.insert(*block);
+    found_keys[*block].push_back(lookups[index].key);
   }
   // The first copy may never have been confirmed.
   const auto history = get_history(core_.log);
-  for (const BlockNumber block : found_blocks) {
-    const Status status = co_await quorum_.confirm_blocks({block, block}, deadline);
-    if (!status && !core_.parts.holds_blocks({block, block})) deduplicator_.reset_index();
-    if (!status) co_return status.get_error();
-  }
-  for (size_t index = 0; index < lookups.size(); ++index) {
-    if (results[index].position) key_renewer_.record_retry(lookups[index].key);
+  TaskGroup<Status> confirmations(core_.context.runtime);
+  for (auto& [block, block_keys] : found_keys)
+    confirmations.spawn_task(key_renewer_.confirm_retries(block, std::move(block_keys), deadline));
+  while (const auto status = co_await confirmations.wait_for_result()) {
+    if (!*status) co_return status->get_error();
   }
   if (history == get_history(core_.log)) co_return results;
   co_return make_error(ErrorCode::kReplicaBehind, "the log of shard {} was replaced during a key lookup", core_.shard);
@@ -220,13 +217,13 @@ Task<Status> RoutingLog::finalize_keys(RoutingVersion version, TimePoint deadlin
   return is_confirmed({version}) ? deduplicator_.complete_index() : confirm_fence(version, deadline);
 }
 
-bool RoutingLog::is_too_old(const KeyLookup& lookup) const {
-  if (lookup.retry_age == 0s) return false;
+Status RoutingLog::check_lookup_age(const KeyLookup& lookup, Duration wait_time) const {
+  if (lookup.retry_age == 0s) return Ok{};
   const auto& fences = get_routing().fences;
   const auto fence =
       std::ranges::find_if(fences, [&](const auto& other) { return other.version >= lookup.end_version; });
   const BlockNumber last_block = fence != fences.end() ? fence->last_block : core_.log.get_state().blocks.last;
-  return lookup.retry_age > deduplicator_.get_max_retry_age(last_block);
+  return deduplicator_.check_retry_age(lookup.retry_age + wait_time, last_block);
 }
 
 RoutingVersion RoutingLog::find_expired_version() const {

@@ -33,8 +33,8 @@ class RoutingLog {
   bool has_final_keys(RoutingVersion version) const { return is_confirmed({version}) && deduplicator_.is_complete(); }
   // Takes the next step towards has_final_keys.
   Task<Status> finalize_keys(RoutingVersion version, TimePoint deadline);
-  // True if a block from before the fence may hold the key, although the index lacks it.
-  bool is_too_old(const KeyLookup& lookup) const;
+  // Fails if a block from before the fence may hold the key, although the index lacks it.
+  Status check_lookup_age(const KeyLookup& lookup, Duration wait_time) const;
   RoutingVersion find_expired_version() const;
   Task<Status> publish_changes(TimePoint deadline);
 

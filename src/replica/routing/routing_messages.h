@@ -15,7 +15,7 @@ struct KeyLookup {
   RoutingVersion end_version;
   // ShardRouter::get_fence_version, which is at least `end_version`.
   RoutingVersion fence_version;
-  Duration retry_age{};  // See ShardBatch.
+  Duration retry_age{};  // See ShardBatch. It is 0 while no shard can have forgotten the key.
 };
 
 struct KeyLookupResult {

@@ -400,6 +400,18 @@ TEST_F(Gateway, AddsItsOwnWaitToTheAgeOfARetry) {
   EXPECT_GE(attempts.back().request.batches.at(0).retry_age, 1h + 700ms);
 }
 
+TEST_F(Gateway, RefusesABatchForGoodOnlyIfItsClientStatesAnOldAge) {
+  scripts[0].error = Error{ErrorCode::kRetryTooOld};
+  const TimePoint arrival_time = runtime.get_time() - 2h;
+  const auto insert_batch = [&](Duration retry_age) {
+    return runtime.run_task(gateway->insert_batch(
+        {.body = "a", .idempotency_key = "key", .retry_age = retry_age, .arrival_time = arrival_time}));
+  };
+  EXPECT_EQ(insert_batch(1s).get_error().code, ErrorCode::kTimeout);
+  EXPECT_GE(attempts.back().request.batches.at(0).retry_age, 2h);
+  EXPECT_EQ(insert_batch(1h).get_error().code, ErrorCode::kRetryTooOld);
+}
+
 TEST_F(Gateway, PiecesOfAllShardsOfANodeShareACallAndKeepTheirOwnOutcomes) {
   TaskGroup<Result<InsertResult>> inserts(runtime);
   start_inserts(inserts, 128);
