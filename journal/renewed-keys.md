@@ -17,10 +17,10 @@ So an outage of over an hour stored a further copy of every waiting batch each h
 
 ## Design
 
-A replica notes the key of each confirmed duplicate, and of each lookup that a former group answers. Every 3.5 s at most, it logs those that are a quarter of the window old. Checkpoints carry the
+A replica notes the key of each confirmed duplicate, and of each lookup that a former group answers. It logs those that are a quarter of the window old. Checkpoints carry the
 state, so it survives trimming, restarts and rebuilds, and merges never see it. A renewed key expires by the rule of every other key, counted from its renewal. The entry names that window, so the fold reads no clock.
 
-No reply waits for the entry. The request is failing anyway, so its client would learn nothing from a failed renewal, and the next retry repeats it.
+At first no reply waited for the entry, which [lost renewals](bugs/bug-retry-loses-key-renewal.md).
 
 **Cost.** A new piece makes one lookup in a map that is normally empty. A retried key takes about 20 bytes of log every 15 minutes. An entry has at most 256 keys, because `restore-log` writes over a hundred entries
 in one request to etcd. The first plan copied the limit of 4,096 from `DropRange`, which would have exceeded that request's size. The state holds 65,536 keys for each shard; further keys expire as before.

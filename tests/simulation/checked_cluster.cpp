@@ -181,7 +181,11 @@ Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<Tes
 }
 
 Task<InsertReplies> CheckedCluster::insert_at_writer(NodeId writer, TestPiece piece) {
-  return check_insert(writer, {piece}, [piece](NodeProcess& process) {
+  return check_insert(writer, {piece}, [this, piece, arrival_time = get_time()](NodeProcess& process) mutable {
+    // As a gateway on a paused node would.
+    if (get_time() > arrival_time)
+      piece.retry_age =
+          get_time() - get_origin_time(arrival_time, piece.retry_age, get_options().replica.deduplication_time);
     return insert_locally(*process.host, add_fence_version(make_insert_request(piece), process));
   });
 }

@@ -28,10 +28,9 @@ void move_if_allowed(ClusterMap& map, ReplicaMove move) {
   }
 }
 
-// When all clocks jump, only the window of blocks keeps batch keys; see
-// WrongClocks.RetryIsRecognisedAfterAJumpOfAllClocks.
+// Only the wall clocks tell whether a shard has forgotten the keys of a retry that is older than the window.
 bool may_share_clocks(const ClusterOptions& options) {
-  return options.replica.deduplication_blocks == ReplicaOptions().deduplication_blocks;
+  return options.replica.deduplication_time == ReplicaOptions().deduplication_time;
 }
 
 }  // namespace

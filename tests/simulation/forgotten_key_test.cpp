@@ -3,6 +3,7 @@
 
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
+#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -132,6 +133,24 @@ TEST_F(ForgottenKeys, RetryOfAnExpiredBatchStoresNothingAfterEveryReplicaHasRest
   cluster->run_for(10s);
   send_piece(kNodeD, piece);
   expect_one_copy(piece);
+}
+
+TEST_F(ForgottenKeys, KeysOfALargeExpiredPartOutliveEveryProcess) {
+  options.replica.deduplication_time = 1h;
+  options.replica.retention = 10s;
+  start_cluster();
+  cluster->disable_checks();
+  // The first pieces may be sealed by themselves.
+  std::vector<TestPiece> pieces(2 * kMaxExpiredKeyCount);
+  std::ranges::generate(pieces, [&] { return cluster->make_piece(); });
+  ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, pieces)));
+  cluster->run_for(10min);
+  ASSERT_EQ(get_status(kNodeA).target_part_count, 0U);
+  ASSERT_TRUE(try_insert(kNodeA, pieces.back())->front().is_duplicate);
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC}) restart_node(node);
+  cluster->run_for(10s);
+  const bool is_duplicate = try_insert(kNodeA, pieces.back())->front().is_duplicate;
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(is_duplicate), "is_duplicate");
 }
 
 TEST_F(ForgottenKeys, RetryIsRefusedIfItsKeyMayHaveExpiredWithItsPart) {

@@ -202,7 +202,9 @@ std::optional<std::string> TenantChecker::find_overdue_row(const Snapshot& snaps
     const auto owners = read_piece_owners(contents);
     for (const PieceId id : read_part_pieces(contents, visible.mask.get())) {
       const Duration retention = setting.get_duration(owners.at(id).tenant);
-      if (retention < setting.get_longest_duration() && age > retention + kMaxExpiryDelay)
+      // A slow clock may have stamped the part.
+      const Duration true_age = cluster_.get_time() - promises_.get_piece_blocks(id).front()->write_time;
+      if (retention < setting.get_longest_duration() && std::min(age, true_age) > retention + kMaxExpiryDelay)
         return fmt::format("shard {} shows piece {} at an age of {} s", snapshot.shard, id, convert_to_seconds(age));
     }
   }

@@ -5,7 +5,6 @@
 #include "part/service_key.h"
 #include "replica/removal/retention_admin.h"
 #include "simulation/scenario.h"
-#include "support/known_bug.h"
 
 namespace wintrail {
 namespace {
@@ -202,8 +201,7 @@ TEST_F(WrongClocks, RetryIsRecognisedAfterAJumpOfAllClocks) {
   restart_all_nodes();
   cluster->run_for(10s);
   insert_piece(kNodeA, piece);
-  const auto copy_count = std::ranges::count(*read_pieces(kNodeA), piece.id);
-  EXPECT_KNOWN_BUG(EXPECT_EQ(copy_count, 1), "copy_count");
+  EXPECT_EQ(std::ranges::count(*read_pieces(kNodeA), piece.id), 1);
 }
 
 TEST_F(WrongClocks, ReturningBlockIsNotDiscardedByFastClocks) {

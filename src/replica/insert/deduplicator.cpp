@@ -192,30 +192,26 @@ bool Deduplicator::is_recent_block(EpochBlock block) const {
   const ReplicaOptions& options = core_.context.options;
   const BlockNumber next_block = (block.epoch == core_.log.get_epoch() ? block.number : BlockNumber(0)) + 1;
   if (is_index_readable() ? !has_keys_after(block) : next_block < state.blocks.first) return false;
-  if (next_block + (options.deduplication_blocks / 2) > state.blocks.last) return true;
+  const Duration max_age = (get_assumed_retry_age(options.deduplication_time) + options.deduplication_time) / 2;
+  if (next_block + (options.deduplication_blocks / 2) > state.blocks.last ||
+      next_block > core_.log.find_aged_sample(max_age).last_block)
+    return true;
   const int64_t insert_time_ns = is_index_readable()
                                      ? get_insert_time_ns(next_block)
                                      : find_target_parts(state, {next_block, next_block}).front().min_insert_time_ns;
-  const Duration max_age = (get_assumed_retry_age(options.deduplication_time) + options.deduplication_time) / 2;
   return insert_time_ns > core_.log.get_time_bounds().min_time_ns - max_age.count();
 }
 
 EpochBlock Deduplicator::select_preceding_block() const {
   if (!is_index_readable()) return {};
   const Duration age = get_assumed_retry_age(core_.context.options.deduplication_time);
-  const auto& times = index_->insert_times;
-  // Recovered blocks and wrong clocks put times out of order, which can only make this block too early or too late.
-  const auto later = std::ranges::upper_bound(times, core_.log.get_time_bounds().min_time_ns - age.count(), {},
-                                              &std::pair<BlockNumber, int64_t>::second);
-  const BlockNumber block = later == times.end() ? index_->last_block : later->first - 1;
-  return {core_.log.get_epoch(), std::max(block, get_last_unindexed_block())};
+  return {core_.log.get_epoch(), std::max(core_.log.find_aged_sample(age).last_block, get_last_unindexed_block())};
 }
 
 bool Deduplicator::has_dropped_keys() const {
-  const ShardState& state = core_.log.get_state();
-  const Duration age(core_.log.get_time_bounds().min_time_ns - state.dropped_insert_time_ns);
-  return is_index_readable() && get_first_indexed_block() < state.blocks.first &&
-         age < core_.context.options.deduplication_time;
+  const BlockNumber aged_block = core_.log.find_aged_sample(core_.context.options.deduplication_time).last_block;
+  return is_index_readable() &&
+         std::max(get_first_indexed_block(), aged_block + 1) < core_.log.get_state().blocks.first;
 }
 
 Status Deduplicator::check_retry_age(Duration retry_age, BlockNumber last_block) const {
@@ -333,7 +329,10 @@ KeyWindow Deduplicator::get_window() const {
   // Time counts from the newest part unless the clocks are earlier, so that neither an outage nor a jump ages keys out.
   int64_t time_ns = core_.log.get_time_bounds().min_time_ns;
   if (!state.parts.empty()) time_ns = std::min(time_ns, state.parts.back().max_insert_time_ns);
-  return {state.blocks.last + 1 - options.deduplication_blocks, time_ns - options.deduplication_time.count()};
+  // The wall clocks may be wrong, so a monotonic clock must have measured the time too.
+  const BlockNumber aged_block = core_.log.find_aged_sample(options.deduplication_time).last_block;
+  return {std::min(state.blocks.last + 1 - options.deduplication_blocks, aged_block + 1),
+          time_ns - options.deduplication_time.count()};
 }
 
 std::vector<BlockRange> Deduplicator::list_window_ranges(BlockRange range, const KeyWindow& window) const {

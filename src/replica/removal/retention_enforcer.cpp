@@ -139,7 +139,12 @@ Task<size_t> RetentionEnforcer::save_batch_keys(std::vector<LoggedPart> parts, T
                                                 ExpiredKeyChange& change) {
   NodeContext& context = core_.context;
   change.window_start_ns = time.min_time_ns - context.options.deduplication_time.count();
-  if (core_.get_retention().get_longest_duration() >= context.options.deduplication_time) co_return parts.size();
+  // The wall clocks may be wrong, so the window also keeps what no monotonic clock has measured to be outside it.
+  const BlockNumber aged_block = core_.log.find_aged_sample(context.options.deduplication_time).last_block;
+  for (const auto& [key, expired] : core_.log.get_state().expired_keys) {
+    if (expired.block > aged_block)
+      change.window_start_ns = std::min(change.window_start_ns, expired.insert_time_ns - 1);
+  }
   const size_t kept_count = std::ranges::count_if(core_.log.get_state().expired_keys, [&](const auto& pair) {
     return pair.second.insert_time_ns > change.window_start_ns;
   });
@@ -148,11 +153,9 @@ Task<size_t> RetentionEnforcer::save_batch_keys(std::vector<LoggedPart> parts, T
     const bool has_deleted_rows = part.get_deleted_row_count() > 0;
     const size_t max_count = kMaxKeptKeyCount + (has_deleted_rows ? kMaxExpiredKeyCount : 0);
     const size_t added_count = change.added_keys.size();
-    if (part.max_insert_time_ns <= change.window_start_ns ||
-        (!has_deleted_rows && kept_count + added_count >= max_count))
-      continue;
+    if (part.blocks.last <= aged_block || (!has_deleted_rows && kept_count + added_count >= max_count)) continue;
     if (context.get_time() < key_retry_time_) co_return index;
-    const auto page = co_await deduplicator_.read_recent_keys(part.blocks, change.window_start_ns);
+    const auto page = co_await deduplicator_.read_recent_keys(part.blocks, INT64_MIN);
     size_t key_count = 0;
     if (page) {
       for (const BlockKeys& block : page->blocks) key_count += block.keys.size();
@@ -209,8 +212,10 @@ Task<> RetentionEnforcer::drop_expired_parts() {
 bool RetentionEnforcer::has_only_outdated_keys(int64_t time_ns) const {
   const ExpiredKeys& keys = core_.log.get_state().expired_keys;
   const int64_t window_start_ns = time_ns - core_.context.options.deduplication_time.count();
-  return !keys.empty() &&
-         std::ranges::all_of(keys, [&](const auto& pair) { return pair.second.insert_time_ns <= window_start_ns; });
+  const BlockNumber aged_block = core_.log.find_aged_sample(core_.context.options.deduplication_time).last_block;
+  return !keys.empty() && std::ranges::all_of(keys, [&](const auto& pair) {
+    return pair.second.insert_time_ns <= window_start_ns && pair.second.block <= aged_block;
+  });
 }
 
 // For a shard in which no further part expires. It waits for the newest key, so that one entry suffices.

@@ -136,8 +136,12 @@ Task<Result<LoggedPart>> Uploader::write_object(VisiblePart source, PendingUploa
   const absl::Cleanup cancel_write = [&] { *is_cancelled = true; };
   TaskGroup<Result<LoggedPart>> write(context.runtime);
   if (is_pending()) {
-    const StubOptions options = select_stub_options(core_.log.get_state(), source.part, context.options,
-                                                    core_.log.get_time_bounds().min_time_ns);
+    StubOptions options = select_stub_options(core_.log.get_state(), source.part, context.options,
+                                              core_.log.get_time_bounds().min_time_ns);
+    // The window also goes by measured ages, from which a restart of all replicas takes up to this much.
+    constexpr Duration kMaxAgeLoss = 10min;
+    options.keeps_batch_keys |= source.part.blocks.last >
+                                core_.log.find_aged_sample(context.options.deduplication_time + kMaxAgeLoss).last_block;
     const bool has_newest_format = context.directory.get_map()->has_newest_format();
     write.spawn_task(
         run_object_work(context.runtime, [=, &file_system = context.file_system, client = context.objects] {
