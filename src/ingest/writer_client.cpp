@@ -45,6 +45,7 @@ WriterClient::WriterClient(NodeEnvironment environment, Duration part_interval, 
                            RequestOutcomes& outcomes)
     : environment_(environment),
       part_interval_(part_interval),
+      deduplication_time_(deduplication_time),
       outcomes_(outcomes),
       preceding_blocks_(deduplication_time),
       last_call_id_(environment.runtime.draw_random() / 2) {
@@ -182,6 +183,7 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, Call& 
   if (call.has_failed) co_return Error{ErrorCode::kCancelled};
   call.send_time = runtime.get_time();
   InsertPiecesRequest request{id, {}, message.deadline - call.send_time, message.is_resent};
+  request.deduplication_time = deduplication_time_;
   request.hold_time = call.send_time - message.start_time;
   request.batches.reserve(message.batches.size());
   for (PendingBatch& pending : message.batches) {

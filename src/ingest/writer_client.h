@@ -130,6 +130,7 @@ class WriterClient {
 
   NodeEnvironment environment_;
   Duration part_interval_;
+  Duration deduplication_time_;
   RequestOutcomes& outcomes_;
   PrecedingBlocks preceding_blocks_;
   std::vector<Writer> writers_;  // Indexed by node.

@@ -110,6 +110,18 @@ TEST_F(ForgottenKeys, WriterAsksOnlyANewGatewayForTheAgeOfItsCall) {
   EXPECT_EQ(request_count, 1);
 }
 
+TEST_F(ForgottenKeys, WriterTakesThePiecesOfAGatewayWithALongerWindow) {
+  start_cluster();
+  insert_for(kNodeA, 2 * kWindow);
+  const ShardBatch batch = make_insert_request(cluster->make_piece());
+  InsertPiecesRequest request{.batches = {batch}, .deduplication_time = 1h};
+  request.batches.front().retry_age = get_assumed_retry_age(1h);
+  cluster->disable_checks();
+  const auto reply = cluster->run_call(cluster->run_on_node<InsertPiecesReply>(
+      kNodeD, [request](NodeProcess& process) { return call_node(*process.network, kNodeA, request); }));
+  EXPECT_FALSE(reply->outcomes.at(0).value().error);
+}
+
 TEST_F(ForgottenKeys, AnsweredRetryHasRenewedItsKeyOnTwoReplicas) {
   start_cluster();
   const TestPiece piece = make_pushed_piece();

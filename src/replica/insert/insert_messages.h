@@ -162,6 +162,8 @@ struct InsertPiecesRequest {
   std::optional<RowOffer> offer;
   // How long the oldest piece has waited for its flush.
   Duration hold_time{};
+  // The gateway's, which determines the age that it assumes.
+  Duration deduplication_time{};
 };
 
 // Continues a call whose reply lacked some outcomes.

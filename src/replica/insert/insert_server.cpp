@@ -55,7 +55,11 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
     }
   }
   const Duration call_age = co_await measure_call_age(gateway, request, shards, start_time);
+  // A gateway with a longer window assumes an age that this node would always refuse.
+  const Duration excess_age =
+      get_assumed_retry_age(request.deduplication_time) - get_assumed_retry_age(context_.options.deduplication_time);
   for (ShardBatch& batch : request.batches) {
+    if (excess_age > 0s && batch.retry_age < request.deduplication_time) batch.retry_age -= excess_age;
     if (batch.preceding_block || batch.retry_age > 0s) batch.retry_age += request.hold_time + call_age;
   }
   const Duration wait_time = request.hold_time + (context_.get_time() - start_time);
