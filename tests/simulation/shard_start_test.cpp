@@ -99,6 +99,22 @@ TEST_F(ShardStart, ReplicaThatCannotSaveItsFirstLogDoesNotVote) {
   expect_convergence();
 }
 
+TEST_F(ShardStart, GrowthWithoutCoordinatorsAddsNoShardThatCannotStart) {
+  options.has_coordinators = false;
+  options.node_count = 3;
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cluster->kill_node(kNodeC);
+  cluster->run_for(5s);
+  const Status status = cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, testing::HasSubstr("which is unreachable, so none was added"));
+  EXPECT_EQ(cluster->get_newest_map().shards.size(), 1);
+  heal_faults();
+  cluster->run_for(5s);
+  EXPECT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeA, 2)));
+}
+
 TEST_F(ShardStart, ReplicaRestartsBesideADeadOneJustAfterAColdStart) {
   start_cluster();
   insert_pieces(kNodeA, 1);
@@ -168,8 +184,9 @@ TEST_F(ShardStart, ReplacementOfADeadNodeStartsWithoutTheStoresEvidence) {
     const bool reads_evidence = !transaction.reads.empty() && transaction.reads[0].begin.starts_with("evidence/");
     return TransactionDelays{.request = reads_evidence ? 10s : 0s};
   });
-  ASSERT_TRUE(cluster->run_call(
-      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+    start_move(map, {ShardId(0), kNodeC, kNodeD});
+  })));
   expect_convergence(kNodeC);
 }
 
@@ -177,8 +194,9 @@ TEST_F(ShardStart, ReplicasRebuildFromARestoredLogOfARetiredNode) {
   options.node_count = 4;
   start_cluster();
   cluster->kill_node(kNodeB);
-  ASSERT_TRUE(cluster->run_call(
-      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+    start_move(map, {ShardId(0), kNodeC, kNodeD});
+  })));
   wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
   insert_pieces(kNodeA, 30);
   // C keeps its replica, and follows the log, until B is complete.
@@ -202,8 +220,9 @@ TEST_F(ShardStart, IncomingReplicaThatAloneWasFencedAsksForRestoreLog) {
   insert_pieces(kNodeA, 30);
   drop_requests(MessageType::kReadCheckpoint, kNodeD);
   cluster->get_store().cut_off_node(kNodeD);
-  ASSERT_TRUE(cluster->run_call(
-      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+    start_move(map, {ShardId(0), kNodeC, kNodeD});
+  })));
   cluster->find_process(kNodeD)->directory->adopt_map(cluster->get_newest_map());
   cluster->run_for(1s);
   ASSERT_TRUE(cluster->run_call(cluster->run_on_node<LogReport>(kNodeA, [](NodeProcess& process) {
@@ -221,8 +240,9 @@ TEST_F(ShardStart, ReplacedNodeRetiresDespiteTheFenceOfAFailedRestore) {
   options.node_count = 4;
   start_cluster();
   isolate_node(kNodeB);
-  ASSERT_TRUE(cluster->run_call(
-      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+    start_move(map, {ShardId(0), kNodeC, kNodeD});
+  })));
   wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
   ASSERT_TRUE(cluster->run_call(cluster->run_on_node<LogReport>(kNodeA, [](NodeProcess& process) {
     return call_node(*process.network, kNodeC, FenceLogRequest{ShardId(0), Epoch(2)});

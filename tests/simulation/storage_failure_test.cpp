@@ -77,6 +77,25 @@ TEST_F(StorageFailure, ReplicaKeepsSpaceForAPartThatItHasYetToFetch) {
   expect_convergence();
 }
 
+TEST_F(StorageFailure, UnwritableDiskDownloadsNoPartRepeatedly) {
+  for (const ErrorCode code : {ErrorCode::kDiskFull, ErrorCode::kDiskFailure}) {
+    acknowledged_pieces.clear();
+    start_cluster();
+    set_merges_paused(true);
+    cluster->get_disk(kNodeC).set_fault_hook([code](FileOperation operation, const std::string& path) {
+      return operation == FileOperation::kAppend && path.find("/log") == std::string::npos ? std::optional(code)
+                                                                                           : std::nullopt;
+    });
+    insert_pieces(kNodeA, 5, 8000);
+    cluster->run_for(5s);
+    const auto received_bytes = get_statistics(kNodeC).received_bytes;
+    cluster->run_for(30s);
+    EXPECT_EQ(get_statistics(kNodeC).received_bytes, received_bytes);
+    cluster->get_disk(kNodeC).set_fault_hook({});
+    expect_convergence();
+  }
+}
+
 TEST_F(StorageFailure, ReplicaWithoutSpaceForAPartTakesNoLaterOne) {
   start_cluster();
   set_merges_paused(true);

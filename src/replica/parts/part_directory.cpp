@@ -152,6 +152,14 @@ Task<Result<std::shared_ptr<OwnedFile>>> PartDirectory::store_file(LoggedPart pa
   co_return writer->get_final_file();
 }
 
+Task<Status> PartDirectory::probe_write(uint64_t byte_count) {
+  return run_work(context_.runtime, WorkClass::kTransfer, [writer = make_writer(PartId()), byte_count] {
+    writer->check_free_space(byte_count);
+    writer->append_bytes("\n");
+    writer->sync_data();
+  });
+}
+
 std::shared_ptr<PartFileWriter> PartDirectory::register_writer(PartId id, std::shared_ptr<OwnedFile> temporary_file,
                                                                const FoundFile& partial, WriteMode mode) {
   auto writer = std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),

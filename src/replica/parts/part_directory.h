@@ -46,6 +46,9 @@ class PartDirectory {
   // stay free above the reserve. The file is deleted unless it is marked as kept.
   Task<Result<std::shared_ptr<OwnedFile>>> store_file(LoggedPart part, SharedBytes bytes, uint64_t needed_bytes);
 
+  // Fails unless the disk takes a write, and has space for `byte_count` bytes above the reserve.
+  Task<Status> probe_write(uint64_t byte_count);
+
   // The ids of the files that exist, or that a writer may still create. No other file returns after a power cut.
   Task<Result<std::set<PartId>>> list_file_ids();
 

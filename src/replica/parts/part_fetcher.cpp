@@ -287,6 +287,11 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
   if (transfer.writer && transfer.writer->get_byte_count() >= part.summary.byte_count) {
     if (co_await store_chunk(part, {}, purpose)) co_return Ok{};
   }
+  // Otherwise a disk that takes nothing would cost the peers their whole bandwidth, for as long as the fault lasts.
+  if (has_write_failed_) {
+    if (const Status status = co_await core_.directory.probe_write(get_remaining_byte_count(part)); !status)
+      co_return status;
+  }
   Error error = make_error(ErrorCode::kDataUnavailable, "no reachable replica holds it");
   ReplicaSet used_sources;
   const TimePoint start_time = context.get_time();
@@ -358,11 +363,15 @@ Task<Status> PartFetcher::store_chunk(LoggedPart part, SharedBytes bytes, Transf
   });
   transfer.stored_byte_count = status && !is_last ? writer->get_byte_count() : 0;
   if (!status) {
-    if (is_disk_error(status.get_error())) ++core_.context.statistics.disk_error_count;
+    if (is_disk_error(status.get_error())) {
+      ++core_.context.statistics.disk_error_count;
+      has_write_failed_ = true;
+    }
     writer->set_kept(false);
     transfer.writer.reset();
   } else if (is_last) {
     ++core_.context.statistics.fetched_part_count;
+    has_write_failed_ = false;
     transfer.writer.reset();
     install_part(part, writer->get_final_file());
   }

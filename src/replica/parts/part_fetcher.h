@@ -93,6 +93,8 @@ class PartFetcher {
   TimePoint push_time_;
   // Until then, a fetch that found the disk full refuses pushes. The free space need not show a quota.
   TimePoint space_error_expiry_time_;
+  // The disk has refused a chunk since the last complete fetch.
+  bool has_write_failed_ = false;
   TaskScope tasks_;
 };
 

@@ -57,6 +57,8 @@ class PartFileWriter : public WritableFile {
   // The same, but the name is durable only after a sync of the directory.
   void sync_and_rename(const PartSummary& summary);
 
+  // Returns the free bytes above the reserve that a write of `byte_count` leaves, or throws Failure(kDiskFull).
+  uint64_t check_free_space(uint64_t byte_count) const;
   uint64_t get_byte_count() const { return byte_count_; }
   // Whether the bytes written so far stay on disk when the writer is destroyed.
   void set_kept(bool is_kept);
@@ -64,8 +66,6 @@ class PartFileWriter : public WritableFile {
 
  private:
   WritableFile& open_output();
-  // Returns the free bytes above the reserve that a write of `byte_count` leaves, or throws Failure(kDiskFull).
-  uint64_t check_free_space(uint64_t byte_count) const;
 
   FileSystem& file_system_;
   std::shared_ptr<OwnedFile> temporary_file_;

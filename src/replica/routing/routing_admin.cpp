@@ -53,10 +53,32 @@ Task<> wait_for_stable_incarnation(NodeEnvironment environment) {
   }
 }
 
+// Without a store incarnation, a shard starts only with all of its replicas. Until then it would fail every backup,
+// deletion and usage report, and no command removes it.
+Status check_new_replicas(NodeEnvironment environment, uint32_t shard_count, const std::set<NodeId>& avoided_nodes) {
+  ClusterMap map = *environment.directory.get_map();
+  const size_t first_index = map.shards.size();
+  if (shard_count <= first_index) return Ok{};
+  append_shards(map, shard_count, avoided_nodes);
+  for (const ShardPlacement& placement : std::span(map.shards).subspan(first_index)) {
+    for (const NodeId node : placement.replicas) {
+      if (environment.network.is_responsive(node)) continue;
+      return make_error(ErrorCode::kNotEnoughReplicas,
+                        "the new shards need {}, which is unreachable, so none was added; repeat the command when "
+                        "it has returned",
+                        map.nodes[node.value].name);
+    }
+  }
+  return Ok{};
+}
+
 Task<Status> create_shards(NodeEnvironment environment, uint32_t shard_count, StoreIncarnation incarnation,
                            std::set<NodeId> avoided_nodes) {
   for (const NodeId node : list_present_nodes(*environment.directory.get_map())) {
     if (!environment.network.is_responsive(node)) avoided_nodes.insert(node);
+  }
+  if (incarnation == StoreIncarnation()) {
+    if (const Status status = check_new_replicas(environment, shard_count, avoided_nodes); !status) co_return status;
   }
   // The shards are planned together, because one transaction's are too few to form copysets.
   ClusterMap planned_map;
