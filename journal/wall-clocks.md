@@ -16,7 +16,7 @@ expiry needs the old rule **and** that bound, so a fault in either kind of clock
 | Do ages suffice alone? | No, except for a part whose insert time is in the future. | One map would be less code, but one machine's monotonic clock would then delete lines. |
 | How do they survive a restart? | In the local log's header, which is rewritten at least every ten minutes. | A file of its own would have to be tied to the log's hash chain. |
 | And a rebuild, or one replica's downtime? | Replicas merge each other's samples at their start and at least every ten minutes, if the peer's head lies on their chain. | In a checkpoint alone, the downtimes of each replica add up, although the shard never stopped. |
-| A log without ages (0.4.0, a backup)? | Once from the insert times, counted up to the shard's last insert. | Counting up to the present would expire everything if the upgrade or restore ran under fast clocks. |
+| A log without ages (0.4.0, a backup)? | Once from the insert times, counted up to the shard's last insert, or up to the restore's check for expired lines, which tells the operator what will expire. | Counting up to the present would expire everything if the upgrade or restore ran under fast clocks. |
 | A returning block, whose holder measured nothing? | The kept log has timed the restore that abandoned the block. | "The last common block has expired" proves nothing on an idle shard. |
 
 Samples are thinned to a 64th of their age. Thirty days of one block a second take under 2,000 samples of 24 bytes (`BlockAges` tests). An
@@ -36,13 +36,13 @@ line can expire if two wall clocks are fast too.
 | Deduplication window (`Deduplicator`, `KeyRenewer`, merges, stubs, expired keys) | One wrong clock does nothing. If two jump ahead, only the last 3,600 blocks keep their keys, and a retry of an earlier block is stored again. **Open:** `RetryIsRecognisedAfterAJumpOfAllClocks` is expected to fail. |
 | Age for tiering (`UploadPolicy`) | A measured age [suffices too](bugs/bug-fast-clock-keeps-parts-off-tier.md). Two fast clocks upload early, which loses nothing. |
 | Merge spans and the idle merge (`merge_policy.cpp`) | Parts are merged earlier or later. A merged part expires with its newest block. |
-| `cluster init --restore-from`: the check for expired lines | A fast clock makes it ask for `--restore-retention`. A slow one lets it pass, and only lines that had passed the retention at the shard's last insert expire at once. |
+| `cluster init --restore-from`: the check for expired lines | A fast clock makes it ask for `--restore-retention`. A slow one lets it pass, and the restored ages are as low, so only lines that had passed the retention at the shard's last insert expire at once. |
 | The same: which parts go to the tier | More or fewer parts start on disk. |
 | The same: the first position | Two restores of one backup may overlap in positions, so a reader's `min_positions` of the first may be accepted by the second. |
 | Backup's start time | Shown, and part of a manifest's name. Backups are ordered by number. |
 | A deletion's `creation_time_ns` | Orders the listing, and selects what a full listing omits. |
 | Loki's deletion refuses an `end` in the future | A slow clock refuses. With a fast one, a delayed request covers later lines up to the `end` that it names. |
-| `EpochStart::unix_time_ms` | Only shown. |
+| `EpochStart::unix_time_ms` | Orders nothing. It ends the estimated ages of a restored log. |
 | Precondition of a command on a node (`may_have_lost_commands`) | It excuses a new store incarnation within 4 s. A clock that is set back by just the elapsed time hides a rollback, and a late drain or replacement then moves replicas, which loses nothing. Any other error gives 409. |
 | Raft term at a cold start (`skip_used_terms`) | A random increment keeps the terms apart. |
 | Arrival time of a line without a timestamp | The line has a wrong timestamp. The retention ignores timestamps. |

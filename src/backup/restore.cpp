@@ -87,12 +87,15 @@ bool lacks_blocks(const ReplicaContents& contents, BlockNumber last_block) {
   return !contents.state.parts.empty() && next_block <= std::min(last_block, contents.state.blocks.last);
 }
 
-void append_epoch_start(Checkpoint& checkpoint, const ClusterMap& map, Position position) {
+void append_epoch_start(Checkpoint& checkpoint, const ClusterMap& map, Position position, uint64_t unix_time_ms = 0) {
   ShardState& state = checkpoint.state;
   const EncodedEntry entry = encode_entry({.previous = state.head,
                                            .id = map.cluster_id.value,
                                            .type = EntryType::kStartEpoch,
-                                           .epoch_start = {{position, state.head.position, state.blocks.last}}});
+                                           .epoch_start = {{.position = position,
+                                                            .last_valid_position = state.head.position,
+                                                            .last_valid_block = state.blocks.last,
+                                                            .unix_time_ms = unix_time_ms}}});
   apply_entry(state, entry);
   checkpoint.epoch = map.epoch;
   checkpoint.recent_entries.push_back(entry.bytes);
@@ -298,10 +301,15 @@ RestoreSpecification select_backup(const RestoreOptions& options) {
         find_expired_lines(manifest, *map.get_retention_setting().list_durations().begin()).row_count > 0;
   const Position first_position = select_first_position(manifest, map.epoch);
   map.tiering = select_tiering(map, options);
-  const Duration tier_time =
-      std::chrono::system_clock::now().time_since_epoch() - map.tiering.value_or(TierSetting()).min_age;
-  return {repository.get_location(),     entry, std::move(map), first_position, tier_time.count(),
-          manifest.compute_fingerprint()};
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  const Duration tier_time = now - map.tiering.value_or(TierSetting()).min_age;
+  return {repository.get_location(),
+          entry,
+          std::move(map),
+          first_position,
+          tier_time.count(),
+          manifest.compute_fingerprint(),
+          static_cast<uint64_t>(now / 1ms)};
 }
 
 void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes) {
@@ -358,7 +366,7 @@ Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecificatio
   // The old cluster went on after the backup. Its later positions must be refused, not given to other lines.
   const Position position =
       std::max({specification.first_position, Position(image.epoch.value * kPositionsPerEpoch), image.position + 1});
-  append_epoch_start(checkpoint, map, position);
+  append_epoch_start(checkpoint, map, position, specification.unix_time_ms);
   return checkpoint;
 }
 

@@ -33,6 +33,8 @@ struct RestoreSpecification {
   int64_t tier_time_ns = 0;
   // Manifest::compute_fingerprint of the backup. It is 0 in the file of an earlier release.
   uint64_t manifest_fingerprint = 0;
+  // When the backup was checked for expired lines. The restored blocks have their ages of this time.
+  uint64_t unix_time_ms = 0;
 };
 
 // Checks that the backup is complete. The result still needs assign_restored_shards.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "shard_state/shard_state.h"
+
 namespace wintrail {
 namespace {
 
@@ -64,11 +66,15 @@ void BlockAges::remove_dense_observations(TimePoint now) {
   next_removal_count_ = kept_count + kObservationsPerRemoval;
 }
 
-AgeSamples estimate_block_ages(std::span<const LoggedPart> parts, int64_t unix_time_ns) {
-  if (parts.empty()) return {};
-  const int64_t end_time_ns = std::min(unix_time_ns, parts.back().max_insert_time_ns);
+AgeSamples estimate_block_ages(const ShardState& state, int64_t unix_time_ns) {
+  if (state.parts.empty()) return {};
+  int64_t logged_time_ns = state.parts.back().max_insert_time_ns;
+  if (!state.epoch_starts.empty() && state.epoch_starts.back().position == state.head.position)
+    logged_time_ns =
+        std::max(logged_time_ns, Duration(std::chrono::milliseconds(state.epoch_starts.back().unix_time_ms)).count());
+  const int64_t end_time_ns = std::min(unix_time_ns, logged_time_ns);
   AgeSamples samples;
-  for (const LoggedPart& part : parts) {
+  for (const LoggedPart& part : state.parts) {
     if (part.max_insert_time_ns > end_time_ns) continue;
     const Duration age(end_time_ns - part.max_insert_time_ns);
     // An insert time far in the past must not age the parts before it.

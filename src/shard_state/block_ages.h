@@ -1,13 +1,14 @@
 // How long a shard's blocks have existed at least, by monotonic clocks. No I/O. See journal/wall-clocks.md.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "common/time.h"
 #include "shard_state/logged_part.h"
 
 namespace wintrail {
+
+struct ShardState;
 
 // Sampling, or a wrong clock, may delay an expiry by this fraction of the retention.
 inline constexpr int kRetentionPrecision = 64;
@@ -53,7 +54,8 @@ class BlockAges {
 };
 
 // For a log that has no measured ages, because it is from a backup or an earlier release. A clock that is fast now
-// must not age `parts`, so the ages end at their last insert time, or at `unix_time_ns` if that is earlier.
-AgeSamples estimate_block_ages(std::span<const LoggedPart> parts, int64_t unix_time_ns);
+// must not age its parts. So the ages end at the last insert or at the restore that ends the log, or at `unix_time_ns`
+// if that is earlier.
+AgeSamples estimate_block_ages(const ShardState& state, int64_t unix_time_ns);
 
 }  // namespace wintrail

@@ -63,7 +63,7 @@ Task<Status> ShardLog::open_log(LogObserver& observer, bool has_retirement_recor
   }
   for (const auto& [block, age] : contents->header.block_ages) block_times_[block] = context_.get_time() - age;
   const std::optional<AgeSamples>& samples = contents->header.age_samples;
-  reset_block_ages(samples ? *samples : estimate_block_ages(get_state().parts, context_.runtime.get_unix_time_ns()));
+  reset_block_ages(samples ? *samples : estimate_block_ages(get_state(), context_.runtime.get_unix_time_ns()));
   provenance_ = contents->header.provenance;
   provenance_.is_incomplete |= contents->is_damaged || get_epoch() == Epoch(0);
   former_placement_ = std::move(contents->header.former_placement);

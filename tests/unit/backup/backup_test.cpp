@@ -264,6 +264,14 @@ TEST_F(BackupTest, RestoredLogDoesNotContinueTheOldClustersHashChain) {
   EXPECT_EQ(LogChain(checkpoint).relate_point(state_.head), ChainRelation::kForked);
 }
 
+TEST_F(BackupTest, RestoredLogHasTheTimeOfTheCheckForExpiredLines) {
+  const Manifest manifest = run_backup().manifest;
+  RestoreSpecification specification = select_backup({.location = location_});
+  assign_restored_shards(specification, ClusterId(6), map_.nodes);
+  const ShardState state = make_restored_log(manifest, specification, ShardId(0)).state;
+  EXPECT_GE(state.epoch_starts.back().unix_time_ms, manifest.start_time_ns / 1'000'000);
+}
+
 TEST_F(BackupTest, DamagedManifestStopsThePruningOnlyWhileItIsAmongTheKeptOnes) {
   run_backup();
   const std::string damaged_name = run_backup().entry.object_name;

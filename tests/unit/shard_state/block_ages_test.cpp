@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "shard_state/retention_policy.h"
+#include "shard_state/shard_state.h"
 
 namespace wintrail {
 namespace {
@@ -44,10 +45,16 @@ TEST(BlockAges, MergeKeepsTheHigherAgeOfEachBlock) {
 }
 
 TEST(BlockAges, EstimateIgnoresAFastClockAndWrongInsertTimes) {
-  const BlockAges ages(estimate_block_ages(make_parts({1000, 900'000, 1100, 5, 1200}), Duration(400h).count()), {});
+  const ShardState state{.parts = make_parts({1000, 900'000, 1100, 5, 1200})};
+  const BlockAges ages(estimate_block_ages(state, Duration(400h).count()), {});
   EXPECT_EQ(find_aged_block(ages, 201s, 0s), 0);
   EXPECT_EQ(find_aged_block(ages, 200s, 0s), 1);
   EXPECT_EQ(find_aged_block(ages, 100s, 0s), 4);
+}
+
+TEST(BlockAges, EstimateOfARestoredLogEndsAtTheRestore) {
+  const ShardState state{.parts = make_parts({1000}), .epoch_starts = {{.unix_time_ms = 5'000'000}}};
+  EXPECT_EQ(estimate_block_ages(state, Duration(400h).count()).at(0).age, 4000s);
 }
 
 TEST(BlockAges, PartExpiresOnlyByBothKindsOfClock) {
