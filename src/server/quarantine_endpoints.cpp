@@ -55,9 +55,8 @@ void add_quarantine_routes(Routes& routes, NodeEnvironment environment, IngestGa
                     "/api/v1/admin/quarantine/insert",
                     Right::kAdmin,
                     std::bind_front(insert_rows, directory, std::ref(gateway))});
-  routes.push_back(
-      {{"POST"}, "/api/v1/admin/quarantine/begin", Right::kAdmin, std::bind_front(begin_run, environment)});
-  routes.push_back({{"POST"}, "/api/v1/admin/quarantine/end", Right::kAdmin, std::bind_front(end_run, environment)});
+  routes.push_back(make_command_route("quarantine/begin", std::bind_front(begin_run, environment)));
+  routes.push_back(make_command_route("quarantine/end", std::bind_front(end_run, environment), {"run"}));
 }
 
 }  // namespace wintrail

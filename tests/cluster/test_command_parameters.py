@@ -27,6 +27,7 @@ def send_command(cluster, command, body=None):
     ("add-shards?total=2&dry_run=true", b"unknown parameter"),
     ("merges/pause?dry_run=true", b"unknown parameter"),
     ("drain?node=node-0&dry_run=true", b"unknown parameter"),
+    ("quarantine/begin?dry_run=true", b"unknown parameter"),
     ("restore-log?dry_run=true", b"unknown parameter"),
     ("set-retention?retention=90d&dry_run=false&dry_run=true", b"is repeated"),
     ("set-retention?retention=1s&confirm=", b"is empty"),
