@@ -16,7 +16,8 @@ expiry needs the old rule **and** that bound, so a fault in either kind of clock
 | Do ages suffice alone? | No, except for a part whose insert time is in the future. | One map would be less code, but one machine's monotonic clock would then delete lines. |
 | How do they survive a restart? | In the local log's header, which is rewritten at least every ten minutes. | A file of its own would have to be tied to the log's hash chain. |
 | And a rebuild, or one replica's downtime? | Replicas merge each other's samples at their start and at least every ten minutes, if the peer's head lies on their chain. | In a checkpoint alone, the downtimes of each replica add up, although the shard never stopped. |
-| A log without ages (0.4.0, a backup)? | Once from the insert times, counted up to the shard's last insert, or up to the restore's check for expired lines, which tells the operator what will expire. | Counting up to the present would expire everything if the upgrade or restore ran under fast clocks. |
+| And the restore of a backup? | The backup holds the samples. The restore adds the backup's age by wall clocks, and shows the operator what that expires. | Estimating them from the insert times dropped young lines that slow clocks had stamped. Seed 419 found that. |
+| A log or a backup of 0.4.0, which has no ages? | Once from the insert times, counted up to the shard's last insert, or up to the restore's check for expired lines, which tells the operator what will expire. | Counting up to the present would expire everything if the upgrade or restore ran under fast clocks. |
 | A returning block, whose holder measured nothing? | The kept log has timed the restore that abandoned the block. | "The last common block has expired" proves nothing on an idle shard. |
 
 Samples are thinned to a 64th of their age. Thirty days of one block a second take under 2,000 samples of 24 bytes (`BlockAges` tests). An

@@ -101,6 +101,16 @@ void append_epoch_start(Checkpoint& checkpoint, const ClusterMap& map, Position 
   checkpoint.recent_entries.push_back(entry.bytes);
 }
 
+// Adds the age of the backup at the check for expired lines, which has told the operator of any that this expires.
+std::optional<AgeSamples> compute_restored_ages(const Manifest& manifest, const RestoreSpecification& specification,
+                                                ShardId shard) {
+  std::optional<AgeSamples> samples = manifest.shards.at(shard.value).block_ages;
+  if (!samples) return std::nullopt;
+  const Duration backup_age = std::chrono::milliseconds(specification.unix_time_ms) - Duration(manifest.start_time_ns);
+  for (AgeSample& sample : *samples) sample.age += std::max<Duration>(backup_age, 0s);
+  return samples;
+}
+
 // Fills the directories of one node's replicas.
 class NodeSeeder {
  public:
@@ -139,7 +149,8 @@ class NodeSeeder {
       std::ranges::copy_if(replica.parts, std::back_inserter(stubs), &LoggedPart::is_remote);
       if (!replica.has_recorded_stubs) tier_.record_stubs(shard, stubs);
       if (!replica.logged_files) {
-        replica.seeder.write_log(make_restored_log(manifest_, specification_, shard, stubs));
+        replica.seeder.write_log(make_restored_log(manifest_, specification_, shard, stubs),
+                                 compute_restored_ages(manifest_, specification_, shard));
         continue;
       }
       replica.seeder.sync_files();

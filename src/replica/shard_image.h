@@ -1,11 +1,13 @@
 // A shard at one position, as a backup stores it. These structs are part of the manifest's format.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "common/ids.h"
+#include "shard_state/block_ages.h"
 
 namespace wintrail {
 
@@ -24,6 +26,8 @@ struct ShardImage {
   std::string state;
   // Every file that the state names.
   std::vector<ShardFile> files;
+  // The measured ages of its blocks, whose insert times may be wrong. Absent before release 0.5.0.
+  std::optional<AgeSamples> block_ages;
 };
 
 struct BackupLease {

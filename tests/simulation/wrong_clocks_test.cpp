@@ -4,6 +4,7 @@
 #include "coordination/placement.h"
 #include "part/service_key.h"
 #include "replica/removal/retention_admin.h"
+#include "simulation/restored_cluster.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -111,6 +112,19 @@ TEST_F(WrongClocks, LineOutlivesTheCorrectionOfSlowClocks) {
   expect_expiry_after(10min);
 }
 
+// The round reports each piece that the restored cluster lacks.
+TEST_F(WrongClocks, LineFromSlowClocksOutlivesTheRestoreOfABackup) {
+  options.replica.retention = 24h;
+  start_cluster();
+  shift_all_clocks(-kClockError);
+  insert_pieces(kNodeA, 1);
+  set_merges_paused(true);
+  shift_all_clocks(0s);
+  FaultInjector injector(*cluster, 1);
+  RestoredCluster(*cluster, injector, 1).run_round();
+  EXPECT_EQ(get_status(kNodeA).blocks.first, BlockNumber(1));
+}
+
 TEST_F(WrongClocks, LineExpiresAfterTheCorrectionOfFastClocks) {
   start_cluster();
   shift_all_clocks(kClockError);
@@ -175,6 +189,8 @@ TEST_F(WrongClocks, ClockOfAReplacedReplicaIsForgottenInARebuild) {
   options.replica.log_retention_entries = 4;
   start_cluster();
   // C and its successor D share a machine.
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 1);
   for (const NodeId node : {kNodeC, kNodeD}) cluster->set_wall_clock_offset(node, 2h);
   insert_pieces(kNodeA, 3);
   cluster->run_for(5s);

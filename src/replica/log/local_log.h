@@ -75,7 +75,7 @@ struct LogFileHeader {
   std::optional<FormerPlacement> former_placement;
   // See AbandonedBranches::abandon_spare_copies.
   std::vector<AbandonedPart> spare_copies;
-  // See ShardLog::get_block_ages. Absent in the files of earlier releases, and in those that a restore has written.
+  // See ShardLog::get_block_ages. Absent in the files of earlier releases, and after the restore of their backups.
   std::optional<AgeSamples> age_samples;
 };
 

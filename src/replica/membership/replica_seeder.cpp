@@ -63,11 +63,14 @@ void ReplicaSeeder::write_file(const ShardFile& file, const std::function<void(W
 
 void ReplicaSeeder::sync_files() const { file_system_.sync_directory(directory_); }
 
-void ReplicaSeeder::write_log(Checkpoint checkpoint) const {
+void ReplicaSeeder::write_log(Checkpoint checkpoint, std::optional<AgeSamples> block_ages) const {
   sync_files();
   // The seed may replace a disk that had confirmed later entries, so it counts as an empty one does.
   LocalLog(file_system_, directory_, genesis_)
-      .rewrite_file({.checkpoint = std::move(checkpoint), .is_lost = false, .provenance = {.is_incomplete = true}});
+      .rewrite_file({.checkpoint = std::move(checkpoint),
+                     .is_lost = false,
+                     .provenance = {.is_incomplete = true},
+                     .age_samples = std::move(block_ages)});
 }
 
 std::string ReplicaSeeder::make_path(const ShardFile& file, bool is_temporary) const {

@@ -35,8 +35,8 @@ class ReplicaSeeder {
   void write_file(const ShardFile& file, const std::function<void(WritableFile&)>& write_contents) const;
   // Makes the names of the written files durable.
   void sync_files() const;
-  // Call it after every file of checkpoint.state has been written.
-  void write_log(Checkpoint checkpoint) const;
+  // Call it after every file of checkpoint.state has been written. Without `block_ages`, the replica estimates them.
+  void write_log(Checkpoint checkpoint, std::optional<AgeSamples> block_ages = std::nullopt) const;
 
  private:
   std::string make_path(const ShardFile& file, bool is_temporary) const;

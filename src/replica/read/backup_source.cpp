@@ -23,6 +23,7 @@ ShardImage make_image(const ShardLog& log) {
     }
   }
   ShardImage image{.epoch = log.get_epoch(), .position = state.head.position, .state = encode_value(state)};
+  image.block_ages = log.get_block_ages();
   for (const LoggedPart& part : state.parts) {
     image.row_count += part.get_visible_line_count();
     image.files.push_back({part.id, part.summary.byte_count, part.summary.checksum});
