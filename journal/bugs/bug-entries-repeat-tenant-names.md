@@ -20,4 +20,15 @@ counts every tenant. The number of retained entries falls as their mean size exc
 
 **Cost.** Format version 5. An entry still takes 3 to 5 bytes for each tenant that has lines in its block. The writer looks each name of the table up once for each block.
 
+**Result.** One run had three nodes and 60 shards on six cores of a shared host, with `--part-interval 250ms`. 5,000 tenants with UUID names sent 500 requests a second, of 30 services each, and no request failed. After each step, every
+tenant's received figures matched its stored lines.
+
+| Step | Time | The store's database |
+|---|--:|--:|
+| A node returns after 1,200 entries of each shard | 3 s until healthy | 49 MB |
+| `restore-log` after the store's loss | 5.3 s | 6 MB |
+| `restore-log --give-up` | 10.9 s | 6 MB |
+
+The peak memory was 628 MiB for a node, and 238 MiB for etcd.
+
 **Tests.** `tests/unit/shard_state/received_fold_test.cpp`, `ManyTenants.BlockWithThousandsOfNewTenantsCountsEach` and `ManyTenants.StoreKeepsABoundedNumberOfBytes`. The simulator decodes the indexes by itself, and finds the planted bug `share-new-tenant-index` in seed 14.

@@ -20,3 +20,4 @@ in a checkpoint. Up to 64 reads shared one request to the store, because only th
 **Cost.** A replica that is more than 4 entries behind needs two to four reads from the store instead of one. A checkpoint takes a round trip for each 256 KiB. With entries above 2 KiB, a replica needs a checkpoint after a shorter absence.
 
 **Tests.** `tests/unit/coordination/log_store_test.cpp` and `tests/simulation/many_tenants_test.cpp`. Half of the simulator's seeds use bounds of 100 to 16,000 bytes.
+Two planted bugs survived 3,800 seeds, and were not kept: ending the first slice of an epoch early, and cutting the restored log after the kept head. Only the unit tests check those two rules.
