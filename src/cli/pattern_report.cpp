@@ -1,5 +1,7 @@
 #include "cli/pattern_report.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
@@ -22,8 +24,33 @@ std::string get_text(const json::value& value, std::string_view fallback = {}) {
 }
 uint64_t get_count(const json::value& value) { return value.to_number<uint64_t>(); }
 
+// Returns null for a member that a node of an earlier release does not send.
+json::value get_member(const json::object& object, const char* name) {
+  const json::value* const member = object.if_contains(name);
+  return member != nullptr ? *member : json::value();
+}
+
 std::string format_share(double share) {
+  if (share > 0.99 && share < 1) return ">99%";
   return share > 0 && share < 0.001 ? "<0.1%" : fmt::format("{:.{}f}%", 100 * share, share < 0.1 ? 1 : 0);
+}
+
+// Decodes the \u escapes of non-ASCII characters, which a signature keeps as they were logged.
+std::string decode_unicode_escapes(std::string_view pattern) {
+  static const re2::LazyRE2 kEscapes = {
+      R"((?:\\u(?i:00[a-f][[:xdigit:]]|0[1-9a-f][[:xdigit:]]{2}|[1-9a-f][[:xdigit:]]{3}))+)"};
+  std::string text;
+  re2::StringPiece input(pattern.data(), pattern.size());
+  for (re2::StringPiece escapes; kEscapes->Match(input, 0, input.size(), RE2::UNANCHORED, &escapes, 1);) {
+    const auto prefix_size = static_cast<size_t>(escapes.data() - input.data());
+    const std::string escaped(escapes.data(), escapes.size());
+    // A surrogate without its pair is an error.
+    boost::system::error_code error;
+    const json::value decoded = json::parse('"' + escaped + '"', error);
+    text.append(input.data(), prefix_size).append(error ? escaped : get_text(decoded));
+    input.remove_prefix(prefix_size + escapes.size());
+  }
+  return text.append(input.data(), input.size());
 }
 
 // Each character is the mean of some steps.
@@ -73,7 +100,7 @@ class ReportWriter {
         fmt::format("{:>13}  {:>5}  {:<{}}  {:<6}  PATTERN", "LINES", "SHARE", "OVER TIME", kChartWidth, "LEVEL"),
         Style::kBold));
     for (const json::value& pattern : body.at("patterns").as_array()) {
-      add_pattern(pattern, get_text(pattern.at("pattern")), line_count);
+      add_pattern(pattern, decode_unicode_escapes(get_text(pattern.at("pattern"))), line_count);
       add_filter(pattern, 8);
     }
     if (get_count(body.at("remainder").at("count")) > 0) add_pattern(body.at("remainder"), kRemainderText, line_count);
@@ -87,13 +114,17 @@ class ReportWriter {
                          format_time(body.at("end")), format_count(baseline_count)));
     if (baseline_count == 0) add_line("The earlier period has no lines, so every pattern counts as new.");
     const json::array& changes = body.at("changes").as_array();
+    if (!body.at("by_service").as_bool())
+      add_line("The lines have too many patterns to compare each service by itself.");
     if (changes.empty()) add_line("No pattern is new, has grown or has stopped.");
     for (size_t index = 0; index < changes.size(); ++index) add_change(changes[index], index + 1);
     if (const uint64_t count = get_count(body.at("omitted_changes")); count > 0)
       add_line(fmt::format("\n{} more changes; --limit shows them.", format_count(count)));
-    if (body.at("fields").as_array().empty()) return std::move(text_);
-    add_line('\n' + styler_.format_text("Field values that set the recent lines apart", Style::kBold));
-    add_fields(body.at("fields"), /*is_of_change=*/false);
+    if (!body.at("fields").as_array().empty()) {
+      add_line('\n' + styler_.format_text("Field values that set the recent lines apart", Style::kBold));
+      add_fields(body.at("fields"), /*change=*/nullptr);
+    }
+    add_field_notes(body);
     return std::move(text_);
   }
 
@@ -101,6 +132,11 @@ class ReportWriter {
   // To the second.
   static std::string format_time(const json::value& time) {
     return get_text(time).substr(0, sizeof "2027-01-01T00:00:00" - 1) + 'Z';
+  }
+
+  static std::string format_period(const json::value& entry) {
+    const json::value until = get_member(entry.as_object(), "until");
+    return "since " + format_time(entry.at("since")) + (until.is_null() ? "" : " until " + format_time(until));
   }
 
   void add_line(std::string_view line) { text_.append(line).push_back('\n'); }
@@ -128,9 +164,9 @@ class ReportWriter {
   void add_change(const json::value& change, size_t number) {
     const std::string kind = get_text(change.at("change"));
     const std::string level = get_text(change.at("level"));
-    const std::string pattern =
-        change.at("level").is_null() ? "(all lines)" : get_text(change.at("pattern"), kRemainderText);
-    const std::string end = change.at("until").is_null() ? "" : " until " + format_time(change.at("until"));
+    const std::string pattern = change.at("level").is_null()
+                                    ? "(all lines)"
+                                    : decode_unicode_escapes(get_text(change.at("pattern"), kRemainderText));
     const std::string source = format_services(change) + (level.empty() ? "" : ", " + level);
     add_line(fmt::format("\n{:>2}. {} {}", number, styler_.format_text(fmt::format("{:<7}", kind), Style::kBold),
                          styler_.format_text(pattern, get_level_style(level))));
@@ -141,24 +177,51 @@ class ReportWriter {
         kind == "new" ? ""
                       : fmt::format(" instead of about {}",
                                     format_count(std::llround(change.at("expected_count").to_number<double>())));
-    add_line(fmt::format(
-        "    {} {}  {}: {} lines{} since {}", styler_.format_text(format_chart(before, max_mean), Style::kDim),
-        styler_.format_text(format_chart(after, max_mean), Style::kCyan), styler_.format_text(source),
-        format_count(get_count(change.at("changed_count"))), expected, format_time(change.at("since")) + end));
-    add_fields(change.at("fields"), /*is_of_change=*/true);
+    add_line(fmt::format("    {} {}  {}: {} lines{} {}",
+                         styler_.format_text(format_chart(before, max_mean), Style::kDim),
+                         styler_.format_text(format_chart(after, max_mean), Style::kCyan), styler_.format_text(source),
+                         format_count(get_count(change.at("changed_count"))), expected, format_period(change)));
+    add_fields(change.at("fields"), &change);
     add_filter(change, 4);
   }
 
-  void add_fields(const json::value& fields, bool is_of_change) {
+  // `change` is null for the values that are compared with the earlier period.
+  void add_fields(const json::value& fields, const json::value* change) {
     for (const json::value& field : fields.as_array()) {
+      const std::string period = format_period(field);
+      const std::string scope = change == nullptr                  ? period
+                                : period == format_period(*change) ? "of these lines"
+                                                                   : "of these lines " + period;
       add_line(fmt::format(
-          "    {}{}: {} {}, {} {}",
+          "    {}{}: {} {}, {} {}{}",
           styler_.format_text(get_text(field.at("name")) + '=' + json::serialize(field.at("value")), Style::kGreen),
           field.at("service").is_null() ? "" : " in " + styler_.format_text(get_text(field.at("service"))),
-          format_share(field.at("share").to_number<double>()),
-          is_of_change ? "of these lines" : "since " + format_time(field.at("since")),
-          format_share(field.at("reference_share").to_number<double>()), is_of_change ? "of the others" : "before"));
+          format_share(field.at("share").to_number<double>()), scope,
+          format_share(field.at("reference_share").to_number<double>()), change != nullptr ? "of the others" : "before",
+          get_member(field.as_object(), "on_all_lines") == false ? " (among the lines that have this field)" : ""));
     }
+  }
+
+  // States what the comparison of field values has left out.
+  void add_field_notes(const json::object& body) {
+    constexpr size_t kMaxListedFieldCount = 10;
+    const json::value sample_size = get_member(body, "name_sample_size");
+    if (sample_size.is_null() || sample_size == 0) return;
+    const json::array& changes = body.at("changes").as_array();
+    std::string notes =
+        fmt::format("Field names come from the newest {} lines of each comparison.", get_count(sample_size));
+    if (const uint64_t count = get_count(body.at("explained_changes")); count < changes.size())
+      notes += fmt::format(" Only the first {} changes were examined for field values.", count);
+    if (body.at("partial_field_period").as_bool())
+      notes += " The range has too many lines, so field values were compared in only a part of it.";
+    const json::array& names = body.at("omitted_fields").as_array();
+    for (size_t index = 0; index < std::min(names.size(), kMaxListedFieldCount); ++index)
+      notes += (index == 0 ? " Fields that were not compared: " : ", ") + get_text(names[index]);
+    if (names.size() > kMaxListedFieldCount) notes += fmt::format(" and {} more", names.size() - kMaxListedFieldCount);
+    add_line('\n' + styler_.format_text(notes + (names.empty() ? "" : "."), Style::kDim));
+    if (!changes.empty() && changes[0].at("fields").as_array().empty() && get_count(body.at("baseline_count")) == 0)
+      add_line(
+          "Field values need other lines to compare with. If the query filters by level or text, remove that filter.");
   }
 
   const TextStyler& styler_;

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/timestamp.h"
+#include "query/patterns/field_selection.h"
 #include "query/patterns/pattern_clustering.h"
 #include "query/patterns/pattern_comparison.h"
 #include "server/loki_query_endpoints.h"
@@ -99,18 +100,26 @@ Task<HttpResponse> serve_pattern_list(ScanSequence& scans, const QueryParameters
 }
 
 // Boost.JSON writes every fraction with an exponent.
-std::string format_fields(std::span<const FieldDifference> fields) {
+std::string format_fields(std::span<const FieldDifference> fields, const StepGrid& grid) {
   std::string text = "[";
   for (const FieldDifference& field : fields) {
+    const int64_t max_ns = field.time_range.max_ns;
+    const json::value until =
+        max_ns == grid.get_time_range().max_ns ? json::value() : json::value(format_rfc3339(max_ns + 1));
     text +=
         json::serialize(json::object{{"name", field.name},
                                      {"value", field.value},
                                      {"service", field.service.empty() ? json::value() : json::value(field.service)},
                                      {"filter", field.filter},
-                                     {"since", format_rfc3339(field.start_ns)},
-                                     {"count", field.line_count}});
+                                     {"since", format_rfc3339(field.time_range.min_ns)},
+                                     {"until", until},
+                                     {"count", field.line_count},
+                                     {"reference_since", format_rfc3339(field.reference_time_range.min_ns)},
+                                     {"reference_until", format_rfc3339(field.reference_time_range.max_ns + 1)},
+                                     {"reference_count", field.reference_line_count},
+                                     {"on_all_lines", field.is_on_all_lines}});
     text.pop_back();
-    text += fmt::format(R"(,"share":{:.4f},"reference_share":{:.4f}}},)", field.share, field.reference_share);
+    text += fmt::format(R"(,"share":{:.8g},"reference_share":{:.8g}}},)", field.share, field.reference_share);
   }
   close_json_list(text, ']');
   return text;
@@ -145,8 +154,8 @@ std::string format_change(const PatternComparison& comparison, const PatternChan
   object["baseline_counts"] = make_array(series.baseline_counts);
   std::string text = json::serialize(object);
   text.pop_back();
-  return text +
-         fmt::format(R"(,"expected_count":{:.1f},"fields":{}}})", change.expected_count, format_fields(change.fields));
+  return text + fmt::format(R"(,"expected_count":{:.1f},"fields":{}}})", change.expected_count,
+                            format_fields(change.fields, comparison.grid));
 }
 
 Task<HttpResponse> serve_comparison(ScanSequence& scans, const QueryParameters& parameters, ComparisonRequest request) {
@@ -158,17 +167,23 @@ Task<HttpResponse> serve_comparison(ScanSequence& scans, const QueryParameters& 
         start_ns, __int128_t{end_ns} - std::clamp<Duration>(request.offset, 1ns, kDefaultComparedRange).count()));
   request.time_range = start_ns < end_ns ? TimeRange{start_ns, end_ns - 1} : TimeRange{1, 0};
   request.max_change_count = parameters.get_limit("limit", kDefaultChangeLimit);
+  const uint32_t sample_size = request.compares_fields ? kFieldSampleSize : 0;
   PatternComparison comparison = co_await compare_patterns(scans, std::move(request));
   uint64_t baseline_count = 0;
   for (const PatternSeries& series : comparison.counts.series) baseline_count += sum_counts(series.baseline_counts);
+  const std::set<std::string>& omitted_names = comparison.omitted_field_names;
   const json::object header{{"start", format_rfc3339(start_ns)},
                             {"end", format_rfc3339(end_ns)},
                             {"baseline_count", baseline_count},
                             {"omitted_changes", comparison.omitted_change_count},
-                            {"by_service", comparison.counts.has_services}};
+                            {"by_service", comparison.counts.has_services},
+                            {"explained_changes", comparison.explained_change_count},
+                            {"name_sample_size", sample_size},
+                            {"omitted_fields", json::array(omitted_names.begin(), omitted_names.end())},
+                            {"partial_field_period", comparison.has_shortened_field_period}};
   JsonList body{.prefix = format_header(comparison.counts, comparison.grid, header, "changes"),
                 .element_count = comparison.changes.size(),
-                .suffix = R"(,"fields":)" + format_fields(comparison.fields)};
+                .suffix = R"(,"fields":)" + format_fields(comparison.fields, comparison.grid)};
   body.append_element = [comparison = std::move(comparison)](JsonFragments& output, size_t index) {
     output.get_buffer() += format_change(comparison, comparison.changes[index]);
   };

@@ -205,3 +205,84 @@ def test_a_deletion_by_signature_is_refused(tenant):
     result = tenant.cluster.run_command("admin", "delete", '{} |> signature("a")', "--yes", "--tenant", tenant.name,
                                         expected_exit_code=None)
     assert result.returncode != 0 and b"cannot select lines by signature" in result.stderr
+
+
+def make_steady_lines(make_fields, rate=4):
+    """`make_fields(seconds, index)` returns the fields of a line of either period."""
+    return [{"timestamp": start + index // rate, "service": "api", "level": "info", "message": "served",
+             **make_fields(start + index // rate, index)}
+            for start in (START - 3600, START) for index in range(900 * rate)]
+
+
+def make_error(seconds, **fields):
+    return {"timestamp": seconds, "service": "api", "level": "error", "message": "pool exhausted", **fields}
+
+
+def count_period_lines(tenant, stages, since, until):
+    return len(tenant.get_json("/api/v1/query", query="{} " + stages, start=since, end=until or END,
+                               limit=10000)["lines"])
+
+
+def test_the_share_of_a_value_covers_all_lines_of_a_change_that_starts_with_a_burst(tenant):
+    errors = [make_error(START + 300 + index // 10, **{"host_µ": "a"}) for index in range(300)]
+    errors += [make_error(START + 330 + 2 * index, **{"host_µ": "b"}) for index in range(200)]
+    tenant.insert_lines(make_steady_lines(lambda _, index: {"host_µ": "abcd"[index % 4]}) + errors)
+    [change] = tenant.get_json(query="{}", compare="1h")["changes"]
+    [field] = change["fields"]
+    assert (field["value"], field["share"], field["until"], field["on_all_lines"]) == ("a", 0.6, None, True)
+    assert count_period_lines(tenant, f'{change["filter"]} {field["filter"]}', field["since"], None) == 300
+
+
+def test_a_value_of_a_burst_states_its_periods_and_the_lines_without_the_field(tenant):
+    errors = [make_error(start + 30 * index) for start in (START - 3600, START) for index in range(30)]
+    errors += [make_error(START + 300 + index // 10, version="2") for index in range(300)]
+    tenant.insert_lines(make_steady_lines(lambda seconds, _: {"version": "2" if seconds >= END - 60 else "1"}) + errors)
+    answer = tenant.get_json(query="{}", compare="1h")
+    [change] = answer["changes"]
+    [field] = change["fields"]
+    assert change["until"] and (field["since"], field["until"]) == (change["since"], change["until"])
+    assert (field["count"], field["share"], field["on_all_lines"]) == (300, 1, False)
+    for entry in answer["fields"]:
+        assert count_period_lines(tenant, entry["filter"], entry["since"], entry["until"]) == entry["count"]
+    assert b"(among the lines that have this field)" in tenant.run_patterns("--compare", "1h").stdout
+
+
+def test_constant_fields_displace_no_other_and_omitted_fields_are_named(tenant):
+    def make_fields(seconds, index):
+        return {**{f"constant_{number}": "x" for number in range(40)}, "request_id": index, "version": "1",
+                **{f"varying_{number}": index % 2 for number in range(18)},
+                # The newest lines of both periods have only one value.
+                "status": 500 if START + 300 <= seconds < START + 700 else 200}
+    tenant.insert_lines(make_steady_lines(make_fields, 2)
+                        + [make_error(END - 60 + index, **make_fields(0, index) | {"version": "2"})
+                           for index in range(60)])
+    answer = tenant.get_json(query="{}", compare="1h")
+    assert [(field["name"], field["value"]) for field in answer["changes"][0]["fields"]] == [("version", "2")]
+    assert ("status", "500") in [(field["name"], field["value"]) for field in answer["fields"]]
+    assert {name.split("_")[0] for name in answer["omitted_fields"]} == {"request", "varying"}
+    assert b"Fields that were not compared: request_id, varying_" in tenant.run_patterns("--compare", "1h").stdout
+
+
+def test_a_time_or_a_counter_explains_nothing(tenant):
+    def make_fields(seconds, _):
+        return {"time_local": time.strftime("%d/%b/%Y:%H:%M:%S +0000", time.gmtime(seconds)), "started": seconds,
+                "batch": f"b{seconds}"}
+    tenant.insert_lines(make_steady_lines(make_fields, 10)
+                        + [make_error(END - 30, **make_fields(END - 30, 0) | {"batch": ""})] * 20)
+    answer = tenant.get_json(query="{}", compare="1h", start=END - 120)
+    assert (answer["changes"][0]["fields"], answer["fields"]) == ([], [])
+    assert answer["omitted_fields"] == ["started", "time_local"]
+
+
+def test_a_new_message_with_unicode_escapes_is_a_readable_change(tenant):
+    messages = {START - 3600: ["用户登录成功"], START: ["用户登录成功", "数据连接失败"]}
+    tenant.insert_lines([{"timestamp": start + index, "service": "api", "message": json.dumps({"msg": message})}
+                         for start in messages for message in messages[start] for index in range(900)])
+    [change] = tenant.get_json(query="{}", compare="1h")["changes"]
+    assert change["change"] == "new" and tenant.count_lines("{} " + change["filter"]) == 900
+    assert '{"msg": "数据连接失败"}' in tenant.run_patterns("--compare", "1h").stdout.decode()
+
+
+def test_a_share_below_all_lines_is_not_rounded_to_100_percent(tenant):
+    tenant.insert_lines([{"timestamp": START, "message": "rare" if index < 4 else "frequent"} for index in range(1000)])
+    assert re.search(r"996 +>99%", tenant.run_patterns().stdout.decode())

@@ -1,112 +1,22 @@
 #include "query/patterns/field_differences.h"
 
-#include <re2/re2.h>
+#include <absl/strings/ascii.h>
 
-#include <boost/json/parse.hpp>
 #include <map>
-#include <set>
 
 #include "query/patterns/change_statistics.h"
-#include "query/patterns/signature_words.h"
-#include "query/pipeline/label_names.h"
+#include "query/patterns/field_selection.h"
 #include "query/series_key.h"
 
 namespace wintrail {
 namespace {
 
-namespace json = boost::json;
-
-constexpr uint32_t kSampleSize = 300;
-constexpr size_t kMaxSampledLineBytes = size_t{64} << 10;
-// Each takes two scans.
-constexpr size_t kMaxFieldCount = 16;
 // A field with more values is an id or a measurement.
 constexpr uint64_t kMaxValueCount = 2000;
 // A difference from an earlier period may start at any of about this many steps.
 constexpr uint32_t kStepCount = 15;
-constexpr size_t kMaxValueBytes = 200;
 constexpr size_t kMaxDifferencesPerField = 2;
 constexpr size_t kMaxDifferenceCount = 5;
-
-// The status of a line in the Common Log Format, which signatures mask like any number.
-constexpr const char* kStatusName = "access_status";
-constexpr const char* kStatusExpression = R"( HTTP/[\d.]+" (?P<access_status>\d+) )";
-
-struct CandidateField {
-  std::string name;
-  std::string parsers;  // The stages that give the field, or none for a stored one.
-};
-
-struct SampledField {
-  std::set<std::string> values;
-  size_t line_count = 0;
-  bool is_in_json = false;
-  bool is_in_logfmt = false;
-  bool is_access_status = false;
-};
-
-// False for what the pattern or the level already says, and for other names of the service.
-bool may_explain_lines(std::string_view name, std::string_view stem) {
-  if (name.starts_with("__") || (get_label_source(stem) != LabelSource::kField && name != kServiceAliasLabel))
-    return false;
-  return signatures::get_key_role(signatures::read_word(stem)) != signatures::KeyRole::kStatement;
-}
-
-void add_sampled_line(const ResultLine& line, std::map<std::string, SampledField>& fields) {
-  // A result line may hold unescaped control characters. No value is shown from here, so any other byte will do.
-  const auto parse_json = [](const SharedBytes& bytes) {
-    std::string text(bytes.get_view());
-    std::ranges::replace_if(text, [](uint8_t byte) { return byte < ' '; }, ' ');
-    return json::parse(text);
-  };
-  const json::value entry = parse_json(line.text);
-  const bool is_json = entry.at(1).as_string().starts_with('{');
-  const auto add_labels = [&](const json::value& labels, bool is_parsed) {
-    for (const auto& [key, value] : labels.as_object()) {
-      const std::string name(key);
-      std::string_view stem = name;
-      if (stem.ends_with(kConflictSuffix)) stem.remove_suffix(kConflictSuffix.size());
-      if (value.as_string().empty() || !may_explain_lines(name, stem)) continue;
-      SampledField& field = fields[name];
-      field.values.emplace(value.as_string().subview(0, kMaxValueBytes));
-      ++field.line_count;
-      if (is_parsed) (is_json ? field.is_in_json : field.is_in_logfmt) = true;
-    }
-  };
-  static const re2::LazyRE2 kStatus = {kStatusExpression};
-  if (RE2::PartialMatch(entry.at(1).as_string().c_str(), *kStatus)) {
-    fields[kStatusName].is_access_status = true;
-    ++fields[kStatusName].line_count;
-  }
-  add_labels(parse_json(line.stream), /*is_parsed=*/false);
-  for (const auto& [category, labels] : entry.at(2).as_object()) add_labels(labels, category == "parsed");
-}
-
-// Prefers stored fields, and then those of many lines.
-std::vector<CandidateField> select_fields(const LogResult& sample, logql::Dialect dialect) {
-  constexpr size_t kMinIdLineCount = 10;
-  constexpr size_t kMaxSampledFieldCount = 1000;
-  std::map<std::string, SampledField> fields;
-  for (const ResultLine& line : sample.lines) {
-    if (line.text.empty() || line.text.size() > kMaxSampledLineBytes || fields.size() > kMaxSampledFieldCount) continue;
-    add_sampled_line(line, fields);
-  }
-  std::multimap<std::pair<bool, size_t>, CandidateField> ranking;
-  for (const auto& [name, field] : fields) {
-    const bool is_id = field.line_count >= kMinIdLineCount && 2 * field.values.size() > field.line_count;
-    if (is_id) continue;
-    std::string parsers = std::string(field.is_in_json ? "| json " : "") + (field.is_in_logfmt ? "| logfmt " : "");
-    if (field.is_access_status) parsers = fmt::format("| regexp `{}` ", kStatusExpression);
-    const std::pair rank(!parsers.empty(), ~field.line_count);
-    ranking.emplace(rank, CandidateField{name == kServiceAliasLabel ? std::string(get_routing_label(dialect)) : name,
-                                         std::move(parsers)});
-  }
-  std::vector<CandidateField> selected;
-  for (auto& [rank, field] : ranking) {
-    if (selected.size() < kMaxFieldCount) selected.push_back(std::move(field));
-  }
-  return selected;
-}
 
 // The lines with a value, from each step on.
 using SuffixCounts = std::vector<uint64_t>;
@@ -114,6 +24,7 @@ using SuffixCounts = std::vector<uint64_t>;
 struct ValueCounts {
   std::map<std::string_view, SuffixCounts> counts;
   SuffixCounts totals;
+  bool is_on_all_lines = true;
 
   uint64_t get_count(std::string_view value, uint32_t step = 0) const {
     const auto entry = counts.find(value);
@@ -121,14 +32,17 @@ struct ValueCounts {
   }
 };
 
-// Returns std::nullopt if the field has too many values, whether or not a shard has stopped for that.
-std::optional<ValueCounts> read_value_counts(const CountMerger& merger, uint32_t step_count) {
+// Returns std::nullopt if the scan has too many series, whether or not a shard has stopped for that.
+std::optional<ValueCounts> read_value_counts(const CountMerger& merger, std::string_view name, uint32_t step_count) {
   if (merger.is_truncated()) return std::nullopt;
   ValueCounts values{.totals = SuffixCounts(step_count)};
   uint64_t series_count = 0;
   merger.visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
     if (++series_count >= kMaxValueCount) return;
-    visit_key_labels(key, [&](std::string_view, std::string_view value) {
+    bool has_field = false;
+    visit_key_labels(key, [&](std::string_view label, std::string_view value) {
+      if (label != name) return;
+      has_field = true;
       SuffixCounts& counts = values.counts.try_emplace(value, step_count).first->second;
       for (const BucketEntry& entry : entries) {
         for (uint32_t step = 0; step < step_count && step <= entry.bucket; ++step) {
@@ -137,6 +51,7 @@ std::optional<ValueCounts> read_value_counts(const CountMerger& merger, uint32_t
         }
       }
     });
+    values.is_on_all_lines &= has_field;
   });
   return series_count < kMaxValueCount ? std::optional(std::move(values)) : std::nullopt;
 }
@@ -148,10 +63,18 @@ bool has_renamed_values(const ValueCounts& values, const ValueCounts& reference)
   if (reference.counts.size() < kMinInstanceCount) return false;
   const auto last_step = static_cast<uint32_t>(values.totals.size() - std::min<size_t>(values.totals.size(), 2));
   const double scale = static_cast<double>(values.totals[last_step]) / static_cast<double>(reference.totals[0]);
-  const auto vanished_count = std::ranges::count_if(reference.counts, [&](const auto& entry) {
-    return values.get_count(entry.first, last_step) == 0 &&
-           scale * static_cast<double>(entry.second[0]) >= kMinExpectedCount;
-  });
+  int64_t absent_count = 0;
+  int64_t frequent_absent_count = 0;
+  uint64_t absent_line_count = 0;
+  for (const auto& [value, counts] : reference.counts) {
+    if (values.get_count(value, last_step) > 0) continue;
+    ++absent_count;
+    absent_line_count += counts[0];
+    frequent_absent_count += scale * static_cast<double>(counts[0]) >= kMinExpectedCount ? 1 : 0;
+  }
+  // A rare value may be absent by chance, but not the values of nearly all lines.
+  const bool has_lost_most_lines = 10 * absent_line_count >= 9 * reference.totals[0];
+  const int64_t vanished_count = has_lost_most_lines ? absent_count : frequent_absent_count;
   const auto new_count =
       std::ranges::count_if(values.counts, [&](const auto& entry) { return !reference.counts.contains(entry.first); });
   return new_count > 0 && 2 * vanished_count > new_count && 2 * new_count > vanished_count;
@@ -180,7 +103,8 @@ void keep_surest_differences(std::vector<FieldDifference>& differences, size_t m
 // What the scans of all fields share.
 struct ComparisonShape {
   bool is_subset = false;
-  int64_t start_ns = 0;
+  TimeRange time_range;
+  TimeRange reference_time_range;
   Duration step{};
   uint32_t step_count = 1;
 };
@@ -188,8 +112,9 @@ struct ComparisonShape {
 // Returns the surest notable difference from any step on, without its texts.
 std::optional<FieldDifference> compare_value(std::string_view value, const ValueCounts& values,
                                              const ValueCounts& reference, const ComparisonShape& shape) {
-  const auto reference_count =
-      static_cast<double>(reference.get_count(value) - (shape.is_subset ? values.get_count(value) : 0));
+  const uint64_t value_count = reference.get_count(value);
+  const uint64_t subset_count = shape.is_subset ? values.get_count(value) : 0;
+  const auto reference_count = static_cast<double>(value_count - subset_count);
   const auto reference_total = static_cast<double>(reference.totals[0] - (shape.is_subset ? values.totals[0] : 0));
   std::optional<FieldDifference> best;
   // A sender's last batch can dominate the last step.
@@ -198,31 +123,44 @@ std::optional<FieldDifference> compare_value(std::string_view value, const Value
     const uint64_t line_count = values.get_count(value, step);
     const auto count = static_cast<double>(line_count);
     const auto total = static_cast<double>(values.totals[step]);
-    const FieldDifference difference{.line_count = line_count,
-                                     .share = count / total,
-                                     .reference_share = reference_count / reference_total,
-                                     .evidence = compute_share_evidence(count, total, reference_count, reference_total),
-                                     .start_ns = shape.start_ns + (step * shape.step.count())};
+    const FieldDifference difference{
+        .line_count = line_count,
+        .reference_line_count = value_count - subset_count,
+        .share = count / total,
+        .reference_share = reference_count / reference_total,
+        .is_on_all_lines = values.is_on_all_lines && reference.is_on_all_lines,
+        .evidence = compute_share_evidence(count, total, reference_count, reference_total),
+        .time_range = {shape.time_range.min_ns + (step * shape.step.count()), shape.time_range.max_ns},
+        .reference_time_range = shape.reference_time_range};
     if (is_notable_difference(difference, shape.is_subset) && (!best || difference.evidence > best->evidence))
       best = difference;
   }
   return best;
 }
 
-std::vector<FieldDifference> compare_values(const CandidateField& field, ValueCounts values,
-                                            const ValueCounts& reference, const ComparisonShape& shape) {
-  if (values.totals[0] == 0 || reference.totals[0] == 0) return {};
+// The lexer accepts only some non-ASCII characters in a name without quotes.
+std::string format_label_name(const std::string& name) {
+  return std::ranges::all_of(name, absl::ascii_isascii) ? name : quote_logql_string(name);
+}
+
+void compare_values(const std::string& name, std::string_view parsers, ValueCounts values, const ValueCounts& reference,
+                    const ComparisonShape& shape, FieldDifferences& result) {
+  if (values.totals[0] == 0 || reference.totals[0] == 0) return;
   const bool ignores_renamed_values = !shape.is_subset && has_renamed_values(values, reference);
   for (const auto& [value, counts] : reference.counts) values.counts.try_emplace(value, shape.step_count);
   std::vector<FieldDifference> differences;
   for (const auto& [value, counts] : values.counts) {
     std::optional<FieldDifference> difference = compare_value(value, values, reference, shape);
-    if (!difference || value.size() > kMaxValueBytes) continue;
+    if (!difference) continue;
     if (ignores_renamed_values && (difference->reference_share == 0 || difference->share < difference->reference_share))
       continue;
-    difference->name = field.name;
+    if (value.size() > kMaxFieldValueBytes) {
+      result.omitted_names.push_back(name);
+      continue;
+    }
+    difference->name = name;
     difference->value = value;
-    difference->filter = fmt::format("{}| {}={}", field.parsers, field.name, quote_logql_string(value));
+    difference->filter = fmt::format("{}| {}={}", parsers, format_label_name(name), quote_logql_string(value));
     differences.push_back(*std::move(difference));
   }
   // A value that has vanished is usually one that a new value has replaced.
@@ -231,52 +169,71 @@ std::vector<FieldDifference> compare_values(const CandidateField& field, ValueCo
   };
   if (std::ranges::any_of(differences, has_risen)) std::erase_if(differences, std::not_fn(has_risen));
   keep_surest_differences(differences, kMaxDifferencesPerField);
-  return differences;
+  std::ranges::move(differences, std::back_inserter(result.differences));
+}
+
+// `merged` has two scans for each group of `selection`.
+FieldDifferences compare_groups(const FieldSelection& selection, const MergedCounts& merged,
+                                const ComparisonShape& shape) {
+  FieldDifferences result{.omitted_names = selection.omitted_names};
+  for (size_t index = 0; index < selection.groups.size(); ++index) {
+    const FieldGroup& group = selection.groups[index];
+    for (const std::string& name : group.names) {
+      std::optional<ValueCounts> values = read_value_counts(merged.scans[2 * index], name, shape.step_count);
+      const std::optional<ValueCounts> reference = read_value_counts(merged.scans[(2 * index) + 1], name, 1);
+      if (values && reference) {
+        compare_values(name, group.parsers, *std::move(values), *reference, shape, result);
+      } else {
+        result.omitted_names.push_back(name);
+      }
+    }
+  }
+  keep_surest_differences(result.differences, kMaxDifferenceCount);
+  return result;
+}
+
+Task<Result<LogResult>> read_sample(ScanSequence& scans, const LineSelection& selection) {
+  return scans.read_lines({.query = selection.query + "| json | logfmt",
+                           .time_range = selection.time_range,
+                           .limit = kFieldSampleSize,
+                           .format = LineFormat::kLokiCategorized,
+                           .max_text_bytes = kMaxSampledLineBytes});
 }
 
 }  // namespace
 
-Task<std::vector<FieldDifference>> find_field_differences(ScanSequence& scans, FieldComparison comparison) {
-  LogResult sample = *co_await scans.read_lines({.query = comparison.lines.query + "| json | logfmt",
-                                                 .time_range = comparison.lines.time_range,
-                                                 .limit = kSampleSize,
-                                                 .format = LineFormat::kLokiCategorized,
-                                                 .max_text_bytes = kMaxSampledLineBytes});
-  size_t work_bytes = 0;
-  for (const ResultLine& line : sample.lines) work_bytes += 8 * line.text.size();
-  std::vector<CandidateField> fields = *co_await run_sized_work(
-      scans.get_runtime(), work_bytes,
-      [sample = std::move(sample), dialect = scans.get_dialect()] { return select_fields(sample, dialect); });
-  if (fields.empty()) co_return {};
+Task<FieldDifferences> find_field_differences(ScanSequence& scans, FieldComparison comparison) {
   const TimeRange range = comparison.lines.time_range;
+  std::array<LogResult, 2> samples;
+  samples[0] = *co_await read_sample(scans, comparison.lines);
+  samples[1] = *co_await read_sample(scans, comparison.reference);
+  size_t work_bytes = 0;
+  for (const LogResult& sample : samples) {
+    for (const ResultLine& line : sample.lines) work_bytes += 8 * line.text.size();
+  }
+  FieldSelection fields = *co_await run_sized_work(
+      scans.get_runtime(), work_bytes, [samples = std::move(samples), range, dialect = scans.get_dialect()] {
+        return select_fields(samples[0], samples[1], range, dialect);
+      });
+  if (fields.groups.empty()) co_return {.omitted_names = std::move(fields.omitted_names)};
   const Duration step = comparison.is_subset ? Duration::max() : StepGrid::select_step(range, kStepCount);
-  const ComparisonShape shape{comparison.is_subset, range.min_ns, step,
+  const ComparisonShape shape{comparison.is_subset, range, comparison.reference.time_range, step,
                               static_cast<uint32_t>(((range.max_ns - range.min_ns) / step.count()) + 1)};
   std::vector<CountScan> field_scans;
-  for (const CandidateField& field : fields) {
+  for (const FieldGroup& group : fields.groups) {
     for (const auto& [selection, length] :
          {std::pair(comparison.lines, step), {comparison.reference, Duration::max()}}) {
-      field_scans.push_back({.query = selection.query + field.parsers,
+      field_scans.push_back({.query = selection.query + group.parsers,
                              .time_range = selection.time_range,
                              .step = length,
                              .range = length,
-                             .labels = {.names = {field.name}},
+                             .labels = {.names = group.names},
                              .sufficient_series_count = kMaxValueCount});
     }
   }
   co_return *co_await scans.count_series(
-      std::move(field_scans), [fields = std::move(fields), shape](MergedCounts& merged) {
-        std::vector<FieldDifference> differences;
-        for (size_t index = 0; index < fields.size(); ++index) {
-          std::optional<ValueCounts> values = read_value_counts(merged.scans[2 * index], shape.step_count);
-          const std::optional<ValueCounts> reference = read_value_counts(merged.scans[(2 * index) + 1], 1);
-          if (!values || !reference) continue;
-          std::ranges::move(compare_values(fields[index], *std::move(values), *reference, shape),
-                            std::back_inserter(differences));
-        }
-        keep_surest_differences(differences, kMaxDifferenceCount);
-        return differences;
-      });
+      std::move(field_scans),
+      [fields = std::move(fields), shape](MergedCounts& merged) { return compare_groups(fields, merged, shape); });
 }
 
 }  // namespace wintrail

@@ -18,7 +18,12 @@ struct FieldComparison {
   bool is_subset = false;
 };
 
-// Yields the differences by descending evidence. Throws Failure.
-Task<std::vector<FieldDifference>> find_field_differences(ScanSequence& scans, FieldComparison comparison);
+struct FieldDifferences {
+  std::vector<FieldDifference> differences;  // By descending evidence.
+  std::vector<std::string> omitted_names;    // Of the sampled fields that were not compared.
+};
+
+// Throws Failure.
+Task<FieldDifferences> find_field_differences(ScanSequence& scans, FieldComparison comparison);
 
 }  // namespace wintrail

@@ -17,6 +17,9 @@ constexpr double kMinBurstFactor = 4;
 constexpr double kMaxStoppedFactor = 0.1;
 // A shorter silence may be only the delay of a log shipper.
 constexpr double kMinStoppedFraction = 0.2;
+// Growth has ended only if at least this fraction of the range follows it, with this evidence of a lower rate.
+constexpr double kMinRecoveryFraction = 0.1;
+constexpr double kMinRecoveryEvidence = 8;
 // What it takes to report a change of errors, and of other lines.
 struct Sensitivity {
   double false_change_count;  // How many steady traffic may be expected to have.
@@ -238,6 +241,24 @@ class ChangeFinder {
     return best;
   }
 
+  // Users take an end for a recovery. So it needs evidence that the later steps have a lower rate than those of
+  // `change`, and no sign that their rate is still raised.
+  bool has_growth_ended(const PatternSeries& series, double trend, double dispersion,
+                        const PatternChange& change) const {
+    const double later_fraction = 1 - step_bounds_[change.end_step];
+    if (change.end_step + 1 >= series.counts.size() || later_fraction < kMinRecoveryFraction) return false;
+    const std::span counts = std::span(series.counts).subspan(change.first_step);
+    const double count = sum_counts(counts.first(change.end_step - change.first_step));
+    const double later_count = sum_counts(counts) - count;
+    const double baseline_count = sum_counts(series.baseline_counts);
+    const bool is_still_raised =
+        later_count >= kMinGrowthFactor * trend * later_fraction * baseline_count &&
+        compute_ratio_evidence(later_count, baseline_count, trend * later_fraction) >= kBoundEvidence;
+    const double length_ratio = later_fraction / get_fraction(change.first_step, change.end_step);
+    return !is_still_raised && later_count < length_ratio * count &&
+           compute_ratio_evidence(later_count, count, length_ratio) >= dispersion * kMinRecoveryEvidence;
+  }
+
   // The evidence is greatest around the peak, but users need to know when the growth began, and whether it continues.
   void widen_growth(const PatternSeries& series, double trend, double dispersion, PatternChange& change) const {
     const double baseline_count = sum_counts(series.baseline_counts);
@@ -250,7 +271,7 @@ class ChangeFinder {
     const auto step_count = static_cast<uint32_t>(series.counts.size());
     while (change.first_step > 0 && has_grown(change.first_step - 1, change.first_step)) --change.first_step;
     while (change.end_step < step_count && has_grown(change.end_step, change.end_step + 1)) ++change.end_step;
-    if (change.end_step + 1 >= step_count || has_grown(change.end_step, step_count)) change.end_step = step_count;
+    if (!has_growth_ended(series, trend, dispersion, change)) change.end_step = step_count;
     change.changed_count =
         std::reduce(series.counts.begin() + change.first_step, series.counts.begin() + change.end_step);
     change.expected_count = baseline_count * get_fraction(change.first_step, change.end_step);

@@ -12,11 +12,14 @@ struct FieldDifference {
   std::string value;
   std::string filter;  // The stages that pass the lines with this value.
   uint64_t line_count = 0;
+  uint64_t reference_line_count = 0;
   // Both are of the lines that have the field.
   double share = 0;
   double reference_share = 0;
+  bool is_on_all_lines = false;  // Every compared line has the field.
   double evidence = 0;
-  int64_t start_ns = 0;  // Of the lines that `line_count` and `share` describe.
+  TimeRange time_range;  // Of the lines that `line_count` and `share` describe.
+  TimeRange reference_time_range;
 };
 
 struct PatternChange {

@@ -38,9 +38,27 @@ void check_request(const ComparisonRequest& request) {
     throw_failure(ErrorCode::kBadRequest, "the earlier period must not start before the year 1678");
 }
 
-// Returns the steps from `first_step` to `last_step`, or their end if the lines of `service` in them are too many.
-TimeRange limit_time_range(const PatternComparison& comparison, std::string_view service, uint32_t first_step,
-                           uint32_t last_step) {
+// Returns the last of the steps from `first_step` up to `end_step` with at least half the median of their counts above
+// 0.
+uint32_t find_last_typical_step(std::span<const uint64_t> counts, uint32_t first_step, uint32_t end_step) {
+  std::vector<uint64_t> positive_counts(counts.begin() + first_step, counts.begin() + end_step);
+  std::erase(positive_counts, 0);
+  std::ranges::sort(positive_counts);
+  uint32_t step = end_step - 1;
+  while (!positive_counts.empty() && 2 * counts[step] < positive_counts[positive_counts.size() / 2]) --step;
+  return step;
+}
+
+TimeRange get_step_range(const StepGrid& grid, uint32_t first_step, uint32_t last_step) {
+  return {grid.get_step_start_ns(first_step), last_step + 1 < grid.get_step_count()
+                                                  ? grid.get_step_start_ns(last_step + 1) - 1
+                                                  : grid.get_time_range().max_ns};
+}
+
+// Returns the end of the steps from `first_step` to `last_step`, or std::nullopt if all lines of `service` in them can
+// be compared.
+std::optional<TimeRange> shorten_time_range(const PatternComparison& comparison, std::string_view service,
+                                            uint32_t first_step, uint32_t last_step) {
   const StepGrid& grid = comparison.grid;
   uint64_t line_count = 0;
   uint64_t baseline_count = 0;
@@ -51,39 +69,55 @@ TimeRange limit_time_range(const PatternComparison& comparison, std::string_view
       baseline_count += series.baseline_counts[step];
     }
   }
-  TimeRange range{grid.get_step_start_ns(first_step), last_step + 1 < grid.get_step_count()
-                                                          ? grid.get_step_start_ns(last_step + 1) - 1
-                                                          : grid.get_time_range().max_ns};
+  const TimeRange range = get_step_range(grid, first_step, last_step);
   const double fraction = kMaxFieldLineCount / static_cast<double>(std::max({line_count, baseline_count, uint64_t{1}}));
   const double length_ns = grid.get_length_ns(first_step, last_step + 1);
   const double limited_length_ns = std::max(fraction * length_ns, static_cast<double>(kMinFieldPeriod.count()));
-  if (limited_length_ns >= length_ns) return range;
-  const Duration length(static_cast<int64_t>(limited_length_ns));
+  if (limited_length_ns >= length_ns) return std::nullopt;
+  // Clients open the range, and some have a resolution of only a millisecond.
+  const Duration length = std::chrono::floor<std::chrono::seconds>(Duration(static_cast<int64_t>(limited_length_ns)));
   // Rollups answer for whole minutes.
   const auto end = std::chrono::floor<std::chrono::minutes>(Duration(range.max_ns) - 1min + 1ns) + 1min;
   const Duration start = end - std::chrono::round<std::chrono::minutes>(length);
-  if (start < end && start.count() >= range.min_ns) return {start.count(), Duration(end).count() - 1};
-  return {range.max_ns - length.count() + 1, range.max_ns};
+  if (start < end && start.count() >= range.min_ns) return TimeRange{start.count(), Duration(end).count() - 1};
+  return TimeRange{range.max_ns - length.count() + 1, range.max_ns};
 }
 
-// Compares the lines of `change` with the other lines of its service at the same time. That time ends with the last
-// step that has a typical number of them, in the baseline if they have stopped.
-Task<> explain_change(ScanSequence& scans, const ComparisonRequest& request, const PatternComparison& comparison,
+// Returns the steps from `first_step` up to `end_step`, or if `service` has too many lines in them, a part that ends
+// with `preferred_last_step`.
+TimeRange select_field_period(PatternComparison& comparison, std::string_view service, uint32_t first_step,
+                              uint32_t end_step, uint32_t preferred_last_step) {
+  if (!shorten_time_range(comparison, service, first_step, end_step - 1))
+    return get_step_range(comparison.grid, first_step, end_step - 1);
+  comparison.has_shortened_field_period = true;
+  return shorten_time_range(comparison, service, first_step, preferred_last_step)
+      .value_or(get_step_range(comparison.grid, first_step, preferred_last_step));
+}
+
+Task<std::vector<FieldDifference>> compare_fields(ScanSequence& scans, PatternComparison& comparison,
+                                                  FieldComparison selections) {
+  FieldDifferences result = co_await find_field_differences(scans, std::move(selections));
+  comparison.omitted_field_names.insert(result.omitted_names.begin(), result.omitted_names.end());
+  co_return std::move(result.differences);
+}
+
+// Compares the lines of `change` with the other lines of its service at the same time, which is the baseline if they
+// have stopped.
+Task<> explain_change(ScanSequence& scans, const ComparisonRequest& request, PatternComparison& comparison,
                       PatternChange& change) {
   const PatternSeries& series = change.series;
   if (series.pattern_index >= PatternSeries::kAllLines) co_return;
   const bool has_stopped = change.kind == PatternChange::Kind::kStopped;
   const std::vector<uint64_t>& counts = has_stopped ? series.baseline_counts : series.counts;
   const uint32_t first_step = has_stopped ? 0 : change.first_step;
-  const uint64_t max_count = std::ranges::max(std::span(counts).first(change.end_step).subspan(first_step));
-  uint32_t last_step = change.end_step - 1;
-  while (2 * counts[last_step] < max_count) --last_step;
-  const TimeRange range = shift_time_range(limit_time_range(comparison, series.service, first_step, last_step),
-                                           has_stopped ? request.offset : 0s);
-  change.fields = co_await find_field_differences(
-      scans, {.lines = {request.query + format_series_filter(comparison.counts, series, scans.get_dialect()), range},
-              .reference = {request.query + format_service_filter(series.service, scans.get_dialect()), range},
-              .is_subset = true});
+  const TimeRange period = select_field_period(comparison, series.service, first_step, change.end_step,
+                                               find_last_typical_step(counts, first_step, change.end_step));
+  const TimeRange range = shift_time_range(period, has_stopped ? request.offset : 0s);
+  change.fields = co_await compare_fields(
+      scans, comparison,
+      {.lines = {request.query + format_series_filter(comparison.counts, series, scans.get_dialect()), range},
+       .reference = {request.query + format_service_filter(series.service, scans.get_dialect()), range},
+       .is_subset = true});
 }
 
 // Removes the new patterns of few lines that were about as frequent before the baseline.
@@ -135,11 +169,11 @@ Task<> remove_recurring_patterns(ScanSequence& scans, const ComparisonRequest& r
 // Compares the lines of `service`, or if that is empty all, up to `last_step` with their earlier ones.
 Task<> add_field_differences(ScanSequence& scans, const ComparisonRequest& request, PatternComparison& comparison,
                              std::string service, uint32_t last_step) {
-  const TimeRange range = limit_time_range(comparison, service, 0, last_step);
+  const TimeRange range = select_field_period(comparison, service, 0, last_step + 1, last_step);
   const std::string service_filter = format_service_filter(service, scans.get_dialect());
   const std::string query = request.query + service_filter;
-  std::vector<FieldDifference> fields = co_await find_field_differences(
-      scans, {.lines = {query, range}, .reference = {query, shift_time_range(range, request.offset)}});
+  std::vector<FieldDifference> fields = co_await compare_fields(
+      scans, comparison, {.lines = {query, range}, .reference = {query, shift_time_range(range, request.offset)}});
   for (FieldDifference& field : fields) {
     const auto is_same = [&](const FieldDifference& other) {
       return other.name == field.name && other.value == field.value;
@@ -169,8 +203,8 @@ Task<PatternComparison> compare_patterns(ScanSequence& scans, ComparisonRequest 
       });
   co_await remove_recurring_patterns(scans, request, comparison);
   if (!request.compares_fields) co_return comparison;
-  for (PatternChange& change :
-       std::span(comparison.changes).first(std::min(comparison.changes.size(), kExplainedChangeCount)))
+  comparison.explained_change_count = std::min(comparison.changes.size(), kExplainedChangeCount);
+  for (PatternChange& change : std::span(comparison.changes).first(comparison.explained_change_count))
     co_await explain_change(scans, request, comparison, change);
   co_await add_field_differences(scans, request, comparison, "", grid.get_step_count() - 1);
   if (comparison.changes.empty() || comparison.changes[0].kind == PatternChange::Kind::kStopped) co_return comparison;

@@ -1,6 +1,8 @@
 // Answers "what has changed?": the patterns and the field values that set a range apart from an earlier one.
 #pragma once
 
+#include <set>
+
 #include "query/patterns/pattern_changes.h"
 
 namespace wintrail {
@@ -20,6 +22,11 @@ struct PatternComparison {
   size_t omitted_change_count = 0;
   // Against the baseline: of all lines, and then of those of the service of the first change.
   std::vector<FieldDifference> fields;
+  // Only this many of the first changes were examined for field values.
+  size_t explained_change_count = 0;
+  // These two are true of at least one of the comparisons of field values.
+  std::set<std::string> omitted_field_names;
+  bool has_shortened_field_period = false;
 };
 
 // Throws Failure.

@@ -1,5 +1,7 @@
 #include "query/patterns/signature.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
@@ -35,6 +37,17 @@ void append_variable_mark(columnar::ByteBuffer& output) {
   }
 }
 
+constexpr std::string_view kEscapePrefix = "\\u";
+constexpr size_t kEscapeSize = 6;
+
+// Returns the size of the longest prefix of `text` that a \uXXXX escape can start with.
+size_t measure_escape_prefix(std::string_view text) {
+  if (!text.starts_with(kEscapePrefix)) return 0;
+  size_t size = kEscapePrefix.size();
+  while (size < std::min(text.size(), kEscapeSize) && absl::ascii_isxdigit(text[size])) ++size;
+  return size;
+}
+
 bool is_structured(std::string_view text) {
   const size_t word_size = read_word(text).text.size();
   return word_size < text.size() && text[word_size] == (word_size == 0 ? '{' : '=');
@@ -43,6 +56,7 @@ bool is_structured(std::string_view text) {
 // What the scanners of one line share.
 struct LineState {
   Signature& signature;
+  bool keeps_escapes = true;
   // For a line without statement words, whose keys and quoted phrases are all that describes it.
   bool keeps_details = false;
   size_t statement_word_count = 0;
@@ -141,6 +155,7 @@ class TextScanner {
     }
     if (const std::optional<Quoted> quoted = find_quoted(offset_)) return scan_quoted(*quoted);
     if (byte == '\\') {
+      if (line_.keeps_escapes && scan_unicode_escape()) return;
       const char escaped = get_byte(offset_ + 1);
       if (depth_ > 0 && escaped == 'n') return mask_until(text_.size());
       const bool is_pair = escaped == '"' || escaped == '\\' || (depth_ > 0 && (escaped == 't' || escaped == 'r'));
@@ -157,6 +172,27 @@ class TextScanner {
       if (get_byte(end) == 'm') return mask_until(end + 1);
     }
     copy_until(offset_ + 1);
+  }
+
+  // An escape stands for a character, so it is constant in spite of its digits. In nested JSON it has two backslashes.
+  // Returns false if it has scanned nothing.
+  bool scan_unicode_escape() {
+    const size_t start = offset_ + (get_byte(offset_ + 1) == '\\' ? 1 : 0);
+    const size_t size = measure_escape_prefix(text_.substr(start));
+    if (size < kEscapeSize) {
+      line_.signature.depends_on_variables |= size > 0 && (get_traits(get_byte(start + size)) & kPlaceholder) != 0;
+      return false;
+    }
+    previous_word_ = {};
+    ++line_.statement_word_count;
+    begin_constant();
+    copy_until(start + size);
+    end_constant();
+    return true;
+  }
+
+  bool has_escape_prefix(size_t offset) const {
+    return line_.keeps_escapes && text_.substr(offset).starts_with(kEscapePrefix);
   }
 
   void scan_quoted(const Quoted& quoted) {
@@ -198,7 +234,8 @@ class TextScanner {
     size_t end = offset_ + word.text.size();
     previous_word_ = {};
     if (is_locator(word)) {
-      while ((get_byte(end) == '=' || get_byte(end) == ':' || get_byte(end) == ',') && has_word_byte(end + 1))
+      while (has_escape_prefix(end) ||
+             ((get_byte(end) == '=' || get_byte(end) == ':' || get_byte(end) == ',') && has_word_byte(end + 1)))
         end += 1 + read_word(text_.substr(end + 1)).text.size();
       return mask_until(end);
     }
@@ -258,6 +295,10 @@ class TextScanner {
     if (role == KeyRole::kStatement) return true;
     const Word first = read_word(value);
     const bool is_one_word = first.text.size() == value.size();
+    const bool is_escaped_phrase = line_.keeps_escapes && is_quoted &&
+                                   value.substr(first.text.size()).starts_with(kEscapePrefix) &&
+                                   value.find(' ') != kNotFound;
+    if (line_.keeps_details && is_escaped_phrase && !is_locator(first)) return true;
     const bool is_phrase = is_quoted && !is_one_word && value[first.text.size()] == ' ';
     const bool is_candidate = has_exception_suffix(first.text) || (role == KeyRole::kOutcome && is_one_word) ||
                               (line_.keeps_details && is_phrase);
@@ -342,13 +383,13 @@ bool has_mark_at(std::string_view text, size_t offset) {
 
 }  // namespace
 
-void compute_signature(std::string_view line, Signature& signature) {
+void compute_signature(std::string_view line, Signature& signature, bool keeps_escapes) {
   const std::string_view first_line = line.substr(0, line.find('\n'));
   signature.depends_on_variables = false;
   for (const bool keeps_details : {false, true}) {
     signature.bytes.resize(0);
     signature.has_exception = false;
-    LineState state{signature, keeps_details};
+    LineState state{signature, keeps_escapes, keeps_details};
     TextScanner(state, first_line, 0).scan_text();
     if (state.statement_word_count > 0) break;
   }
@@ -383,6 +424,8 @@ size_t find_signature_word_end(std::string_view signature, size_t offset) {
       ++offset;
     } else if (signature[offset] == '<' && has_mark_at(signature, offset)) {
       offset += kVariableMark.size();
+    } else if (measure_escape_prefix(signature.substr(offset)) == kEscapeSize) {
+      offset += kEscapeSize;
     } else {
       break;
     }

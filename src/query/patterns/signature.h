@@ -25,8 +25,9 @@ struct Signature {
   bool depends_on_variables = false;
 };
 
-// Sets `signature`, and reuses its buffer.
-void compute_signature(std::string_view line, Signature& signature);
+// Sets `signature`, and reuses its buffer. Without `keeps_escapes`, the rules are those of format version 4, in which a
+// \u escape is a word with digits.
+void compute_signature(std::string_view line, Signature& signature, bool keeps_escapes = true);
 
 // Returns the first exception class that follows a line feed in `lines`, as a part of `lines`, or the empty text.
 std::string_view find_leading_exception(std::string_view lines);

@@ -22,7 +22,7 @@ std::string_view SignatureClassifier::get_label_value(std::string_view signature
 
 std::string_view SignatureClassifier::classify_line(std::string_view text, int64_t timestamp_ns) {
   WorkGuard::count_work(text.size() + stage_.patterns.size());
-  compute_signature(text, signature_);
+  compute_signature(text, signature_, /*keeps_escapes=*/has_current_rules_);
   if (is_sampling() && !is_sampled(hash_signature(signature_.get_text()), timestamp_ns)) return {};
   return get_label_value(signature_.get_text());
 }
@@ -60,7 +60,7 @@ void SignatureClassifier::add_templates() {
   new_signatures_.clear();
   for (size_t index = first; index < templates_.size(); ++index) {
     const std::string_view text = templates_.get_strings()[index];
-    compute_signature(text, signature_);
+    compute_signature(text, signature_, /*keeps_escapes=*/has_current_rules_);
     scanned_byte_count_ += text.size();
     template_classes_.push_back({0, signature_.has_exception, signature_.depends_on_variables});
     new_signatures_.push_back(signature_.get_text());
@@ -80,9 +80,11 @@ uint32_t SignatureClassifier::classify_lines(uint32_t signature_id, std::string_
 
 LineStage make_signature_stage(const logql::SignatureStage& stage) {
   using Kind = logql::SignatureStage::Kind;
-  return [classifier = std::make_shared<SignatureClassifier>(stage), kind = stage.kind](LogLine& line) {
-    const std::string_view value = classifier->classify_line(line.get_message(), line.get_timestamp_ns());
-    if (kind != Kind::kLabel) return value.empty() == (kind == Kind::kNegatedFilter);
+  // A plan's lines all have the same rules, which the first of them tells.
+  return [classifier = std::make_shared<std::optional<SignatureClassifier>>(), stage](LogLine& line) {
+    if (!*classifier) classifier->emplace(stage, line.has_current_rules());
+    const std::string_view value = (*classifier)->classify_line(line.get_message(), line.get_timestamp_ns());
+    if (stage.kind != Kind::kLabel) return value.empty() == (stage.kind == Kind::kNegatedFilter);
     line.set_label(kSignatureLabel, line.store_text(value));
     return true;
   };

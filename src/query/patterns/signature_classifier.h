@@ -26,7 +26,9 @@ class SignatureClassifier {
     bool depends_on_variables = false;
   };
 
-  explicit SignatureClassifier(logql::SignatureStage stage) : stage_(std::move(stage)) {}
+  // All shards of an answer must compute the same signatures. See logql::LabelRules.
+  SignatureClassifier(logql::SignatureStage stage, bool has_current_rules)
+      : stage_(std::move(stage)), has_current_rules_(has_current_rules) {}
 
   // Returns the signature itself, or if the stage has patterns, the number of the first that matches, from 1, or else
   // the empty text. The result is valid until the next call.
@@ -52,6 +54,7 @@ class SignatureClassifier {
   void add_templates();
 
   logql::SignatureStage stage_;
+  bool has_current_rules_;
   Signature signature_;
   std::string pattern_number_;
   columnar::StringDictionary templates_;

@@ -179,8 +179,9 @@ class PlanBuilder {
     if (is_message_changed_ || plan_.keeps_oversized_lines || ++column_format_count_ > kMaxColumnFormatCount)
       return stage;
     plan_.regex_bytes += SignatureClassifier::kMaxCacheBytes;
-    const auto format = std::make_shared<const ColumnFormat>(
-        ColumnFormat{.line_template = LineTemplate(""), .signatures = std::make_shared<SignatureClassifier>(source)});
+    const auto format = std::make_shared<const ColumnFormat>(ColumnFormat{
+        .line_template = LineTemplate(""),
+        .signatures = std::make_shared<SignatureClassifier>(source, plan_.label_rules == logql::LabelRules::kCurrent)});
     stage.role = stage.may_discard ? Role::kReplaced : Role::kColumnFormat;
     if (!stage.may_discard) {
       stage.formats = {format};

@@ -40,12 +40,18 @@ TEST(Signature, MasksWhatLooksVariable) {
       {"Traceback:\n  File \"a.py\"\nValueError: bad 5", "Traceback:<_>ValueError<_>"},
       {"java.io.IOException: closed\n\tat a.B", "java.io.IOException: closed<_>"},
       {"got <nil> and \x1b[31mred\x1b[0m", "got <_> and <_>red<_>"},
+      {R"({"id":7,"msg":"\u7528\u6237123\u767B Gr\u00f6\u00dfe /home/Jos\u00e9/a \u12"})",
+       R"(<_>,"msg":"\u7528\u6237<_>\u767B Gr\u00f6\u00dfe <_> \<_>"})"},
+      {R"({"what":"\u0414\u0430 5 \u0434","to":"\u0410\u043d"})", R"({"what":"\u0414\u0430 <_> \u0434","to":"<_>"})"},
       {"用户123登录失败 \xff\xc3 größe", "用户<_>登录失败 <_> größe"}};
   for (const auto& [line, expected] : kCases) EXPECT_EQ(get_signature(line), expected);
 }
 
 std::string draw_text(SeededRandom& random, size_t piece_count, bool has_invalid_bytes) {
-  static constexpr std::array<std::string_view, 62> kPieces = {" ",
+  static constexpr std::array<std::string_view, 65> kPieces = {" ",
+                                                               "\\u",
+                                                               "\\u00e9",
+                                                               "\\u7528",
                                                                " ",
                                                                " ",
                                                                " ",
@@ -239,6 +245,18 @@ TEST(SignatureScan, IsServedDuringAnUpgrade) {
   EXPECT_EQ(shard.run_scan(CountScan{"{} | signature", {0, 1}}).size(), 1);
 }
 
+TEST(SignatureScan, KeepsEscapesOnlyOnceEveryNodeDoes) {
+  TestShard shard;
+  shard.insert_rows({{.service = "api", .message = R"(a \u7528)"}});
+  for (const auto& [rules, pattern] :
+       {std::pair(logql::LabelRules::kPrevious, R"(a \<_>)"), {logql::LabelRules::kCurrent, R"(a \u7528)"}}) {
+    shard.label_rules = rules;
+    for (const std::string query : {"{} ", "{} | decolorize "})
+      EXPECT_EQ(shard.read_all_pages(LogScan{.query = query + format_pattern_filter(pattern), .limit = 9}).size(), 1)
+          << query;
+  }
+}
+
 Task<Result<PatternCounts>> count_cluster_patterns(QueryGateway& gateway, PatternCountRequest request) {
   ScanSequence scans(gateway, {}, logql::Dialect::kNative);
   co_return co_await count_patterns(scans, std::move(request));
@@ -333,6 +351,26 @@ TEST(PatternChanges, AreOneIfAllPatternsOfAServiceRiseOrStop) {
     EXPECT_EQ(
         std::tuple(changes[0].kind, changes[0].series.pattern_index, changes[0].series.service, changes[0].first_step),
         std::tuple(kind, PatternSeries::kAllLines, "api", 20));
+  }
+}
+
+TEST(PatternChanges, HaveNoEndWhileTheGrowthContinues) {
+  SeededRandom random(4);
+  for (int run = 0; run < 1000; ++run) {
+    PatternCounts counts;
+    PatternSeries& series = counts.series.emplace_back(0, "error", "api");
+    const uint64_t first_step = 5 + random.draw_index(20);
+    const auto draw_count = [&](double mean) {
+      uint64_t count = 0;
+      for (int trial = 0; trial < 50; ++trial) count += random.draw_bool(mean / 50) ? 1 : 0;
+      return count;
+    };
+    for (uint32_t step = 0; step < kGrid.get_step_count(); ++step) {
+      series.baseline_counts.push_back(draw_count(0.7));
+      series.counts.push_back(draw_count(step < first_step ? 0.7 : 4));
+    }
+    for (const PatternChange& change : find_pattern_changes(counts, kGrid))
+      ASSERT_EQ(change.end_step, kGrid.get_step_count()) << testing::PrintToString(series.counts);
   }
 }
 
