@@ -239,9 +239,10 @@ TierStatus Replica::get_tier_status() const {
     ++status.remote_part_count;
     status.remote_byte_count += part.remote_object->byte_count;
   }
-  if (status.problem.empty() && status.remote_part_count > 0) {
+  // A read failure makes queries fail, so no problem of uploads or deletions may hide it.
+  if (status.lost_object_count == 0 && status.remote_part_count > 0) {
     if (const std::string failure = context_->objects->describe_read_failure(); !failure.empty())
-      status.problem = "cannot read an object: " + failure;
+      status.problem = "cannot read an object: " + failure + (status.problem.empty() ? "" : "; " + status.problem);
   }
   return status;
 }

@@ -118,15 +118,11 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
                             const ShardHealth& health) {
   const ShardPlacement& placement = map.shards[shard.value];
   const ReplicaStatus* leading = health.leading_replica;
-  json::array replicas;
-  for (const NodeId node : placement.replicas) {
+  const auto describe_node_replica = [&](NodeId node) -> json::object {
     const std::string& name = map.nodes.at(node.value).name;
     const std::optional<NodeStatus>& status = report.nodes.at(node.value);
     const ReplicaStatus* replica = find_replica(report, node, shard);
-    if (!status || replica == nullptr) {
-      replicas.push_back(json::object{{"node", name}, {"state", status ? "starting" : "unreachable"}});
-      continue;
-    }
+    if (!status || replica == nullptr) return {{"node", name}, {"state", status ? "starting" : "unreachable"}};
     const Position head = std::max(replica->log_position, leading != nullptr ? leading->log_position : Position());
     json::object description = describe_replica(name, *replica, head);
     if (placement.is_temporary_replica(node)) description["temporary"] = true;
@@ -134,25 +130,30 @@ json::object describe_shard(const ClusterMap& map, const ClusterReport& report, 
       description["query_error"] = status->probe->read_errors.at(shard).message;
     }
     if (status->probe && status->probe->lagging_shards.contains(shard)) description["catching_up"] = true;
-    replicas.push_back(std::move(description));
-  }
-  return {{"shard", shard.value},
-          {"health", get_health_name(health.health)},
-          {"accepts_inserts", !health.insert_error},
-          {"insert_error", health.insert_error ? get_error_name(*health.insert_error) : ""},
-          {"missing_voters", list_node_names(map, health.missing_voters)},
-          {"serves_queries", health.serves_queries},
-          {"log_position", leading != nullptr ? json::value(leading->log_position.value) : json::value()},
-          {"part_count", leading != nullptr ? json::value(leading->target_part_count) : json::value()},
-          {"rows", leading != nullptr ? json::value(leading->target_row_count) : json::value()},
-          {"bytes", leading != nullptr ? json::value(leading->target_byte_count) : json::value()},
-          {"remote_bytes", leading != nullptr ? json::value(leading->tier.remote_byte_count) : json::value()},
-          {"upload_backlog_bytes", leading != nullptr ? json::value(leading->tier.backlog_byte_count) : json::value()},
-          {"placement", list_node_names(map, placement.replicas)},
-          {"retiring", list_node_names(map, placement.retiring_replicas)},
-          {"absent", placement.absent_replica ? json::value(map.nodes.at(placement.absent_replica->node.value).name)
-                                              : json::value()},
-          {"replicas", std::move(replicas)}};
+    return description;
+  };
+  json::array replicas;
+  for (const NodeId node : placement.replicas) replicas.push_back(describe_node_replica(node));
+  return {
+      {"shard", shard.value},
+      {"health", get_health_name(health.health)},
+      {"accepts_inserts", !health.insert_error},
+      {"insert_error", health.insert_error ? get_error_name(*health.insert_error) : ""},
+      {"missing_voters", list_node_names(map, health.missing_voters)},
+      {"serves_queries", health.serves_queries},
+      {"log_position", leading != nullptr ? json::value(leading->log_position.value) : json::value()},
+      {"part_count", leading != nullptr ? json::value(leading->target_part_count) : json::value()},
+      {"rows", leading != nullptr ? json::value(leading->target_row_count) : json::value()},
+      {"bytes", leading != nullptr ? json::value(leading->target_byte_count) : json::value()},
+      {"remote_bytes", leading != nullptr ? json::value(leading->tier.remote_byte_count) : json::value()},
+      {"upload_backlog_bytes", leading != nullptr ? json::value(leading->tier.backlog_byte_count) : json::value()},
+      {"placement", list_node_names(map, placement.replicas)},
+      {"retiring", list_node_names(map, placement.retiring_replicas)},
+      {"absent",
+       placement.absent_replica ? json::value(map.nodes.at(placement.absent_replica->node.value).name) : json::value()},
+      {"absent_replica",
+       placement.absent_replica ? json::value(describe_node_replica(placement.absent_replica->node)) : json::value()},
+      {"replicas", std::move(replicas)}};
 }
 
 // Each of the next three adds its fields to `body`, and returns the health of its part of the cluster.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/json/value.hpp>
 #include <map>
+#include <set>
 #include <span>
 
 #include "server/status_fields.h"
@@ -124,6 +125,20 @@ void find_shard_outages(const json::value& shard, Findings& findings) {
                        get_shard_name(shard));
 }
 
+// The replicas share their objects, so they usually report the same problem.
+void find_tier_problems(const json::value& shard, Findings& findings) {
+  std::map<std::string, std::set<std::string>> nodes_by_problem;
+  for (const json::value& replica : get_array(shard, "replicas")) {
+    if (const std::string text = get_text(replica, "tier_problem"); !text.empty())
+      nodes_by_problem[text].insert(get_text(replica, "node"));
+  }
+  for (const auto& [text, nodes] : nodes_by_problem) {
+    findings.add_finding(
+        fmt::format("{} report{} \"{}\" for shards", fmt::join(nodes, ", "), nodes.size() == 1 ? "s" : "", text),
+        get_shard_name(shard));
+  }
+}
+
 void find_replica_problems(const json::value& status, const json::value& shard, Findings& findings) {
   const std::string name = get_shard_name(shard);
   if (const std::string absent = get_text(shard, "absent"); !absent.empty()) {
@@ -131,14 +146,13 @@ void find_replica_problems(const json::value& status, const json::value& shard, 
   } else if (!get_array(shard, "retiring").empty()) {
     findings.add_finding("A replica is moving for shards", name);
   }
+  find_tier_problems(shard, findings);
   for (const json::value& replica : get_array(shard, "replicas")) {
     const std::string node = get_text(replica, "node");
     const std::string problem = get_text(replica, "problem");
     if (get_text(replica, "state") == "lost" && !get_flag(replica, "temporary"))
       findings.add_finding(node + " is rebuilding shards", name);
     if (get_flag(replica, "catching_up")) findings.add_finding(node + " is catching up on shards", name);
-    if (const std::string text = get_text(replica, "tier_problem"); !text.empty())
-      findings.add_finding(fmt::format("{} reports \"{}\" for shards", node, text), name);
     // Every replica reports a lost quorum, which has a finding of its own.
     if (!get_flag(status, "store_quorum") && problem.ends_with("store has no quorum")) continue;
     if (!problem.empty()) findings.add_finding(fmt::format("{} reports \"{}\" for shards", node, problem), name);

@@ -92,3 +92,33 @@ def test_a_bound_token_searches_its_tenants_without_the_status(open_search, brow
     browser.wait_for_substring("#notice", "This token cannot see the cluster")
     browser.click_element("#notice a")
     browser.wait_for_texts(MESSAGES, ["line of team-b"])
+
+
+def test_patterns_and_changes_show_only_the_tenants_of_a_bound_token(open_search, browser):
+    open_search(view="patterns")
+    browser.replace_text("#token", BOUND_TOKEN, Keys.ENTER)
+    browser.wait_for_texts(".pattern", ["line of team-a"])
+    browser.click_button("Changes")
+    browser.wait_for_substring(".patterns", "The earlier period has no lines")
+    browser.replace_text("#tenant", "default", Keys.ENTER)
+    browser.wait_for_substring("#notice", 'not bound to tenant "default"')
+    assert browser.get_texts(".patterns") == []
+    browser.replace_text("#tenant", "team-b")
+    browser.click_button("Patterns")
+    browser.wait_for_texts(".pattern", ["line of team-b"])
+    browser.click_element("#sign-out")
+    browser.wait_for_texts(".patterns", [])
+
+
+def test_a_narrow_screen_shows_the_patterns_and_the_whole_header(cluster, open_search, browser):
+    browser.set_viewport(390, 800)
+    try:
+        open_search(view="patterns")
+        browser.replace_text("#token", cluster.read_token("query"), Keys.ENTER)
+        browser.wait_for_texts(".pattern", ["line of default"])
+        browser.run_script("document.getElementById('time-zone').textContent = 'Local (America/Los_Angeles)'")
+        for selector in (".pattern", "#sign-out"):
+            bounds = browser.find_element(selector).rect
+            assert bounds["x"] + bounds["width"] <= 390, selector
+    finally:
+        browser.set_viewport(1440, 860)

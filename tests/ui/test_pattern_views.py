@@ -1,7 +1,9 @@
 """The patterns and changes of the search page."""
 
+import re
+
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, wait_until
 from search_helpers import MESSAGES, insert_lines
 
 BASE_PORT = 11500
@@ -76,3 +78,60 @@ def test_the_earlier_period_never_overlaps_the_range(open_search, browser):
     open_search(view="changes", compare="1h", since="24h")
     browser.wait_for_substring("#results-footer", "No matching lines in either period")
     assert browser.get_texts("#compare option") == [f"Against {offset} earlier" for offset in ("24h", "7d", "30d")]
+
+
+def test_a_range_that_is_seconds_longer_than_the_offset_keeps_that_offset(open_search, browser):
+    end = RANGE["end"]
+    open_search(view="changes", start=end - 3602, end=end)
+    browser.wait_for_texts(".change", ["new", "stopped"])
+    assert browser.get_texts("#compare option:checked") == ["Against 1h earlier"]
+    open_search(view="changes", compare="15m", start=end - 3600, end=end)
+    browser.wait_for_substring(".patterns", "The range is longer than 15m, so it is compared with 1h earlier")
+
+
+def test_a_grown_row_and_a_value_open_the_lines_that_they_count(cluster, open_search, browser):
+    insert_lines(cluster, make_lines(START_SECONDS - 3600, 90, "retry {}", zone="a")
+                 + make_lines(START_SECONDS, 90, "retry {}", zone="b")
+                 + make_lines(START_SECONDS + 300, 300, "retry {}", 60, zone="b"), "--tenant", "grown")
+    open_search(view="changes", tenant="grown", **RANGE)
+    browser.wait_for_substring(".change-summary", "306 lines instead of about 6 since")
+    assert "Field names come from the newest 300 lines" in browser.get_texts("#results-footer")[0]
+    browser.click_element(".pattern")
+    browser.wait_for_texts("#total", ["306 lines"])
+    browser.driver.back()
+    entry_text = browser.find_element("#field-differences li").text
+    browser.click_element("#field-differences button")
+    browser.wait_for_texts("#total", [re.search(r"\((\d+ lines)\)", entry_text)[1]])
+
+
+def test_a_filter_that_leaves_no_other_lines_has_a_hint(open_search, browser):
+    open_search(view="changes", query='{service="api", level="error"}', **RANGE)
+    browser.click_button("Compare all lines of api")
+    browser.wait_for_substring("tbody .differences", "version=2.0")
+
+
+def test_a_control_applies_a_query_that_has_not_been_submitted(open_search, browser):
+    open_search(**RANGE)
+    browser.find_element(MESSAGES)
+    browser.replace_text("#query", "exhausted")
+    browser.click_button("Patterns")
+    browser.wait_for_texts(".pattern", ["pool exhausted after <_> ms"])
+
+
+def test_escapes_are_decoded_and_a_share_is_not_rounded_to_100_percent(cluster, open_search, browser):
+    insert_lines(cluster, make_lines(START_SECONDS, 996, r"\u7528\u6237 {}") + make_lines(START_SECONDS, 4, "rare"),
+                 "--tenant", "escapes")
+    open_search(view="patterns", tenant="escapes", **RANGE)
+    browser.wait_for_texts(".pattern", ["用户 <_>", "rare"])
+    assert browser.get_texts(".patterns td:nth-child(2)") == [">99%", "0.4%"]
+
+
+def test_back_restores_the_scroll_position(cluster, open_search, browser):
+    insert_lines(cluster, [{"timestamp": START_SECONDS, "message": "a" + ";" * index} for index in range(100)],
+                 "--tenant", "long")
+    open_search(view="patterns", tenant="long", **RANGE)
+    browser.click_element("tbody tr:nth-child(90) .pattern")
+    browser.find_element(MESSAGES)
+    browser.driver.back()
+    wait_until(lambda: browser.run_script("return document.getElementById('scroller').scrollTop") > 1000,
+               "the list is scrolled")

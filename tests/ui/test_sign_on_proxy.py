@@ -19,7 +19,7 @@ class SignOnHandler(BaseHTTPRequestHandler):
         if self.path.startswith("/sign-on"):
             return self.send_reply(302, {"Set-Cookie": f"{COOKIE}; Path=/; HttpOnly", "Location": "/ui/"})
         if self.server.refusal_status or COOKIE not in self.headers.get("Cookie", ""):
-            return self.send_reply(self.server.refusal_status or 401, {"Location": "/sign-on"})
+            return self.send_reply(self.server.refusal_status or 401, {"Location": "/sign-on"}, b"<html>Error</html>")
         headers = {**self.headers, **self.server.added_headers}
         with closing(self.server.cluster.open_connection()) as connection:
             connection.request(self.command, self.path, body or None, headers)
@@ -72,3 +72,14 @@ def test_proxy_supplies_token_until_session_ends(cluster, proxy, browser, refusa
     browser.replace_text("#tenant", "team-a", Keys.ENTER)
     browser.wait_for_substring("#notice", "Reload the page to sign in")
     assert browser.get_texts("#token") == []
+    browser.wait_for_texts("#health", ["The session has ended. Reload the page"])
+    assert browser.get_texts(".other-nodes") == []
+
+
+def test_error_page_of_proxy_is_not_shown_as_text(cluster, proxy, browser):
+    proxy.added_headers = {"Authorization": f"Bearer {cluster.read_token('query')}"}
+    browser.open_page(proxy.url, "/sign-on")
+    browser.wait_for_texts(MESSAGES, ["behind the proxy"])
+    proxy.refusal_status = 502
+    browser.click_button("Search")
+    browser.wait_for_texts("#notice span", ["A proxy answered with status 502"])

@@ -52,6 +52,8 @@ function renderPage() {
       { id: "clear-node", title: "Show all shards" }));
   showShardMap(getElement("shard-map"), status.shards, view);
   updateChildren(getElement("shard-details"),
+    view.shard !== null && !shard && makeElement("p", { id: "unknown-shard", class: "muted" },
+      `The cluster has no shard ${view.shard}. Its shards are 0 to ${status.shards.length - 1}.`),
     shard && localReplica?.shard === view.shard && makeShardDetails(shard, localReplica.parts, status.nodes, view));
   showShardTable(getElement("shards"), status.shards, view);
   showNodeTable(getElement("nodes"), status, view);
@@ -105,7 +107,7 @@ function showFailure(error) {
       makeElement("a", { href: addTenant("./") }, "Back to the search"));
   }
   showNotice("error", status ? "This status is out of date" : "The status is unavailable",
-    makeElement("span", {}, `${getErrorMessage(error)}. Retrying.`), makeOtherNodeLinks());
+    makeElement("span", {}, `${getErrorMessage(error)}. Retrying.`), makeOtherNodeLinks(error));
 }
 
 setChildren(getElement("legend"),

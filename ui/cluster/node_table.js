@@ -3,7 +3,7 @@ import { makeButton, makeElement } from "../common/dom.js";
 import { formatBytes } from "../common/format.js";
 import { formatDuration } from "../common/time.js";
 import { showTable } from "./paged_table.js";
-import { describeNode } from "./status.js";
+import { describeNode, listReplicas } from "./status.js";
 
 /** @import { ClusterNode, ClusterStatus, View } from "./status.js" */
 
@@ -15,7 +15,7 @@ const HEALTH_ORDER = ["unavailable", "degraded", "healthy"];
  * @param {View} view
  */
 export function showNodeTable(container, { nodes, shards }, view) {
-  const replicasByNode = Map.groupBy(shards.flatMap((shard) => shard.replicas), (replica) => replica.node);
+  const replicasByNode = Map.groupBy(shards.flatMap(listReplicas), (replica) => replica.node);
   const getRank = (/** @type {ClusterNode} */ node) => HEALTH_ORDER.indexOf(describeNode(node).health);
   showTable(container, nodes.toSorted((left, right) => getRank(left) - getRank(right)), {
     headings: ["Node", "State", "Machine", "URL", "Active replicas", "Stored", "Free", "Uptime", "Version"],

@@ -5,7 +5,7 @@ import { formatBytes, formatCount, formatQuantity } from "../common/format.js";
 import { makeNodeLink } from "../common/status_poller.js";
 import { showTable } from "./paged_table.js";
 import { makeReplicaCell } from "./shard_views.js";
-import { describeReplica, getBlockRange, getReplicaProblem } from "./status.js";
+import { describeReplica, findUnreadableLines, getBlockRange, getReplicaProblem, listReplicas } from "./status.js";
 
 /** @import { ClusterNode, Shard, View } from "./status.js" */
 /** @typedef {{first_block: number, last_block: number}} BlockRange */
@@ -69,7 +69,8 @@ function makePartTable(parts) {
  */
 export function makeShardDetails(shard, localParts, nodes, view) {
   const [parts, error] = localParts instanceof ApiError ? [undefined, localParts] : [localParts, undefined];
-  const replicaRanges = shard.replicas.map((replica) => [getBlockRange(replica) ?? []].flat());
+  const replicas = listReplicas(shard);
+  const replicaRanges = replicas.map((replica) => [getBlockRange(replica) ?? []].flat());
   const ranges = [...replicaRanges.flat(), ...(parts ?? [])];
   const firstBlock = Math.min(...ranges.map((range) => range.first_block));
   const blockCount = Math.max(...ranges.map((range) => range.last_block)) + 1 - firstBlock;
@@ -80,7 +81,7 @@ export function makeShardDetails(shard, localParts, nodes, view) {
       style: `left: ${(100 * (first - firstBlock)) / blockCount}%; width: ${(100 * (last + 1 - first)) / blockCount}%`,
     })));
 
-  const rows = shard.replicas.map((replica, index) => [
+  const rows = replicas.map((replica, index) => [
     makeReplicaCell(replica, shard), makeTrack(replicaRanges[index], describeReplica(replica).condition),
     ...[replica.position, replica.part_count, replica.pending_parts]
       .map((count) => count !== undefined && formatCount(count)),
@@ -91,11 +92,12 @@ export function makeShardDetails(shard, localParts, nodes, view) {
     makeElement("div", { class: "toolbar" }, makeElement("h2", {}, `Shard ${shard.shard}`),
       makeElement("span", { class: "badge", "data-health": shard.health }, shard.health),
       makeElement("span", { class: "muted" }, `${shard.accepts_inserts ? "takes" : "refuses"} inserts, `,
-        `${shard.serves_queries ? "serves" : "refuses"} queries`),
+        `${shard.serves_queries ? "serves" : "refuses"} queries`,
+        shard.serves_queries && shard.replicas.some(findUnreadableLines) && " of the lines on its disks"),
       makeElement("span", { class: "spacer" }),
       makeButton("Close", () => view.changeSelection({ shard: null }), { id: "close-shard" })),
     makeTable(["Replica", axis, "Position", "Parts", "To fetch"], rows, [2, 3, 4]),
-    makeElement("ul", { class: "replica-problems" }, ...shard.replicas.map((replica) =>
+    makeElement("ul", { class: "replica-problems" }, ...replicas.map((replica) =>
       getReplicaProblem(replica) !== "" && makeElement("li", {}, `${replica.node}: ${getReplicaProblem(replica)}`))),
     parts ? parts.length > 0 && makePartTable(parts) : makeReplicaLinks(shard, nodes, error));
 }

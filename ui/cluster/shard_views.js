@@ -2,7 +2,9 @@
 import { makeButton, makeElement, updateChildren } from "../common/dom.js";
 import { formatBytes, formatCount } from "../common/format.js";
 import { showTable } from "./paged_table.js";
-import { describeReplica, getBlockRange, getRebuildProgress, getReplicaProblem, getShardSeverity } from "./status.js";
+import {
+  describeReplica, getBlockRange, getRebuildProgress, getReplicaProblem, getShardSeverity, listReplicas,
+} from "./status.js";
 
 /** @import { Replica, Shard, View } from "./status.js" */
 
@@ -14,7 +16,7 @@ const MAX_UNMAPPED_SHARD_COUNT = 16;
  * @param {View} view
  */
 function isOnSelectedNode(shard, view) {
-  return view.node === null || shard.placement.includes(view.node);
+  return view.node === null || listReplicas(shard).some((replica) => replica.node === view.node);
 }
 
 /**
@@ -24,13 +26,13 @@ function isOnSelectedNode(shard, view) {
 function makeTile(shard, view) {
   const name = String(shard.shard);
   const title = [`Shard ${name}: ${shard.health}`,
-    ...shard.replicas.map((replica) => `${replica.node}: ${describeReplica(replica).text}`)].join("\n");
+    ...listReplicas(shard).map((replica) => `${replica.node}: ${describeReplica(replica).text}`)].join("\n");
   const tile = makeButton(null, () => view.changeSelection({ shard: name }), {
     id: `tile-${name}`, class: isOnSelectedNode(shard, view) ? "tile" : "tile dimmed", title, "aria-label": title,
     // The table reaches every shard by keyboard, without hundreds of tab stops before it.
     tabindex: -1, "data-health": shard.health, "aria-pressed": String(view.shard === name),
   });
-  tile.append(...shard.replicas.map((replica) =>
+  tile.append(...listReplicas(shard).map((replica) =>
     makeElement("i", { "data-condition": describeReplica(replica).condition })));
   return tile;
 }
@@ -54,8 +56,9 @@ export function makeReplicaCell(replica, shard) {
   const progress = condition === "rebuilding" ? getRebuildProgress(replica) : 0;
   const style = `--progress: ${100 * progress}%`;
   const title = getReplicaProblem(replica) || undefined;
+  const isRetiring = shard.retiring.includes(replica.node) && replica !== shard.absent_replica;
   return makeElement("span", { class: "replica", "data-condition": condition, style, title },
-    makeElement("b", {}, replica.node), shard.retiring.includes(replica.node) ? `${text}, retiring` : text);
+    makeElement("b", {}, replica.node), isRetiring ? `${text}, retiring` : text);
 }
 
 /** @param {Shard} shard */
@@ -81,7 +84,8 @@ export function showShardTable(container, shards, view) {
       makeButton(`Shard ${shard.shard}`, () => view.changeSelection({ shard: String(shard.shard) }),
         { id: `shard-${shard.shard}`, class: "link" }),
       makeElement("span", { class: "badge", "data-health": shard.health }, shard.health),
-      makeElement("div", { class: "replicas" }, ...shard.replicas.map((replica) => makeReplicaCell(replica, shard))),
+      makeElement("div", { class: "replicas" },
+        ...listReplicas(shard).map((replica) => makeReplicaCell(replica, shard))),
       formatIfKnown(shard.log_position), formatBlockRange(shard), formatIfKnown(shard.part_count),
       formatIfKnown(shard.rows), formatIfKnown(shard.bytes, formatBytes),
     ],

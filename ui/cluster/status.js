@@ -14,7 +14,9 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {number} [bytes]
  * @property {number} [pending_parts]
  * @property {number} [pending_bytes]
+ * @property {number} [postponed_bytes]
  * @property {boolean} [temporary]
+ * @property {string} [tier_problem]
  * @property {string} [problem]
  * @property {string} [query_error]
  */
@@ -33,6 +35,7 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {string[]} placement
  * @property {string[]} retiring
  * @property {Replica[]} replicas
+ * @property {Replica | null} absent_replica The one for which a temporary replica stands in.
  */
 /**
  * @typedef {object} ClusterNode The optional fields are absent if it is unreachable.
@@ -93,7 +96,27 @@ import { formatBytes, formatCount } from "../common/format.js";
 // Replicas answer at slightly different times, so a small lag is normal.
 const MAX_NORMAL_LAG = 3;
 
-export const REPLICA_CONDITIONS = /** @type {const} */ (["active", "behind", "rebuilding", "down"]);
+export const REPLICA_CONDITIONS = /** @type {const} */ (["active", "behind", "temporary", "rebuilding", "down"]);
+
+/** @param {Shard} shard */
+export function listReplicas({ replicas, absent_replica: absentReplica }) {
+  return absentReplica ? [...replicas, absentReplica] : replicas;
+}
+
+/**
+ * Which tiered lines `replica` cannot read. Its other problems with object storage affect no query.
+ * @param {Replica} replica
+ * @returns {"all" | "some" | undefined}
+ */
+export function findUnreadableLines({ tier_problem: problem = "" }) {
+  if (problem.startsWith("cannot read an object")) return "all";
+  return /^\d+ objects? \w+ missing or damaged/.test(problem) ? "some" : undefined;
+}
+
+/** @param {Replica} replica */
+function hasOnlyNewLines({ temporary, postponed_bytes: postponedBytes = 0 }) {
+  return Boolean(temporary) && postponedBytes > 0;
+}
 
 /**
  * The fraction of a replica's bytes that are on its disk.
@@ -105,7 +128,9 @@ export function getRebuildProgress({ bytes = 0, pending_bytes: pendingBytes = 0 
 
 /** @param {Replica} replica */
 export function getReplicaProblem(replica) {
-  return replica.problem || replica.query_error || "";
+  const queryProblem = hasOnlyNewLines(replica)
+    ? "it holds only new lines, and copies the older ones if another replica fails" : replica.query_error;
+  return [replica.problem || queryProblem, replica.tier_problem].filter(Boolean).join("; ");
 }
 
 /**
@@ -116,13 +141,16 @@ export function getReplicaProblem(replica) {
 export function describeReplica(replica) {
   const { state, lag = 0, problem } = replica;
   if (state === "unreachable") return { condition: "down", text: "down" };
-  if (replica.temporary && state !== "starting") return { condition: "behind", text: "temporary" };
+  if (hasOnlyNewLines(replica)) return { condition: "temporary", text: "temporary, only new lines" };
   if (state === "lost") {
     const percent = Math.floor(100 * getRebuildProgress(replica));
     return { condition: "rebuilding", text: `rebuilding ${percent}%, ${formatBytes(replica.pending_bytes ?? 0)} left` };
   }
   if (state === "starting") return { condition: "behind", text: problem ? "waiting" : "starting" };
   if (replica.query_error) return { condition: "behind", text: "serves no queries" };
+  if (findUnreadableLines(replica)) return { condition: "behind", text: "cannot read tiered lines" };
+  if (replica.tier_problem) return { condition: "behind", text: "tiering problem" };
+  if (replica.temporary) return { condition: "temporary", text: "temporary" };
   return { condition: lag > MAX_NORMAL_LAG || problem ? "behind" : "active", text: `lag ${formatCount(lag)}` };
 }
 
@@ -139,7 +167,8 @@ export function getBlockRange({ first_block = 0, last_block = 0 }) {
  * @param {Shard} shard
  */
 export function getShardSeverity(shard) {
-  const abnormalCount = shard.replicas.filter((replica) => describeReplica(replica).condition !== "active").length;
+  const abnormalCount = listReplicas(shard)
+    .filter((replica) => describeReplica(replica).condition !== "active").length;
   return abnormalCount + shard.retiring.length / 10 + (shard.health === "unavailable" ? 100 : 0);
 }
 

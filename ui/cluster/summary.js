@@ -1,7 +1,7 @@
 // The verdict, the totals, and what needs attention.
 import { makeElement } from "../common/dom.js";
 import { formatBytes, formatCompact, formatCount, formatQuantity } from "../common/format.js";
-import { describeReplica } from "./status.js";
+import { describeReplica, findUnreadableLines, listReplicas } from "./status.js";
 
 /** @import { ClusterStatus, Health } from "./status.js" */
 
@@ -15,6 +15,22 @@ const RETENTION_UNITS = /** @type {const} */ ([["day", 86_400], ["hour", 3600], 
 function hasVotingMajority({ coordinators }) {
   const voters = coordinators.filter(({ state }) => state !== "learner");
   return 2 * voters.filter(({ state }) => state === "voting").length > voters.length;
+}
+
+/**
+ * Returns a sentence for each way in which queries of tiered lines fail.
+ * @param {ClusterStatus} status
+ */
+function describeTierFailures({ shards }) {
+  const outcomes = shards.flatMap(({ replicas }) => {
+    const failures = replicas.filter((replica) => replica.state === "active").map(findUnreadableLines);
+    if (!failures.some(Boolean)) return [];
+    // A replica reports a failure only after it has tried a read, so the others may or may not succeed.
+    if (!failures.every(Boolean)) return "tiered lines may fail";
+    return failures.includes("some") ? "some tiered lines fail" : "tiered lines fail";
+  });
+  return [...Map.groupBy(outcomes, (outcome) => outcome)].map(([outcome, { length }]) =>
+    ` Queries of ${outcome} on ${length === shards.length ? "every shard" : `${length} of ${shards.length} shards`}.`);
 }
 
 /**
@@ -35,7 +51,9 @@ function describeAvailability(status) {
   const inserts = !hasVotingMajority(status) && shards.some((shard) => shard.accepts_inserts)
     ? "Inserts may fail, because this node finds no majority of voting coordinators."
     : describeAbility("Inserts", "accepts_inserts");
-  return `${inserts} ${describeAbility("Queries", "serves_queries")}` +
+  const tierFailures = describeTierFailures(status).join("");
+  const queries = describeAbility(tierFailures ? "Queries of lines on the disks" : "Queries", "serves_queries");
+  return `${inserts} ${queries}${tierFailures}` +
     (hasPartialResults ? ' "Search what is available" still reads the active replicas.' : "");
 }
 
@@ -87,19 +105,25 @@ function makeRatio(name, items, isGood) {
 
 /**
  * @param {ClusterStatus} status
- * @param {"rows" | "bytes" | "remote_bytes" | "upload_backlog_bytes"} field
+ * @param {("rows" | "bytes" | "remote_bytes" | "upload_backlog_bytes")[]} fields
  * @param {(value: number) => string} formatValue
  */
-function formatTotal({ shards, totals_complete: isComplete }, field, formatValue) {
-  if (shards.every((shard) => shard[field] === null)) return "unknown";
-  return `${isComplete ? "" : "at least "}${formatValue(shards.reduce((sum, shard) => sum + (shard[field] ?? 0), 0))}`;
+function formatTotal({ shards, totals_complete: isComplete }, fields, formatValue) {
+  const values = shards.flatMap((shard) => fields.flatMap((field) => shard[field] ?? []));
+  if (values.length === 0) return "unknown";
+  return `${isComplete ? "" : "at least "}${formatValue(values.reduce((sum, value) => sum + value, 0))}`;
 }
 
 /** @param {ClusterStatus} status */
 export function makeSummary(status) {
   const { health, nodes, shards } = status;
   const storeFault = findStoreFault(status);
-  const replicas = shards.flatMap((shard) => shard.replicas);
+  const replicas = shards.flatMap(listReplicas);
+  const permanentReplicas = replicas.filter((replica) => !replica.temporary);
+  const temporaryCount = replicas.length - permanentReplicas.length;
+  // A replica that lacks its older parts has no position, so its lag is the length of the log.
+  const lags = replicas.map((replica) => (replica.state === "lost" ? 0 : replica.lag ?? 0));
+  const hasObjects = status.tiering !== undefined || shards.some((shard) => shard.remote_bytes);
   const rebuilding = replicas.filter((replica) => describeReplica(replica).condition === "rebuilding");
   const findings = abbreviateList(status.problems, MAX_FINDING_COUNT);
   const pendingBytes = rebuilding.reduce((sum, replica) => sum + (replica.pending_bytes ?? 0), 0);
@@ -114,17 +138,17 @@ export function makeSummary(status) {
     makeElement("div", { class: "statistics" },
       makeRatio("Nodes up", nodes, (node) => node.reachable),
       makeRatio("Shards healthy", shards, (shard) => shard.health === "healthy"),
-      makeRatio("Replicas active", replicas, (replica) => replica.state === "active"),
+      makeRatio("Replicas active", permanentReplicas, (replica) => replica.state === "active"),
+      temporaryCount > 0 && makeStatistic("Temporary replicas", formatCount(temporaryCount), "degraded"),
       makeRatio("Coordinators voting", status.coordinators, (coordinator) => coordinator.state === "voting"),
       makeStatistic("Store", storeFault ?? "writable", storeFault ? "unavailable" : undefined),
-      makeStatistic("Largest lag", formatCount(replicas.reduce((lag, replica) => Math.max(lag, replica.lag ?? 0), 0))),
+      makeStatistic("Largest lag", formatCount(lags.reduce((largest, lag) => Math.max(largest, lag), 0))),
       rebuilding.length > 0 && makeStatistic("Left to rebuild", formatBytes(pendingBytes), "degraded"),
-      makeStatistic("Lines", formatTotal(status, "rows", formatCompact)),
-      makeStatistic("Size of one copy", formatTotal(status, "bytes", formatBytes)),
+      makeStatistic("Lines", formatTotal(status, ["rows"], formatCompact)),
+      makeStatistic("Size of one copy", formatTotal(status, ["bytes", "remote_bytes"], formatBytes)),
+      hasObjects && makeStatistic("In object storage", formatTotal(status, ["remote_bytes"], formatBytes)),
       status.tiering !== undefined &&
-        makeStatistic("In object storage", formatTotal(status, "remote_bytes", formatBytes)),
-      status.tiering !== undefined &&
-        makeStatistic("Left to upload", formatTotal(status, "upload_backlog_bytes", formatBytes)),
+        makeStatistic("Left to upload", formatTotal(status, ["upload_backlog_bytes"], formatBytes)),
       makeStatistic("Retention", formatRetention(status.retention_seconds)),
       makeStatistic("Format version", String(status.format_version),
         status.format_version_held_by.length > 0 ? "degraded" : undefined)),

@@ -33,6 +33,16 @@ export class ApiError extends Error {
   }
 }
 
+/** @param {unknown} error */
+export function isFromProxy(error) {
+  return error instanceof ApiError && error.code === `HTTP ${error.status}`;
+}
+
+/** @param {unknown} error */
+export function hasSessionEnded(error) {
+  return error instanceof ApiError && error.code === "HTTP 401";
+}
+
 /**
  * @param {number} status
  * @param {string} body
@@ -44,7 +54,9 @@ function parseError(status, body) {
   } catch {
     // A proxy's response.
   }
-  const message = status === 401 ? "The proxy's session has ended. Reload the page to sign in." : body.slice(0, 200);
+  const details = /^\s*(<|$)/.test(body) ? "" : `: ${body.trim().slice(0, 200)}`;
+  const message = status === 401 ? "The proxy's session has ended. Reload the page to sign in"
+    : `A proxy answered with status ${status}${details}`;
   return new ApiError(status, `HTTP ${status}`, message);
 }
 

@@ -1,5 +1,5 @@
 // Polls the cluster's status, and remembers its nodes for the time when this one stops answering.
-import { ApiError, callApi, waitForNextPoll } from "./api.js";
+import { ApiError, callApi, isFromProxy, waitForNextPoll } from "./api.js";
 import { makeElement } from "./dom.js";
 import { removeToken, waitForSignIn } from "./token.js";
 
@@ -60,8 +60,12 @@ export function makeNodeLink({ name, url }) {
   return /^https?:\/\//.test(url) ? makeElement("a", { href, onclick }, name) : undefined;
 }
 
-/** Undefined if no other node is known. */
-export function makeOtherNodeLinks() {
+/**
+ * Undefined if no other node is known, or if the links would bypass the proxy that `error` has come from.
+ * @param {unknown} error
+ */
+export function makeOtherNodeLinks(error) {
+  if (isFromProxy(error)) return undefined;
   // A node that reaches no other may be the one that is cut off.
   const nodes = otherNodes.some((node) => node.reachable) ? otherNodes.filter((node) => node.reachable) : otherNodes;
   const links = nodes.slice(0, MAX_SUGGESTED_NODE_COUNT).map(makeNodeLink);

@@ -1,5 +1,5 @@
 // Explains how an input was read, an empty result or a failure, and offers the next step.
-import { ApiError, getErrorMessage } from "../common/api.js";
+import { ApiError, getErrorMessage, hasSessionEnded } from "../common/api.js";
 import { getElement, makeButton, makeElement, setChildren } from "../common/dom.js";
 import { showNotice } from "../common/notice.js";
 import { makeOtherNodeLinks } from "../common/status_poller.js";
@@ -13,6 +13,8 @@ import {
 
 export const ERROR_POSITION = /line (\d+), column (\d+)/;
 const WIDER_RANGES = ["1h", "24h", "7d", "30d"];
+const RECENT_RANGES = ["5m", "15m", "1h"];
+const OBJECT_ERROR_CODES = ["object_unavailable", "object_lost"];
 
 /** @param {Search} search */
 export function showInputHint({ state: { query: input }, navigate }) {
@@ -46,16 +48,36 @@ export function isEveryShardMissing({ positions, missing_shards: missingShards =
 }
 
 /**
+ * A shard fails as a whole if one object of the range cannot be read, but recent lines are on the disks.
+ * @param {Search} search
+ */
+function makeRecentRangeButton({ state, navigate }) {
+  const since = RECENT_RANGES.findLast((text) =>
+    typeof state.range !== "string" || parseDuration(text) < parseDuration(state.range));
+  return since && makeButton(`Search the last ${since}`, () => navigate({ range: since }));
+}
+
+/** Replaces the title that says that no shard has answered, if it is shown. */
+export function showUnreadLinesTitle() {
+  document.getElementById("unsearched-title")?.replaceChildren("The lines could not be read");
+}
+
+/**
  * @param {Search} search
  * @param {string} title Applies only if no shard is missing.
  * @param {Coverage} coverage
  */
-export function showEmptyState({ state, range, form, navigate }, title, coverage) {
+export function showEmptyState(search, title, coverage) {
+  const { state, range, form, navigate } = search;
   if (coverage.missing_shards?.length) {
-    return setChildren(getElement("results-footer"), makeElement("div", { class: "empty-state" },
-      makeElement("h2", {},
-        isEveryShardMissing(coverage) ? "Nothing could be searched" : "No matches in the available shards"),
-      makeElement("p", {}, "The missing shards may hold matching lines.")));
+    setChildren(getElement("results-footer"), makeElement("div", { class: "empty-state" },
+      isEveryShardMissing(coverage) ? makeElement("h2", { id: "unsearched-title" }, "Nothing could be searched")
+        : makeElement("h2", {}, "No matches in the available shards"),
+      makeElement("p", {}, "The missing shards may hold matching lines. A shard is also missing if it cannot read " +
+        "the tiered lines of this range, and a shorter range then finds its newer lines."),
+      makeRecentRangeButton(search)));
+    if (search.hasShardAnswer) showUnreadLinesTitle();
+    return;
   }
   const widerRange = WIDER_RANGES.find((since) => parseDuration(since) > range.endMs - range.startMs);
   const hasFilters = form.query !== "{}";
@@ -112,11 +134,16 @@ export function showFailure(search, error, title = "The search failed") {
       makeElement("span", {}, text.replace("X-Scope-OrgID", "tenant")),
       makeButton("Use the default tenant", () => navigate({ tenant: "" })));
   }
+  if (hasSessionEnded(error)) return showNotice("error", title, message, makeButton("Reload", () => location.reload()));
   if (status !== 400) {
-    return showNotice("error", title, message, makeButton("Retry", () => navigate({})),
+    const lacksObject = OBJECT_ERROR_CODES.includes(code ?? "");
+    return showNotice("error", title, message,
+      lacksObject && makeElement("span", {}, "Tiered lines cannot be read. A shorter range finds the newer lines."),
+      lacksObject && makeRecentRangeButton(search), makeButton("Retry", () => navigate({})),
       status === 503 && !state.allowsPartial &&
         makeButton("Search what is available", () => navigate({ allowsPartial: true }), { id: "allow-partial" }),
-      status !== 0 && makeElement("a", { href: addTenant("cluster.html") }, "Cluster status"), makeOtherNodeLinks());
+      status !== 0 && makeElement("a", { href: addTenant("cluster.html") }, "Cluster status"),
+      makeOtherNodeLinks(error));
   }
   if (code === "limit_exceeded") return showNotice("error", "The query exceeds a limit", message);
   showQueryError(search, text);

@@ -17,7 +17,7 @@ const LIVE_RANGE = "5m";
 /** @type {Search} */
 let search;
 
-function loadSearch() {
+async function loadSearch() {
   const { state, problems } = readState();
   search?.abortRequests();
   search = new Search(state, navigateTo);
@@ -31,8 +31,17 @@ function loadSearch() {
   for (const view of VIEWS) getElement(`view-${view}`).setAttribute("aria-pressed", String(view === state.view));
   setChildren(getElement("order"), state.isForward ? "Oldest first" : "Newest first");
   setChildren(getElement("time-zone"), getTimeZoneName());
-  search.showResults();
+  const results = search.showResults();
   if (problems.length > 0) showNotice("warning", problems.join(". "));
+  await results;
+}
+
+// The list of lines is left out, because it starts again with its first page.
+async function restoreSearch() {
+  const entry = history.state;
+  await loadSearch();
+  const scroller = getElement("scroller");
+  if (history.state === entry && search.state.view !== "lines") scroller.scrollTop ||= entry?.scrollTop ?? 0;
 }
 
 /**
@@ -45,8 +54,12 @@ function formatChangedUrl(change) {
 
 /** @type {import("./search.js").Navigate} */
 function navigateTo(change) {
-  const url = formatChangedUrl(change);
-  if (url !== formatUrl(search.state)) history.pushState(null, "", url);
+  // A query that has been typed but not submitted applies to new results.
+  const url = formatChangedUrl(change.columns ? change : { query: readTextInputs().query, ...change });
+  if (url !== formatUrl(search.state)) {
+    history.replaceState({ scrollTop: getElement("scroller").scrollTop }, "");
+    history.pushState(null, "", url);
+  }
   // Columns need no new results, so the list keeps its pages, its scroll position and its expanded lines.
   if (change.columns) search.showColumns(change.columns);
   else loadSearch();
@@ -114,7 +127,7 @@ function bindControls() {
   const offsetSelect = getTypedElement("compare", HTMLSelectElement);
   offsetSelect.addEventListener("change", () => navigateTo({ comparedOffset: offsetSelect.value }));
   getElement("tenant").addEventListener("input", discardPreviousTenant);
-  addEventListener("popstate", loadSearch);
+  addEventListener("popstate", restoreSearch);
   watchFirstClockCorrection(loadSearch);
   watchSession(() => search.discardResults(), loadSearch);
 }

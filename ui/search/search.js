@@ -5,7 +5,7 @@ import { getElement, makeButton, makeElement, setChildren } from "../common/dom.
 import { clearNotice, showNotice } from "../common/notice.js";
 import { formatRfc3339 } from "../common/time.js";
 import { openContextDialog } from "./context_dialog.js";
-import { showEmptyState, showFailure, showInputHint } from "./explanations.js";
+import { showEmptyState, showFailure, showInputHint, showUnreadLinesTitle } from "./explanations.js";
 import { clearFields, showFields } from "./field_panel.js";
 import { showHistogram, showListTotals } from "./histogram.js";
 import { showColumnHeadings } from "./line_columns.js";
@@ -52,6 +52,8 @@ export class Search {
   #liveLines = [];
   /** Whether the totals count the list of a live search, because that holds all of its lines. */
   hasListTotals = false;
+  /** Whether a shard has answered any request. It can count tiered lines that it cannot read. */
+  hasShardAnswer = false;
 
   /**
    * @param {SearchState} state
@@ -157,8 +159,10 @@ export class Search {
   }
 
   /** @param {Coverage} coverage */
-  reportCoverage({ missing_shards: shards }) {
+  reportCoverage({ positions, missing_shards: shards }) {
     if (!shards) return;
+    this.hasShardAnswer ||= Object.keys(positions).length > 0;
+    if (this.hasShardAnswer) showUnreadLinesTitle();
     for (const shard of shards) this.#missingShards.add(shard);
     const missing = describeMissingShards([...this.#missingShards]);
     showNotice("warning", "These results may be incomplete",
@@ -169,6 +173,7 @@ export class Search {
   /** For a live search whose list is replaced, so that the notice drops the shards that have returned. */
   clearMissingShards() {
     this.#missingShards.clear();
+    this.hasShardAnswer = false;
   }
 
   #clearResults() {
@@ -222,8 +227,7 @@ export class Search {
 
   async #showLogResults() {
     const { range, isLive, view } = this.state;
-    // A comparison keeps the exact length of the range, which must not exceed its offset.
-    if (typeof range === "string" && !isLive && view !== "changes") await this.#pinRange();
+    if (typeof range === "string" && !isLive) await this.#pinRange();
     // The lines are requested first, because a browser opens only six connections to a node.
     const firstPage = isLive ? followLines(this) : SHOW_VIEW[view](this);
     const panels = Promise.all([this.#showVolume(), this.#refreshPanel((shown) => showFields(this, shown))]);

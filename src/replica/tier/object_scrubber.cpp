@@ -42,9 +42,9 @@ std::string ObjectScrubber::describe_loss() const {
     const LoggedPart* const part = find_remote_part(id);
     if (part == nullptr) continue;
     const RemoteObject& object = *part->remote_object;
-    return fmt::format(
-        "{} objects are missing or damaged, such as {}/{}, whose file in a backup is parts/{}-*-{:016x}-*",
-        lost_ids_.size(), object.address.location, object.address.name, log_.get_shard(), object.source_checksum);
+    return fmt::format("{} {} missing or damaged, such as {}/{}, whose file in a backup is parts/{}-*-{:016x}-*",
+                       lost_ids_.size(), lost_ids_.size() == 1 ? "object is" : "objects are", object.address.location,
+                       object.address.name, log_.get_shard(), object.source_checksum);
   }
   return "";
 }
