@@ -97,7 +97,7 @@ struct LogScan {
   logql::Dialect dialect = logql::Dialect::kNative;
   // `after` is from an earlier round of this request, not from the client's cursor.
   bool is_continuation = false;
-  uint8_t reserved_rules = 0;  // See ShardQueryRequest::needs_older_rules.
+  uint8_t reserved_rules = 0;  // Always 0.
   TieHistory tie_history;      // Of `after`.
   // A line that exceeds a limit gets __error__ instead of failing the scan, because a tail could never pass it.
   bool keeps_oversized_lines = false;
@@ -167,7 +167,7 @@ struct CountScan {
   bool reserved_accepts_bucket_logs = true;  // Release 0.3.0 requires it.
   // Exempts the errors of parsers from fails_on_error.
   bool counts_parser_errors = false;
-  uint8_t reserved_rules = 0;  // See ShardQueryRequest::needs_older_rules.
+  uint8_t reserved_rules = 0;  // Always 0.
 };
 
 struct BucketCount {
@@ -244,12 +244,6 @@ struct ShardQueryRequest {
   // Unless it is 0, the replica keeps its snapshot, and uses it for later requests with this id.
   uint64_t lease_id = 0;
   logql::LabelRules label_rules = logql::LabelRules::kPrevious;
-
-  // A gateway of release 0.3.0 asks for the results of an older release while its map has format version 1.
-  bool needs_older_rules() const {
-    return (log_scan && log_scan->reserved_rules != 0) ||
-           std::ranges::any_of(count_scans, [](const CountScan& scan) { return scan.reserved_rules != 0; });
-  }
 };
 
 // What determines the lines that a tenant sees in a shard's blocks up to a position.

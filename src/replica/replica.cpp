@@ -181,7 +181,6 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   }
   status.tier = get_tier_status();
   status.lacks_store_quorum = !context_->directory.has_quorum();
-  status.has_lost_part = !state.lost_parts.empty();
   status.has_pending_deletion = state.deletion_log.has_pending_request();
   status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);
   status.voters = get_voters(state);

@@ -108,7 +108,7 @@ Task<bool> ReplicaRegistry::is_disk_full() {
                                             [&file_system = context_->file_system, path = context_->data_directory] {
                                               return file_system.get_free_bytes(path);
                                             });
-  co_return free_bytes && *free_bytes <= 2 * context_->options.reserved_disk_bytes;
+  co_return free_bytes&&* free_bytes <= 2 * context_->options.reserved_disk_bytes;
 }
 
 // The map alone never justifies a deletion: each of the three replicas must report that it is complete without this
@@ -126,7 +126,7 @@ Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId sha
   size_t fork_count = 0;
   size_t unfenced_count = 0;
   for (const NodeId node : replicas) {
-    const ReplicaStatusRequest request{.shard = shard, .reads_lost_parts = true};
+    const ReplicaStatusRequest request{.shard = shard};
     const auto status = co_await call_node(context_->network, node, request);
     if (!status || status->state != ReplicaState::kActive || !have_same_nodes(status->replicas, replicas)) continue;
     unfenced_count += !status->needs_restore && status->epoch < log.get_fenced_epoch() ? 1 : 0;

@@ -78,8 +78,7 @@ struct ReplicaStatus {
   RetentionSetting confirmed_retention;
   // See PartSet::is_incomplete_for_space.
   bool is_incomplete_for_space = false;
-  // Whether its log has given up a part. Only release 0.3.0 reads this.
-  std::optional<bool> has_lost_part;
+  std::optional<bool> reserved_has_lost_part;
   // See AbandonedBranches::describe_unreadable_part.
   std::string branch_problem;
   // Its log may then be old without its knowledge.
@@ -89,7 +88,7 @@ struct ReplicaStatus {
   bool is_current = false;
   // Those of the pending bytes that a temporary replica does not fetch for now.
   uint64_t postponed_byte_count = 0;
-  // See get_voters. Release 0.3.0 names none.
+  // See get_voters.
   ReplicaSet voters;
   TierStatus tier;
   // Of its log. An earlier release sends none of these.
@@ -110,8 +109,7 @@ struct ReplicaStatusRequest {
 
   ShardId shard;
   StatusDetail detail = StatusDetail::kSummary;
-  // Without it, a node of release 0.3.0 names no replicas while the shard has a lost part.
-  bool reads_lost_parts = false;
+  bool reserved_reads_lost_parts = false;
   bool reads_block_ages = false;
 };
 

@@ -1,4 +1,4 @@
-"""docs/operations.md: a rolling upgrade from `--previous-binary`, a build of release 0.3.0, under load and faults."""
+"""docs/operations.md: a rolling upgrade from `--previous-binary`, a build of release 0.4.0, under load and faults."""
 
 import json
 import time
@@ -190,7 +190,7 @@ def upgrade_between_retries(environment: Environment) -> None:
 
 @register_on_request
 def refuse_older_release(environment: Environment) -> None:
-    """`--previous-binary` is a build of 0.1.0 or 0.2.0. Two machines are upgraded by mistake, and then all at once."""
+    """`--previous-binary` is a build of 0.3.0 or earlier. Two machines are upgraded by mistake, and then all at once."""
     cluster = create_previous_cluster(environment, "", shard_count=2)
     client, = environment.create_model_clients(cluster, [""])
     recorder = environment.recorder
@@ -202,7 +202,7 @@ def refuse_older_release(environment: Environment) -> None:
                 sender.get(cluster.urls[index], "/api/v1/query", query="{}").status]
 
     def has_logged_instruction(index: int) -> bool:
-        return any("upgrade every node to 0.3.0 first" in path.read_text()
+        return any("upgrade every node to 0.4.0 first" in path.read_text()
                    for path in environment.log_directory.glob(f"node-{index}*.log"))
 
     for _ in range(5):

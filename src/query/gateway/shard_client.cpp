@@ -275,7 +275,6 @@ Task<> ShardClient::call_shared_node(NodeId node, NodeQueryRequest request, Shar
                                      std::vector<ShardQueryRequest>& unanswered) {
   const TimePoint start = context_.runtime.get_time();
   const Duration timeout = std::min(kNodeQueryTimeout, request.requests.front().timeout / 4);
-  // A node of release 0.3.0 yields kUnsupported.
   auto reply = co_await call_node(context_.network, node, request, {.timeout = timeout, .cancels_handler = true});
   const TimePoint now = context_.runtime.get_time();
   MachineHealth& health = context_.flow_control.health;

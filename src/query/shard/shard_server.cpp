@@ -200,10 +200,6 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     if (is_first_copy) running_requests_.erase(id);
   };
   ++context_.statistics.shard_query_count;
-  if (request.needs_older_rules()) {
-    co_return make_error(ErrorCode::kDataUnavailable,
-                         "this replica does not apply the query rules of releases before 0.3.0");
-  }
 
   for (bool may_restart = true;; may_restart = false) {
     // The freshness check takes a round trip, and nearly always confirms the present snapshot. So its scan starts now.

@@ -78,8 +78,7 @@ struct ShardBatch {
   Duration retry_age{};
   // Of the gateway's map. Another history may give `fence_version` another meaning.
   GiveUpId lineage_id;
-  // A PieceEntry for each piece, in row order. They have no omission keys. Release 0.3.0 would
-  // ignore the table, so it is sent only at the newest format version.
+  // A PieceEntry for each piece, in row order. They have no omission keys.
   SharedBytes piece_table;
   // Of a single piece.
   PieceUsage usage;

@@ -72,8 +72,7 @@ struct ReadCheckpointRequest {
   using Reply = Checkpoint;
 
   ShardId shard;
-  // An earlier release drops ShardState::lost_parts, and would then delete its copy of such a part.
-  bool reads_lost_parts = false;
+  bool reserved_reads_lost_parts = false;
   // See rpc/paged_reply.h.
   uint64_t reply_id = 0;
 };

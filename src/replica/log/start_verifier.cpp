@@ -278,8 +278,7 @@ Task<Status> StartVerifier::rebuild_log() {
     return std::tuple(peer.second.epoch, peer.second.log_position, ~peer.second.pending_byte_count, peer.first);
   });
   for (const auto& [node, status] : peers) {
-    auto checkpoint = co_await call_node_paged(context_.runtime, context_.network, node,
-                                               ReadCheckpointRequest{shard, /*reads_lost_parts=*/true},
+    auto checkpoint = co_await call_node_paged(context_.runtime, context_.network, node, ReadCheckpointRequest{shard},
                                                {.timeout = kCheckpointTimeout});
     if (!checkpoint) continue;
     const Status installed = co_await install_checkpoint(std::move(*checkpoint));
