@@ -33,6 +33,8 @@ The stored lines also replace the write-ahead log that Loki keeps for remote wri
 - **A removed rule sends no resolution,** because another node may still have it, or the same rule under a new group name.
 - **libyaml, not yaml-cpp.** Go's parser derives from libyaml, so both accept the same files. Merge keys and the check for repeated keys are ours.
 
+What a node may send while others do not answer is decided in [a later entry](bugs/bug-isolated-ruler-resolves-alerts.md).
+
 ## What cannot be closed
 
 Alertmanager has no fencing token, and the last request wins. A process can freeze between its last reading of the clock and the system call that sends a resolution. The resumed node

@@ -46,11 +46,21 @@ struct RuleDefinition {
 class AlertTemplate;
 using AlertTemplates = std::map<std::string, std::shared_ptr<const AlertTemplate>>;
 
+// A key and a version under which nodes may hold a rule's state from before an edit.
+struct FormerRule {
+  uint64_t key = 0;
+  uint64_t version = 0;
+};
+
 // Immutable, so threads may share one.
 struct Rule {
   RuleDefinition definition;
   // Identifies the rule across nodes and edits. As in Prometheus, another name or other labels make another rule.
   uint64_t key = 0;
+  // Common to the rules of a group that have the same name and labels. The key of a rule that has no such sibling.
+  uint64_t name_key = 0;
+  // The keys that this rule had before it had siblings, and in release 0.4.0, which numbered siblings in file order.
+  std::vector<FormerRule> former_rules;
   // Changes with any edit of the rule, but not with its index.
   uint64_t version = 0;
   // Evaluation times are this much past a multiple of the interval. The rules of a group have the same.

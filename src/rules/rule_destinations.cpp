@@ -2,9 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <snappy.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/json/parse.hpp>
+#include <boost/json/value_to.hpp>
 #include <boost/url/parse.hpp>
 #include <protozero/pbf_writer.hpp>
 
@@ -19,6 +22,8 @@ namespace {
 // A destination that does not answer would otherwise take a descriptor for each rule.
 constexpr size_t kMaxConnectionCount = 16;
 constexpr size_t kMaxResponseBytes = size_t{1} << 20;
+constexpr size_t kMaxListingBytes = size_t{32} << 20;
+constexpr Duration kListingTimeout = 3s;
 constexpr size_t kMaxQuotedResponseBytes = 300;
 
 void append_labels(std::string& output, const LabelSet& labels) {
@@ -36,6 +41,24 @@ HttpRequest make_post_request(const std::string& tenant, std::string content_typ
   request.headers = {{"content-type", std::move(content_type)}, {"user-agent", "wintrail/" WINTRAIL_VERSION}};
   if (!tenant.empty()) request.headers.emplace_back("x-scope-orgid", tenant);
   return request;
+}
+
+// Takes the response of GET /api/v2/alerts, which omits resolved alerts.
+std::optional<std::set<LabelSet>> parse_expiring_alerts(const std::string& body, int64_t max_end_ns) {
+  boost::json::error_code error;
+  const boost::json::value alerts = boost::json::parse(body, error);
+  if (!alerts.is_array()) return std::nullopt;
+  std::set<LabelSet> label_sets;
+  for (const boost::json::value& alert : alerts.get_array()) {
+    const boost::json::value* object = alert.find_pointer("/labels", error);
+    const boost::json::value* end_time = alert.find_pointer("/endsAt", error);
+    if (object == nullptr || end_time == nullptr || !end_time->is_string()) return std::nullopt;
+    if (parse_rfc3339(end_time->get_string()).value_or(0) > max_end_ns) continue;
+    auto labels = boost::json::try_value_to<LabelSet>(*object);
+    if (!labels) return std::nullopt;
+    label_sets.insert(std::move(*labels));
+  }
+  return label_sets;
 }
 
 }  // namespace
@@ -56,16 +79,22 @@ DestinationUrl parse_destination_url(std::string_view text) {
   return destination;
 }
 
-AlertBodies format_alert_bodies(const Rule& rule, const RuleContext& context, const RuleState& state, int64_t now_ns) {
+AlertBodies format_alert_bodies(const Rule& rule, const RuleContext& context, const RuleState& state, int64_t now_ns,
+                                const AlertFilter& filter) {
   NameValuePairs link_parameters = {{"query", rule.definition.query}};
   if (const std::string& tenant = rule.definition.group.tenant; !tenant.empty())
     link_parameters.emplace_back("tenant", tenant);
   const std::string link = context.external_url + "/ui/?" + format_query_string(link_parameters);
   AlertBodies bodies;
+  // Several alerts may have the same outgoing labels, and one must not resolve another.
+  std::set<LabelSet> firing_label_sets;
   const auto append_alert = [&](const LabelSet& labels, const Alert& alert, bool is_firing) {
+    const LabelSet outgoing_labels = add_outgoing_labels(rule, context, labels);
+    if (filter.label_sets != nullptr && !filter.label_sets->contains(outgoing_labels)) return;
+    if (firing_label_sets.contains(outgoing_labels)) return;
+    if (is_firing && !state.resolved_alerts.empty()) firing_label_sets.insert(outgoing_labels);
     std::string& output = is_firing ? bodies.firing : bodies.resolved;
-    append_labels(output.append(output.empty() ? "[" : ",").append(R"({"labels":)"),
-                  add_outgoing_labels(rule, context, labels));
+    append_labels(output.append(output.empty() ? "[" : ",").append(R"({"labels":)"), outgoing_labels);
     append_labels(output.append(R"(,"annotations":)"), alert.annotations);
     append_rfc3339(output.append(R"(,"startsAt":")"), alert.fired_ns.value_or(alert.active_ns));
     append_rfc3339(output.append(R"(","endsAt":")"),
@@ -77,6 +106,7 @@ AlertBodies format_alert_bodies(const Rule& rule, const RuleContext& context, co
     if (alert.fired_ns) append_alert(labels, alert, /*is_firing=*/true);
   }
   for (const auto& [labels, alert] : state.resolved_alerts) {
+    if (!alert.delivered_ns && !filter.includes_missed_alerts) continue;
     append_alert(labels, alert, is_reported_as_firing(rule, alert, state.attempt_ns));
   }
   for (std::string* body : {&bodies.firing, &bodies.resolved}) {
@@ -122,23 +152,72 @@ RuleDestinations::RuleDestinations(Runtime& runtime, HttpClient& client,
 }
 
 Task<Status> RuleDestinations::post_alerts(std::string tenant, std::string body, TimePoint deadline) {
+  co_return co_await call_alertmanagers(
+      [&](Destination& destination) { return post_to_alertmanager(destination, tenant, body, deadline); });
+}
+
+Task<Status> RuleDestinations::extend_alerts(std::string tenant, std::string alert_name, int64_t max_end_ns,
+                                             FormatBody format_body, TimePoint deadline) {
+  co_return co_await call_alertmanagers([&](Destination& destination) {
+    return extend_at_alertmanager(destination, tenant, alert_name, max_end_ns, format_body, deadline);
+  });
+}
+
+Task<Status> RuleDestinations::call_alertmanagers(std::function<Task<Status>(Destination&)> make_call) {
   if (alertmanagers_.empty()) co_return Ok{};
-  const HttpRequest request = make_post_request(tenant, "application/json", std::move(body));
   const auto broadcast = std::make_shared<Broadcast>(Future<Status>(runtime_), alertmanagers_.size());
   for (Destination& alertmanager : alertmanagers_) {
-    requests_.spawn_task(post_to_alertmanager(alertmanager, request, deadline, broadcast));
+    requests_.spawn_task(report_outcome(make_call(alertmanager), broadcast));
   }
   co_return *co_await broadcast->outcome.wait_until(kNoDeadline);
 }
 
-Task<> RuleDestinations::post_to_alertmanager(Destination& destination, HttpRequest request, TimePoint deadline,
-                                              std::shared_ptr<Broadcast> broadcast) {
-  // With 400, Alertmanager has still taken the valid alerts.
-  const Status status =
-      co_await send_request(destination, std::move(request), deadline, [](int code) { return code == 400; });
-  if (status || status.get_error().code == ErrorCode::kBadRequest || --broadcast->pending_count == 0) {
+Task<> RuleDestinations::report_outcome(Task<Status> call, std::shared_ptr<Broadcast> broadcast) {
+  const Status status = co_await call;
+  if (status) {
     broadcast->outcome.set_value(status);
+    co_return;
   }
+  if (!broadcast->error || broadcast->error->code == ErrorCode::kBadRequest) broadcast->error = status.get_error();
+  if (--broadcast->pending_count == 0) broadcast->outcome.set_value(*broadcast->error);
+}
+
+Task<Status> RuleDestinations::post_to_alertmanager(Destination& destination, const std::string& tenant,
+                                                    std::string body, TimePoint deadline) {
+  // With 400, Alertmanager has still taken the valid alerts.
+  return send_request(destination, make_post_request(tenant, "application/json", std::move(body)), deadline,
+                      [](int code) { return code == 400; });
+}
+
+Task<Status> RuleDestinations::extend_at_alertmanager(Destination& destination, std::string tenant,
+                                                      std::string alert_name, int64_t max_end_ns,
+                                                      FormatBody format_body, TimePoint deadline) {
+  HttpRequest request = make_post_request(tenant, "application/json", "");
+  request.method = "GET";
+  request.max_response_bytes = kMaxListingBytes;
+  const std::string value = absl::StrReplaceAll(alert_name, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
+  request.parameters = {{"filter", fmt::format("alertname=\"{}\"", value)}};
+  std::string listing;
+  const auto request_listing = [&] {
+    return send_request(
+        destination, request, std::min(deadline, runtime_.get_time() + kListingTimeout), [](int) { return false; },
+        &listing);
+  };
+  if (!co_await request_listing()) {
+    // Only an Alertmanager that takes alerts and still lists none may get all. Then `listing` is empty, and so invalid.
+    if (const Status status = co_await post_to_alertmanager(destination, tenant, "[]", deadline); !status)
+      co_return status;
+    std::ignore = co_await request_listing();
+  }
+  Result<std::string> body =
+      co_await run_work(runtime_, WorkClass::kLongGatewayQuery,
+                        [max_end_ns, listing = std::move(listing), format_body = std::move(format_body)] {
+                          const auto label_sets = parse_expiring_alerts(listing, max_end_ns);
+                          return format_body(label_sets ? &*label_sets : nullptr);
+                        });
+  if (!body) co_return body.get_error();
+  if (body->empty()) co_return Ok{};
+  co_return co_await post_to_alertmanager(destination, tenant, std::move(*body), deadline);
 }
 
 Task<Status> RuleDestinations::write_samples(std::string tenant, std::string body) {
@@ -151,7 +230,7 @@ Task<Status> RuleDestinations::write_samples(std::string tenant, std::string bod
 }
 
 Task<Status> RuleDestinations::send_request(Destination& destination, HttpRequest request, TimePoint deadline,
-                                            bool (*is_final_status)(int)) {
+                                            bool (*is_final_status)(int), std::string* response_body) {
   const std::string& url = destination.statistics.url;
   request.path = destination.url.path.empty() ? "/" : destination.url.path;
   if (!destination.url.authorization.empty())
@@ -166,6 +245,7 @@ Task<Status> RuleDestinations::send_request(Destination& destination, HttpReques
   ++destination.statistics.request_count;
   if (response && response->status / 100 == 2) {
     if (std::exchange(destination.is_failing, false)) spdlog::info("{} accepts requests again", url);
+    if (response_body != nullptr) *response_body = std::move(response->body);
     co_return Ok{};
   }
   ++destination.statistics.failure_count;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "http/http.h"
 #include "rules/rule_state.h"
@@ -24,7 +25,14 @@ struct AlertBodies {
   std::string firing;
   std::string resolved;
 };
-AlertBodies format_alert_bodies(const Rule& rule, const RuleContext& context, const RuleState& state, int64_t now_ns);
+struct AlertFilter {
+  // Those that ended before any delivery.
+  bool includes_missed_alerts = true;
+  // If set, only the alerts with these outgoing labels.
+  const std::set<LabelSet>* label_sets = nullptr;
+};
+AlertBodies format_alert_bodies(const Rule& rule, const RuleContext& context, const RuleState& state, int64_t now_ns,
+                                const AlertFilter& filter = {});
 // Remote write 1.0, compressed.
 std::string encode_write_request(const InstantVector& samples, int64_t time_ns);
 
@@ -38,6 +46,9 @@ class RuleDestinations {
  public:
   static constexpr Duration kRequestTimeout = 10s;
 
+  // Returns a body with those firing alerts that are in `label_sets`, or with all if that is null.
+  using FormatBody = std::function<std::string(const std::set<LabelSet>* label_sets)>;
+
   // `remote_write_url` may be empty. Throws what parse_destination_url throws.
   RuleDestinations(Runtime& runtime, HttpClient& client, const std::vector<std::string>& alertmanager_urls,
                    const std::string& remote_write_url);
@@ -45,8 +56,13 @@ class RuleDestinations {
   // Posts to every Alertmanager, and returns once one has accepted, so that a frozen one delays nothing. No request
   // starts after `deadline`. These yield kBadRequest if a repetition is useless.
   Task<Status> post_alerts(std::string tenant, std::string body, TimePoint deadline);
+  // Like post_alerts, but gives each Alertmanager only the alerts that it lists as firing until at most
+  // `max_end_ns`, so that it starts none. One that cannot list them gets all, since an alert must not expire.
+  Task<Status> extend_alerts(std::string tenant, std::string alert_name, int64_t max_end_ns, FormatBody format_body,
+                             TimePoint deadline);
   Task<Status> write_samples(std::string tenant, std::string body);
 
+  bool has_alertmanager() const { return !alertmanagers_.empty(); }
   bool has_remote_write() const { return remote_write_.has_value(); }
   std::vector<DestinationStatistics> get_statistics() const;
 
@@ -62,13 +78,19 @@ class RuleDestinations {
   struct Broadcast {
     Future<Status> outcome;
     size_t pending_count = 0;
+    std::optional<Error> error;  // A transient one if there is any.
   };
 
-  Task<> post_to_alertmanager(Destination& destination, HttpRequest request, TimePoint deadline,
-                              std::shared_ptr<Broadcast> broadcast);
+  // Yields the first success, or an error once every Alertmanager has failed.
+  Task<Status> call_alertmanagers(std::function<Task<Status>(Destination&)> make_call);
+  static Task<> report_outcome(Task<Status> call, std::shared_ptr<Broadcast> broadcast);
+  Task<Status> post_to_alertmanager(Destination& destination, const std::string& tenant, std::string body,
+                                    TimePoint deadline);
+  Task<Status> extend_at_alertmanager(Destination& destination, std::string tenant, std::string alert_name,
+                                      int64_t max_end_ns, FormatBody format_body, TimePoint deadline);
   // Yields kBadRequest for a response whose status satisfies `is_final_status`.
   Task<Status> send_request(Destination& destination, HttpRequest request, TimePoint deadline,
-                            bool (*is_final_status)(int));
+                            bool (*is_final_status)(int), std::string* response_body = nullptr);
 
   Runtime& runtime_;
   HttpClient& client_;

@@ -138,10 +138,14 @@ class RuleFileParser {
     if (!group_names_.insert(group.name).second) {
       throw_at_yaml_line(node.line, fmt::format("the group name \"{}\" is repeated in this file", group.name));
     }
+    std::vector<Rule> group_rules;
     for (uint32_t index = 0; rules != nullptr && index < rules->elements.size(); ++index) {
-      Rule rule = parse_rule(*rules->elements[index], group, labels);
+      Rule& rule = group_rules.emplace_back(parse_rule(*rules->elements[index], group, labels));
       identify_rule(rule);
       rule.definition.index = index;
+    }
+    for (Rule& rule : group_rules) {
+      if (identity_counts_[rule.name_key] > 1) distinguish_sibling(rule);
       rules_.push_back(std::make_shared<const Rule>(std::move(rule)));
     }
   }
@@ -203,9 +207,20 @@ class RuleFileParser {
     const std::string group_identity = encode_value(std::vector{group.tenant, group.file, group.name});
     const std::string identity = group_identity + encode_value(definition.is_recording) +
                                  encode_value(definition.name) + encode_value(rule.labels);
-    rule.key = compute_checksum(identity + encode_value(identity_counts_[compute_checksum(identity)]++));
+    rule.name_key = compute_checksum(identity + encode_value(uint32_t{0}));
+    rule.key = compute_checksum(identity + encode_value(identity_counts_[rule.name_key]++));
     rule.version = compute_checksum(encode_value(definition));
     rule.phase = std::chrono::seconds(compute_checksum(group_identity) % (group.interval / 1s));
+  }
+
+  // A key that depended on the order of the rules would give one the alerts of another after an edit.
+  void distinguish_sibling(Rule& rule) {
+    const RuleDefinition& definition = rule.definition;
+    rule.former_rules = {{rule.key, rule.version}};
+    if (rule.key != rule.name_key) rule.former_rules.push_back({rule.name_key, rule.version});
+    const std::string identity =
+        encode_value(rule.name_key) + encode_value(definition.query) + encode_value(definition.hold_duration);
+    rule.key = compute_checksum(identity + encode_value(identity_counts_[compute_checksum(identity)]++));
   }
 
   const RuleGroupSettings defaults_;

@@ -1,6 +1,8 @@
 // The messages between the nodes that evaluate rules. None is sent before format version 4.
 #pragma once
 
+#include <limits>
+
 #include "rpc/network.h"
 #include "rules/rule_state.h"
 
@@ -30,6 +32,13 @@ struct RuleStateRequest {
   struct Reply {
     std::optional<RuleState> state;  // Present if it is ahead of `known_progress`.
     Outcome outcome = Outcome::kIncomplete;
+    // The following defaults are those of release 0.4.0, and prove nothing.
+    bool lacks_rule = false;
+    // The receiver may have evaluated times up to this one that its state does not show, because an evaluation is in
+    // progress or because it has restarted.
+    int64_t unreported_ns = std::numeric_limits<int64_t>::max();
+    DeliveredRange delivered_range;
+    bool has_alertmanager = false;
   };
 
   uint64_t rule_key = 0;

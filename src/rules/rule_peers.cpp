@@ -10,6 +10,8 @@ namespace {
 // A slower reply is too imprecise a reading of a clock.
 constexpr Duration kMaxClockRoundTrip = 500ms;
 constexpr Duration kFreezeThreshold = 250ms;
+constexpr Duration kAbsentPeerTimeout = 250ms;
+constexpr Duration kTickPeriod = 1s;
 
 // Rendezvous hashing: a node that joins or leaves moves only its own rules.
 uint64_t compute_rank(uint64_t rule_key, NodeId node) {
@@ -23,6 +25,7 @@ RulePeers::RulePeers(NodeId node, Runtime& runtime, Network& network, MapSource 
     : node_(node), runtime_(runtime), network_(network), get_map_(std::move(get_map)), changed_(runtime) {
   serve_requests<RuleCatalogRequest>(network, std::bind_front(&RulePeers::serve_catalog, this));
   tasks_.spawn_task(poll_members());
+  tasks_.spawn_task(detect_freezes());
 }
 
 void RulePeers::set_rule_keys(std::vector<uint64_t> keys) {
@@ -76,6 +79,60 @@ std::vector<NodeId> RulePeers::select_holders(uint64_t rule_key) const {
   return candidates;
 }
 
+std::vector<NodeId> RulePeers::list_witnesses(uint64_t rule_key) const {
+  std::vector<NodeId> nodes = list_members();
+  std::erase_if(nodes, [&](NodeId node) {
+    const auto peer = peers_.find(node);
+    return peer != peers_.end() && peer->second.is_responsive &&
+           !std::ranges::binary_search(peer->second.rule_keys, rule_key);
+  });
+  return nodes;
+}
+
+size_t RulePeers::count_machines(const std::vector<NodeId>& nodes) const {
+  const std::shared_ptr<const ClusterMap> map = get_map_();
+  std::set<std::string_view> machines;
+  const auto add_machine = [&](NodeId node) {
+    if (node.value < map->nodes.size()) machines.insert(map->nodes[node.value].machine);
+  };
+  add_machine(node_);
+  std::ranges::for_each(nodes, add_machine);
+  return machines.size();
+}
+
+bool RulePeers::has_frozen_since(TimePoint time) const {
+  // After a freeze, the caller may run before the tick.
+  return resume_time_ > time || runtime_.get_time() - kTickPeriod > next_tick_time_;
+}
+
+Task<> RulePeers::detect_freezes() {
+  while (true) {
+    next_tick_time_ = kNoDeadline;
+    co_await changed_.wait_until(kNoDeadline, [this] { return !rule_keys_.empty(); });
+    next_tick_time_ = runtime_.get_time() + kTickPeriod;
+    co_await sleep_until(runtime_, next_tick_time_);
+    if (runtime_.get_time() - kTickPeriod > next_tick_time_) resume_time_ = runtime_.get_time();
+  }
+}
+
+Task<> RulePeers::read_missing_clocks() {
+  if (clock_offsets_ns_.size() >= kHolderCount - 1) co_return;
+  bool is_polling = false;
+  for (const NodeId node : list_members()) {
+    if (peers_[node].clock_offset_ns) continue;
+    start_poll(node);
+    is_polling = true;
+  }
+  if (is_polling) co_await wait_for_polls(kAbsentPeerTimeout);
+}
+
+Task<> RulePeers::wait_for_polls(Duration timeout) {
+  co_await changed_.wait_until(runtime_.get_time() + timeout, [this] {
+    return std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.is_polled_now; });
+  });
+  update_clock_offsets();
+}
+
 int64_t RulePeers::get_cluster_time_ns() const {
   const int64_t monotonic_ns = runtime_.get_time().time_since_epoch().count();
   // The lower median of the peers' offsets and this node's, which is read anew because it may jump.
@@ -93,10 +150,12 @@ void RulePeers::report_request(NodeId sender) {
 Task<Result<RuleStateRequest::Reply>> RulePeers::request_state(NodeId node, RuleStateRequest request, bool is_bulk) {
   while (true) {
     const TimePoint start_time = runtime_.get_time();
+    const bool is_responsive = peers_[node].is_responsive;
+    const Duration timeout = is_responsive ? kCallTimeout : kAbsentPeerTimeout;
     Result<RuleStateRequest::Reply> reply =
-        co_await call_node(network_, node, request, {.timeout = kCallTimeout, .is_bulk = is_bulk});
-    if (runtime_.get_time() - start_time > kCallTimeout + kFreezeThreshold) continue;
-    if (!reply) start_poll(node);
+        co_await call_node(network_, node, request, {.timeout = timeout, .is_bulk = is_bulk});
+    if (runtime_.get_time() - start_time > timeout + kFreezeThreshold) continue;
+    if (!reply || !is_responsive) start_poll(node);
     co_return reply;
   }
 }
@@ -112,10 +171,7 @@ Task<> RulePeers::poll_members() {
       peer.clock_offset_ns.reset();
     }
     for (const NodeId node : members) start_poll(node);
-    co_await changed_.wait_until(runtime_.get_time() + kCallTimeout, [this] {
-      return std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.is_polled_now; });
-    });
-    update_clock_offsets();
+    co_await wait_for_polls(kCallTimeout);
     has_polled_ = true;
     changed_.notify_all();
     co_await changed_.wait_until(runtime_.get_time() + kPollPeriod,

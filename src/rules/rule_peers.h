@@ -30,13 +30,24 @@ class RulePeers {
   // The first kHolderCount of those, on distinct machines as far as possible, in the same order.
   std::vector<NodeId> select_holders(uint64_t rule_key) const;
 
+  // The other members that may have the rule, which includes all that do not answer.
+  std::vector<NodeId> list_witnesses(uint64_t rule_key) const;
+  // Counts this node's machine too.
+  size_t count_machines(const std::vector<NodeId>& nodes) const;
+
+  // True if this process has not run for over a second at some time after `time`. It may overlook two seconds.
+  bool has_frozen_since(TimePoint time) const;
+
+  // Polls the members if too few have told this process their time to outvote its own clock.
+  Task<> read_missing_clocks();
   // By the median of the nodes' wall clocks. A clock that is ahead would find no lines, and resolve every alert.
   int64_t get_cluster_time_ns() const;
 
   // Polls a node that has called although it counts as absent.
   void report_request(NodeId sender);
 
-  // Repeats a call during which this process was frozen, because its outcome says nothing about the present.
+  // Repeats a call during which this process was frozen, because its outcome says nothing about the present. A node
+  // that counts as absent gets little time, so that it delays no alert.
   Task<Result<RuleStateRequest::Reply>> request_state(NodeId node, RuleStateRequest request, bool is_bulk);
 
  private:
@@ -51,6 +62,8 @@ class RulePeers {
   };
 
   Task<> poll_members();
+  Task<> detect_freezes();
+  Task<> wait_for_polls(Duration timeout);
   Task<> poll_peer(NodeId node);
   void start_poll(NodeId node);
   void update_clock_offsets();
@@ -65,6 +78,8 @@ class RulePeers {
   std::map<NodeId, Peer> peers_;
   std::vector<int64_t> clock_offsets_ns_;  // Of the peers, sorted.
   bool has_polled_ = false;
+  TimePoint next_tick_time_ = kNoDeadline;
+  TimePoint resume_time_ = TimePoint::min();  // After the last freeze.
   Signal changed_;
   TaskScope tasks_;
 };

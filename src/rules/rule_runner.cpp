@@ -1,62 +1,39 @@
 #include "rules/rule_runner.h"
 
-#include "query/gateway/shard_client.h"
-#include "query/series_key.h"
-#include "rules/alert_template.h"
-
 namespace wintrail {
 namespace {
 
 using Outcome = RuleStateRequest::Outcome;
 
-constexpr size_t kMaxConcurrentQueryCount = 8;
-constexpr size_t kMaxSlowQueryCount = 4;
-constexpr Duration kSlowQueryTime = 2s;
-// From this many on, work and messages are large enough to delay those of inserts.
-constexpr size_t kLargeAlertCount = 1000;
 // Nodes that load a rule at once learn of each other meanwhile. Otherwise each of them would evaluate it.
 constexpr Duration kStartDelay = 500ms;
 constexpr Duration kMaxAwaitTime = 1s;
-// The nodes' cluster times differ by less.
-constexpr Duration kClockTolerance = 500ms;
 // A state from further in the future comes from a wrong clock.
 constexpr Duration kMaxClockLead = 1min;
 // Far below get_alert_validity.
 constexpr Duration kResendPeriod = 1min;
-// How long a resolution may take to leave after every holder has confirmed that it is the latest.
+// How long a resolution may take to leave after every witness has confirmed that it is the latest.
 constexpr Duration kConfirmationValidity = 1s;
-
-// Returns a range query's result at one of its points. A long replay has no memory for all of them at once.
-InstantVector select_point(const std::vector<Series>& all_series, uint32_t point_index) {
-  InstantVector result;
-  for (const Series& series : all_series) {
-    const auto sample = std::ranges::lower_bound(series.samples, point_index, {}, &Sample::point_index);
-    if (sample == series.samples.end() || sample->point_index != point_index) continue;
-    LabelSet& labels = result.emplace_back(LabelSet(), sample->value).first;
-    visit_key_labels(series.key, [&](std::string_view name, std::string_view value) {
-      if (!value.empty()) labels.emplace(name, value);
-    });
-  }
-  return result;
-}
-
-bool has_notifications(const RuleState& state) {
-  return !state.resolved_alerts.empty() ||
-         std::ranges::any_of(state.active_alerts, [](const auto& entry) { return entry.second.fired_ns.has_value(); });
-}
+// Prometheus ends a series without a marker after this time.
+constexpr Duration kLookbackTime = 5min;
 
 }  // namespace
 
-TenantEvaluation::TenantEvaluation(Runtime& runtime)
-    : query_permits(runtime, kMaxConcurrentQueryCount), slow_query_permits(runtime, kMaxSlowQueryCount) {}
-
-RuleRunner::RuleRunner(const RunnerEnvironment& environment, TenantEvaluation& tenant, RulePointer rule)
+RuleRunner::RuleRunner(const RunnerEnvironment& environment, TenantEvaluation& tenant, RulePointer rule,
+                       const RuleRunner* predecessor)
     : environment_(environment),
       runtime_(environment.runtime),
       peers_(environment.peers),
       tenant_(tenant),
       rule_(std::move(rule)),
+      former_rules_(rule_->former_rules),
+      evaluator_(environment, tenant),
       changed_(runtime_) {
+  if (predecessor != nullptr) {
+    former_rules_.push_back({predecessor->rule_->key, predecessor->rule_->version});
+    state_ = predecessor->state_;
+    delivered_range_ = predecessor->delivered_range_;
+  }
   tasks_.spawn_task(run_rounds());
 }
 
@@ -71,11 +48,28 @@ void RuleRunner::stop_evaluating() {
   changed_.notify_all();
 }
 
+// A marker directly follows the last sample. So Prometheus refuses it as out of order if another rule, or a node that
+// does not answer, has continued the series, for which the first wait leaves time.
+Task<> RuleRunner::end_recorded_series(std::function<bool()> is_loaded_again) {
+  const RuleGroupSettings& group = rule_->definition.group;
+  const Duration retry_period = std::min<Duration>(2 * group.interval, kResendPeriod);
+  for (Duration elapsed_time{}; elapsed_time < kLookbackTime; elapsed_time += retry_period) {
+    co_await sleep_for(runtime_, retry_period);
+    if ((co_await pull_states(peers_.list_members())).has_rule || is_loaded_again()) co_return;
+    const int64_t time_ns = state_->evaluated_ns - group.query_offset.count() + (1ms / 1ns);
+    const InstantVector markers = make_staleness_markers(*state_);
+    if (markers.empty()) co_return;
+    const Status status =
+        co_await environment_.destinations.write_samples(group.tenant, encode_write_request(markers, time_ns));
+    if (status || status.get_error().code == ErrorCode::kBadRequest) co_return;
+  }
+}
+
 Task<RuleStateRequest::Reply> RuleRunner::serve_state(RuleStateRequest request) {
   RuleStateRequest::Reply reply;
   if (request.awaited_time_ns) {
     const int64_t time_ns = rule_->get_evaluation_time_ns(
-        std::clamp<int64_t>(*request.awaited_time_ns, 0, peers_.get_cluster_time_ns() + kClockTolerance.count()));
+        std::clamp<int64_t>(*request.awaited_time_ns, 0, peers_.get_cluster_time_ns() + kRuleClockTolerance.count()));
     const bool has_finished = co_await changed_.wait_until(runtime_.get_time() + kMaxAwaitTime,
                                                            [&] { return !is_holder_ || finished_ns_ >= time_ns; });
     reply.outcome = !has_finished                                          ? Outcome::kInProgress
@@ -83,13 +77,18 @@ Task<RuleStateRequest::Reply> RuleRunner::serve_state(RuleStateRequest request) 
                                                                            : Outcome::kIncomplete;
   }
   if (get_progress(*state_) > request.known_progress) reply.state = *state_;
+  reply.unreported_ns = unreported_ns_;
+  reply.delivered_range = delivered_range_;
+  reply.has_alertmanager = environment_.destinations.has_alertmanager();
   co_return reply;
 }
 
 Task<> RuleRunner::run_rounds() {
   co_await peers_.wait_for_first_poll();
   is_holder_ = true;
+  unreported_ns_ = peers_.get_cluster_time_ns();
   co_await sleep_for(runtime_, kStartDelay);
+  TimePoint retry_time = runtime_.get_time();
   while (true) {
     const RulePointer rule = rule_;
     const int64_t now_ns = peers_.get_cluster_time_ns();
@@ -97,9 +96,13 @@ Task<> RuleRunner::run_rounds() {
     if (finished_ns_ > now_ns + kMaxClockLead / 1ns) finished_ns_ = 0;
     std::vector<NodeId> holders = peers_.select_holders(rule->key);
     is_holder_ = std::ranges::count(holders, environment_.node) > 0;
-    if (is_holder_ && time_ns > finished_ns_) {
+    // A long interval is no reason to delay a retry, or to let alerts expire that were sent for a shorter one.
+    const bool needs_retry =
+        !state_->is_complete || (state_->interval != rule->definition.group.interval && has_notifications(*state_));
+    if (is_holder_ && (time_ns > finished_ns_ || (needs_retry && runtime_.get_time() >= retry_time))) {
       co_await run_round(rule, std::move(holders));
-      finished_ns_ = time_ns;
+      finished_ns_ = std::max(finished_ns_, time_ns);
+      retry_time = runtime_.get_time() + kResendPeriod;
       changed_.notify_all();
       continue;
     }
@@ -114,229 +117,182 @@ Task<> RuleRunner::run_round(RulePointer rule, std::vector<NodeId> holders) {
   discard_unusable_state(*rule);
   for (size_t index = 0; holders[index] != environment_.node; ++index) {
     if (!co_await follow_holder(holders[index])) continue;
-    if (must_deliver) co_await deliver_alerts(rule, holders);
+    if (must_deliver) co_await deliver_alerts(rule, holders, std::nullopt);
     co_return;
   }
   // Former holders may have the only checkpoint.
   co_await pull_states(state_->evaluated_ns == 0 ? peers_.list_candidates(rule->key) : holders);
-  discard_unusable_state(*rule);
+  co_await pull_former_states();
   has_evaluated_in_last_round_ = true;
-  const int64_t time_ns = rule->get_evaluation_time_ns(peers_.get_cluster_time_ns());
-  if (state_->evaluated_ns < time_ns) {
+  std::optional<TimePoint> evaluation_start_time;
+  while (true) {
+    discard_unusable_state(*rule);
+    const TimePoint start_time = runtime_.get_time();
+    const int64_t time_ns = rule->get_evaluation_time_ns(peers_.get_cluster_time_ns());
+    if (state_->evaluated_ns >= time_ns) break;
     if (holders.front() != environment_.node) ++tenant_.counters.takeover_count;
-    TaskGroup<RuleState> evaluation(runtime_);
-    evaluation.spawn_task(evaluate_rule(rule, *state_, time_ns));
-    std::optional<RuleState> state;
-    // Firing alerts must not expire while a query hangs.
-    while (!(state = co_await evaluation.wait_for_result(runtime_.get_time() + kResendPeriod))) {
-      co_await deliver_alerts(rule, holders);
-    }
-    if (get_progress(*state) >= get_progress(*state_)) state_ = std::make_shared<const RuleState>(std::move(*state));
+    if (!co_await run_evaluation(rule, holders, time_ns)) continue;
+    if (state_->evaluated_ns >= time_ns) evaluation_start_time = start_time;
+    break;
   }
-  co_await deliver_alerts(rule, holders);
+  co_await deliver_alerts(rule, holders, evaluation_start_time);
 }
 
-Task<Result<RuleStateRequest::Reply>> RuleRunner::request_state(NodeId node, std::optional<int64_t> awaited_time_ns) {
+Task<bool> RuleRunner::run_evaluation(RulePointer rule, std::vector<NodeId> holders, int64_t time_ns) {
+  const int64_t checkpoint_ns = state_->evaluated_ns;
+  const int64_t start_ns = std::exchange(unreported_ns_, std::max(unreported_ns_, time_ns));
+  TaskGroup<RuleState> evaluation(runtime_);
+  std::function<Task<bool>()> confirm;
+  if (checkpoint_ns < time_ns - rule->definition.group.interval.count()) {
+    confirm = std::bind_front(&RuleRunner::confirm_checkpoint, this, checkpoint_ns);
+  }
+  evaluation.spawn_task(evaluator_.evaluate_rule(rule, *state_, time_ns, std::move(confirm)));
+  std::optional<RuleState> state;
+  // Firing alerts must not expire while a query hangs.
+  while (!(state = co_await evaluation.wait_for_result(runtime_.get_time() + kResendPeriod))) {
+    co_await deliver_alerts(rule, holders, std::nullopt);
+  }
+  unreported_ns_ = start_ns;
+  if (state_->evaluated_ns > checkpoint_ns) co_return false;
+  if (state->evaluated_ns > checkpoint_ns || state->attempt_ns >= state_->attempt_ns) set_state(std::move(*state));
+  co_return true;
+}
+
+// A node that did not answer before the query may have evaluated the times that this one has missed. A replay knows
+// neither that node's deliveries, nor its unwritten samples, nor more than an hour.
+Task<bool> RuleRunner::confirm_checkpoint(int64_t checkpoint_ns) {
+  co_await pull_states(peers_.list_witnesses(rule_->key));
+  co_return state_->evaluated_ns <= checkpoint_ns;
+}
+
+Task<RuleRunner::NodeReply> RuleRunner::request_state(NodeId node, uint64_t rule_key,
+                                                      std::optional<int64_t> awaited_time_ns) {
   const size_t entry_count =
       state_->active_alerts.size() + state_->resolved_alerts.size() + state_->recorded_series.size();
-  return peers_.request_state(node, {rule_->key, get_progress(*state_), awaited_time_ns},
-                              /*is_bulk=*/entry_count > kLargeAlertCount);
+  const RuleStateRequest request{rule_key, get_progress(*state_), awaited_time_ns};
+  co_return NodeReply{node, co_await peers_.request_state(node, request, /*is_bulk=*/entry_count > kLargeAlertCount)};
 }
 
 // Yields true if `node` has completed the present evaluation.
 Task<bool> RuleRunner::follow_holder(NodeId node) {
   const int64_t time_ns = peers_.get_cluster_time_ns();
   while (true) {
-    Result<RuleStateRequest::Reply> reply = co_await request_state(node, time_ns);
+    Result<RuleStateRequest::Reply> reply = (co_await request_state(node, rule_->key, time_ns)).second;
     if (!reply) co_return false;
-    adopt_state(std::move(reply->state));
+    adopt_reply(*reply);
     if (reply->outcome != Outcome::kInProgress) co_return reply->outcome == Outcome::kComplete;
   }
 }
 
-// Yields true if every node has answered.
-Task<bool> RuleRunner::pull_states(std::vector<NodeId> nodes) {
-  TaskGroup<Result<RuleStateRequest::Reply>> calls(runtime_);
+Task<RuleRunner::Survey> RuleRunner::pull_states(std::vector<NodeId> nodes) {
+  TaskGroup<NodeReply> calls(runtime_);
   for (const NodeId node : nodes) {
-    if (node != environment_.node) calls.spawn_task(request_state(node, std::nullopt));
+    if (node != environment_.node) calls.spawn_task(request_state(node, rule_->key, std::nullopt));
   }
-  bool have_all_answered = true;
-  while (std::optional<Result<RuleStateRequest::Reply>> reply = co_await calls.wait_for_result()) {
-    have_all_answered &= static_cast<bool>(*reply);
-    if (*reply) adopt_state(std::move((*reply)->state));
+  Survey survey;
+  while (std::optional<NodeReply> result = co_await calls.wait_for_result()) {
+    auto& [node, reply] = *result;
+    if (!reply) continue;
+    adopt_reply(*reply);
+    survey.answering_nodes.push_back(node);
+    survey.has_rule |= !reply->lacks_rule;
+    survey.has_alertmanager |= reply->has_alertmanager;
+    survey.unreported_ns = std::max(survey.unreported_ns, reply->unreported_ns);
   }
-  co_return have_all_answered;
+  co_return survey;
+}
+
+Task<> RuleRunner::pull_former_states() {
+  for (const FormerRule& former_rule : former_rules_) {
+    TaskGroup<NodeReply> calls(runtime_);
+    for (const NodeId node : peers_.list_candidates(former_rule.key)) {
+      if (node != environment_.node) calls.spawn_task(request_state(node, former_rule.key, std::nullopt));
+    }
+    while (std::optional<NodeReply> result = co_await calls.wait_for_result()) {
+      Result<RuleStateRequest::Reply>& reply = result->second;
+      if (reply && reply->state && reply->state->rule_version == former_rule.version) adopt_reply(*reply);
+    }
+  }
+  if (state_->evaluated_ns > 0) former_rules_.clear();
+}
+
+void RuleRunner::adopt_reply(RuleStateRequest::Reply& reply) {
+  if (reply.delivered_range.last_ns <= peers_.get_cluster_time_ns() + kMaxClockLead / 1ns) {
+    delivered_range_ = merge_ranges(delivered_range_, reply.delivered_range);
+  }
+  adopt_state(std::move(reply.state));
+  if (has_missed_alerts(*state_)) set_state(*state_);
 }
 
 void RuleRunner::adopt_state(std::optional<RuleState> state) {
   if (!state || get_progress(*state) <= get_progress(*state_)) return;
   if (state->attempt_ns > peers_.get_cluster_time_ns() + kMaxClockLead / 1ns) return;
-  state_ = std::make_shared<const RuleState>(std::move(*state));
+  set_state(std::move(*state));
+}
+
+void RuleRunner::set_state(RuleState state) {
+  record_delivered_range(state, delivered_range_);
+  if (state.is_complete) {
+    delivered_range_ = merge_ranges(delivered_range_, {state.first_evaluated_ns, state.evaluated_ns});
+  }
+  state_ = std::make_shared<const RuleState>(std::move(state));
 }
 
 // After a gap that no replay covers, a pending alert could fire although its condition was interrupted.
 void RuleRunner::discard_unusable_state(const Rule& rule) {
   const Duration age(peers_.get_cluster_time_ns() - state_->attempt_ns);
-  if (age < -kMaxClockLead || age > get_replay_limit(rule)) state_ = std::make_shared<const RuleState>();
-}
-
-Task<RuleState> RuleRunner::evaluate_rule(RulePointer rule, RuleState state, int64_t time_ns) {
-  const TimePoint start_time = runtime_.get_time();
-  const int64_t checkpoint_ns = state.evaluated_ns;
-  state.attempt_ns = time_ns;
-  // Not a final error, since another holder may have the URL.
-  Result<Replay> replay = Error{ErrorCode::kUnreachable, "a recording rule needs --remote-write-url"};
-  if (!rule->definition.is_recording || environment_.destinations.has_remote_write()) {
-    replay = checkpoint_ns == 0
-                 ? co_await query_history(rule, time_ns)
-                 : co_await query_replay(rule, get_first_replay_time_ns(*rule, checkpoint_ns, time_ns), time_ns);
-  }
-  Status status = Ok{};
-  if (replay) {
-    if (checkpoint_ns > 0) {
-      tenant_.counters.replayed_time_count +=
-          (time_ns - replay->first_time_ns) / rule->definition.group.interval.count();
-      tenant_.counters.skipped_time_count +=
-          (replay->first_time_ns - checkpoint_ns - 1) / rule->definition.group.interval.count();
-    }
-    status = rule->definition.is_recording ? co_await replay_recording(rule, std::move(*replay), time_ns, state)
-                                           : co_await replay_alerts(rule, std::move(*replay), time_ns, state);
-  } else {
-    status = replay.get_error();
-  }
-  // A failure changes no alert. If it would recur, its evaluation time is not replayed.
-  if (status || is_final_error(status.get_error())) state.evaluated_ns = time_ns;
-  state.is_complete = state.evaluated_ns == time_ns && !has_notifications(state);
-  state.evaluation_error = status ? "" : status.get_error().message;
-  if (!has_notifications(state)) state.delivery_error.clear();
-  state.attempt_duration = runtime_.get_time() - start_time;
-  state.evaluator = environment_.node;
-  state.rule_version = rule->version;
-  ++tenant_.counters.evaluation_count;
-  tenant_.counters.failure_count += status ? 0 : 1;
-  tenant_.counters.evaluation_time += state.attempt_duration;
-  co_return state;
-}
-
-// Most rules have no active alert, and need not read as far back as their `for`.
-Task<Result<RuleRunner::Replay>> RuleRunner::query_history(RulePointer rule, int64_t time_ns) {
-  Result<Replay> recent = co_await query_replay(rule, get_first_restore_time_ns(*rule, time_ns, false), time_ns);
-  if (!recent || recent->series.empty() || rule->definition.hold_duration == 0s) co_return recent;
-  co_return co_await query_replay(rule, get_first_restore_time_ns(*rule, time_ns, true), time_ns);
-}
-
-Task<Result<RuleRunner::Replay>> RuleRunner::query_replay(RulePointer rule, int64_t first_time_ns,
-                                                          int64_t last_time_ns) {
-  const Semaphore::Permit permit =
-      co_await (is_slow_ ? tenant_.slow_query_permits : tenant_.query_permits).acquire_permit();
-  const TimePoint start_time = runtime_.get_time();
-  Result<MetricResult> result = co_await run_query(*rule, rule->definition.query, first_time_ns, last_time_ns);
-  // A past time that fails, or a range that exceeds a limit, must not block the present.
-  if (!result && is_final_error(result.get_error()) && std::exchange(first_time_ns, last_time_ns) < last_time_ns) {
-    result = co_await run_query(*rule, rule->definition.query, last_time_ns, last_time_ns);
-  }
-  is_slow_ = runtime_.get_time() - start_time > kSlowQueryTime;
-  if (!result) co_return result.get_error();
-  co_return Replay{first_time_ns, std::move(result->series)};
-}
-
-Task<Result<MetricResult>> RuleRunner::run_query(const Rule& rule, std::string query, int64_t first_time_ns,
-                                                 int64_t last_time_ns) const {
-  const RuleGroupSettings& group = rule.definition.group;
-  return environment_.run_query({.query = std::move(query),
-                                 .start_ns = first_time_ns - group.query_offset.count(),
-                                 .end_ns = last_time_ns - group.query_offset.count(),
-                                 .step = group.interval,
-                                 .uses_service_alias = true,
-                                 .dialect = logql::Dialect::kLoki},
-                                {.tenant = group.tenant});
-}
-
-// Yields the status of the last evaluation time.
-Task<Status> RuleRunner::replay_alerts(RulePointer rule, Replay replay, int64_t last_time_ns, RuleState& state) {
-  size_t sample_count = 0;
-  for (const Series& series : replay.series) sample_count += series.samples.size();
-  const WorkClass work_class =
-      sample_count > kLargeAlertCount ? WorkClass::kLongGatewayQuery : WorkClass::kGatewayQuery;
-  const auto shared_replay = std::make_shared<const Replay>(std::move(replay));
-  const auto queries = std::make_shared<TemplateQueries>();
-  const TimePoint query_deadline = runtime_.get_time() + rule->definition.group.interval / 4;
-  while (true) {
-    auto [next, status] = *co_await run_work(
-        runtime_, work_class,
-        [rule, context = environment_.context, shared_replay, last_time_ns, state, queries]() mutable {
-          Status last_status = Ok{};
-          int64_t time_ns = shared_replay->first_time_ns;
-          for (uint32_t index = 0; time_ns <= last_time_ns; ++index) {
-            last_status = advance_alerts(*rule, *context, time_ns, select_point(shared_replay->series, index), state,
-                                         queries.get());
-            time_ns += rule->definition.group.interval.count();
-          }
-          // These ended before the rule was loaded.
-          if (state.evaluated_ns == 0) state.resolved_alerts.clear();
-          return std::pair(std::move(state), last_status);
-        });
-    if (queries->missing_queries.empty()) {
-      state = std::move(next);
-      co_return status;
-    }
-    for (const std::string& query : std::exchange(queries->missing_queries, {})) {
-      queries->results.emplace(query, co_await run_template_query(rule, query, last_time_ns, query_deadline));
-    }
+  if (age < -kMaxClockLead) delivered_range_ = {};
+  if (age < -kMaxClockLead || age / 2 > std::max(get_replay_limit(rule) / 2, state_->interval)) {
+    state_ = std::make_shared<const RuleState>();
   }
 }
 
-// An annotation must not delay its alert beyond `deadline`.
-Task<Result<InstantVector>> RuleRunner::run_template_query(RulePointer rule, std::string query, int64_t time_ns,
-                                                           TimePoint deadline) const {
-  TaskGroup<Result<MetricResult>> call(runtime_);
-  if (runtime_.get_time() < deadline) call.spawn_task(run_query(*rule, std::move(query), time_ns, time_ns));
-  const std::optional<Result<MetricResult>> result = co_await call.wait_for_result(deadline);
-  if (!result) co_return Error{ErrorCode::kTimeout, "the rule's templates have used a quarter of its interval"};
-  if (!*result) co_return result->get_error();
-  co_return select_point((*result)->series, 0);
-}
-
-// Each evaluation time is a request of its own, because Prometheus refuses all of a request that repeats a sample with
-// another value, as the first one after a takeover may.
-Task<Status> RuleRunner::replay_recording(RulePointer rule, Replay replay, int64_t last_time_ns, RuleState& state) {
-  const RuleGroupSettings& group = rule->definition.group;
-  int64_t time_ns = replay.first_time_ns;
-  Status status = Ok{};
-  for (uint32_t index = 0; time_ns <= last_time_ns; ++index) {
-    // Until the first write succeeds, there is no checkpoint from which to repeat it.
-    if (state.evaluated_ns == 0) state.evaluated_ns = time_ns - group.interval.count();
-    RuleState next = state;
-    const Result<InstantVector> samples =
-        advance_recorded_series(*rule, *environment_.context, select_point(replay.series, index), next);
-    status = samples ? Status(Ok{}) : samples.get_error();
-    if (samples && !samples->empty()) {
-      status = co_await environment_.destinations.write_samples(
-          group.tenant, encode_write_request(*samples, time_ns - group.query_offset.count()));
-    }
-    if (!status && !is_final_error(status.get_error())) break;
-    state = std::move(next);
-    state.evaluated_ns = time_ns;
-    time_ns += group.interval.count();
-  }
-  co_return status;
-}
-
-Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders) {
+// Each kind of notification needs its own proof. The witnesses are all other nodes that may have the rule.
+//
+//   A resolution     The state has the result of the present time, or every witness says that it has no later one.
+//   A firing alert   The same, or this node has just evaluated the rule, however slowly.
+//   A missed alert   That, and at least half of the machines know of no delivery.
+//
+// Without proof, the node only keeps alerts from expiring. A resolution that is not sent takes effect through endsAt.
+Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders,
+                                  std::optional<TimePoint> evaluation_start_time) {
   if (!has_notifications(*state_)) co_return;
-  // Another holder may have gone on while this process was frozen.
-  const TimePoint confirmation_time = runtime_.get_time();
-  const bool is_confirmed = co_await pull_states(holders);
+  const auto get_remaining_validity = [&] {
+    if (!state_->evaluation_error.empty()) return Duration{};
+    return Duration(get_next_evaluation_time_ns(*rule, *state_) - peers_.get_cluster_time_ns());
+  };
+  const std::vector<NodeId> witnesses = peers_.list_witnesses(rule->key);
+  const TimePoint survey_time = runtime_.get_time();
+  const bool asks_witnesses = get_remaining_validity() <= 0s || has_missed_alerts(*state_);
+  const Survey survey = co_await pull_states(asks_witnesses ? witnesses : holders);
+  const bool is_survey_valid = !peers_.has_frozen_since(survey_time);
+  const std::vector<NodeId> members = peers_.list_members();
+  // These have answered, or are known to lack the rule.
+  std::vector<NodeId> known_nodes = members;
+  std::erase_if(known_nodes, [&](NodeId node) {
+    return std::ranges::binary_search(witnesses, node) && std::ranges::count(survey.answering_nodes, node) == 0;
+  });
+  const bool have_all_answered = is_survey_valid && known_nodes.size() == members.size();
   const StatePointer state = state_;
   const TimePoint now = runtime_.get_time();
   const int64_t now_ns = peers_.get_cluster_time_ns();
   const TimePoint deadline = now + RuleDestinations::kRequestTimeout;
-  // A resolution is obsolete once any node may have evaluated a later time. An unsent one takes effect through endsAt.
-  TimePoint resolution_deadline = now + Duration(state->evaluated_ns - now_ns) + rule->definition.group.interval;
-  if (is_confirmed) resolution_deadline = std::max(resolution_deadline, confirmation_time + kConfirmationValidity);
+  TimePoint resolution_deadline = now + get_remaining_validity();
+  const bool has_just_evaluated = evaluation_start_time && !peers_.has_frozen_since(*evaluation_start_time);
+  if (resolution_deadline <= now && !have_all_answered && !has_just_evaluated) {
+    co_await extend_alerts(rule);
+    co_return;
+  }
+  if (have_all_answered && survey.unreported_ns < get_next_evaluation_time_ns(*rule, *state)) {
+    resolution_deadline = std::max(resolution_deadline, survey_time + kConfirmationValidity);
+  }
+  const bool sends_missed_alerts =
+      !has_missed_alerts(*state) ||
+      (is_survey_valid && 2 * peers_.count_machines(known_nodes) >= peers_.count_machines(members));
 
   const std::string& tenant = rule->definition.group.tenant;
-  AlertBodies bodies = format_alert_bodies(*rule, *environment_.context, *state, now_ns);
+  AlertBodies bodies = format_alert_bodies(*rule, *environment_.context, *state, now_ns,
+                                           {.includes_missed_alerts = sends_missed_alerts});
   TaskGroup<Status> resolution(runtime_);
   if (!bodies.resolved.empty() && resolution_deadline > now) {
     resolution.spawn_task(environment_.destinations.post_alerts(tenant, std::move(bodies.resolved),
@@ -349,12 +305,42 @@ Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders)
   const bool is_resolution_sent = static_cast<bool>((co_await resolution.wait_for_result()).value_or(Ok{}));
 
   RuleState next = *state;
-  if (status || status.get_error().code == ErrorCode::kBadRequest) {
+  // Without an Alertmanager of its own, this node leaves the delivery to a holder that has one.
+  const bool is_delivered = (status || status.get_error().code == ErrorCode::kBadRequest) &&
+                            (environment_.destinations.has_alertmanager() || !survey.has_alertmanager);
+  if (is_delivered) {
     record_delivery(next, now_ns);
-    next.is_complete |= next.evaluated_ns == next.attempt_ns && is_resolution_sent;
+    if (!sends_missed_alerts) next.resolved_alerts = state->resolved_alerts;
+    next.is_complete |= next.evaluated_ns == next.attempt_ns && is_resolution_sent && sends_missed_alerts;
   }
-  next.delivery_error = status ? "" : status.get_error().message;
-  state_ = std::make_shared<const RuleState>(std::move(next));
+  record_outcome(std::move(next), status);
+}
+
+// This node cannot tell whether the others are down, or have resolved its alerts. The Alertmanagers know.
+Task<> RuleRunner::extend_alerts(RulePointer rule) {
+  RuleState next = *state_;
+  const int64_t now_ns = peers_.get_cluster_time_ns();
+  auto format_body = [rule, context = environment_.context, now_ns,
+                      state = std::make_shared<const RuleState>(RuleState{.active_alerts = next.active_alerts})](
+                         const std::set<LabelSet>* label_sets) {
+    return format_alert_bodies(*rule, *context, *state, now_ns, {.label_sets = label_sets}).firing;
+  };
+  if (std::ranges::none_of(next.active_alerts, [](const auto& entry) { return entry.second.fired_ns.has_value(); })) {
+    co_return;
+  }
+  // An alert that was sent more recently may have a live evaluator, whose resolution must not be crossed.
+  const Duration min_age = (rule->definition.group.interval * 3 / 2) + RulePeers::kCallTimeout;
+  const int64_t max_end_ns = now_ns + (get_alert_validity(*rule) - min_age).count();
+  const Status status = co_await environment_.destinations.extend_alerts(
+      rule->definition.group.tenant, rule->definition.name, max_end_ns, std::move(format_body),
+      runtime_.get_time() + RuleDestinations::kRequestTimeout);
+  record_outcome(std::move(next), status);
+}
+
+void RuleRunner::record_outcome(RuleState state, const Status& delivery_status) {
+  state.delivery_error = delivery_status ? "" : delivery_status.get_error().message;
+  // An evaluation that runs meanwhile may have adopted a later state.
+  if (get_progress(state) >= get_progress(*state_)) set_state(std::move(state));
 }
 
 }  // namespace wintrail

@@ -2,54 +2,25 @@
 //
 // The holders of a rule have a fixed order. At each evaluation time, a holder waits for those before it and copies
 // their state, and evaluates only if none has completed. Nothing is elected or locked: two evaluators compute the same
-// fold and send the same alerts. See journal/alerts.md.
+// fold and send the same alerts. What a node may send depends only on what it can show about its state, and a
+// node that does not answer shows nothing. See deliver_alerts and journal/alerts.md.
 #pragma once
 
-#include "query/requests.h"
-#include "rules/rule_destinations.h"
-#include "rules/rule_peers.h"
+#include "rules/rule_evaluator.h"
 
 namespace wintrail {
 
-// Must reflect every acknowledged line of every shard, or fail.
-using RuleQueryFunction = std::function<Task<Result<MetricResult>>(MetricRequest request, ReadOptions options)>;
-
-struct RuleCounters {
-  uint64_t evaluation_count = 0;
-  uint64_t failure_count = 0;
-  uint64_t takeover_count = 0;
-  uint64_t replayed_time_count = 0;
-  uint64_t skipped_time_count = 0;
-  Duration evaluation_time{};
-};
-
-// What the runners of one tenant share.
-struct TenantEvaluation {
-  explicit TenantEvaluation(Runtime& runtime);
-
-  Semaphore query_permits;
-  // Rules whose last query was slow queue apart, so that they cannot delay the others.
-  Semaphore slow_query_permits;
-  RuleCounters counters;
-};
-
-struct RunnerEnvironment {
-  NodeId node;
-  Runtime& runtime;
-  RulePeers& peers;
-  RuleDestinations& destinations;
-  RuleQueryFunction run_query;
-  std::shared_ptr<const RuleContext> context;
-};
-
 class RuleRunner {
  public:
-  // The referenced objects outlive this one.
-  RuleRunner(const RunnerEnvironment& environment, TenantEvaluation& tenant, RulePointer rule);
+  // The referenced objects outlive this one. `predecessor` may be null, and ran the rule under another key.
+  RuleRunner(const RunnerEnvironment& environment, TenantEvaluation& tenant, RulePointer rule,
+             const RuleRunner* predecessor);
 
   // `rule` has the same key. It applies from the next evaluation on.
   void set_rule(RulePointer rule);
   void stop_evaluating();
+  // After stop_evaluating. Writes staleness markers unless a node still has the rule, or this one has it again.
+  Task<> end_recorded_series(std::function<bool()> is_loaded_again);
 
   const Rule& get_rule() const { return *rule_; }
   const RuleState& get_state() const { return *state_; }
@@ -58,42 +29,48 @@ class RuleRunner {
 
  private:
   using StatePointer = std::shared_ptr<const RuleState>;
-  // The results at consecutive evaluation times.
-  struct Replay {
-    int64_t first_time_ns = 0;
-    std::vector<Series> series;
+  using NodeReply = std::pair<NodeId, Result<RuleStateRequest::Reply>>;
+  // What the nodes that have answered a request for their state have said.
+  struct Survey {
+    std::vector<NodeId> answering_nodes;
+    bool has_rule = false;
+    bool has_alertmanager = false;
+    int64_t unreported_ns = 0;
   };
 
   Task<> run_rounds();
   Task<> run_round(RulePointer rule, std::vector<NodeId> holders);
-  Task<Result<RuleStateRequest::Reply>> request_state(NodeId node, std::optional<int64_t> awaited_time_ns);
+  // Yields false if the result was discarded, because another node has a later checkpoint.
+  Task<bool> run_evaluation(RulePointer rule, std::vector<NodeId> holders, int64_t time_ns);
+  Task<bool> confirm_checkpoint(int64_t checkpoint_ns);
+  Task<NodeReply> request_state(NodeId node, uint64_t rule_key, std::optional<int64_t> awaited_time_ns);
   Task<bool> follow_holder(NodeId node);
-  Task<bool> pull_states(std::vector<NodeId> nodes);
+  Task<Survey> pull_states(std::vector<NodeId> nodes);
+  Task<> pull_former_states();
+  void adopt_reply(RuleStateRequest::Reply& reply);
   void adopt_state(std::optional<RuleState> state);
+  void set_state(RuleState state);
   void discard_unusable_state(const Rule& rule);
-
-  Task<RuleState> evaluate_rule(RulePointer rule, RuleState state, int64_t time_ns);
-  Task<Result<Replay>> query_history(RulePointer rule, int64_t time_ns);
-  Task<Result<Replay>> query_replay(RulePointer rule, int64_t first_time_ns, int64_t last_time_ns);
-  Task<Result<MetricResult>> run_query(const Rule& rule, std::string query, int64_t first_time_ns,
-                                       int64_t last_time_ns) const;
-  Task<Result<InstantVector>> run_template_query(RulePointer rule, std::string query, int64_t time_ns,
-                                                 TimePoint deadline) const;
-  Task<Status> replay_alerts(RulePointer rule, Replay replay, int64_t last_time_ns, RuleState& state);
-  Task<Status> replay_recording(RulePointer rule, Replay replay, int64_t last_time_ns, RuleState& state);
-  Task<> deliver_alerts(RulePointer rule, std::vector<NodeId> holders);
+  // `evaluation_start_time` is set if this round has just evaluated the rule.
+  Task<> deliver_alerts(RulePointer rule, std::vector<NodeId> holders, std::optional<TimePoint> evaluation_start_time);
+  Task<> extend_alerts(RulePointer rule);
+  void record_outcome(RuleState state, const Status& delivery_status);
 
   const RunnerEnvironment& environment_;
   Runtime& runtime_;
   RulePeers& peers_;
   TenantEvaluation& tenant_;
   RulePointer rule_;
+  std::vector<FormerRule> former_rules_;
+  RuleEvaluator evaluator_;
   StatePointer state_ = std::make_shared<const RuleState>();
+  DeliveredRange delivered_range_;
+  // See RuleStateRequest::Reply.
+  int64_t unreported_ns_ = std::numeric_limits<int64_t>::max();
   bool is_holder_ = false;
   // The evaluation time of the last round.
   int64_t finished_ns_ = 0;
   bool has_evaluated_in_last_round_ = false;
-  bool is_slow_ = false;
   Signal changed_;
   TaskScope tasks_;
 };

@@ -4,6 +4,8 @@
 #include <bit>
 #include <set>
 
+#include "common/utf8.h"
+#include "query/logql/literals.h"
 #include "rules/alert_template.h"
 
 namespace wintrail {
@@ -83,11 +85,48 @@ Result<Alerts> make_pending_alerts(const Rule& rule, const RuleContext& context,
   return alerts;
 }
 
+// As Loki's parsers do. A valid name keeps its value, and a replacement that is taken gets trailing underscores.
+LabelSet sanitize_labels(LabelSet labels) {
+  std::vector<std::pair<std::string, std::string>> replacements;
+  for (auto label = labels.begin(); label != labels.end();) {
+    if (!is_valid_utf8(label->second)) label->second = repair_utf8(label->second);
+    std::string name = logql::sanitize_label_name(logql::fold_label_name(label->first));
+    if (name == label->first) {
+      ++label;
+    } else {
+      replacements.emplace_back(std::move(name), std::move(label->second));
+      label = labels.erase(label);
+    }
+  }
+  for (auto& [name, value] : replacements) {
+    while (labels.contains(name)) name.push_back('_');
+    labels.emplace(std::move(name), std::move(value));
+  }
+  return labels;
+}
+
 }  // namespace
 
-int64_t get_first_replay_time_ns(const Rule& rule, int64_t checkpoint_ns, int64_t time_ns) {
-  return rule.get_evaluation_time_ns(std::max(checkpoint_ns, time_ns - get_replay_limit(rule).count())) +
-         rule.definition.group.interval.count();
+DeliveredRange merge_ranges(DeliveredRange left, DeliveredRange right) {
+  if (left.last_ns > right.last_ns) std::swap(left, right);
+  if (left.last_ns >= right.first_ns) right.first_ns = std::min(left.first_ns, right.first_ns);
+  return right;
+}
+
+int64_t get_first_replay_time_ns(const Rule& rule, const RuleState& checkpoint, int64_t time_ns) {
+  const Duration interval = rule.definition.group.interval;
+  // After an edit has shortened the interval, no time was missed before the former interval has passed.
+  const int64_t last_covered_ns =
+      checkpoint.evaluated_ns + std::max<Duration>(checkpoint.interval - interval, 0s).count();
+  const int64_t previous_ns = std::max(last_covered_ns, time_ns - get_replay_limit(rule).count());
+  return std::min(time_ns, rule.get_evaluation_time_ns(previous_ns) + interval.count());
+}
+
+int64_t get_next_evaluation_time_ns(const Rule& rule, const RuleState& state) {
+  if (state.evaluated_ns == 0) return 0;
+  const int64_t time_ns = rule.get_evaluation_time_ns(state.evaluated_ns) + rule.definition.group.interval.count();
+  // Other nodes may still have the former interval.
+  return state.interval > 0s ? std::min(time_ns, state.evaluated_ns + state.interval.count()) : time_ns;
 }
 
 int64_t get_first_restore_time_ns(const Rule& rule, int64_t time_ns, bool includes_hold_duration) {
@@ -96,6 +135,8 @@ int64_t get_first_restore_time_ns(const Rule& rule, int64_t time_ns, bool includ
   const int64_t kept_ns =
       rule.get_evaluation_time_ns(time_ns - std::min(definition.keep_firing_duration, limit).count());
   if (!includes_hold_duration) return kept_ns;
+  // Short periods of presence keep an alert firing for any time after its `for` was met.
+  if (definition.keep_firing_duration > 0s) return rule.get_evaluation_time_ns(time_ns - limit.count());
   return rule.get_evaluation_time_ns(std::max(kept_ns - definition.hold_duration.count(), time_ns - limit.count()));
 }
 
@@ -151,6 +192,22 @@ Result<InstantVector> advance_recorded_series(const Rule& rule, const RuleContex
   return samples;
 }
 
+InstantVector make_staleness_markers(const RuleState& state) {
+  InstantVector markers;
+  for (const LabelSet& labels : state.recorded_series)
+    markers.emplace_back(labels, std::bit_cast<double>(kStaleValueBits));
+  return markers;
+}
+
+bool has_notifications(const RuleState& state) {
+  return !state.resolved_alerts.empty() ||
+         std::ranges::any_of(state.active_alerts, [](const auto& entry) { return entry.second.fired_ns.has_value(); });
+}
+
+bool has_missed_alerts(const RuleState& state) {
+  return std::ranges::any_of(state.resolved_alerts, [](const auto& entry) { return !entry.second.delivered_ns; });
+}
+
 bool is_reported_as_firing(const Rule& rule, const Alert& resolved_alert, int64_t time_ns) {
   return !resolved_alert.delivered_ns ||
          Duration(time_ns - *resolved_alert.delivered_ns) < rule.definition.group.interval * 3 / 4;
@@ -164,7 +221,16 @@ void record_delivery(RuleState& state, int64_t now_ns) {
   }
 }
 
+void record_delivered_range(RuleState& state, DeliveredRange range) {
+  for (auto& [labels, alert] : state.resolved_alerts) {
+    if (!alert.delivered_ns && alert.fired_ns >= range.first_ns && alert.fired_ns <= range.last_ns) {
+      alert.delivered_ns = alert.fired_ns;
+    }
+  }
+}
+
 LabelSet add_outgoing_labels(const Rule& rule, const RuleContext& context, LabelSet labels) {
+  labels = sanitize_labels(std::move(labels));
   labels.insert(context.external_labels.begin(), context.external_labels.end());
   // Also for the default tenant, whose lines could otherwise pose as another's.
   set_label(labels, kTenantLabel, rule.definition.group.tenant);

@@ -38,6 +38,10 @@ struct RuleState {
   Alerts resolved_alerts;
   // Of a recording rule's last result, so that a series which ends gets a staleness marker.
   std::vector<LabelSet> recorded_series;
+  // The first evaluation time from which on the fold has kept every alert until its delivery.
+  int64_t first_evaluated_ns = 0;
+  // That of the rule at `evaluated_ns`. 0 in a state from release 0.4.0.
+  Duration interval{};
 
   // Empty if the rule is healthy.
   const std::string& get_error() const { return evaluation_error.empty() ? delivery_error : evaluation_error; }
@@ -48,13 +52,25 @@ struct RuleProgress {
   int64_t evaluated_ns = 0;
   int64_t attempt_ns = 0;
   bool is_complete = false;
+  bool has_result = false;
 
   auto operator<=>(const RuleProgress&) const = default;
 };
 
 inline RuleProgress get_progress(const RuleState& state) {
-  return {state.evaluated_ns, state.attempt_ns, state.is_complete};
+  return {state.evaluated_ns, state.attempt_ns, state.is_complete,
+          state.evaluated_ns > 0 && state.evaluation_error.empty()};
 }
+
+// Every alert that began to fire in this closed range of evaluation times has been delivered. It outlasts the resolved
+// alerts of a state. Part of the wire format.
+struct DeliveredRange {
+  int64_t first_ns = 0;
+  int64_t last_ns = 0;
+};
+
+// Returns the union, or the later range if they are disjoint.
+DeliveredRange merge_ranges(DeliveredRange left, DeliveredRange right);
 
 struct TemplateQueries;
 
@@ -77,8 +93,11 @@ inline Duration get_replay_limit(const Rule& rule) {
 
 // These return the first evaluation time that leads to the state at `time_ns`, within the replay limit. Without a
 // checkpoint, that is far enough back to restore `keep_firing_for`, and optionally `for`.
-int64_t get_first_replay_time_ns(const Rule& rule, int64_t checkpoint_ns, int64_t time_ns);
+int64_t get_first_replay_time_ns(const Rule& rule, const RuleState& checkpoint, int64_t time_ns);
 int64_t get_first_restore_time_ns(const Rule& rule, int64_t time_ns, bool includes_hold_duration);
+
+// Returns the first time at which any node may evaluate the rule again.
+int64_t get_next_evaluation_time_ns(const Rule& rule, const RuleState& state);
 
 // These fold in the result at `time_ns`. An error leaves `state` unchanged.
 Status advance_alerts(const Rule& rule, const RuleContext& context, int64_t time_ns, const InstantVector& result,
@@ -87,13 +106,23 @@ Status advance_alerts(const Rule& rule, const RuleContext& context, int64_t time
 Result<InstantVector> advance_recorded_series(const Rule& rule, const RuleContext& context, const InstantVector& result,
                                               RuleState& state);
 
+// Returns a marker for each of the state's recorded series.
+InstantVector make_staleness_markers(const RuleState& state);
+
+// True if there are firing or resolved alerts.
+bool has_notifications(const RuleState& state);
+// True if an alert has ended without a known delivery.
+bool has_missed_alerts(const RuleState& state);
 // An alert that was delivered late, or not before it ended, still fires for most of an interval, so that it is not
 // lost.
 bool is_reported_as_firing(const Rule& rule, const Alert& resolved_alert, int64_t time_ns);
 // Records that an Alertmanager has the firing alerts.
 void record_delivery(RuleState& state, int64_t now_ns);
+// Records that the ended alerts that began in `range` are not missed.
+void record_delivered_range(RuleState& state, DeliveredRange range);
 
 // Adds the external labels, and the tenant unless it is the default one, since tenants share the destinations.
+// Replaces the characters of label names that Alertmanager and Remote Write 1.0 refuse.
 LabelSet add_outgoing_labels(const Rule& rule, const RuleContext& context, LabelSet labels);
 
 }  // namespace wintrail

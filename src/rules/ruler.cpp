@@ -37,6 +37,39 @@ void merge_report(RuleListing::Entry& entry, NodeId node, RuleReport report) {
   }
 }
 
+// Edits change the key of a rule that has siblings. Pairs each added rule with the removed one that it continues: the
+// one with the same query, or else the one in the same position if as many were removed as added. Returns the removed
+// rules' keys by those of the added ones.
+std::map<uint64_t, uint64_t> match_siblings(const std::vector<const Rule*>& removed_rules,
+                                            const std::vector<const Rule*>& added_rules) {
+  std::map<uint64_t, std::multimap<std::string_view, const Rule*>> removed_by_name;
+  for (const Rule* rule : removed_rules) removed_by_name[rule->name_key].emplace(rule->definition.query, rule);
+  std::map<uint64_t, uint64_t> former_keys;
+  std::map<uint64_t, std::vector<const Rule*>> unmatched_by_name;
+  for (const Rule* rule : added_rules) {
+    if (const auto match = removed_by_name[rule->name_key].extract(rule->definition.query)) {
+      former_keys[rule->key] = match.mapped()->key;
+    } else {
+      unmatched_by_name[rule->name_key].push_back(rule);
+    }
+  }
+  for (const auto& [name_key, unmatched] : unmatched_by_name) {
+    std::map<uint32_t, uint64_t> keys_by_index;
+    for (const auto& [query, rule] : removed_by_name[name_key]) keys_by_index[rule->definition.index] = rule->key;
+    if (keys_by_index.size() != unmatched.size()) continue;
+    auto rule = unmatched.begin();
+    for (const auto& [index, key] : keys_by_index) former_keys[(*rule++)->key] = key;
+  }
+  return former_keys;
+}
+
+// Equal for recording rules that write the same series, in whichever group.
+std::string encode_series_identity(const Rule& rule) {
+  const RuleDefinition& definition = rule.definition;
+  return encode_value(std::vector{definition.group.tenant, definition.name, definition.query}) +
+         encode_value(rule.labels);
+}
+
 }  // namespace
 
 void check_ruler_options(const RulerOptions& options) {
@@ -73,25 +106,60 @@ void Ruler::set_rules(const RuleSet& rules) {
   for (const RulePointer& rule : rules.rules) keys.push_back(rule->key);
   peers_.set_rule_keys(std::move(keys));
   std::map<uint64_t, std::shared_ptr<RuleRunner>> previous_runners = std::exchange(runners_, {});
+  std::vector<const Rule*> added_rules;
+  std::set<std::string> series_identities;
   for (const RulePointer& rule : rules.rules) {
+    if (rule->definition.is_recording) series_identities.insert(encode_series_identity(*rule));
     if (auto previous = previous_runners.extract(rule->key)) {
       previous.mapped()->set_rule(rule);
       runners_.insert(std::move(previous));
     } else {
-      TenantEvaluation& tenant =
-          tenants_.try_emplace(rule->definition.group.tenant, environment_.runtime).first->second;
-      runners_.emplace(rule->key, std::make_shared<RuleRunner>(environment_, tenant, rule));
+      added_rules.push_back(rule.get());
     }
   }
-  for (const auto& [key, runner] : previous_runners) runner->stop_evaluating();
+  std::vector<const Rule*> removed_rules;
+  for (const auto& [key, runner] : previous_runners) {
+    runner->stop_evaluating();
+    removed_rules.push_back(&runner->get_rule());
+  }
+  const std::map<uint64_t, uint64_t> former_keys = match_siblings(removed_rules, added_rules);
+  for (const RulePointer& rule : rules.rules) {
+    if (runners_.contains(rule->key)) continue;
+    std::shared_ptr<RuleRunner> predecessor;
+    if (const auto former_key = former_keys.find(rule->key); former_key != former_keys.end()) {
+      predecessor = previous_runners.extract(former_key->second).mapped();
+    }
+    TenantEvaluation& tenant = tenants_.try_emplace(rule->definition.group.tenant, environment_.runtime).first->second;
+    runners_.emplace(rule->key, std::make_shared<RuleRunner>(environment_, tenant, rule, predecessor.get()));
+  }
+  for (const auto& [key, runner] : previous_runners) {
+    if (runner->get_state().recorded_series.empty() || !destinations_.has_remote_write()) continue;
+    if (!series_identities.contains(encode_series_identity(runner->get_rule()))) {
+      retirements_.spawn_task(retire_runner(runner));
+    }
+  }
+}
+
+Task<> Ruler::retire_runner(std::shared_ptr<RuleRunner> runner) {
+  const uint64_t key = runner->get_rule().key;
+  retired_runners_[key] = runner;
+  co_await runner->end_recorded_series([this, key] { return runners_.contains(key); });
+  if (const auto entry = retired_runners_.find(key); entry != retired_runners_.end() && entry->second == runner) {
+    retired_runners_.erase(entry);
+  }
 }
 
 Task<Result<RuleStateRequest::Reply>> Ruler::serve_state(NodeId sender, RuleStateRequest request) {
   peers_.report_request(sender);
-  const auto entry = runners_.find(request.rule_key);
-  if (entry == runners_.end()) co_return RuleStateRequest::Reply{};
-  const std::shared_ptr<RuleRunner> runner = entry->second;
-  co_return co_await runner->serve_state(request);
+  const bool lacks_rule = !runners_.contains(request.rule_key);
+  const auto& runners = lacks_rule ? retired_runners_ : runners_;
+  RuleStateRequest::Reply reply{.unreported_ns = 0};
+  if (const auto entry = runners.find(request.rule_key); entry != runners.end()) {
+    const std::shared_ptr<RuleRunner> runner = entry->second;
+    reply = co_await runner->serve_state(request);
+  }
+  reply.lacks_rule = lacks_rule;
+  co_return reply;
 }
 
 Task<Result<RuleListRequest::Reply>> Ruler::serve_list(NodeId /*sender*/, RuleListRequest request) {

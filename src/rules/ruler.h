@@ -44,8 +44,8 @@ class Ruler {
   Ruler(NodeId node, Runtime& runtime, Network& network, RulePeers::MapSource get_map, HttpClient& client,
         RuleQueryFunction run_query, const RulerOptions& options);
 
-  // A rule that keeps its key keeps its state. The alerts of a removed rule expire, since another node may still have
-  // it.
+  // A rule that keeps its name and labels keeps its state. The alerts of a removed rule expire, since another node may
+  // still have it.
   void set_rules(const RuleSet& rules);
   Task<RuleListing> list_rules(std::string tenant);
   std::string get_node_name(NodeId node) const;
@@ -54,6 +54,7 @@ class Ruler {
  private:
   using NodeReply = std::pair<NodeId, Result<RuleListRequest::Reply>>;
 
+  Task<> retire_runner(std::shared_ptr<RuleRunner> runner);
   Task<Result<RuleStateRequest::Reply>> serve_state(NodeId sender, RuleStateRequest request);
   Task<Result<RuleListRequest::Reply>> serve_list(NodeId sender, RuleListRequest request);
   Task<NodeReply> request_list(NodeId node, std::string tenant);
@@ -67,6 +68,9 @@ class Ruler {
   std::map<std::string, TenantEvaluation> tenants_;
   // A request for its state keeps a removed runner alive.
   std::map<uint64_t, std::shared_ptr<RuleRunner>> runners_;
+  // Those of removed recording rules, until their series have staleness markers.
+  std::map<uint64_t, std::shared_ptr<RuleRunner>> retired_runners_;
+  TaskScope retirements_;
 };
 
 }  // namespace wintrail

@@ -9,6 +9,7 @@
 
 #include "common/timestamp.h"
 #include "query/series_key.h"
+#include "query/shard/shard_server.h"
 #include "rules/rule_file.h"
 
 namespace wintrail {
@@ -19,7 +20,9 @@ void ModelAlertmanager::put_alerts(const std::string& body, int64_t now_ns) {
     StoredAlert alert{parse_rfc3339(object.at("startsAt").as_string()).value(),
                       parse_rfc3339(object.at("endsAt").as_string()).value()};
     WINTRAIL_CHECK(alert.start_ns <= alert.end_ns, "Alertmanager refuses an alert that ends before it starts");
-    StoredAlert& stored = alerts[boost::json::value_to<LabelSet>(object.at("labels"))];
+    const auto labels = boost::json::value_to<LabelSet>(object.at("labels"));
+    if (on_alert) on_alert(labels, alert);
+    StoredAlert& stored = alerts[labels];
     const auto is_within_stored = [&](int64_t time_ns) { return time_ns > stored.start_ns && time_ns < stored.end_ns; };
     if (is_within_stored(alert.start_ns) || is_within_stored(alert.end_ns)) {
       alert.start_ns = std::min(alert.start_ns, stored.start_ns);
@@ -34,6 +37,17 @@ bool ModelAlertmanager::is_firing(const LabelSet& labels, int64_t now_ns) const 
   return alert != alerts.end() && alert->second.end_ns > now_ns;
 }
 
+std::string ModelAlertmanager::list_alerts(int64_t now_ns) const {
+  boost::json::array list;
+  for (const auto& [labels, alert] : alerts) {
+    if (alert.end_ns <= now_ns) continue;
+    std::string end_time;
+    append_rfc3339(end_time, alert.end_ns);
+    list.push_back(boost::json::object{{"labels", boost::json::value_from(labels)}, {"endsAt", end_time}});
+  }
+  return boost::json::serialize(list);
+}
+
 class SimulatedRulers::Client final : public HttpClient {
  public:
   Client(SimulatedRulers& rulers, size_t index) : rulers_(rulers), index_(index) {}
@@ -42,7 +56,8 @@ class SimulatedRulers::Client final : public HttpClient {
     Runtime& runtime = *rulers_.nodes_[index_].runtime;
     const TimePoint deadline = runtime.get_time() + timeout;
     const bool is_write = base_url == "http://prometheus";
-    if (!is_write && rulers_.on_alerts_connecting) rulers_.on_alerts_connecting(index_, request.body);
+    const bool is_listing = request.method == "GET";
+    if (!is_write && !is_listing && rulers_.on_alerts_connecting) rulers_.on_alerts_connecting(index_, request.body);
     co_await sleep_for(runtime, rulers_.random_.draw_duration(100us, 20ms));
     if (rulers_.checks_deadline_before_sending && runtime.get_time() >= deadline)
       co_return Error{ErrorCode::kUnreachable, "timed out"};
@@ -51,7 +66,9 @@ class SimulatedRulers::Client final : public HttpClient {
       response.status = rulers_.write_samples(request.body);
     } else if (ModelAlertmanager& alertmanager = rulers_.alertmanagers[base_url.back() - '0'];
                !alertmanager.is_frozen) {
-      alertmanager.put_alerts(request.body, rulers_.get_time_ns());
+      response.status = is_listing && !alertmanager.lists_alerts ? 405 : alertmanager.status;
+      if (response.status == 200 && is_listing) response.body = alertmanager.list_alerts(rulers_.get_time_ns());
+      if (response.status == 200 && !is_listing) alertmanager.put_alerts(request.body, rulers_.get_time_ns());
     } else {
       co_await sleep_until(runtime, deadline);
       co_return Error{ErrorCode::kTimeout, "no response"};
@@ -92,10 +109,12 @@ void SimulatedRulers::start_node(size_t index) {
   network.set_silent(id, false);
   node.network = network.attach_node(id, *node.runtime);
   node.client = std::make_unique<Client>(*this, index);
+  std::vector<std::string> alertmanager_urls = {"http://alertmanager0", "http://alertmanager1"};
+  if (nodes_without_alertmanager.contains(index)) alertmanager_urls.clear();
   node.ruler = std::make_unique<Ruler>(
       id, *node.runtime, *node.network, [this] { return map; }, *node.client,
       std::bind_front(&SimulatedRulers::run_query, this, index),
-      RulerOptions{.alertmanager_urls = {"http://alertmanager0", "http://alertmanager1"},
+      RulerOptions{.alertmanager_urls = alertmanager_urls,
                    .remote_write_url = "http://prometheus/write",
                    .node_url = "http://" + map->nodes[index].name});
   node.ruler->set_rules(node.rules);
@@ -133,14 +152,40 @@ void SimulatedRulers::set_clock_offset(size_t index, Duration offset) {
   if (nodes_[index].runtime) nodes_[index].runtime->set_wall_clock_offset(offset);
 }
 
+void SimulatedRulers::isolate_node(size_t index, bool drops_sent, bool drops_received) {
+  nodes_[index].drops_sent = drops_sent;
+  nodes_[index].drops_received = drops_received;
+  update_links();
+}
+
+void SimulatedRulers::reconnect_node(size_t index) { isolate_node(index, false, false); }
+
+void SimulatedRulers::update_links() {
+  network.unblock_links();
+  for (size_t sender = 0; sender < nodes_.size(); ++sender) {
+    for (size_t receiver = 0; receiver < nodes_.size(); ++receiver) {
+      if (sender != receiver && (nodes_[sender].drops_sent || nodes_[receiver].drops_received)) {
+        network.block_link(NodeId(sender), NodeId(receiver));
+      }
+    }
+  }
+}
+
 Task<Result<MetricResult>> SimulatedRulers::run_query(size_t index, MetricRequest request, ReadOptions options) {
   WINTRAIL_CHECK(!options.allows_partial && !options.allows_stale, "a rule accepts an incomplete answer");
   queries.push_back(request);
   Runtime& runtime = *nodes_[index].runtime;
-  const int64_t start_ns = get_time_ns();
-  co_await sleep_for(runtime, request.query == slow_query ? 30s : random_.draw_duration(1ms, 100ms));
+  // The cluster time is off by up to half of a round trip, which costs a real window no line.
+  const int64_t start_ns = get_time_ns() + (1ms / 1ns);
+  const QueryOptions limits;
+  const TimePoint deadline = runtime.get_time() + limits.timeout;
+  co_await sleep_for(runtime, request.query == slow_query ? 30s : query_time + random_.draw_duration(1ms, 100ms));
+  while (query_faults[index] == QueryFault::kTimesOut && runtime.get_time() <= deadline)
+    co_await sleep_for(runtime, 100ms);
+  // Also after a freeze.
+  if (runtime.get_time() > deadline) co_return make_time_limit_error(limits);
   while (query_faults[index] == QueryFault::kHangs) co_await sleep_for(runtime, 100ms);
-  if (query_faults[index] == QueryFault::kFails)
+  if (query_faults[index] == QueryFault::kFails || nodes_[index].drops_sent || nodes_[index].drops_received)
     co_return Error{ErrorCode::kNotEnoughReplicas, "shard 1 is unavailable"};
   std::map<std::string, std::vector<Sample>> samples_by_key;
   uint32_t point_index = 0;

@@ -16,14 +16,21 @@ struct ModelAlertmanager {
 
   void put_alerts(const std::string& body, int64_t now_ns);
   bool is_firing(const LabelSet& labels, int64_t now_ns) const;
+  // The body of GET /api/v2/alerts.
+  std::string list_alerts(int64_t now_ns) const;
 
   std::map<LabelSet, StoredAlert> alerts;
   bool is_frozen = false;
+  // Any other status than 200 refuses the request.
+  int status = 200;
+  bool lists_alerts = true;
+  // Runs before an alert of a request is stored.
+  std::function<void(const LabelSet& labels, const StoredAlert& alert)> on_alert;
 };
 
 class SimulatedRulers {
  public:
-  enum class QueryFault : uint8_t { kNone, kFails, kHangs };
+  enum class QueryFault : uint8_t { kNone, kFails, kHangs, kTimesOut };
 
   SimulatedRulers(uint64_t seed, size_t node_count, size_t nodes_per_machine = 1);
   ~SimulatedRulers();
@@ -36,6 +43,9 @@ class SimulatedRulers {
   void freeze_node(size_t index);
   void resume_node(size_t index);
   void set_clock_offset(size_t index, Duration offset);
+  // Drops what the node sends to other nodes, what it receives from them, or both. Its queries fail meanwhile.
+  void isolate_node(size_t index, bool drops_sent = true, bool drops_received = true);
+  void reconnect_node(size_t index);
 
   size_t get_node_count() const { return nodes_.size(); }
   int64_t get_time_ns() const { return clock.get_unix_time_ns(); }
@@ -51,7 +61,9 @@ class SimulatedRulers {
   std::function<Result<InstantVector>(const std::string& query, int64_t time_ns)> get_result;
   std::vector<QueryFault> query_faults;  // For each node.
   std::string slow_query;                // It takes 30 s.
+  Duration query_time{};                 // Added to each query.
   std::vector<MetricRequest> queries;
+  std::set<size_t> nodes_without_alertmanager;
   std::array<ModelAlertmanager, 2> alertmanagers;
   // By series and timestamp in milliseconds.
   std::map<LabelSet, std::map<int64_t, double>> samples;
@@ -66,6 +78,8 @@ class SimulatedRulers {
   struct Node {
     RuleSet rules;
     Duration clock_offset{};
+    bool drops_sent = false;
+    bool drops_received = false;
     std::unique_ptr<NodeRuntime> runtime;
     std::unique_ptr<Network> network;
     std::unique_ptr<HttpClient> client;
@@ -74,6 +88,7 @@ class SimulatedRulers {
 
   Task<Result<MetricResult>> run_query(size_t index, MetricRequest request, ReadOptions options);
   int write_samples(const std::string& body);
+  void update_links();
 
   SeededRandom random_;
   std::vector<Node> nodes_;
