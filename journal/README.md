@@ -17,6 +17,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Ordering histories by ancestry](ordering-histories-by-ancestry.md)
 - [Two last blocks that share a batch key](shared-batch-keys.md)
 - [Inserting quarantined lines](recover-quarantine.md)
+- [What each use of a wall clock does if it is wrong](wall-clocks.md)
 
 ## Placement and repair
 
@@ -33,6 +34,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Coordinators with empty, old and damaged disks](coordinator-disks.md)
 - [Settings that belong to the cluster](cluster-settings.md)
 - [A release runs beside its predecessor only, and emulates nothing](older-releases.md)
+- [Format version 5](format-version-5.md)
 
 ## Routing
 
