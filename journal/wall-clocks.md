@@ -34,7 +34,7 @@ line can expire if two wall clocks are fast too.
 | Deletions that a returning block lacks | [No clock any more](bugs/bug-slow-clock-revives-deleted-lines.md). |
 | Preview of `set-retention` | [Never too low](bugs/bug-slow-clock-understates-preview.md). Too high if two clocks are fast, or one while a replica is down. |
 | Insert time of a part (`Quorum::select_clock_offset`) | The later of two clocks. It feeds the rows below. |
-| Deduplication window (`Deduplicator`, `KeyRenewer`, merges, stubs, expired keys) | One wrong clock does nothing. If two jump ahead, only the last 3,600 blocks keep their keys, and a retry of an earlier block is stored again. **Open:** `RetryIsRecognisedAfterAJumpOfAllClocks` is expected to fail. |
+| Deduplication window (`Deduplicator`, `KeyRenewer`, merges, stubs, expired keys) | A key is forgotten only after a measured age. Two wrong clocks still matter to a retry that is older than the window, and to a merge of over 3,600 blocks; see [the bug](bugs/bug-wrong-clocks-expire-batch-keys.md). |
 | Age for tiering (`UploadPolicy`) | A measured age [suffices too](bugs/bug-fast-clock-keeps-parts-off-tier.md). Two fast clocks upload early, which loses nothing. |
 | Merge spans and the idle merge (`merge_policy.cpp`) | Parts are merged earlier or later. A merged part expires with its newest block. |
 | `cluster init --restore-from`: the check for expired lines | A fast clock makes it ask for `--restore-retention`. A slow one lets it pass, and the restored ages are as low, so only lines that had passed the retention at the shard's last insert expire at once. |
