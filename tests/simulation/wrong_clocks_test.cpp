@@ -188,13 +188,15 @@ TEST_F(WrongClocks, ClockOfAReplacedReplicaIsForgottenInARebuild) {
   options.replica.retention = 24h;
   options.replica.log_retention_entries = 4;
   start_cluster();
-  // C and its successor D share a machine.
   set_merges_paused(true);
   insert_pieces(kNodeA, 1);
+  // C and its successor D share a machine.
   for (const NodeId node : {kNodeC, kNodeD}) cluster->set_wall_clock_offset(node, 2h);
   insert_pieces(kNodeA, 3);
   cluster->run_for(5s);
-  isolate_node(kNodeA);
+  // A must not receive the change of the replicas as an entry.
+  for (const MessageType type : {MessageType::kSyncLog, MessageType::kStagePart, MessageType::kConfirm})
+    drop_requests(type, kNodeA);
   cluster->pause_node(kNodeA);
   ASSERT_TRUE(cluster->run_call(
       cluster->update_map(kNodeB, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
