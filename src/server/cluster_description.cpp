@@ -84,8 +84,9 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
   // No shard lists a replica that has been replaced, and a listed one shows only its first problem.
   for (const ReplicaStatus& replica : status->replicas) {
     const bool is_listed = replica.shard.value < map.shards.size() &&
-                           std::ranges::any_of(map.shards[replica.shard.value].replicas,
-                                               [&](NodeId id) { return map.nodes.at(id.value).name == record.name; });
+                           std::ranges::any_of(
+                               map.shards[replica.shard.value].replicas,
+                               [&](NodeId id) { return map.nodes.at(id.value).name == record.name; });
     if (!replica.branch_problem.empty() && !(is_listed && replica.problem == replica.branch_problem))
       node["branch_problem"] = fmt::format("shard {}: {}", replica.shard, repair_utf8(replica.branch_problem));
   }
