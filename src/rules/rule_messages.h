@@ -34,9 +34,9 @@ struct RuleStateRequest {
     Outcome outcome = Outcome::kIncomplete;
     // The following defaults are those of release 0.4.0, and prove nothing.
     bool lacks_rule = false;
-    // The receiver may have evaluated times up to this one that its state does not show, because an evaluation is in
-    // progress or because it has restarted.
-    int64_t unreported_ns = std::numeric_limits<int64_t>::max();
+    // The receiver has had the rule since this time. Before it, it may have sent alerts that its state does not show.
+    int64_t start_ns = std::numeric_limits<int64_t>::max();
+    bool is_evaluating = false;
     DeliveredRange delivered_range;
     bool has_alertmanager = false;
   };

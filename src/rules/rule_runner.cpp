@@ -77,7 +77,8 @@ Task<RuleStateRequest::Reply> RuleRunner::serve_state(RuleStateRequest request) 
                                                                            : Outcome::kIncomplete;
   }
   if (get_progress(*state_) > request.known_progress) reply.state = *state_;
-  reply.unreported_ns = unreported_ns_;
+  reply.start_ns = start_ns_;
+  reply.is_evaluating = is_evaluating_;
   reply.delivered_range = delivered_range_;
   reply.has_alertmanager = environment_.destinations.has_alertmanager();
   co_return reply;
@@ -86,7 +87,7 @@ Task<RuleStateRequest::Reply> RuleRunner::serve_state(RuleStateRequest request) 
 Task<> RuleRunner::run_rounds() {
   co_await peers_.wait_for_first_poll();
   is_holder_ = true;
-  unreported_ns_ = peers_.get_cluster_time_ns();
+  start_ns_ = peers_.get_cluster_time_ns();
   co_await sleep_for(runtime_, kStartDelay);
   TimePoint retry_time = runtime_.get_time();
   while (true) {
@@ -140,19 +141,24 @@ Task<> RuleRunner::run_round(RulePointer rule, std::vector<NodeId> holders) {
 
 Task<bool> RuleRunner::run_evaluation(RulePointer rule, std::vector<NodeId> holders, int64_t time_ns) {
   const int64_t checkpoint_ns = state_->evaluated_ns;
-  const int64_t start_ns = std::exchange(unreported_ns_, std::max(unreported_ns_, time_ns));
+  is_evaluating_ = true;
   TaskGroup<RuleState> evaluation(runtime_);
   std::function<Task<bool>()> confirm;
   if (checkpoint_ns < time_ns - rule->definition.group.interval.count()) {
     confirm = std::bind_front(&RuleRunner::confirm_checkpoint, this, checkpoint_ns);
   }
-  evaluation.spawn_task(evaluator_.evaluate_rule(rule, *state_, time_ns, std::move(confirm)));
+  RuleState checkpoint = *state_;
+  if (checkpoint_ns == 0 && written_ns_ > 0 && written_ns_ <= time_ns) {
+    // That time is evaluated again, to learn which series may need staleness markers.
+    checkpoint.evaluated_ns = written_ns_ - rule->definition.group.interval.count();
+  }
+  evaluation.spawn_task(evaluator_.evaluate_rule(rule, std::move(checkpoint), time_ns, std::move(confirm)));
   std::optional<RuleState> state;
   // Firing alerts must not expire while a query hangs.
   while (!(state = co_await evaluation.wait_for_result(runtime_.get_time() + kResendPeriod))) {
     co_await deliver_alerts(rule, holders, std::nullopt);
   }
-  unreported_ns_ = start_ns;
+  is_evaluating_ = false;
   if (state_->evaluated_ns > checkpoint_ns) co_return false;
   if (state->evaluated_ns > checkpoint_ns || state->attempt_ns >= state_->attempt_ns) set_state(std::move(*state));
   co_return true;
@@ -197,7 +203,8 @@ Task<RuleRunner::Survey> RuleRunner::pull_states(std::vector<NodeId> nodes) {
     survey.answering_nodes.push_back(node);
     survey.has_rule |= !reply->lacks_rule;
     survey.has_alertmanager |= reply->has_alertmanager;
-    survey.unreported_ns = std::max(survey.unreported_ns, reply->unreported_ns);
+    survey.latest_start_ns = std::max(survey.latest_start_ns, reply->start_ns);
+    survey.is_evaluating |= reply->is_evaluating;
   }
   co_return survey;
 }
@@ -249,8 +256,8 @@ void RuleRunner::discard_unusable_state(const Rule& rule) {
 
 // Each kind of notification needs its own proof. The witnesses are all other nodes that may have the rule.
 //
-//   A resolution     The state has the result of the present time, or every witness says that it has no later one.
-//   A firing alert   The same, or this node has just evaluated the rule, however slowly.
+//   A resolution     The state has the result of the present time. Or both of the following hold.
+//   A firing alert   The same, or this node has just evaluated the rule, or no witness has a later state.
 //   A missed alert   That, and at least half of the machines know of no delivery.
 //
 // Without proof, the node only keeps alerts from expiring. A resolution that is not sent takes effect through endsAt.
@@ -272,18 +279,20 @@ Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders,
   std::erase_if(known_nodes, [&](NodeId node) {
     return std::ranges::binary_search(witnesses, node) && std::ranges::count(survey.answering_nodes, node) == 0;
   });
-  const bool have_all_answered = is_survey_valid && known_nodes.size() == members.size();
+  const bool is_confirmed = is_survey_valid && known_nodes.size() == members.size() &&
+                            std::max(start_ns_, survey.latest_start_ns) < get_next_evaluation_time_ns(*rule, *state_);
   const StatePointer state = state_;
   const TimePoint now = runtime_.get_time();
   const int64_t now_ns = peers_.get_cluster_time_ns();
   const TimePoint deadline = now + RuleDestinations::kRequestTimeout;
   TimePoint resolution_deadline = now + get_remaining_validity();
   const bool has_just_evaluated = evaluation_start_time && !peers_.has_frozen_since(*evaluation_start_time);
-  if (resolution_deadline <= now && !have_all_answered && !has_just_evaluated) {
+  if (resolution_deadline <= now && !is_confirmed && !has_just_evaluated) {
     co_await extend_alerts(rule);
     co_return;
   }
-  if (have_all_answered && survey.unreported_ns < get_next_evaluation_time_ns(*rule, *state)) {
+  // After a failure, a standby evaluates at once, and a repeated resolution could cross its firing alert.
+  if (has_just_evaluated && is_confirmed && !survey.is_evaluating) {
     resolution_deadline = std::max(resolution_deadline, survey_time + kConfirmationValidity);
   }
   const bool sends_missed_alerts =
@@ -302,15 +311,16 @@ Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders,
   if (!bodies.firing.empty())
     status = co_await environment_.destinations.post_alerts(tenant, std::move(bodies.firing), deadline);
   // Like the firing alerts, the resolutions are sent again at each evaluation.
-  const bool is_resolution_sent = static_cast<bool>((co_await resolution.wait_for_result()).value_or(Ok{}));
+  const std::optional<Status> resolution_status = co_await resolution.wait_for_result();
+  const bool is_resolution_sent = static_cast<bool>(resolution_status.value_or(Ok{}));
 
   RuleState next = *state;
   // Without an Alertmanager of its own, this node leaves the delivery to a holder that has one.
-  const bool is_delivered = (status || status.get_error().code == ErrorCode::kBadRequest) &&
-                            (environment_.destinations.has_alertmanager() || !survey.has_alertmanager);
-  if (is_delivered) {
-    record_delivery(next, now_ns);
-    if (!sends_missed_alerts) next.resolved_alerts = state->resolved_alerts;
+  const bool is_responsible = environment_.destinations.has_alertmanager() || !survey.has_alertmanager;
+  if (is_responsible && resolution_status && *resolution_status) record_resolutions(*rule, next);
+  if (is_responsible && (status || status.get_error().code == ErrorCode::kBadRequest)) {
+    record_delivery(next.active_alerts, now_ns);
+    if (sends_missed_alerts) record_delivery(next.resolved_alerts, now_ns);
     next.is_complete |= next.evaluated_ns == next.attempt_ns && is_resolution_sent && sends_missed_alerts;
   }
   record_outcome(std::move(next), status);

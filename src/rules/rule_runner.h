@@ -18,6 +18,9 @@ class RuleRunner {
 
   // `rule` has the same key. It applies from the next evaluation on.
   void set_rule(RulePointer rule);
+  // For a recording rule. If no node has a checkpoint, the samples continue from `time_ns`, which has been written.
+  void set_written_time(int64_t time_ns) { written_ns_ = time_ns; }
+  int64_t get_written_time_ns() const { return state_->evaluated_ns > 0 ? state_->evaluated_ns : written_ns_; }
   void stop_evaluating();
   // After stop_evaluating. Writes staleness markers unless a node still has the rule, or this one has it again.
   Task<> end_recorded_series(std::function<bool()> is_loaded_again);
@@ -35,7 +38,8 @@ class RuleRunner {
     std::vector<NodeId> answering_nodes;
     bool has_rule = false;
     bool has_alertmanager = false;
-    int64_t unreported_ns = 0;
+    int64_t latest_start_ns = 0;
+    bool is_evaluating = false;
   };
 
   Task<> run_rounds();
@@ -65,8 +69,10 @@ class RuleRunner {
   RuleEvaluator evaluator_;
   StatePointer state_ = std::make_shared<const RuleState>();
   DeliveredRange delivered_range_;
+  int64_t written_ns_ = 0;
   // See RuleStateRequest::Reply.
-  int64_t unreported_ns_ = std::numeric_limits<int64_t>::max();
+  int64_t start_ns_ = std::numeric_limits<int64_t>::max();
+  bool is_evaluating_ = false;
   bool is_holder_ = false;
   // The evaluation time of the last round.
   int64_t finished_ns_ = 0;

@@ -167,7 +167,8 @@ Status advance_alerts(const Rule& rule, const RuleContext& context, int64_t time
   state.active_alerts = std::move(alerts);
   std::erase_if(state.resolved_alerts, [&](const auto& entry) {
     const Alert& alert = entry.second;
-    if (!alert.delivered_ns) return Duration(time_ns - alert.resolved_ns) > get_replay_limit(rule);
+    if (!alert.delivered_ns || !alert.is_resolution_delivered)
+      return Duration(time_ns - alert.resolved_ns) > get_replay_limit(rule);
     return Duration(time_ns - std::max(alert.resolved_ns, *alert.delivered_ns)) > get_alert_validity(rule);
   });
   limit_resolved_alerts(state.resolved_alerts);
@@ -213,12 +214,15 @@ bool is_reported_as_firing(const Rule& rule, const Alert& resolved_alert, int64_
          Duration(time_ns - *resolved_alert.delivered_ns) < rule.definition.group.interval * 3 / 4;
 }
 
-void record_delivery(RuleState& state, int64_t now_ns) {
-  for (Alerts* alerts : {&state.active_alerts, &state.resolved_alerts}) {
-    for (auto& [labels, alert] : *alerts) {
-      if (alert.fired_ns && !alert.delivered_ns) alert.delivered_ns = now_ns;
-    }
+void record_delivery(Alerts& alerts, int64_t now_ns) {
+  for (auto& [labels, alert] : alerts) {
+    if (alert.fired_ns && !alert.delivered_ns) alert.delivered_ns = now_ns;
   }
+}
+
+void record_resolutions(const Rule& rule, RuleState& state) {
+  for (auto& [labels, alert] : state.resolved_alerts)
+    alert.is_resolution_delivered |= !is_reported_as_firing(rule, alert, state.attempt_ns);
 }
 
 void record_delivered_range(RuleState& state, DeliveredRange range) {

@@ -18,6 +18,7 @@ struct Alert {
   int64_t resolved_ns = 0;
   // When an Alertmanager first accepted it as firing.
   std::optional<int64_t> delivered_ns;
+  bool is_resolution_delivered = false;
 };
 
 using Alerts = std::map<LabelSet, Alert>;
@@ -117,7 +118,9 @@ bool has_missed_alerts(const RuleState& state);
 // lost.
 bool is_reported_as_firing(const Rule& rule, const Alert& resolved_alert, int64_t time_ns);
 // Records that an Alertmanager has the firing alerts.
-void record_delivery(RuleState& state, int64_t now_ns);
+void record_delivery(Alerts& alerts, int64_t now_ns);
+// Records that an Alertmanager has the resolutions. Precedes record_delivery.
+void record_resolutions(const Rule& rule, RuleState& state);
 // Records that the ended alerts that began in `range` are not missed.
 void record_delivered_range(RuleState& state, DeliveredRange range);
 

@@ -99,7 +99,7 @@ Ruler::Ruler(NodeId node, Runtime& runtime, Network& network, RulePeers::MapSour
   serve_requests<RuleListRequest>(network, std::bind_front(&Ruler::serve_list, this));
 }
 
-void Ruler::set_rules(const RuleSet& rules) {
+void Ruler::set_rules(const RuleSet& rules, const WrittenTimes& written_times) {
   file_errors_ = rules.errors;
   std::vector<uint64_t> keys;
   keys.reserve(rules.rules.size());
@@ -130,7 +130,10 @@ void Ruler::set_rules(const RuleSet& rules) {
       predecessor = previous_runners.extract(former_key->second).mapped();
     }
     TenantEvaluation& tenant = tenants_.try_emplace(rule->definition.group.tenant, environment_.runtime).first->second;
-    runners_.emplace(rule->key, std::make_shared<RuleRunner>(environment_, tenant, rule, predecessor.get()));
+    const auto runner = std::make_shared<RuleRunner>(environment_, tenant, rule, predecessor.get());
+    if (const auto time = written_times.find(rule->key); time != written_times.end())
+      runner->set_written_time(time->second);
+    runners_.emplace(rule->key, runner);
   }
   for (const auto& [key, runner] : previous_runners) {
     if (runner->get_state().recorded_series.empty() || !destinations_.has_remote_write()) continue;
@@ -138,6 +141,15 @@ void Ruler::set_rules(const RuleSet& rules) {
       retirements_.spawn_task(retire_runner(runner));
     }
   }
+}
+
+WrittenTimes Ruler::list_written_times() const {
+  WrittenTimes times;
+  for (const auto& [key, runner] : runners_) {
+    if (runner->get_rule().definition.is_recording && runner->get_written_time_ns() > 0)
+      times[key] = runner->get_written_time_ns();
+  }
+  return times;
 }
 
 Task<> Ruler::retire_runner(std::shared_ptr<RuleRunner> runner) {
@@ -153,7 +165,7 @@ Task<Result<RuleStateRequest::Reply>> Ruler::serve_state(NodeId sender, RuleStat
   peers_.report_request(sender);
   const bool lacks_rule = !runners_.contains(request.rule_key);
   const auto& runners = lacks_rule ? retired_runners_ : runners_;
-  RuleStateRequest::Reply reply{.unreported_ns = 0};
+  RuleStateRequest::Reply reply{.start_ns = 0};
   if (const auto entry = runners.find(request.rule_key); entry != runners.end()) {
     const std::shared_ptr<RuleRunner> runner = entry->second;
     reply = co_await runner->serve_state(request);

@@ -37,6 +37,9 @@ struct RulerStatistics {
   std::vector<DestinationStatistics> destinations;
 };
 
+// The last evaluation time whose samples were written, by the key of a recording rule.
+using WrittenTimes = std::map<uint64_t, int64_t>;
+
 class Ruler {
  public:
   // The referenced objects outlive this one, and `network` stops serving before it is destroyed. Throws what
@@ -46,7 +49,9 @@ class Ruler {
 
   // A rule that keeps its name and labels keeps its state. The alerts of a removed rule expire, since another node may
   // still have it.
-  void set_rules(const RuleSet& rules);
+  // `written_times` applies to the added rules, and is what list_written_times returned before a restart.
+  void set_rules(const RuleSet& rules, const WrittenTimes& written_times = {});
+  WrittenTimes list_written_times() const;
   Task<RuleListing> list_rules(std::string tenant);
   std::string get_node_name(NodeId node) const;
   RulerStatistics get_statistics() const;

@@ -75,7 +75,8 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       query_engine_(environment_, replicas_, options.query),
       tail_records_(loop, file_system, options.data_directory),
       deletions_(environment_, replicas_, [this] { return disk_monitor_.find_problem(); }),
-      rules_(node, loop, *network_, directory, query_engine_.get_gateway(), options.rules),
+      rules_(node, loop, *network_, directory, query_engine_.get_gateway(), options.rules, file_system,
+             options.data_directory),
       self_repair_(node, loop, *network_, directory, options.repair, [this] { return get_repair_health(); }),
       settings_negotiator_(
           node, loop, *network_, directory, options.replica.retention,

@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/record.h"
 #include "coordination/cluster_directory.h"
 #include "coordination/settings_negotiator.h"
+#include "disk/file_system.h"
 #include "http/http_client.h"
 #include "query/gateway/query_gateway.h"
 #include "rules/ruler.h"
@@ -14,6 +16,10 @@
 
 namespace wintrail {
 namespace {
+
+constexpr const char* kWrittenTimesFileName = "recorded_times";
+// An old time only makes a restarted node write samples again.
+constexpr Duration kSavePeriod = 10s;
 
 Task<Result<MetricResult>> run_rule_query(const ClusterDirectory& directory, QueryGateway& gateway,
                                           MetricRequest request, ReadOptions options) {
@@ -53,15 +59,27 @@ void add_tenant_metrics(MetricSet& metrics, const MetricSet::Labels& labels, con
 }  // namespace
 
 RuleService::RuleService(NodeId node, EventLoop& loop, Network& network, const ClusterDirectory& directory,
-                         QueryGateway& gateway, const RulerOptions& options)
+                         QueryGateway& gateway, const RulerOptions& options, FileSystem& file_system,
+                         std::string data_directory)
     : runtime_(loop),
+      file_system_(file_system),
+      data_directory_(std::move(data_directory)),
       directory_(options.directory),
       http_client_(make_http_client(loop)),
       ruler_(std::make_unique<Ruler>(
           node, loop, network, [&directory] { return directory.get_map(); }, *http_client_,
           std::bind_front(run_rule_query, std::cref(directory), std::ref(gateway)), options)),
       rule_set_(std::make_shared<const RuleSet>()) {
+  if (directory_.empty()) return;
+  // Without a valid file, the samples continue from the other nodes' state, or from the present.
+  std::ignore = capture_failure([&] {
+    const std::string contents =
+        read_whole_file(file_system_, fmt::format("{}/{}", data_directory_, kWrittenTimesFileName));
+    std::string_view input = contents;
+    if (const auto payload = consume_record(input)) written_times_ = decode_value<WrittenTimes>(*payload);
+  });
   reload_files();
+  saving_.spawn_task(save_written_times());
 }
 
 RuleService::~RuleService() = default;
@@ -78,11 +96,26 @@ Task<> RuleService::load_files() {
         [directory = directory_, previous = rule_set_] { return load_rule_directory(directory, *previous); });
     if (!contents) contents = RuleDirectoryContents{{rule_set_->rules, {{"", contents.get_error().message}}}};
     rule_set_ = std::make_shared<const RuleSet>(std::move(contents->rule_set));
-    ruler_->set_rules(*rule_set_);
+    ruler_->set_rules(*rule_set_, std::exchange(written_times_, {}));
     for (const std::string& warning : contents->warnings) spdlog::warn("{}", warning);
     for (const RuleFileError& error : rule_set_->errors)
       spdlog::error("keeping the previous rules of {}", error.message);
     spdlog::info("loaded {} rules from {}", rule_set_->rules.size(), directory_);
+  }
+}
+
+Task<> RuleService::save_written_times() {
+  WrittenTimes saved_times = written_times_;
+  while (true) {
+    co_await sleep_for(runtime_, kSavePeriod);
+    WrittenTimes times = ruler_->list_written_times();
+    if (times == saved_times || !written_times_.empty()) continue;
+    std::string contents;
+    append_record(contents, encode_value(times));
+    const auto write_file = [&file_system = file_system_, directory = data_directory_, contents = std::move(contents)] {
+      replace_file(file_system, directory, kWrittenTimesFileName, contents);
+    };
+    if (co_await run_work(runtime_, WorkClass::kDisk, write_file)) saved_times = std::move(times);
   }
 }
 

@@ -220,6 +220,26 @@ def test_a_failed_query_makes_the_rule_unhealthy_and_keeps_its_alert_firing(syst
     cluster.wait_until_healthy()
 
 
+def test_samples_have_no_gap_after_all_nodes_restart(system):
+    cluster = system.cluster
+
+    def has_saved_after(since_seconds):
+        paths = list((system.rules_directory.parent / "cluster").rglob("recorded_times"))
+        return len(paths) == len(NODES) and all(path.stat().st_mtime > since_seconds for path in paths)
+
+    insert_timeouts(system, "restart")
+    write_rules(system, "restart")
+    wait_until(lambda: any(len(series["values"]) >= 3 for series in query_prometheus("restart:timeouts[1h]")),
+               "Prometheus has three samples")
+    sample_seconds = time.time()
+    wait_until(lambda: has_saved_after(sample_seconds), "the nodes have saved the written times")
+    cluster.kill_processes(*NODES)
+    time.sleep(2 * INTERVAL_SECONDS)
+    cluster.start_processes(*NODES)
+    check_samples_have_no_gap("restart:timeouts", time.time())
+    cluster.wait_until_healthy()
+
+
 def test_an_invalid_file_is_refused_with_its_line_and_its_old_rules_stay(system):
     cluster = system.cluster
     write_rules(system, "edited", tenant="edits")

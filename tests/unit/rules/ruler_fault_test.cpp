@@ -1,6 +1,5 @@
 // What a node may send while it cannot show that its state is current, and what it replays afterwards.
 #include "query/shard/shard_server.h"
-#include "support/known_bug.h"
 #include "unit/rules/ruler_fixture.h"
 
 namespace wintrail {
@@ -108,8 +107,12 @@ TEST_F(RulerFaultTest, NodeWhoseQueriesRecoverBeforeItsPeersAnswerRepeatsNoAlert
     return 0s;
   });
   rulers_.reconnect_node(node);
-  run_for(1min);
-  rulers_.network.set_interceptor({});
+run_for(1min);
+// Now its state, which knows of no delivery, is ahead of the others'.
+std::ranges::fill(rulers_.query_faults, QueryFault::kFails);
+rulers_.query_faults[node] = QueryFault::kNone;
+run_for(30s);
+rulers_.network.set_interceptor({});
   run_for(1min);
   EXPECT_EQ(firing_count_, 0);
 }
@@ -204,8 +207,7 @@ TEST_F(RulerFaultTest, WritesTheSamplesOfAnOutageOfAllHolders) {
   run_for(1min);
   for (size_t node = 0; node < 3; ++node) rulers_.start_node(node);
   run_for(1min);
-  const int64_t missing_count = count_missing_samples();
-  EXPECT_KNOWN_BUG(EXPECT_EQ(missing_count, 0), "missing_count");
+  EXPECT_EQ(count_missing_samples(), 0);
 }
 
 }  // namespace

@@ -117,7 +117,7 @@ void SimulatedRulers::start_node(size_t index) {
       RulerOptions{.alertmanager_urls = alertmanager_urls,
                    .remote_write_url = "http://prometheus/write",
                    .node_url = "http://" + map->nodes[index].name});
-  node.ruler->set_rules(node.rules);
+  node.ruler->set_rules(node.rules, node.written_times);
 }
 
 void SimulatedRulers::start_all_nodes(const std::string& yaml) {
@@ -131,6 +131,9 @@ void SimulatedRulers::kill_node(size_t index) {
   Node& node = nodes_[index];
   if (!node.ruler) return;
   node.runtime->halt_process();
+  node.written_times = node.ruler->list_written_times();
+  // The file is saved only now and then.
+  for (auto& [key, time_ns] : node.written_times) time_ns -= 10s / 1ns;
   network.stop_serving(NodeId(index));
   node.ruler.reset();
   node.network.reset();

@@ -77,6 +77,7 @@ class SimulatedRulers {
   class Client;
   struct Node {
     RuleSet rules;
+    WrittenTimes written_times;  // On its disk.
     Duration clock_offset{};
     bool drops_sent = false;
     bool drops_received = false;
