@@ -16,6 +16,7 @@ constexpr size_t kMaxUnchargedHeaderBytes = 8 << 10;
 constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
 
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
+constexpr Duration kPrefixWriteInterval = 25ms;
 constexpr Duration kMaxResetCheckInterval = 100ms;
 constexpr Duration kBufferPollInterval = 100ms;
 constexpr Duration kMaxBacklogTime = 100ms;
@@ -350,19 +351,28 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
 // A client that has left answers a write with a reset. A TCP proxy learns of that only at its next write, and resets
 // its own connection at the one after, so the prefix is sent byte by byte.
 Task<bool> HttpSession::is_client_listening(Exchange& exchange) {
-  constexpr Duration kWriteInterval = 25ms;
   constexpr Duration kMaxRoundTripTime = 250ms;
   exchange.has_sent_status_prefix = true;
   for (const char& character : kStatusLinePrefix) {
     if (!co_await connection_.write_message({&character, 1}, {}, make_body_deadline())) co_return false;
-    co_await sleep_for(server_.loop, &character == &kStatusLinePrefix.back() ? kMaxRoundTripTime : kWriteInterval);
+    co_await sleep_for(server_.loop,
+                       &character == &kStatusLinePrefix.back() ? kMaxRoundTripTime : kPrefixWriteInterval);
   }
   co_return !connection_.get_stream().is_reset();
 }
 
-Task<bool> HttpSession::send_status_prefix(Exchange& exchange) {
+// Byte by byte, like is_client_listening, until the handler is done.
+Task<bool> HttpSession::send_status_prefix(Exchange& exchange, Signal& handler_done) {
   if (std::exchange(exchange.has_sent_status_prefix, true)) co_return true;
-  co_return static_cast<bool>(co_await connection_.write_message(kStatusLinePrefix, {}, make_body_deadline()));
+  for (const char& character : kStatusLinePrefix) {
+    if (!co_await connection_.write_message({&character, 1}, {}, make_body_deadline())) co_return false;
+    const TimePoint write_time = server_.loop.get_time() + kPrefixWriteInterval;
+    while (!exchange.response && server_.loop.get_time() < write_time) {
+      if (connection_.get_stream().is_reset()) co_return false;
+      co_await handler_done.wait_for_notification(server_.loop.get_time() + 1ms);
+    }
+  }
+  co_return true;
 }
 
 // The input has ended, because the client has left or has only shut down its output. Sending the bytes with which every
@@ -370,7 +380,7 @@ Task<bool> HttpSession::send_status_prefix(Exchange& exchange) {
 Task<bool> HttpSession::wait_for_handler_after_input(Exchange& exchange) {
   Signal handler_done(server_.loop);
   exchange.on_handler_done = [&handler_done] { handler_done.notify_all(); };
-  if (!co_await send_status_prefix(exchange)) co_return false;
+  if (!co_await send_status_prefix(exchange, handler_done)) co_return false;
   for (Duration interval = 1ms; !exchange.response; interval = std::min(2 * interval, kMaxResetCheckInterval)) {
     if (connection_.get_stream().is_reset()) co_return false;
     co_await handler_done.wait_for_notification(server_.loop.get_time() + interval);

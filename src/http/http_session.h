@@ -7,6 +7,7 @@
 #include "http/http_server.h"
 #include "net/batch_poller.h"
 #include "net/deferred_poller.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 
@@ -50,7 +51,7 @@ class HttpSession {
   Task<bool> run_handler_until_disconnect(Exchange& exchange);
   Task<bool> wait_for_handler_after_input(Exchange& exchange);
   Task<bool> is_client_listening(Exchange& exchange);
-  Task<bool> send_status_prefix(Exchange& exchange);
+  Task<bool> send_status_prefix(Exchange& exchange, Signal& handler_done);
   Task<bool> send_response(Exchange& exchange);
 
   // Sets arrival_time_. Call this before a request's first read, which may let the client send more.
