@@ -5,7 +5,7 @@
 **Trace.** Eight clients sent 5,647 keyless batches to one node of release 0.4.0, gave up after 1 to 40 ms, and retried at once. Of the 4,674 that gave up, 16 had two copies. The node had counted 5,663 acknowledgements, which is 16 more
 than the batches, and the timeouts of those 16 coincided with the seals. So the node had answered the first attempt while its client was closing the connection. The recorded seed itself was not replayed.
 
-**Wrong guesses.** The retry might overtake the node's notice of the disconnect. That would give a second copy without a second acknowledgement, and there was none. A paused node might handle the writer's reply before
+**Wrong guesses.** The retry might overtake the node's notice of the disconnect. That would give a second copy without a second acknowledgement, and on loopback there was none. Over a real link [it does](bug-keyless-retries-behind-tcp-proxy.md). A paused node might handle the writer's reply before
 the disconnect. In 58 such pauses, each batch was stored once.
 
 **No fix is possible.** Take two clients. One reads the response, closes its connection and sends a second event with the same bytes. The other closes just before it would have read the response, and retries.

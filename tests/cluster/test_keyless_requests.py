@@ -99,3 +99,17 @@ def test_abandoned_attempts_are_not_stored_behind_a_tcp_proxy(cluster):
         cluster.wait_until_healthy()
         assert send_request("POST", url, target, b"once").status == 200
     assert list_messages(cluster, "proxied") == ["once"]
+
+
+def test_attempt_that_is_abandoned_during_its_commit_passes_its_key_on_behind_a_tcp_proxy(cluster):
+    target = "/api/v1/insert?service=interrupted"
+    with run_tcp_proxy(cluster.list_urls()[0]) as url:
+        cluster.send_signal(signal.SIGSTOP, "node-1", "node-2")
+        try:
+            with pytest.raises(OSError):
+                send_request("POST", url, target, b"once", timeout=0.3)
+            time.sleep(1)  # The node notices the disconnect.
+        finally:
+            cluster.send_signal(signal.SIGCONT, "node-1", "node-2")
+        assert send_request("POST", url, target, b"once").status == 200
+    assert list_messages(cluster, "interrupted") == ["once"]
