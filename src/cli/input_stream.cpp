@@ -30,7 +30,7 @@ bool may_start_stream(std::string_view bytes) {
 InputStream::InputStream(const std::string& path)
     : name_(path == "-" ? "standard input" : path),
       descriptor_(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
-  struct stat status{};
+  struct stat status {};
   if (!descriptor_ || fstat(descriptor_.get(), &status) != 0) {
     throw_failure(ErrorCode::kBadRequest, "cannot open {}: {}", name_, std::strerror(errno));
   }
@@ -172,12 +172,8 @@ bool InputStream::append_text(std::string& output) {
 
 // Returns whether the header at the start of input_ starts a stream, or std::nullopt if more input must tell.
 std::optional<bool> InputStream::classify_header() {
-  size_t frame_size = 0;
-  const StreamProbe probe = probe_stream(input_, &frame_size);
-  if (probe == StreamProbe::kInvalid) return false;
-  if (probe == StreamProbe::kValid && (frame_size < input_.size() || is_at_end())) {
-    return frame_size == 0 || !continues_line(std::string_view(input_).substr(frame_size));
-  }
+  const StreamProbe probe = probe_stream(input_);
+  if (probe == StreamProbe::kInvalid || probe == StreamProbe::kValid) return probe == StreamProbe::kValid;
   // A decompressor may take many later lines for the rest of a block that a line has cut.
   const bool has_later_line = ends_with_text_line(input_);
   if (is_at_end()) {

@@ -230,19 +230,20 @@ class Uploader {
   }
 
   // Returns false, and records the error, if the batch must not be stored. A log may only quote such bytes, so declared
-  // text is stored, and the run fails at its end.
+  // text, and a stream between lines of text, are stored, and the run fails at its end.
   bool check_for_compressed_data(const InputStream& input, const LineBatch& batch) {
     if (binary_input_error_) return true;
     // False for a batch that a pause of a live pipe has cut, where an error would lose all later lines.
     const bool is_complete = input.is_regular_file() || batch.final_records || input.has_ended() ||
                              2 * batch.body.size() > options_.batch_bytes;
-    const std::optional<size_t> offset = find_joined_file(batch.body, is_complete);
+    const std::optional<size_t> joined_offset = find_joined_file(batch.body, is_complete);
+    const std::optional<size_t> offset = joined_offset ? joined_offset : find_compressed_lines(batch.body);
     if (!offset) return true;
     Error error = make_error(
         ErrorCode::kBadRequest,
         "{}:{}: compressed data follows text, but is damaged, starts within a line, or is neither gzip nor zstd, ",
         input.get_name(), batch.first_line_number + std::count(batch.body.data(), &batch.body[*offset], '\n'));
-    if (options_.format == InputFormat::kText) {
+    if (options_.format == InputFormat::kText || !joined_offset) {
       error.message += "and was stored as text";
       binary_input_error_ = error;
       return true;

@@ -105,6 +105,9 @@ bool has_mostly_text_lines(std::string_view sample) {
   return has_text_line && text_line_surplus >= 0;
 }
 
+// True if the first of `bytes` is one that follows a value in a line.
+bool continues_line(std::string_view bytes) { return bytes.substr(0, 1).find_first_of("\r\n\t \"'`,;)]}>|") == 0; }
+
 // A file that `cat` has joined to others is not both preceded by some of a line and followed by more of that line.
 bool is_quoted_stream(std::string_view body, size_t offset, size_t frame_size) {
   return offset > 0 && body[offset - 1] != '\n' && frame_size > 0 && continues_line(body.substr(offset + frame_size));
@@ -164,8 +167,6 @@ void refuse_binary_body(std::string_view body) {
   }
 }
 
-bool continues_line(std::string_view bytes) { return bytes.substr(0, 1).find_first_of("\r\n\t \"'`,;)]}>|") == 0; }
-
 bool ends_with_text_line(std::string_view bytes) {
   if (!bytes.ends_with('\n')) return false;
   bytes.remove_suffix(1);
@@ -174,6 +175,18 @@ bool ends_with_text_line(std::string_view bytes) {
 
 std::optional<size_t> find_joined_file(std::string_view text, bool is_complete) {
   return is_valid_utf8(text) ? std::nullopt : find_joined_header(text, is_complete, get_header_pattern());
+}
+
+std::optional<size_t> find_compressed_lines(std::string_view text) {
+  if (is_valid_utf8(text)) return std::nullopt;
+  size_t offset = find_stream_header(text);
+  for (int probe_count = 0; offset < text.size() && probe_count < kMaxProbeCount; ++probe_count) {
+    bool has_line_feed = false;
+    if (probe_stream(text.substr(offset), nullptr, &has_line_feed) == StreamProbe::kValid && has_line_feed)
+      return offset;
+    offset += 1 + find_stream_header(text.substr(offset + 1));
+  }
+  return std::nullopt;
 }
 
 void refuse_embedded_stream(std::string_view body) {

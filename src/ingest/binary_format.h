@@ -15,8 +15,6 @@ std::string_view find_binary_format(std::string_view bytes);
 // Throws Failure(kBadRequest) if find_binary_format names one.
 void refuse_binary_body(std::string_view body);
 
-// True if the first of `bytes` is one that follows a value in a line, and with which no log file starts.
-bool continues_line(std::string_view bytes);
 // True if the last line is complete and has no binary data, which is almost never so for compressed bytes.
 bool ends_with_text_line(std::string_view bytes);
 
@@ -24,7 +22,9 @@ bool ends_with_text_line(std::string_view bytes);
 // quote a header, so a megabyte of binary data must follow. With `is_complete`, which says that no pause of a live pipe
 // has cut `text`, less is enough if the header starts a line or no line feed ends the data.
 std::optional<size_t> find_joined_file(std::string_view text, bool is_complete);
-// Throws Failure(kBadRequest) if `body` has such a file of xz or bzip2, or a valid gzip or zstd stream that no line
+// Returns the offset of a valid gzip or zstd stream that holds lines. It may be a joined file, or a quoted body.
+std::optional<size_t> find_compressed_lines(std::string_view text);
+// Throws Failure(kBadRequest) if `body` has a joined file of xz or bzip2, or a valid gzip or zstd stream that no line
 // quotes.
 void refuse_embedded_stream(std::string_view body);
 

@@ -97,6 +97,13 @@ def test_gzip_file_after_an_unfinished_line_is_refused(cluster):
     assert b"starts within a line" in result.stderr and not list_values(cluster, "unfinished")
 
 
+def test_gzip_file_between_an_unfinished_line_and_more_text_fails_the_run_at_its_end(cluster):
+    content = b"first" + gzip.compress(b"rotated\n", mtime=0) + b"\n" + b"a later line\n" * 3
+    result = cluster.run_command("insert", "--service", "between", stdin=content, expected_exit_code=2)
+    assert b"starts within a line" in result.stderr and b"was stored as text" in result.stderr
+    assert list_values(cluster, "between").count("a later line") == 3
+
+
 def test_framing_by_lines_disables_detection(cluster):
     lines = ['[{"msg":"a"}]', "{", '"msg":"b"', "}", '{"msg":"c"}']
     response = cluster.send_request("POST", "/api/v1/insert", "\n".join(lines), service="lines", framing="lines")

@@ -211,10 +211,18 @@ TEST(BatchReaderTest, TextThatQuotesAHeaderIsUnchanged) {
 TEST(BatchReaderTest, LineThatQuotesAStreamIsUnchanged) {
   for (const Encoding encoding : {Encoding::kGzip, Encoding::kZstd}) {
     const std::string stream = compress_text("{\"service\":\"other\"}", encoding);
-    for (const std::string& line :
-         {"body=" + stream + "&size=1", stream, stream + " was refused", stream.substr(0, 14)}) {
+    for (const std::string& line : {"body=" + stream + "&size=1", "body=" + stream, stream.substr(0, 14)}) {
       const std::string text = "the first line\n" + line + "\nlast one\n";
       EXPECT_THAT(read_batches(text, 1000), testing::ElementsAre(text));
+    }
+  }
+}
+
+TEST(BatchReaderTest, DecompressesAFileWhateverTheNextOneStartsWith) {
+  for (const Encoding encoding : {Encoding::kGzip, Encoding::kZstd}) {
+    for (const std::string next_file : {"\nlast\n", "\tat Main.run\n", "\"quoted\" text\n"}) {
+      EXPECT_THAT(read_batches("the first line\n" + compress_text("rotated\n", encoding) + next_file, 1000),
+                  testing::ElementsAre("the first line\nrotated\n" + next_file));
     }
   }
 }
