@@ -301,9 +301,10 @@ def test_restore_to_objects_and_their_collection_after_a_give_up(tmp_path):
         assert read_answers(restored) == expected_answers
         wait_until(lambda: list_deletions()[0]["state"] == "complete", "the backup's deletion completes")
         tier_all_parts(restored, location)
-        # The nodes have uploaded only the rewritten part.
+        # The nodes have uploaded only the rewritten part, and announcements, all of which are far smaller than a part.
         written_bytes = sum(restored.read_metric("wintrail_object_written_bytes_total", name) for name in NODES)
-        assert written_bytes in [path.stat().st_size for path in list_objects()] and len(list_objects()) >= 3
+        sizes = [path.stat().st_size for path in list_objects()]
+        assert any(0 <= written_bytes - size < min(sizes) for size in sizes) and len(sizes) >= 3
 
         restored.kill_processes(*COORDINATORS, *NODES)
         restored.erase_disks(*COORDINATORS)

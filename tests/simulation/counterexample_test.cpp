@@ -234,6 +234,47 @@ TEST_F(Counterexample, FileWhoseSyncFailedIsNotResumedInPlace) {
   expect_convergence();
 }
 
+TEST_F(Counterexample, TwoVotersOfAnUnfinishedChangeDoNotVouchForAnOldDisk) {
+  options.node_count = 4;
+  start_cluster();
+  cluster->intercept_transactions([&](NodeId /*node*/, const Transaction& transaction) {
+    const bool is_append = !transaction.puts.empty() && transaction.puts[0].key.starts_with("head/");
+    return TransactionDelays{.request = is_append && count_entries(EntryType::kChangeReplicas) == 1 ? 1s : 0s};
+  });
+  EXPECT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+    start_move(map, {ShardId(0), kNodeB, kNodeD});
+  })));
+  wait_until([&] { return count_entries(EntryType::kChangeReplicas) == 1; });
+  cluster->run_for(500ms);
+  // B and C never learn that the change completes, and that A and D then acknowledge a piece.
+  const DiskImage disk_image = cluster->get_disk(kNodeA).take_image();
+  const StoreImage store_image = cluster->get_store().get_image();
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->pause_node(node);
+  cluster->intercept_messages([](const NetworkMessage& message) -> std::optional<Duration> {
+    return message.receiver == kNodeB || message.receiver == kNodeC ? std::nullopt : std::optional<Duration>(0s);
+  });
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->get_store().cut_off_node(node);
+  wait_until([&] { return count_entries(EntryType::kChangeReplicas) == 2; });
+  cluster->run_for(3s);
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+
+  cluster->kill_node(kNodeD);
+  cluster->replace_disk(kNodeA, disk_image);
+  cluster->roll_back_store(store_image);
+  cluster->intercept_messages({});
+  cluster->get_store().reconnect_nodes();
+  for (const NodeId node : {kNodeB, kNodeC}) cluster->resume_node(node);
+  cluster->start_node(kNodeA);
+  cluster->run_for(10s);
+  expect_no_stale_read(kNodeA, piece);
+  expect_no_stale_read(kNodeC, piece);
+  heal_faults();
+  cluster->run_for(5s);
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeD)));
+  expect_convergence();
+}
+
 TEST_F(Counterexample, IncomingReplicaDoesNotVouchForAForkThatBroughtItIn) {
   options.node_count = 4;
   start_cluster();

@@ -190,7 +190,7 @@ def upgrade_between_retries(environment: Environment) -> None:
 
 @register_on_request
 def refuse_older_release(environment: Environment) -> None:
-    """`--previous-binary` is a build of 0.3.0 or earlier. Two machines are upgraded by mistake, and then all at once."""
+    """`--previous-binary` is a build of 0.3.0 or earlier. Two machines are upgraded by mistake, then all at once."""
     cluster = create_previous_cluster(environment, "", shard_count=2)
     client, = environment.create_model_clients(cluster, [""])
     recorder = environment.recorder

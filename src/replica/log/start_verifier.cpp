@@ -94,7 +94,7 @@ Task<> StartVerifier::verify_log() {
       survey.silent_nodes.empty() && !survey.has_retired_node && survey.log_count > 0 && !needs_store;
   // One of any two current voters has each acknowledged entry. So a dead node can be replaced without the store's
   // evidence, which an external etcd never has.
-  const bool has_peer_evidence = (have_all_answered || survey.current_voter_count >= 2) && !survey.conflict &&
+  const bool has_peer_evidence = (have_all_answered || has_current_quorum(survey)) && !survey.conflict &&
                                  !survey.has_other_address && peers == list_possible_confirmers();
   const bool has_evidence =
       has_peer_evidence || (has_store_matched && !is_peer_ahead && co_await find_store_evidence());
@@ -104,7 +104,7 @@ Task<> StartVerifier::verify_log() {
   lacks_evidence_ = false;
   if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) co_return;
   // Two current voters hold whatever this node confirmed before it left the shard, and it has confirmed nothing since.
-  if (log_.is_incomplete() && survey.current_voter_count >= 2 && !survey.has_other_address &&
+  if (log_.is_incomplete() && has_current_quorum(survey) && !survey.has_other_address &&
       peers == list_logged_nodes(log_.get_state())) {
     log_.mark_complete();
   }
@@ -161,7 +161,7 @@ Task<StartVerifier::PeerSurvey> StartVerifier::survey_peers(ReplicaSet peers) {
   ask_nodes(peers, /*has_held_shard=*/true);
   do {
     // One of any two current voters has recorded every change that superseded them.
-    if (!calls.empty() || survey.current_voter_count >= 2) continue;
+    if (!calls.empty() || has_current_quorum(survey)) continue;
     ask_nodes(ReplicaSet(survey.predecessors), /*has_held_shard=*/true);
     if (calls.empty() && survey.needs_every_node)
       ask_nodes(list_storage_nodes(*context_.directory.get_map()), /*has_held_shard=*/false);
@@ -184,7 +184,7 @@ Task<Ok> StartVerifier::survey_peer(NodeId peer, bool has_held_shard, PeerSurvey
     survey.needs_every_node |= reply->may_have_retired;
     survey.has_other_address |=
         has_other_address(reply->addresses, *context_.directory.get_map(), list_logged_nodes(log_.get_state()));
-    survey.current_voter_count += reply->is_current && contains_node(get_voters(log_.get_state()), peer) ? 1 : 0;
+    if (reply->is_current) survey.current_peers.push_back(peer);
   } else if (code == ErrorCode::kNotReplica) {
     survey.has_retired_node |= has_held_shard;
   } else if (code == ErrorCode::kReplicaLost) {
@@ -196,6 +196,14 @@ Task<Ok> StartVerifier::survey_peer(NodeId peer, bool has_held_shard, PeerSurvey
   }
   survey.incomplete_count += is_incomplete && contains_node(get_voters(log_.get_state()), peer) ? 1 : 0;
   co_return Ok{};
+}
+
+// During a replica change, the new set may already have completed it and acknowledged entries, unknown to two voters.
+bool StartVerifier::has_current_quorum(const PeerSurvey& survey) const {
+  const auto has_two_of = [&](const ReplicaSet& nodes) {
+    return std::ranges::count_if(survey.current_peers, [&](NodeId peer) { return contains_node(nodes, peer); }) >= 2;
+  };
+  return has_two_of(get_voters(log_.get_state())) && has_two_of(log_.get_state().replicas);
 }
 
 Task<bool> StartVerifier::find_store_evidence() {

@@ -42,7 +42,7 @@ class StartVerifier {
     // A peer's map and this node's differ in a replica's address, so one of them may rely on a superseded process.
     bool has_other_address = false;
     size_t log_count = 0;
-    size_t current_voter_count = 0;
+    ReplicaSet current_peers;
     // Voters whose disk was found empty or damaged.
     size_t incomplete_count = 0;
   };
@@ -53,6 +53,8 @@ class StartVerifier {
   ReplicaSet list_possible_confirmers() const;
   Task<PeerSurvey> survey_peers(ReplicaSet peers);
   Task<Ok> survey_peer(NodeId peer, bool has_held_shard, PeerSurvey& survey);
+  // True if one of `survey`'s current peers has each acknowledged entry.
+  bool has_current_quorum(const PeerSurvey& survey) const;
   Task<bool> find_store_evidence();
   Task<> maintain_store_evidence();
   Task<> record_new_replicas();
