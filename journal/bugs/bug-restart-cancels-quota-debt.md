@@ -9,6 +9,9 @@
 **Fix.** Once a second, every node whose bucket owes over a second's bytes sends that debt to the tenant's first three owners, which keep the larger one. Telling only
 the gateway would have failed when it is the owner, and would not have outlasted a rolling restart. The store was not used, because quotas must work without it.
 
+**A regression of the first fix.** A report was only a number, and each node kept the larger one. A second tester (a model) paused a node, which then applied an old report and
+echoed it to the owner: a debt of 19 s gave 429 for 33 s. A debt now has an id. Only its first report can raise a bucket's debt, and later ones can only lower it.
+
 **What remains.** A debt is lost if all three of those nodes restart together, or if its only holder stops within the second.
 
-**Test.** `Quotas.DebtOutlastsARollingRestartAndThenEnds`.
+**Test.** `Quotas.DebtOutlastsARollingRestartAndThenEnds` and `QuotaBucket.LateReportOfADebtDoesNotReviveIt`.

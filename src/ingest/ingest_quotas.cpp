@@ -131,9 +131,9 @@ Task<QuotaGrant> IngestQuotas::request_grant(AcquireQuotaRequest request) {
 
 Task<Result<QuotaGrant>> IngestQuotas::serve_request(AcquireQuotaRequest request) {
   if (request.bytes_per_second == 0) co_return make_error(ErrorCode::kBadRequest, "bytes_per_second must be positive");
-  buckets_[request.tenant].merge_debt(request.bytes_per_second, request.debt_byte_count,
-                                      environment_.runtime.get_time());
-  co_return grant_bytes(request);
+  if (request.debt.id == 0) co_return grant_bytes(request);
+  buckets_[request.tenant].merge_debt(request.bytes_per_second, request.debt, environment_.runtime.get_time());
+  co_return QuotaGrant{};
 }
 
 // Each holder of a debt repeats it to the first owners, so it also outlasts a rolling restart.
@@ -141,8 +141,9 @@ void IngestQuotas::share_debts() {
   const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
   for (auto& [tenant, bucket] : buckets_) {
     const uint64_t rate = map->ingest_rates.at(tenant);
-    const uint64_t debt = bucket.merge_debt(rate, 0, environment_.runtime.get_time());
-    if (debt <= rate) continue;
+    const QuotaDebt debt =
+        bucket.read_debt(rate, environment_.runtime.draw_random() | 1, environment_.runtime.get_time());
+    if (debt.id == 0) continue;
     const std::vector<NodeId> owners = rank_quota_owners(*map, tenant);
     for (const NodeId node : std::span(owners).first(std::min(owners.size(), kDebtHolderCount))) {
       if (node != environment_.node) tasks_.spawn_task(send_debt(node, {tenant, rate, 0, 0, debt}));

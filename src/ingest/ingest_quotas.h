@@ -21,7 +21,7 @@ struct AcquireQuotaRequest {
   uint64_t byte_count = 0;
   uint64_t max_leased_byte_count = 0;
   // Of the sender's own bucket.
-  uint64_t debt_byte_count = 0;
+  QuotaDebt debt;
 };
 
 class IngestQuotas {

@@ -123,6 +123,23 @@ TEST_F(Quotas, DebtOutlastsARollingRestartAndThenEnds) {
   EXPECT_EQ(accepted_byte_count, (100 * kRate) + 1);
 }
 
+TEST(QuotaBucket, LateReportOfADebtDoesNotReviveIt) {
+  const TimePoint start_time;
+  QuotaBucket owner;
+  QuotaBucket paused_holder;
+  (void)owner.acquire_bytes(100, 2100, 0, start_time);
+  paused_holder.merge_debt(100, owner.read_debt(100, 1, start_time), start_time + 15s);
+  const QuotaDebt echo = paused_holder.read_debt(100, 2, start_time + 15s);
+  ASSERT_EQ(echo.byte_count, 2000);
+  owner.merge_debt(100, echo, start_time + 15s);
+  paused_holder.merge_debt(100, owner.read_debt(100, 3, start_time + 15s), start_time + 15s);
+  for (QuotaBucket* bucket : {&owner, &paused_holder})
+    EXPECT_EQ(bucket->acquire_bytes(100, 1, 0, start_time + 15s).wait_time, 5s);
+  EXPECT_EQ(owner.acquire_bytes(100, 1, 0, start_time + 21s).wait_time, 0s);
+  owner.merge_debt(100, echo, start_time + 21s);
+  EXPECT_EQ(owner.acquire_bytes(100, 1, 0, start_time + 21s).wait_time, 0s);
+}
+
 TEST_F(Quotas, EachChangeOfTheOwnerAddsAtMostOneSecond) {
   send_requests(3, 10'000);
   for (int index = 0; index < 4; ++index) {
