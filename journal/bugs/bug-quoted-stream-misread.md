@@ -14,7 +14,7 @@ megabyte in a live pipe, or less where the input is complete. A node no longer s
 **Options.** Removing the search altogether would make the documented `cat app.log* | wintrail insert` store garbage or fail. A timeout alone would take a slow `ssh` pipe
 for text.
 
-**Cost.** A compressed file after a file without a final newline is now refused. If it is small and more text follows, it may be a quotation, so it is stored as text. If it holds a line feed, the run then
+**Cost.** A compressed file after a file without a final newline is now refused. If it is small and more text follows, it may be a quotation, so it is stored as text. If it holds a line of text, the run then
 fails at its end. A live pipe no longer stops for under a megabyte of xz data.
 
 **A regression of the first fix.** It took a stream for a quotation if a blank, a tab, a quote or a line feed followed it, even at the start of a line, and reported no small file

@@ -181,9 +181,9 @@ std::optional<size_t> find_compressed_lines(std::string_view text) {
   if (is_valid_utf8(text)) return std::nullopt;
   size_t offset = find_stream_header(text);
   for (int probe_count = 0; offset < text.size() && probe_count < kMaxProbeCount; ++probe_count) {
-    bool has_line_feed = false;
-    if (probe_stream(text.substr(offset), nullptr, &has_line_feed) == StreamProbe::kValid && has_line_feed)
-      return offset;
+    bool has_text_line = false;
+    (void)probe_stream(text.substr(offset), nullptr, &has_text_line);
+    if (has_text_line) return offset;
     offset += 1 + find_stream_header(text.substr(offset + 1));
   }
   return std::nullopt;

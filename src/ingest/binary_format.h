@@ -22,7 +22,7 @@ bool ends_with_text_line(std::string_view bytes);
 // quote a header, so a megabyte of binary data must follow. With `is_complete`, which says that no pause of a live pipe
 // has cut `text`, less is enough if the header starts a line or no line feed ends the data.
 std::optional<size_t> find_joined_file(std::string_view text, bool is_complete);
-// Returns the offset of a valid gzip or zstd stream that holds lines. It may be a joined file, or a quoted body.
+// Returns the offset of a gzip or zstd stream that holds lines. It may be a joined file, or a quoted body.
 std::optional<size_t> find_compressed_lines(std::string_view text);
 // Throws Failure(kBadRequest) if `body` has a joined file of xz or bzip2, or a valid gzip or zstd stream that no line
 // quotes.

@@ -4,6 +4,8 @@
 #include <zlib.h>
 #include <zstd.h>
 
+#include "common/utf8.h"
+
 namespace wintrail {
 namespace {
 
@@ -76,15 +78,17 @@ size_t find_stream_header(std::string_view bytes) {
   return offset;
 }
 
-StreamProbe probe_stream(std::string_view bytes, size_t* frame_size, bool* has_line_feed) {
+StreamProbe probe_stream(std::string_view bytes, size_t* frame_size, bool* has_text_line) {
   const Compression compression = bytes.starts_with('\x1f') ? Compression::kGzip : Compression::kZstd;
   const auto decompressor = make_stream_decompressor(compression, /*allows_long_window=*/false);
   std::string_view input = bytes.substr(0, kMaxProbeInputBytes);
   std::string output(size_t{64} << 10, '\0');
   for (size_t output_bytes = 0; output_bytes < kMaxProbeOutputBytes;) {
     const Result<size_t> byte_count = decompressor->decompress_bytes(input, output);
+    if (has_text_line != nullptr)
+      *has_text_line |= output.find('\n') != std::string::npos &&
+                        is_valid_utf8(std::string_view(output).substr(0, output.find('\n')));
     if (!byte_count) return StreamProbe::kInvalid;
-    if (has_line_feed != nullptr && output.find('\n') < *byte_count) *has_line_feed = true;
     if (decompressor->is_between_frames()) {
       if (frame_size != nullptr) *frame_size = input.data() - bytes.data();
       break;

@@ -31,7 +31,7 @@ enum class StreamProbe : uint8_t { kValid, kInvalid, kHeaderOnly, kTruncated };
 
 // `bytes` start at a result of find_stream_header. Tells a stream, whose first frame or first 256 KiB are valid, from
 // text that quotes a header. Sets `frame_size`, unless it is null, if the first frame ends within that limit.
-// Sets `has_line_feed`, unless it is null, if the decompressed bytes have one.
-StreamProbe probe_stream(std::string_view bytes, size_t* frame_size = nullptr, bool* has_line_feed = nullptr);
+// Sets `has_text_line`, unless it is null, if the output starts with a line of UTF-8, even if damage follows.
+StreamProbe probe_stream(std::string_view bytes, size_t* frame_size = nullptr, bool* has_text_line = nullptr);
 
 }  // namespace wintrail
