@@ -108,7 +108,7 @@ Task<bool> ReplicaRegistry::is_disk_full() {
                                             [&file_system = context_->file_system, path = context_->data_directory] {
                                               return file_system.get_free_bytes(path);
                                             });
-  co_return free_bytes&&* free_bytes <= 2 * context_->options.reserved_disk_bytes;
+  co_return free_bytes && *free_bytes <= 2 * context_->options.reserved_disk_bytes;
 }
 
 // The map alone never justifies a deletion: each of the three replicas must report that it is complete without this
