@@ -82,10 +82,12 @@ void apply_deletion_entry(ShardState& state, const EncodedEntry& encoded) {
   }
   // As a request, an expiry would evict the record of a deletion, and keep returning blocks in the quarantine.
   if (entry.retention) {
+    log.unattributed_expiry_position = log.find_unattributed_expiry();
     log.last_position = log.expiry_position = position;
     for (const MaskChange& change : step.changes)
       log.last_expiry_block = std::max(log.last_expiry_block, change.blocks.last);
-    for (const uint32_t slot : step.expired_tenant_slots) log.tenant_mask_positions[slot] = position;
+    for (const uint32_t slot : step.expired_tenant_slots)
+      log.tenant_mask_positions[slot] = log.tenant_expiry_positions[slot] = position;
     add_horizon(log.horizons, {position, apply_masks(state, entry, position)});
     return;
   }

@@ -85,6 +85,18 @@ struct DeletionLog {
         deletions, [this](const LoggedDeletion& deletion) { return deletion.position > completed_position; });
   }
 
+  // No later entry has expired a row of `tenant`.
+  Position get_expiry_position(std::string_view tenant) const {
+    const auto entry = tenant_expiry_positions.find(get_tenant_slot(tenant));
+    return std::max(find_unattributed_expiry(), entry == tenant_expiry_positions.end() ? Position() : entry->second);
+  }
+  // The latest expiry that tenant_expiry_positions lacks, because the state was saved or sent by release 0.4.0.
+  Position find_unattributed_expiry() const {
+    const bool is_attributed = std::ranges::any_of(
+        tenant_expiry_positions, [this](const auto& entry) { return entry.second == expiry_position; });
+    return is_attributed ? unattributed_expiry_position : expiry_position;
+  }
+
   // Oldest first.
   std::vector<LoggedDeletion> deletions;
   // Of the latest MaskRows or ConfirmDeletion entry.
@@ -100,6 +112,9 @@ struct DeletionLog {
   // Of the latest MaskRows entry that expired rows, and the last block in which any did.
   Position expiry_position;
   BlockNumber last_expiry_block;
+  // The same position by get_tenant_slot. Read both through get_expiry_position.
+  std::map<uint32_t, Position> tenant_expiry_positions;
+  Position unattributed_expiry_position;
 
   bool operator==(const DeletionLog&) const = default;
 };

@@ -324,9 +324,13 @@ TEST_F(TemporaryReplica, LostStoreIsRestoredWithoutGivingUpTheAbsentNode) {
 }
 
 // The chosen log is only on a temporary replica, and the others hold its older lines in a part that it does not name.
-TEST_F(TemporaryReplica, ChoiceOfItsLineageKeepsTheOtherReplicasCopiesOfTheHistory) {
-  start_with_history();
-  cluster->disable_checks();
+class LineageOfTemporaryReplica : public TemporaryReplica {
+ protected:
+  // The other replicas have merged the common blocks with `inserted_count` further ones.
+  void choose_lineage(size_t inserted_count);
+};
+
+void LineageOfTemporaryReplica::choose_lineage(size_t inserted_count) {
   std::map<NodeId, DiskImage> old_disks;
   for (const NodeId node : {kNodeA, kNodeB, kNodeC}) old_disks[node] = cluster->get_disk(node).take_image();
   const auto give_up_node = [this](NodeId given_up_node, const ReplicaSet& running_nodes) {
@@ -343,6 +347,7 @@ TEST_F(TemporaryReplica, ChoiceOfItsLineageKeepsTheOtherReplicasCopiesOfTheHisto
   for (const auto& [node, image] : old_disks) cluster->replace_disk(node, image);
   give_up_node(kNodeB, {kNodeA, kNodeC});
   cluster->start_node(kNodeB);
+  insert_pieces(kNodeA, inserted_count);
   set_merges_paused(false);
   wait_until([this] { return get_status(kNodeB).target_part_count == 1; });
   cluster->run_for(5s);
@@ -354,7 +359,33 @@ TEST_F(TemporaryReplica, ChoiceOfItsLineageKeepsTheOtherReplicasCopiesOfTheHisto
   ASSERT_FALSE(read_pieces(kNodeA));
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true})));
   cluster->run_for(20s);
+}
+
+TEST_F(LineageOfTemporaryReplica, ChoiceOfItsLineageKeepsTheOtherReplicasCopiesOfTheHistory) {
+  start_with_history();
+  cluster->disable_checks();
+  ASSERT_NO_FATAL_FAILURE(choose_lineage(0));
   EXPECT_THAT(*read_pieces(kNodeA), testing::ElementsAreArray(acknowledged_pieces[{}]));
+}
+
+// The replacement of a part with deleted rows needs its batch keys, which only the other history's merge result has.
+TEST_F(LineageOfTemporaryReplica, PartWithDeletedRowsIsReplacedAtOnce) {
+  start_with_history();
+  cluster->disable_checks();
+  const std::vector batch{cluster->make_piece(), cluster->make_piece()};
+  ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, batch)));
+  acknowledged_pieces[{}].insert(batch[1].id);
+  delete_pieces(kNodeA, "", {batch[0].id});
+  cluster->run_for(2s);
+  ASSERT_NO_FATAL_FAILURE(choose_lineage(2));
+  const auto pieces = read_pieces(kNodeA);
+  ASSERT_TRUE(pieces) << pieces.get_error().message;
+  std::set<PieceId> kept_pieces(pieces->begin(), pieces->end());
+  for (const NodeId node : cluster->get_nodes())
+    kept_pieces.merge(cluster->get_checker().list_quarantined_pieces(node));
+  EXPECT_EQ(kept_pieces, acknowledged_pieces[{}]);
+  (void)cluster->run_call(cluster->insert_batch(kNodeA, batch));
+  EXPECT_THAT(*read_pieces(kNodeA), testing::Not(testing::Contains(batch[0].id)));
 }
 
 enum class ReturningDisk : uint8_t { kIntact, kEmpty, kOld, kTrimmed };

@@ -221,6 +221,24 @@ TEST_F(TenantRetention, ReturningDeletionDoesNotRepeatAnExpiry) {
   EXPECT_THAT(get_statistics(kNodeA).unrepeated_deletions, testing::SizeIs(1));
 }
 
+TEST_F(TenantRetention, ReturningDeletionIsRepeatedBesideTheExpiryOfAnotherTenant) {
+  options.tenant_retentions = {{"red", 10s}};
+  start_cluster();
+  cluster->disable_checks();
+  insert_block({"blue", "blue", "red"});
+  cluster->run_for(2s);
+  cluster->kill_node(kNodeC);
+  delete_pieces(kNodeA, "blue", {PieceId(1)});
+  cluster->run_for(15s);
+  ASSERT_THAT(list_shown_tenants(), testing::ElementsAre("blue"));
+  give_up_first_node();
+  ASSERT_TRUE(set_retention(kNodeC, "red", 1h));
+  cluster->start_node(kNodeA);
+  cluster->run_for(30s);
+  EXPECT_THAT(*read_pieces(kNodeB), testing::ElementsAre(PieceId(2), PieceId(3)));
+  EXPECT_THAT(get_statistics(kNodeA).unrepeated_deletions, testing::IsEmpty());
+}
+
 TEST_F(TenantRetention, IsRefusedUntilEveryNodeIsUpgraded) {
   options.format_version = 2;
   start_cluster();

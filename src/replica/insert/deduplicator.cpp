@@ -44,6 +44,32 @@ uint64_t append_part_keys(FileSystem& file_system, const KeyRead& read, const Ke
   return key_count;
 }
 
+// Adds the reads of the blocks of `gaps` that a spare copy has, and returns the remaining gaps.
+std::vector<BlockRange> add_spare_reads(const ShardCore& core, std::vector<BlockRange> gaps,
+                                        std::vector<KeyRead>& reads) {
+  // The first loss of one of its blocks makes a spare copy an abandoned part.
+  std::vector<AbandonedPart> copies = core.log.get_branches().get_spare_copies();
+  std::ranges::copy(core.log.get_branches().get_abandoned_parts(), std::back_inserter(copies));
+  for (const AbandonedPart& copy : copies) {
+    const auto file = core.parts.find_file(copy.part.id);
+    if (!file) continue;
+    for (const BlockRange gap : std::exchange(gaps, {})) {
+      const BlockRange blocks{std::max(gap.first, copy.part.blocks.first), std::min(gap.last, copy.last_common_block)};
+      if (blocks.empty()) {
+        gaps.push_back(gap);
+        continue;
+      }
+      reads.push_back({{copy.part, file}, blocks});
+      if (gap.first < blocks.first) gaps.push_back({gap.first, blocks.first - 1});
+      if (blocks.last < gap.last) gaps.push_back({blocks.last + 1, gap.last});
+    }
+  }
+  // A page ends at a block, so the reads must ascend.
+  std::ranges::sort(reads, {},
+                    [](const KeyRead& read) { return std::max(read.blocks.first, read.part.part.blocks.first); });
+  return gaps;
+}
+
 BatchKey make_loss_key(const BatchKey& key) { return make_omission_key(key, "lost part"); }
 
 // The expiry of a lost part's replacement moves its loss keys to `expired_keys`.
@@ -286,7 +312,8 @@ Task<Result<std::vector<BlockKeys>>> Deduplicator::read_loss_keys(LoggedPart los
   if (!may_have_deleted_lines(core_.log.get_state(), lost)) co_return blocks;
   const int64_t min_insert_time_ns = get_window().min_insert_time_ns;
   for (BlockRange range = lost.blocks; !range.empty() && lost.max_insert_time_ns >= min_insert_time_ns;) {
-    auto page = co_await read_recent_keys(range, min_insert_time_ns);
+    auto page =
+        co_await collect_keys(std::vector(1, range), {range.last + 1, min_insert_time_ns}, /*reads_spare_copies=*/true);
     if (!page && get_remaining_key_time(lost) > 0s) co_return page.get_error();
     if (!page) break;
     for (BlockKeys& block : page->blocks) {
@@ -354,6 +381,7 @@ Task<Result<HeldKeys>> Deduplicator::read_held_keys(ReadKeysRequest request) {
     for (VisiblePart& part : core_.parts.find_cover(range)) reads.push_back({std::move(part), range});
     std::ranges::copy(core_.parts.find_gaps(range), std::back_inserter(gaps));
   }
+  if (request.reads_spare_copies) gaps = add_spare_reads(core_, std::move(gaps), reads);
   const bool may_recover =
       std::ranges::any_of(gaps, [this](BlockRange gap) { return core_.parts.may_recover_blocks(gap); });
   if (reads.empty()) co_return HeldKeys{.missing_ranges = gaps, .may_recover = may_recover};
@@ -384,7 +412,8 @@ Task<Result<HeldKeys>> Deduplicator::read_held_keys(ReadKeysRequest request) {
   co_return held;
 }
 
-Task<Result<HeldKeys>> Deduplicator::collect_keys(std::vector<BlockRange> ranges, KeyWindow window) {
+Task<Result<HeldKeys>> Deduplicator::collect_keys(std::vector<BlockRange> ranges, KeyWindow window,
+                                                  bool reads_spare_copies) {
   HeldKeys page;
   std::optional<Error> error;
   if (core_.context.directory.get_map()->version < core_.log.get_state().map_version) {
@@ -400,7 +429,8 @@ Task<Result<HeldKeys>> Deduplicator::collect_keys(std::vector<BlockRange> ranges
   for (size_t index = 0; index < 2 * holders.size() && !ranges.empty(); ++index) {
     if (index == holders.size() && error) break;
     const NodeId node = holders[index % holders.size()];
-    const ReadKeysRequest request{core_.shard, core_.log.make_request_exchange(node), ranges, window, kPageKeyCount};
+    const ReadKeysRequest request{
+        core_.shard, core_.log.make_request_exchange(node), ranges, window, kPageKeyCount, reads_spare_copies};
     const CallOptions options{.timeout = kReadKeysTimeout,
                               .is_bulk = ranges.back().last >= ranges.front().first + kMaxInteractiveBlockCount,
                               .cancels_handler = true};

@@ -90,7 +90,8 @@ class Deduplicator {
   std::vector<BlockRange> list_window_ranges(BlockRange range, const KeyWindow& window) const;
   Task<Result<HeldKeys>> read_held_keys(ReadKeysRequest request);
   // Yields the first page of the keys of `ranges`.
-  Task<Result<HeldKeys>> collect_keys(std::vector<BlockRange> ranges, KeyWindow window);
+  Task<Result<HeldKeys>> collect_keys(std::vector<BlockRange> ranges, KeyWindow window,
+                                      bool reads_spare_copies = false);
   // For blocks of which no replica has an intact copy.
   Task<Result<std::vector<BlockKeys>>> salvage_keys(BlockRange range, KeyWindow window);
   void expire_keys();

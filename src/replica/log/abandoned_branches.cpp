@@ -64,6 +64,11 @@ void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardStat
                    std::max(lost.get_deleted_row_count(), count_deleted_rows(log_.get_state(), copy.blocks)));
     }
   }
+  const auto limit_common_blocks = [last_common_block](AbandonedPart& earlier) {
+    earlier.last_common_block = std::min(earlier.last_common_block, last_common_block);
+  };
+  std::ranges::for_each(spare_copies_, limit_common_blocks);
+  std::ranges::for_each(abandoned_parts_, limit_common_blocks);
   for (const LoggedPart& copy : parts.list_copies({log_.get_state().blocks.first, last_common_block})) {
     const BlockRange blocks{copy.blocks.first, std::min(copy.blocks.last, last_common_block)};
     const auto targets = find_target_parts(kept, blocks);
@@ -72,6 +77,7 @@ void AbandonedBranches::abandon_branch(const LogObserver& parts, const ShardStat
     const uint64_t deleted_row_count =
         std::max(count_deleted_rows(kept, blocks), count_deleted_rows(log_.get_state(), copy.blocks));
     spare_copies_.push_back(describe_part(copy, kept, make_loss_point(log_.get_state(), blocks), deleted_row_count));
+    spare_copies_.back().last_common_block = blocks.last;
   }
   abandon_deletions(parts, kept, last_common_block);
 }
@@ -193,10 +199,18 @@ void AbandonedBranches::abandon_deletions(const LogObserver& parts, const ShardS
       abandoned.parts.push_back(target);
   }
   for (const LoggedPart& lost : log_.get_state().lost_parts) abandoned.lost_ranges.push_back(lost.blocks);
-  // The replay cannot tell expired rows from deleted ones, and the kept history may have a longer retention.
-  if (is_abandoned(own_log.expiry_position))
-    abandoned.lost_ranges.push_back({BlockNumber(1), own_log.last_expiry_block});
-  if (!abandoned.parts.empty()) abandoned_deletions_.push_back(std::move(abandoned));
+  if (abandoned.parts.empty()) return;
+  // The replay cannot tell a tenant's expired rows from its deleted ones, and the kept history may have a longer
+  // retention.
+  const auto has_expired_rows = [&](const DeletionRequest& request) {
+    return is_abandoned(own_log.get_expiry_position(request.tenant));
+  };
+  AbandonedDeletions ambiguous = abandoned;
+  ambiguous.lost_ranges.push_back({BlockNumber(1), own_log.last_expiry_block});
+  std::erase_if(ambiguous.requests, std::not_fn(has_expired_rows));
+  std::erase_if(abandoned.requests, has_expired_rows);
+  if (!abandoned.requests.empty()) abandoned_deletions_.push_back(std::move(abandoned));
+  if (!ambiguous.requests.empty()) abandoned_deletions_.push_back(std::move(ambiguous));
 }
 
 void AbandonedBranches::record_deletion_replay() {

@@ -33,6 +33,7 @@ class AbandonedBranches {
   // has given up becomes an abandoned part, until the rebuild has made them redundant.
   void abandon_spare_copies();
   void forget_spare_copies() { spare_copies_.clear(); }
+  const std::vector<AbandonedPart>& get_spare_copies() const { return spare_copies_; }
 
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
   // True if the part only awaits a comparison, in a log that can have no acknowledged fork.

@@ -32,6 +32,8 @@ struct AbandonedPart {
   ReceivedTotals branch_total;
   // The encoded HashedTotals of each block whose entry the branch still had.
   std::map<BlockNumber, std::string> block_totals;
+  // Of a spare copy: its blocks up to this one are those of the log. Release 0.4.0 recorded none.
+  BlockNumber last_common_block;
 };
 
 // The deletions of such a branch that the kept history lacks. The files of `parts` stay until DeletionReplay has read

@@ -76,6 +76,8 @@ struct ReadKeysRequest {
   KeyWindow window;
   // The reply ends with the block that reaches this many keys.
   uint64_t max_key_count = UINT64_MAX;
+  // A spare copy shows which batches the blocks had, but the log cannot serve their rows from it.
+  bool reads_spare_copies = false;
 };
 
 }  // namespace wintrail

@@ -65,6 +65,31 @@ TEST(DeletionFold, ExpiryIsNoRequestAndIsInvalidAfterALaterRetention) {
   EXPECT_EQ(find_rewritten_position(chain.get_state()), log.last_position);
 }
 
+TEST(DeletionFold, ExpiryCountsForEveryTenantIfTheStateDoesNotNameItsTenants) {
+  LogChain chain = extend_chain(make_empty_chain(), 2);
+  const auto expire_rows = [&chain](size_t part_index, std::string_view tenant) {
+    LogEntry entry = make_mask_entry(chain.get_state().parts[part_index]);
+    entry.retention = {1, 2h, {{"a", 1h}, {"b", 1h}}};
+    entry.deletion->expired_tenant_slots = {get_tenant_slot(tenant)};
+    EXPECT_TRUE(try_append(chain, entry));
+    return chain.get_state().head.position;
+  };
+  const auto get_position = [&chain](std::string_view tenant) {
+    return chain.get_state().deletion_log.get_expiry_position(tenant);
+  };
+  const Position first_position = expire_rows(0, "a");
+  EXPECT_EQ(get_position("a"), first_position);
+  EXPECT_EQ(get_position("c"), Position(0));
+
+  Checkpoint old_checkpoint{chain.get_epoch(), chain.get_state()};
+  old_checkpoint.state.deletion_log.tenant_expiry_positions.clear();
+  chain = LogChain(old_checkpoint);
+  EXPECT_EQ(get_position("c"), first_position);
+  const Position second_position = expire_rows(1, "b");
+  EXPECT_EQ(get_position("a"), first_position);
+  EXPECT_EQ(get_position("b"), second_position);
+}
+
 TEST(DeletionFold, RecordsStayBoundedAndHorizonsCoverEveryLaterMask) {
   SeededRandom random(1);
   LogChain chain = make_empty_chain();
