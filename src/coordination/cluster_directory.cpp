@@ -136,9 +136,18 @@ void ClusterDirectory::adopt_map(ClusterMap map) {
   if (map.retention && (!map_ || map_->retention != map.retention)) {
     spdlog::info("the cluster's retention is {}", format_duration(*map.retention));
   }
+  if (map_ && map_->lineage != map.lineage) diverged_lineage_id_.reset();
   map_ = std::make_shared<const ClusterMap>(std::move(map));
   version_value_ = format_version_value(*map_);
   changed_.notify_all();
+}
+
+void ClusterDirectory::adopt_peer_map(ClusterMap map) {
+  if (map.cluster_id == cluster_id_ && map_ && drops_routing(map, *map_)) {
+    diverged_lineage_id_ = map.lineage.get_id();
+  } else {
+    adopt_map(std::move(map));
+  }
 }
 
 void ClusterDirectory::adopt_routing_update(RoutingUpdate update) {
@@ -149,6 +158,12 @@ void ClusterDirectory::adopt_routing_update(RoutingUpdate update) {
 }
 
 Status ClusterDirectory::check_lineage() const {
+  if (diverged_lineage_id_ && is_store_behind_) {
+    return make_error(ErrorCode::kLogDiverged,
+                      "this node's history (lineage {:016x}) and lineage {:016x} differ in their routing since a "
+                      "give-up; run: wintrail admin restore-log --url URL_OF_THIS_NODE",
+                      get_lineage(*map_).get_id(), *diverged_lineage_id_);
+  }
   if (!conflicting_lineage_ || get_lineage(*map_).descends_from(*conflicting_lineage_)) return Ok{};
   return make_error(
       ErrorCode::kLogDiverged,
@@ -259,6 +274,7 @@ Task<Status> ClusterDirectory::refresh_map() {
   if (!values.empty() && values[0].value == version_value_) {
     is_store_behind_ = is_store_foreign_ = false;
     conflicting_lineage_.reset();
+    diverged_lineage_id_.reset();
     has_read_store_ = true;
     co_return Ok{};
   }
@@ -269,7 +285,8 @@ Task<Status> ClusterDirectory::refresh_map() {
   is_store_behind_ =
       known_map && (!stored->map || (!supersedes_map(*stored->map, *known_map) && *known_map != *stored->map));
   if (stored->map) {
-    const bool had_conflict = conflicting_lineage_.has_value();
+    const bool had_conflict = conflicting_lineage_ || diverged_lineage_id_;
+    if (drops_routing(*map_, *stored->map)) diverged_lineage_id_ = get_lineage(*stored->map).get_id();
     conflicting_lineage_ =
         are_comparable(*map_, *stored->map) ? std::nullopt : std::optional(get_lineage(*stored->map));
     // The status of the other nodes omits this one if their map has removed it, or has never had it.

@@ -56,7 +56,8 @@ class ClusterDirectory {
   // True if the store answers but its map is missing, damaged or no successor of this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
   // Fails with kLogDiverged once the store has shown a map whose lineage is incomparable with this node's. Either may
-  // be the abandoned one, so the node serves nothing until the operator has chosen.
+  // be the abandoned one, so the node serves nothing until the operator has chosen. The same holds for two maps of
+  // which one drops the other's routing, unless the store has this node's.
   Status check_lineage() const;
   // True while the store holds another cluster's map. That counts as no quorum.
   bool is_store_foreign() const { return is_store_foreign_; }
@@ -107,6 +108,8 @@ class ClusterDirectory {
   Task<Status> restore_map(std::vector<ClusterMap> peer_maps = {});
   // Takes `map` if it is a successor of the current one.
   void adopt_map(ClusterMap map);
+  // The same, unless `map` drops the routing of the current one. Only the store or restore-log may supply such a map.
+  void adopt_peer_map(ClusterMap map);
   // Does nothing unless the current map is the one that precedes `update`.
   void adopt_routing_update(RoutingUpdate update);
 
@@ -136,6 +139,8 @@ class ClusterDirectory {
   Lineage saved_lineage_;
   // See check_lineage.
   std::optional<Lineage> conflicting_lineage_;
+  // Of a map that drops the routing of this node's, or whose routing this node's drops.
+  std::optional<GiveUpId> diverged_lineage_id_;
   // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;
   StoreLease lease_;

@@ -81,6 +81,12 @@ bool contains_nodes(const ClusterMap& map, const ClusterMap& other) {
   return true;
 }
 
+bool drops_routing(const ClusterMap& map, const ClusterMap& other) {
+  const GiveUpId other_id = get_lineage(other).get_id();
+  return map.lineage.get_id() != GiveUpId() && map.lineage.get_id() != other_id && map.lineage.has_kept(other_id) &&
+         std::ranges::mismatch(other.routing_changes, map.routing_changes).in1 != other.routing_changes.end();
+}
+
 bool is_successor(const ClusterMap& map, const ClusterMap& other) {
   return is_older(other, map) && contains_nodes(map, other);
 }

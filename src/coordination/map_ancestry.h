@@ -36,6 +36,10 @@ bool is_older(const ClusterMap& left, const ClusterMap& right);
 // the counters of is_older, but no descendant of `other` fails this.
 bool contains_nodes(const ClusterMap& map, const ClusterMap& other);
 
+// True if `map` is from a later give-up than `other`, and lacks one of its routing changes. Given-up replicas may have
+// made that change after the give-up, and have stored lines under it, so only the operator may drop it.
+bool drops_routing(const ClusterMap& map, const ClusterMap& other);
+
 // True if a node that holds `other` may adopt `map`.
 bool is_successor(const ClusterMap& map, const ClusterMap& other);
 

@@ -35,7 +35,7 @@ SettingsNegotiator::SettingsNegotiator(NodeId local_node, Runtime& runtime, Netw
 }
 
 Task<Result<NodeSettings>> SettingsNegotiator::answer_request(NodeSettingsRequest request) {
-  if (request.map) directory_.adopt_map(std::move(*request.map));
+  if (request.map) directory_.adopt_peer_map(std::move(*request.map));
   if (request.prepares_raise && request.format_version == kClusterFormatVersion) co_await mark_data_directory();
   co_return NodeSettings{kClusterFormatVersion, configured_retention_};
 }

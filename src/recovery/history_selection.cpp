@@ -33,13 +33,26 @@ Result<GiveUpId> choose_history(const Choices& choices, const RestoreConsent& co
       choices.size(), fmt::join(descriptions, "; "));
 }
 
-// True if the replica may still be acknowledging entries. The fence of the run that keeps its history does not count.
-bool is_running_voter(NodeId node, const LogReport& report, const RestoreConsent& consent) {
+// The fence of the run that keeps its history does not count.
+bool is_unfenced_voter(NodeId node, const LogReport& report, const RestoreConsent& consent) {
   const ShardState& state = report.checkpoint.state;
   const bool is_fenced = report.fenced_epoch > report.checkpoint.epoch &&
                          !consent.kept_lineages.contains(find_history_id(state.epoch_starts));
-  return !report.provenance.last_current_position && !is_fenced && state.previous_replicas.empty() &&
-         contains_node(state.replicas, node);
+  return !is_fenced && state.previous_replicas.empty() && contains_node(state.replicas, node);
+}
+
+// True if two of `voters` may have gone on after the give-ups of `descendants`, on a store that was rolled back: they
+// are still running, or have blocks that no descendant has.
+bool may_have_continued(const ReplicaSet& voters, const ReplicaSet& descendants,
+                        const std::map<NodeId, LogReport>& reports) {
+  const auto is_running = [&](NodeId node) { return !reports.at(node).provenance.last_current_position; };
+  const auto has_own_block = [&](NodeId node) {
+    return std::ranges::all_of(descendants, [&](NodeId other) {
+      return find_branch_point(LogChain(reports.at(node).checkpoint), LogChain(reports.at(other).checkpoint))
+          .has_value();
+    });
+  };
+  return std::ranges::count_if(voters, is_running) >= 2 || std::ranges::count_if(voters, has_own_block) >= 2;
 }
 
 }  // namespace
@@ -57,7 +70,7 @@ Result<Lineage> select_lineage(const std::vector<HeldLineage>& held, const Resto
   const auto is_latest = [&](const Lineage& lineage) { return list_descendants(lineage).empty(); };
   Choices choices;
   for (const HeldLineage& entry : held) {
-    if (std::ranges::none_of(list_descendants(entry.lineage), is_latest))
+    if (entry.has_own_routing || std::ranges::none_of(list_descendants(entry.lineage), is_latest))
       choices[entry.lineage.get_id()].insert(entry.holder);
   }
   const Result<GiveUpId> kept_id = choose_history(choices, consent);
@@ -116,15 +129,16 @@ Result<LogSelection> select_logs(const std::map<NodeId, LogReport>& reports, con
   Choices choices;
   for (const NodeId node : candidates) {
     const GiveUpId id = find_history_id(get_starts(node));
-    const bool is_superseded = std::ranges::any_of(candidates, [&](NodeId other) {
+    ReplicaSet descendants;
+    std::ranges::copy_if(candidates, std::back_inserter(descendants), [&](NodeId other) {
       return descends_from(get_starts(other), get_starts(node)) && !descends_from(get_starts(node), get_starts(other));
     });
-    // Two voters that no restore has fenced may have gone on after the give-up, on a store that was rolled back.
-    const bool is_running =
-        std::ranges::count_if(candidates, [&](NodeId other) {
-          return find_history_id(get_starts(other)) == id && is_running_voter(other, reports.at(other), consent);
-        }) >= 2;
-    if (!is_superseded || is_running) choices[id].insert(get_node_name(map, node));
+    ReplicaSet voters;
+    std::ranges::copy_if(candidates, std::back_inserter(voters), [&](NodeId other) {
+      return find_history_id(get_starts(other)) == id && is_unfenced_voter(other, reports.at(other), consent);
+    });
+    if (descendants.empty() || may_have_continued(voters, descendants, reports))
+      choices[id].insert(get_node_name(map, node));
   }
   const Result<GiveUpId> kept_id = choose_history(choices, consent);
   if (!kept_id) return kept_id.get_error();

@@ -15,6 +15,8 @@ struct HeldLineage {
   Lineage lineage;
   // A node's name, or "the store".
   std::string holder;
+  // Its map has a routing change that every descendant drops, so it is a choice too.
+  bool has_own_routing = false;
 };
 
 // Returns the lineage that descends from all of `held`. If there is none, returns the one that `consent` names with the

@@ -1,5 +1,7 @@
 #include "recovery/map_restore.h"
 
+#include <ranges>
+
 #include "coordination/placement.h"
 #include "coordination/settings_negotiator.h"
 #include "recovery/history_selection.h"
@@ -50,13 +52,25 @@ Task<Status> prepare_format_raise(NodeEnvironment environment, RestoreConsent co
   co_return Ok{};
 }
 
+// The store's map is the result of a restore-log, so what it drops has been given up already.
+bool has_own_routing(const ClusterMap& map, const std::vector<ClusterMap>& maps,
+                     const std::optional<ClusterMap>& store_map) {
+  const Lineage lineage = get_lineage(map);
+  const auto is_descendant = [&lineage](const ClusterMap& other) {
+    return get_lineage(other) != lineage && get_lineage(other).descends_from(lineage);
+  };
+  auto descendants = maps | std::views::filter(is_descendant);
+  return !descendants.empty() && !(store_map && is_descendant(*store_map)) &&
+         std::ranges::all_of(descendants, [&map](const ClusterMap& other) { return drops_routing(other, map); });
+}
+
 // Merges the maps of the history that the operator has chosen, and gives the result `lineage`, which records the
 // choice.
 ClusterMap make_chosen_map(const std::vector<ClusterMap>& maps, const Lineage& lineage) {
+  const GiveUpId chosen_id = lineage.kept_ids.size() > 1 ? lineage.kept_ids.rbegin()[1] : GiveUpId();
   std::optional<ClusterMap> chosen;
   for (const ClusterMap& map : maps) {
-    if (get_lineage(map).get_id() == lineage.kept_ids.rbegin()[1])
-      chosen = chosen ? merge_maps(std::move(*chosen), map) : map;
+    if (get_lineage(map).get_id() == chosen_id) chosen = chosen ? merge_maps(std::move(*chosen), map) : map;
   }
   WINTRAIL_CHECK(chosen.has_value(), "no map has the lineage that {:016x} continues", lineage.get_id());
   chosen->lineage = get_lineage(*chosen);
@@ -84,13 +98,13 @@ Task<Result<MapRestoreResult>> restore_cluster_map(NodeEnvironment environment, 
   MapRestoreResult result{.previous_epoch = known_map ? known_map->epoch : Epoch(0)};
   for (const auto& [node, map] : peer_maps) {
     result.source_nodes.insert(node);
-    held.push_back({get_lineage(*map), get_node_name(*map, node)});
     if (std::ranges::count(maps, *map) == 0) maps.push_back(*map);
   }
-  if (*store_map) {
-    held.push_back({get_lineage(**store_map), "the store"});
-    maps.push_back(**store_map);
-  }
+  if (*store_map) maps.push_back(**store_map);
+  for (const auto& [node, map] : peer_maps)
+    held.push_back({get_lineage(*map), get_node_name(*map, node), has_own_routing(*map, maps, *store_map)});
+  if (*store_map)
+    held.push_back({get_lineage(**store_map), "the store", has_own_routing(**store_map, maps, *store_map)});
   const Result<Lineage> lineage = held.empty() ? Lineage() : select_lineage(held, consent, give_up_id);
   if (!lineage) co_return lineage.get_error();
   if (lineage->get_id() == give_up_id) {

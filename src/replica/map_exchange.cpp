@@ -24,7 +24,7 @@ Task<PeerMaps> collect_cluster_maps(NodeEnvironment environment, bool sends_only
       if (reply && reply->nodes.empty()) peer_maps[node] = map;
       if (!reply || reply->cluster_id != map->cluster_id) continue;
       peer_maps[node] = std::make_shared<const ClusterMap>(*reply);
-      environment.directory.adopt_map(std::move(*reply));
+      environment.directory.adopt_peer_map(std::move(*reply));
     }
   }
   co_return peer_maps;
@@ -40,7 +40,7 @@ Task<> gossip_cluster_map(NodeEnvironment environment) {
     std::erase(peers, environment.node);
     if (peers.empty()) continue;
     auto reply = co_await call_node(environment.network, peers[index % peers.size()], request, {.timeout = 1s});
-    if (reply) directory.adopt_map(std::move(*reply));
+    if (reply) directory.adopt_peer_map(std::move(*reply));
   }
 }
 

@@ -179,7 +179,12 @@ Task<Result<ClusterMap>> ReplicaHost::serve_cluster_map(ClusterMapRequest reques
     co_return ClusterMap{};
   }
   if (request.map) {
-    context_->directory.adopt_map(*request.map);
+    // Only restore-log waits for the save.
+    if (request.save_timeout > 0s) {
+      context_->directory.adopt_map(*request.map);
+    } else {
+      context_->directory.adopt_peer_map(*request.map);
+    }
     if (request.save_timeout > 0s &&
         !co_await context_->directory.wait_for_saved_lineage(context_->get_time() + request.save_timeout))
       co_return make_error(ErrorCode::kDiskFailure, "node {} cannot save the cluster map", context_->node);

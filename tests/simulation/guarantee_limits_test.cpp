@@ -1,5 +1,7 @@
 // The limits in docs/guarantees.md that lose a line or give a wrong answer. Each test ends with the promise that its
 // limit breaks, and fails once that limit is gone.
+#include <gmock/gmock.h>
+
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
@@ -123,7 +125,14 @@ TEST_F(GuaranteeLimits, LineOutlivesTwoOldDisksAndARollbackOfTheStore) {
 }
 
 // Only D, which holds no replica, keeps the record of the give-up of A and B.
-TEST_F(GuaranteeLimits, HistoryOfGivenUpReplicasOutlastsTheReturnOfTheGiveUp) {
+class ContinuedHistory : public GuaranteeLimits {
+ protected:
+  void SetUp() override;
+
+  GiveUpId give_up_id;
+};
+
+void ContinuedHistory::SetUp() {
   options.node_count = 4;
   options.max_shard_count = 2;
   start_unchecked_cluster();
@@ -132,6 +141,7 @@ TEST_F(GuaranteeLimits, HistoryOfGivenUpReplicasOutlastsTheReturnOfTheGiveUp) {
   restart_node(kNodeC);
   cluster->run_for(10s);
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA, kNodeB}, /*allows_data_loss=*/true})));
+  give_up_id = get_lineage(cluster->get_newest_map()).get_id();
   cluster->kill_node(kNodeD);
   cluster->replace_disk(kNodeC);
   cluster->roll_back_store(old_store);
@@ -146,10 +156,42 @@ TEST_F(GuaranteeLimits, HistoryOfGivenUpReplicasOutlastsTheReturnOfTheGiveUp) {
 
   cluster->start_node(kNodeD);
   cluster->run_for(15s);
+}
+
+TEST_F(ContinuedHistory, HistoryOfGivenUpReplicasOutlastsTheReturnOfTheGiveUp) {
   (void)cluster->run_call(cluster->restore_logs(kNodeD, {.allows_data_loss = true}));
   cluster->run_for(30s);
-  const size_t copy_count = count_copies();
-  ASSERT_TRUE(copy_count > 0 || cluster->get_checker().list_quarantined_pieces(kNodeA).contains(piece.id));
+  EXPECT_EQ(count_copies(), 1);
+  EXPECT_FALSE(cluster->find_process(kNodeD)->directory->check_lineage());
+
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeD, {.kept_lineages = {GiveUpId()}})));
+  cluster->run_for(30s);
+  EXPECT_EQ(count_copies(), 1);
+  EXPECT_TRUE(cluster->find_process(kNodeD)->directory->check_lineage());
+  insert_pieces(kNodeA, 1);
+}
+
+TEST_F(ContinuedHistory, NeedsAChoiceAfterAFurtherLossOfTheStore) {
+  cluster->roll_back_store({});
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  cluster->run_for(30s);
+  const Status refusal = cluster->run_call(cluster->restore_logs(kNodeA, {.allows_data_loss = true}));
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("lineage 0000000000000000 is on node-0, node-1, node-2"));
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.kept_lineages = {GiveUpId()}})));
+  cluster->run_for(30s);
+  EXPECT_EQ(count_copies(), 1);
+}
+
+// Every log of shard 0 has a routing change that the chosen history lacks.
+TEST_F(ContinuedHistory, LineFromBeforeTheForkOutlastsTheChoiceOfTheGiveUp) {
+  ASSERT_TRUE(
+      cluster->run_call(cluster->restore_logs(kNodeD, {.allows_data_loss = true, .kept_lineages = {give_up_id}})));
+  cluster->run_for(30s);
+  const PieceId common_id(1);
+  const size_t copy_count = read_cluster_pieces(*cluster)->count(common_id);
+  ASSERT_TRUE(copy_count > 0 || cluster->get_checker().list_quarantined_pieces(kNodeA).contains(common_id));
+  ASSERT_TRUE(count_copies() > 0 || cluster->get_checker().list_quarantined_pieces(kNodeA).contains(piece.id));
   EXPECT_KNOWN_BUG(EXPECT_EQ(copy_count, 1), "copy_count");
 }
 

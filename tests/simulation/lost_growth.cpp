@@ -38,6 +38,7 @@ void LostGrowth::run_round() {
   cluster_.roll_back_store(random_.draw_bool(0.5) ? old_store : StoreImage());
   for (const NodeId node : nodes) cluster_.start_node(node);
   cluster_.run_for(15s);
+  if (random_.draw_bool(0.3)) return return_after_second_loss(holder, nodes, old_store);
 
   const RestoreConsent consent =
       random_.draw_element({RestoreConsent{}, RestoreConsent{{holder}}, RestoreConsent{.allows_data_loss = true}});
@@ -53,8 +54,32 @@ void LostGrowth::run_round() {
   faults.cancel_tasks();
   injector_.stop_faults();
   cluster_.run_for(15s);
-  restore_logs();
+  restore_logs({});
   wait_until_solved(cluster_, [&] { return find_problem(!consent.empty()); });
+}
+
+// The store loses the give-up, so nothing shows whether the growth was before or after it.
+void LostGrowth::return_after_second_loss(NodeId holder, const ReplicaSet& other_nodes, const StoreImage& old_store) {
+  const auto get_map = [this](NodeId node) { return cluster_.find_process(node)->directory->get_map(); };
+  (void)cluster_.run_call(cluster_.restore_logs(other_nodes[0], {.allows_data_loss = true}));
+  cluster_.run_for(5s);
+  const std::shared_ptr<const ClusterMap> give_up_map = get_map(other_nodes[0]);
+  cluster_.roll_back_store(random_.draw_bool(0.5) ? old_store : StoreImage());
+  cluster_.start_node(holder);
+  const std::shared_ptr<const ClusterMap> holder_map = get_map(holder);
+  cluster_.run_for(15s);
+  RestoreConsent consent;
+  if (holder_map && get_lineage(*holder_map) != get_lineage(*give_up_map) &&
+      holder_map->get_routing_version() > give_up_map->get_routing_version()) {
+    cluster_.count_event("keep lineage after a lost growth");
+    if (cluster_.run_call(cluster_.restore_logs(draw_node(), {.allows_data_loss = true})) ||
+        get_lineage(*get_map(holder)) != get_lineage(*holder_map)) {
+      return cluster_.get_checker().report_violation("lineage: node {} has lost its routing without a choice", holder);
+    }
+    consent.kept_lineages = {get_lineage(random_.draw_bool(0.5) ? *holder_map : *give_up_map).get_id()};
+  }
+  restore_logs(consent);
+  wait_until_solved(cluster_, [&] { return find_problem(/*is_holder_given_up=*/true); });
 }
 
 void LostGrowth::insert_pieces(NodeId gateway, ShardId shard, std::set<PieceId>& acknowledged_pieces) {
@@ -78,8 +103,7 @@ Task<> LostGrowth::restart_node_after(NodeId node, Duration delay) {
 }
 
 // Follows the refusals, as an operator would.
-void LostGrowth::restore_logs() {
-  RestoreConsent consent;
+void LostGrowth::restore_logs(RestoreConsent consent) {
   for (int attempt = 1;; ++attempt) {
     const Status status = cluster_.run_call(cluster_.restore_logs(draw_node(), consent));
     cluster_.run_for(3s);

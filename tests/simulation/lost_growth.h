@@ -19,7 +19,8 @@ class LostGrowth {
   void insert_pieces(NodeId gateway, ShardId shard, std::set<PieceId>& acknowledged_pieces);
   Task<> start_node_after(NodeId node, Duration delay);
   Task<> restart_node_after(NodeId node, Duration delay);
-  void restore_logs();
+  void return_after_second_loss(NodeId holder, const ReplicaSet& other_nodes, const StoreImage& old_store);
+  void restore_logs(RestoreConsent consent);
   std::optional<std::string> find_problem(bool is_holder_given_up);
 
   CheckedCluster& cluster_;

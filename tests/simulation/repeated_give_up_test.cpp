@@ -435,8 +435,13 @@ TEST_F(SuccessiveGiveUps, NeedNeitherAChoiceNorAgreeingClocks) {
   EXPECT_EQ(cluster->get_newest_map().lineage.kept_ids.size(), 2);
 }
 
+// The parameter says whether the voters restart before restore-log.
+class GivenUpVoters : public Scenario, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Restart, GivenUpVoters, testing::Bool());
+
 // B and C never see their give-up, because the store is rolled back before they reach it again.
-TEST_F(SuccessiveGiveUps, OperatorMayKeepTheHistoryThatGivenUpVotersHaveContinued) {
+TEST_P(GivenUpVoters, OperatorMayKeepTheHistoryThatGivenUpVotersHaveContinued) {
   start_cluster();
   cluster->disable_checks();
   insert_pieces(kNodeA, 1);
@@ -453,6 +458,10 @@ TEST_F(SuccessiveGiveUps, OperatorMayKeepTheHistoryThatGivenUpVotersHaveContinue
   cluster->get_store().reconnect_nodes();
   cluster->run_for(15s);
   insert_pieces(kNodeB, 3);
+  if (GetParam()) {
+    for (const NodeId node : {kNodeB, kNodeC}) cluster->cut_power(node);
+    cluster->roll_back_store({});
+  }
   heal_faults();
   // No block is recovered, so the result is the kept log alone.
   for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);

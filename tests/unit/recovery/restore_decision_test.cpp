@@ -124,13 +124,15 @@ class SmallStates : public testing::Test {
         return std::ranges::all_of(
             histories, [&](const std::string& other) { return is_ancestor(other, history) && is_kept(other); });
       });
-      ASSERT_FALSE(absent_count == 0 && empty_count <= 1 && has_descendant &&
+      ASSERT_FALSE(absent_count == 0 && empty_count <= 1 && has_descendant && !has_continued_history(replicas) &&
                    std::ranges::count(replicas, TestReplica::kRunning, &TestReplica::state) < 2)
           << decision.get_error().message;
       ++refusal_count;
       return;
     }
     ++plan_count;
+    ASSERT_TRUE(!has_continued_history(replicas) || !consent.kept_lineages.empty() ||
+                !std::ranges::all_of(histories, is_kept));
     ASSERT_TRUE(consent.allows_data_loss ||
                 (empty_count <= 1 && absent_count <= (consent.given_up_nodes.empty() ? 0 : 1)));
     ASSERT_TRUE(decision->is_give_up || (empty_count <= 1 && absent_count == 0));
@@ -144,6 +146,29 @@ class SmallStates : public testing::Test {
       ASSERT_TRUE(is_ancestor(history, kept.give_ups) || is_abandoned(history) || is_named)
           << kept.give_ups << " replaces " << history;
     check_positions(survey, *decision, make_lineage(lineage));
+  }
+
+  // Two replicas of one history have a block that its descendant on the third lacks.
+  bool has_continued_history(const std::array<TestReplica, 3>& replicas) const {
+    return std::ranges::any_of(replicas, [&](const TestReplica& third) {
+      if (!third.has_log()) return false;
+      const TestLog& descendant = logs[third.log_index];
+      const auto list_ids = [](const TestLog& log) {
+        std::set<PartId> ids;
+        for (const LoggedPart& part : log.chain.get_state().parts) ids.insert(part.id);
+        return ids;
+      };
+      std::vector<std::string> histories;
+      for (const TestReplica& replica : replicas) {
+        const TestLog& log = logs[replica.log_index];
+        if (replica.has_log() && log.give_ups != descendant.give_ups &&
+            is_ancestor(log.give_ups, descendant.give_ups) &&
+            !std::ranges::includes(list_ids(descendant), list_ids(log))) {
+          histories.push_back(log.give_ups);
+        }
+      }
+      return histories.size() == 2 && histories[0] == histories[1];
+    });
   }
 
   // Each reported position keeps its entry, or is refused.
