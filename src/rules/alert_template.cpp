@@ -10,6 +10,7 @@
 #include "common/utf8.h"
 #include "http/url.h"
 #include "query/template/template_syntax.h"
+#include "query/work_guard.h"
 
 namespace wintrail {
 namespace {
@@ -25,8 +26,24 @@ constexpr size_t kMaxTextBytes = size_t{64} << 10;
 // Each expansion converts a query's result anew.
 constexpr size_t kMaxQuerySeriesCount = 1000;
 
+// A map that holds another twice is twice its size when printed. Counting each one in full also bounds their depth.
+constexpr size_t kMaxContainerBytes = size_t{64} << 20;
+
 // Of the expansion that runs on this thread.
 thread_local const AlertTemplateData* current_data = nullptr;
+thread_local size_t current_container_bytes = 0;
+
+// A variable may hold a new list or map until the expansion ends.
+Value charge_container(Value container) {
+  const size_t byte_count = estimate_value_bytes(container);
+  current_container_bytes += byte_count;
+  if (current_container_bytes > kMaxContainerBytes) {
+    throw_failure(ErrorCode::kLimitExceeded, "the template's lists and maps exceed the limit of {} MiB",
+                  kMaxContainerBytes >> 20);
+  }
+  WorkGuard::count_work(byte_count);
+  return container;
+}
 
 Value convert_labels(const LabelSet& labels) {
   return make_template_map({.members = {labels.begin(), labels.end()}, .default_value = std::string()});
@@ -112,7 +129,7 @@ Value strip_domain(const Call& call) {
 Value make_arguments_map(const Call& call) {
   TemplateMap map;
   for (Value& value : call.arguments) map.members.emplace(fmt::format("arg{}", map.members.size()), std::move(value));
-  return make_template_map(std::move(map));
+  return charge_container(make_template_map(std::move(map)));
 }
 
 // Relative to the external URL, like Prometheus's.
@@ -135,7 +152,7 @@ Value get_query_result(const Call& call) {
   for (const auto& [labels, value] : *result->second) {
     samples.emplace_back(make_template_map({.members = {{"Labels", convert_labels(labels)}, {"Value", value}}}));
   }
-  return make_template_list(std::move(samples));
+  return charge_container(make_template_list(std::move(samples)));
 }
 
 Value get_sample_label(const Value& sample, const std::string& name) {
@@ -151,7 +168,7 @@ Value sort_by_label(const Call& call) {
     samples.emplace(convert_to_text(get_sample_label(sample, call.get_text(0))), sample);
   std::vector<Value> sorted;
   for (auto& [label, sample] : samples) sorted.push_back(std::move(sample));
-  return make_template_list(std::move(sorted));
+  return charge_container(make_template_list(std::move(sorted)));
 }
 
 // `query` is first, so that labels can do without it.
@@ -200,9 +217,13 @@ AlertTemplate::AlertTemplate(std::string_view source, bool is_label) {
 
 std::string AlertTemplate::expand_text(const AlertTemplateData& data) const {
   if (!syntax_) return constant_text_;
+  // The limits of line_format for one line.
+  QueryMemory memory(QueryOptions(), std::make_shared<std::atomic<uint64_t>>(0));
+  const WorkGuard guard(memory, kNeverCancelled);
   LogLine line;
   line.load_row({.timestamp_ns = data.time_ns}, logql::Dialect::kLoki);
   current_data = &data;
+  current_container_bytes = 0;
   const absl::Cleanup clear_data = [] { current_data = nullptr; };
   const Value root = make_template_map({.members = {{"Labels", convert_labels(data.labels)},
                                                     {"ExternalLabels", convert_labels(data.external_labels)},
