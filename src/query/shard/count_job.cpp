@@ -41,7 +41,7 @@ class CountJob : public ScanJob {
         __builtin_sub_overflow(scan_.time_range.max_ns, scan_.time_range.min_ns, &length_ns)) {
       throw_failure(ErrorCode::kBadRequest, "the step and range must be positive, and the time range below 292 years");
     }
-    if (context_.caches->counts.is_enabled() && !lists_label_names())
+    if (context_.caches->counts.is_enabled() && !lists_label_names() && !context_.reads_clock)
       query_hash_ = hash_count_query(context_, plans_, scan_);
     if (scopes) {
       scopes_.assign(scopes->rbegin(), scopes->rend());

@@ -26,7 +26,7 @@ class UnalignedCountJob : public ScanJob {
   UnalignedCountJob(Slice& slice, CountScan scan) : context_(slice.context), scan_(std::move(scan)) {
     const BatchKey query_hash = hash_count_query(context_, PlanPool(slice, parse_scan_query(scan_)), scan_);
     key_ = compute_batch_key("row times", encode_value(make_window_key(context_, query_hash, scan_)));
-    cached_ = find_cached_window(context_, key_);
+    if (!context_.reads_clock) cached_ = find_cached_window(context_, key_);
     if (cached_) history_ = cached_->history;
     if (cached_ && cached_->origin.is_prefix_of(*context_.snapshot)) row_times_ = cached_->row_times;
     const int64_t shift_ns = std::abs(window_.min_ns - std::exchange(history_.start_ns, window_.min_ns));
