@@ -158,6 +158,24 @@ TEST_F(WrongClocks, AgesSurviveTheAbsenceAndRebuildOfEveryReplica) {
   expect_expiry_after(4min);
 }
 
+TEST_F(WrongClocks, RebuildsDuringTheUpgradeDoNotRestartTheRetention) {
+  options.format_version = 4;
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 1);
+  cluster->run_for(5min);
+  insert_pieces(kNodeA, 1);
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->replace_disk(node);
+    cluster->start_node(node);
+    cluster->run_for(20s);
+  }
+  cluster->run_for(3min + 30s);
+  EXPECT_EQ(read_pieces(kNodeA)->size(), 2);
+  cluster->run_for(2min);
+  EXPECT_EQ(read_pieces(kNodeA)->size(), 1);
+}
+
 TEST_F(WrongClocks, PreviewCountsEveryLineThatMayExpire) {
   start_cluster();
   insert_tenant_piece("red");

@@ -210,8 +210,10 @@ void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& p
   }
   chain_ = std::move(chain);
   block_times_.clear();
-  // The block numbers may now stand for other blocks.
-  reset_block_ages({});
+  // The block numbers may now stand for other blocks. The peers have their ages, except during the upgrade from 0.4.0.
+  reset_block_ages(context_.directory.get_map()->has_newest_format()
+                       ? AgeSamples()
+                       : estimate_block_ages(get_state(), context_.runtime.get_unix_time_ns()));
   ++generation_;
   provenance_.last_current_position = Position(0);
   quorum_durable_position_ = Position(0);
