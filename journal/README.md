@@ -120,6 +120,7 @@ The [manual](../README.md#documentation) describes the present.
 ## Indexes and caches
 
 - [The id index](id-index.md)
+- [Audit of the caches](cache-audit.md)
 - [Ids that are typed as plain substrings](id-substrings.md)
 - [Searching for digits](digit-search.md)
 - [Answering new queries from stored counts](stored-rollups.md)

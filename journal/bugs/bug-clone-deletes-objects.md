@@ -24,9 +24,12 @@ its 30 s of observation again, and the ordinary clean-up removes the objects.
 **What no design can notice.** If the original has not run since the images, the bucket and the copy's disks hold exactly the bytes
 of a plain restart, after which collection must work.
 
+**Gaps that a second tester (a model) found.** A first replica with read-only credentials logged ids that it never wrote, which kept the others from taking over. It now
+yields to them. And the manual had dropped its warning against copies, although an original below format version 5 does not announce itself.
+
 **Cost.** A tiered cluster makes a listing, a write and a deletion every 10 s, and shard 0 logs one entry. Objects are not deleted for
 30 s after a replica of shard 0 starts, unless another replica has run longer, nor while shard 0 has no working replica. A restore that
 loses the entry of a written announcement needs `resume-collection`. Clusters announce themselves from format version 5 on.
 
-**Test.** `Tier.AnotherClustersAnnouncement…` and `Tier.OwnAnnouncements…`, the simulator's `run_cloned_cluster_round`, and the planted
+**Test.** `Tier.AnotherClustersAnnouncement…`, `Tier.AnotherReplicaAnnounces…` and `Tier.OwnAnnouncements…`, the simulator's `run_cloned_cluster_round`, and the planted
 bug `ignore-other-cluster`.

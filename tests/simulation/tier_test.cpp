@@ -462,6 +462,18 @@ TEST_F(Tier, CollectionKeepsItsProgressThroughRefusals) {
   wait_until([&] { return list_objects().empty(); }, 2min);
 }
 
+TEST_F(Tier, AnotherReplicaAnnouncesIfTheFirstCannotWrite) {
+  start_with_one_object(/*is_checked=*/false);
+  int announcement_count = 0;
+  cluster->get_bucket().on_write = [&](NodeId node, const std::string& name) {
+    if (node == kNodeA) throw_failure(ErrorCode::kObjectUnavailable, "the credentials are read-only");
+    announcement_count += is_announcement(name) ? 1 : 0;
+  };
+  cluster->run_for(10 * options.replica.announcement_interval);
+  EXPECT_GE(announcement_count, 3);
+  cluster->get_bucket().on_write = {};
+}
+
 TEST_F(Tier, AnotherClustersAnnouncementStopsTheCollectionUntilItIsAdopted) {
   start_with_one_object();
   const auto announce_other_cluster = [&](int id) {

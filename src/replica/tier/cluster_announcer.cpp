@@ -87,7 +87,9 @@ Task<> ClusterAnnouncer::announce_periodically() {
     co_await context.tick.wait_for_notification(kNoDeadline);
     observe_log();
     if (!is_enabled()) last_announcement_time_ = context.get_time();
-    const Duration delay = static_cast<int>(core_.get_rank() + 1) * context.options.announcement_interval;
+    // Each logged id restarts the others' delays, so a replica that cannot write must let them go first.
+    const size_t rank = core_.get_rank() + (has_write_failed_ ? core_.log.get_state().replicas.size() : 0);
+    const Duration delay = static_cast<int>(rank + 1) * context.options.announcement_interval;
     if (!is_enabled() || context.get_time() < last_announcement_time_ + delay || !core_.check_proposal()) continue;
     // Uploads and reads report an outage.
     if (const Status status = co_await announce_cluster(); !status)
@@ -114,11 +116,13 @@ Task<Status> ClusterAnnouncer::announce_cluster() {
   }
   if (const Status status = co_await log_step(std::move(step)); !status) co_return status;
   // The older ones are deleted only afterwards, so that the bucket always has one.
-  co_return co_await run_object_work(context.runtime, [client = context.objects, directory, id, old_names] {
+  const Status status = co_await run_object_work(context.runtime, [client = context.objects, directory, id, old_names] {
     client->write_object({directory.location, fmt::format("{}/{:016x}", directory.name, id)}, kAnnouncementText.size(),
                          [] { return std::string(kAnnouncementText); });
     for (const std::string& name : old_names) client->remove_object({directory.location, name}, false);
   });
+  has_write_failed_ = !status;
+  co_return status;
 }
 
 Task<Result<ClusterAnnouncer::Listing>> ClusterAnnouncer::list_announcements() {

@@ -48,6 +48,7 @@ class ClusterAnnouncer {
   // Another cluster that runs has announced itself a few intervals after this.
   TimePoint observation_start_time_;
   TimePoint listing_time_;
+  bool has_write_failed_ = false;
   std::string problem_;
   TaskScope tasks_;
 };
