@@ -6,8 +6,7 @@
 
 **Cause.** The detection had Loki's few word boundaries.
 
-**Fix.** `|`, angle brackets and colour codes delimit a word. Other punctuation does so only for a word in upper case. PostgreSQL's
-`error_severity` names the level of its events.
+**Fix.** Colour codes delimit a word, and the level positions of those layouts count. The first fix was [too broad](bug-tag-outranks-level.md).
 
 **Options.** Accepting every boundary would make an error of each line with `/var/log/error.log` or `cache:error`.
 

@@ -30,7 +30,7 @@ bool may_start_stream(std::string_view bytes) {
 InputStream::InputStream(const std::string& path)
     : name_(path == "-" ? "standard input" : path),
       descriptor_(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
-  struct stat status {};
+  struct stat status{};
   if (!descriptor_ || fstat(descriptor_.get(), &status) != 0) {
     throw_failure(ErrorCode::kBadRequest, "cannot open {}: {}", name_, std::strerror(errno));
   }
@@ -151,6 +151,9 @@ void InputStream::end_line(std::string& output) {
 
 // A line may quote a stream or a part of one, so only a line's first byte can start a stream.
 bool InputStream::append_text(std::string& output) {
+  // Padding may precede a stream.
+  if (!state_.is_within_line) input_.erase(0, input_.find_first_not_of('\0'));
+  if (input_.empty()) return false;
   if (!state_.is_within_line && may_start_stream(input_)) {
     const std::optional<bool> is_stream = classify_header();
     if (!is_stream) return false;
@@ -163,7 +166,8 @@ bool InputStream::append_text(std::string& output) {
   size_t byte_count = 0;
   do {
     byte_count = std::min(input_.find('\n', byte_count), input_.size() - 1) + 1;
-  } while (byte_count < input_.size() && !may_start_stream(std::string_view(input_).substr(byte_count)));
+  } while (byte_count < input_.size() && input_[byte_count] != '\0' &&
+           !may_start_stream(std::string_view(input_).substr(byte_count)));
   output.append(input_, 0, byte_count);
   state_.is_within_line = !output.ends_with('\n');
   input_.erase(0, byte_count);

@@ -62,6 +62,15 @@ std::string compress_body(const std::string& body) {
   return compressed;
 }
 
+// True if a line may only quote the compressed data at `offset`, so that an error must not stop the lines after it.
+bool may_be_quotation(const InputStream& input, const LineBatch& batch, size_t offset) {
+  constexpr size_t kMaxQuotationBytes = size_t{1} << 20;
+  const std::string_view body = batch.body;
+  if (body.size() - offset > kMaxQuotationBytes && !ends_with_text_line(body)) return false;
+  const bool is_live = !input.is_regular_file() && !batch.final_records && !input.has_ended();
+  return is_live || (offset > 0 && body[offset - 1] != '\n' && body.ends_with('\n'));
+}
+
 class Uploader {
  public:
   Uploader(EventLoop& loop, const ConnectionOptions& connection, const InsertCommandOptions& options)
@@ -229,21 +238,15 @@ class Uploader {
                             path ? "those that were read are saved in " + *path : path.get_error().message));
   }
 
-  // Returns false, and records the error, if the batch must not be stored. A log may only quote such bytes, so declared
-  // text, and a stream between lines of text, are stored, and the run fails at its end.
+  // Compressed data always fails the run. Returns false, and records the error, if it does so before `batch` is sent.
   bool check_for_compressed_data(const InputStream& input, const LineBatch& batch) {
-    if (binary_input_error_) return true;
-    // False for a batch that a pause of a live pipe has cut, where an error would lose all later lines.
-    const bool is_complete = input.is_regular_file() || batch.final_records || input.has_ended() ||
-                             2 * batch.body.size() > options_.batch_bytes;
-    const std::optional<size_t> joined_offset = find_joined_file(batch.body, is_complete);
-    const std::optional<size_t> offset = joined_offset ? joined_offset : find_compressed_lines(batch.body);
+    const std::optional<size_t> offset = binary_input_error_ ? std::nullopt : find_compressed_data(batch.body);
     if (!offset) return true;
     Error error = make_error(
         ErrorCode::kBadRequest,
         "{}:{}: compressed data follows text, but is damaged, starts within a line, or is neither gzip nor zstd, ",
         input.get_name(), batch.first_line_number + std::count(batch.body.data(), &batch.body[*offset], '\n'));
-    if (options_.format == InputFormat::kText || !joined_offset) {
+    if (options_.format == InputFormat::kText || may_be_quotation(input, batch, *offset)) {
       error.message += "and was stored as text";
       binary_input_error_ = error;
       return true;

@@ -20,8 +20,6 @@ constexpr size_t kPrefixBytes = 32;
 constexpr size_t kMinTextLineBytes = 6;
 // Bounds the time for a body that quotes many headers.
 constexpr int kMaxProbeCount = 16;
-// More binary data than a line quotes.
-constexpr size_t kMinJoinedFileBytes = size_t{1} << 20;
 constexpr std::string_view kXzOrBzip2Pattern =
     R"(\xfd7zXZ\x00\x00[\x00\x01\x04\x0a]|BZh[1-9]1AY&SY(?s:.{4})[\x00-\x06])";
 
@@ -105,12 +103,10 @@ bool has_mostly_text_lines(std::string_view sample) {
   return has_text_line && text_line_surplus >= 0;
 }
 
-// True if the first of `bytes` is one that follows a value in a line.
-bool continues_line(std::string_view bytes) { return bytes.substr(0, 1).find_first_of("\r\n\t \"'`,;)]}>|") == 0; }
-
-// A file that `cat` has joined to others is not both preceded by some of a line and followed by more of that line.
+// A file that `cat` has joined to others is not both preceded by some of a line and followed by that line's end.
 bool is_quoted_stream(std::string_view body, size_t offset, size_t frame_size) {
-  return offset > 0 && body[offset - 1] != '\n' && frame_size > 0 && continues_line(body.substr(offset + frame_size));
+  return offset > 0 && body[offset - 1] != '\n' && frame_size > 0 &&
+         body.substr(offset + frame_size, 1).find_first_of("\r\n\"'") == 0;
 }
 
 // Returns the offset of the first header from `start` on, or text.size().
@@ -120,25 +116,20 @@ size_t find_header(std::string_view text, size_t start, const RE2& pattern) {
   return has_match ? match.data() - text.data() : text.size();
 }
 
-// Of gzip, zstd, lz4, zip, xz and bzip2.
+// Of gzip, zstd, lz4, zip, xz and bzip2. A line feed in bzip2's checksum may end a batch or precede an omitted NUL.
 const RE2& get_header_pattern() {
   static const RE2 kPattern(
-      fmt::format(R"(\x1f\x8b\x08[\x00-\x1f]|\x28\xb5\x2f\xfd|\x04\x22\x4d\x18[\x40-\x7f]|PK\x03\x04(?s:.)\x00|{})",
-                  kXzOrBzip2Pattern),
+      fmt::format("{}|{}|{}", R"(\x1f\x8b\x08[\x00-\x1f]|\x28\xb5\x2f\xfd|\x04\x22\x4d\x18[\x40-\x7f])",
+                  R"(PK\x03\x04(?s:.)\x00|BZh[1-9]1AY&SY.{0,3}\n)", kXzOrBzip2Pattern),
       RE2::Latin1);
   return kPattern;
 }
 
-std::optional<size_t> find_joined_header(std::string_view text, bool is_complete, const RE2& pattern) {
-  size_t offset = find_header(text, 0, pattern);
-  for (int count = 0; offset < text.size() && count < kMaxProbeCount; ++count) {
-    const bool starts_line = offset == 0 || text[offset - 1] == '\n';
-    const bool is_long = text.size() - offset >= kMinJoinedFileBytes && (starts_line || !ends_with_text_line(text));
-    const bool may_be_file = is_long || (is_complete && (starts_line || !text.ends_with('\n')));
-    if (may_be_file && !has_mostly_text_lines(text.substr(offset, kBinarySampleBytes))) return offset;
-    offset = find_header(text, offset + 1, pattern);
-  }
-  return std::nullopt;
+// True if `bytes` start a gzip or zstd stream whose content is binary, so that it has no lines to lose.
+bool has_binary_content(std::string_view bytes) {
+  std::string first_output;
+  if (find_stream_header(bytes.substr(0, kPrefixBytes)) == 0) (void)probe_stream(bytes, nullptr, &first_output);
+  return find_binary_format(first_output) == "binary";
 }
 
 [[noreturn]] void throw_embedded_stream(std::string_view body, size_t offset) {
@@ -173,18 +164,12 @@ bool ends_with_text_line(std::string_view bytes) {
   return is_text_line(bytes.substr(bytes.rfind('\n') + 1));
 }
 
-std::optional<size_t> find_joined_file(std::string_view text, bool is_complete) {
-  return is_valid_utf8(text) ? std::nullopt : find_joined_header(text, is_complete, get_header_pattern());
-}
-
-std::optional<size_t> find_compressed_lines(std::string_view text) {
+std::optional<size_t> find_compressed_data(std::string_view text) {
   if (is_valid_utf8(text)) return std::nullopt;
-  size_t offset = find_stream_header(text);
-  for (int probe_count = 0; offset < text.size() && probe_count < kMaxProbeCount; ++probe_count) {
-    bool has_text_line = false;
-    (void)probe_stream(text.substr(offset), nullptr, &has_text_line);
-    if (has_text_line) return offset;
-    offset += 1 + find_stream_header(text.substr(offset + 1));
+  size_t offset = find_header(text, 0, get_header_pattern());
+  for (int probe_count = 0; offset < text.size(); ++probe_count) {
+    if (probe_count == kMaxProbeCount || !has_binary_content(text.substr(offset))) return offset;
+    offset = find_header(text, offset + 1, get_header_pattern());
   }
   return std::nullopt;
 }
@@ -200,9 +185,7 @@ void refuse_embedded_stream(std::string_view body) {
     offset += 1 + find_stream_header(body.substr(offset + 1));
   }
   static const RE2 kHeader(std::string(kXzOrBzip2Pattern), RE2::Latin1);
-  if (const auto header = find_joined_header(body, /*is_complete=*/true, kHeader)) {
-    throw_embedded_stream(body, *header);
-  }
+  if (const size_t header = find_header(body, 0, kHeader); header < body.size()) throw_embedded_stream(body, header);
 }
 
 }  // namespace wintrail

@@ -6,6 +6,7 @@
 #include "ingest/field_aliases.h"
 #include "ingest/level.h"
 #include "ingest/level_detection.h"
+#include "part/collected_line.h"
 
 namespace wintrail {
 

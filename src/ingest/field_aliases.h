@@ -128,12 +128,6 @@ inline bool is_generic_container_name(std::string_view name) {
   return std::ranges::count(kGenericNames, name) > 0;
 }
 
-// True for the fields with which Vector, Fluentd and Filebeat wrap a line of a container or a file.
-[[gnu::always_inline]] inline bool marks_collected_line(const Field& field) {
-  return has_first_key(field.path, "kubernetes") || field.path == "source_type" || field.path == "log\xffoffset" ||
-         (field.path == "stream" && (field.value == "stdout" || field.value == "stderr"));
-}
-
 // Docker keeps the terminator of the container's line.
 inline std::string_view strip_line_terminator(std::string_view message, const FieldAlias& alias) {
   if (alias.name == "log" && message.ends_with('\n')) message.remove_suffix(message.ends_with("\r\n") ? 2 : 1);

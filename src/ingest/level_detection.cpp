@@ -121,30 +121,54 @@ bool ends_with_color_code(std::string_view text) {
   return text.substr(0, text.find_last_not_of("0123456789;") + 1).ends_with("\x1b[");
 }
 
-// Returns the level that the word at `offset` names. Beside other punctuation, only a word in upper case is a level, as
-// in "production.ERROR:". In lower case, it is a part of a name such as "cache:error" or "/var/log/error.log".
-[[gnu::noinline]] std::string_view match_level_word(std::string_view line, size_t offset) {
-  static constexpr auto kLeftBoundaries = make_byte_set(" \t\n[({<|\"=");
-  static constexpr auto kRightBoundaries = make_byte_set(" \t\n\r\x1b[](){}>|:,!\"=");
-  static constexpr auto kUpperCaseBoundaries = make_byte_set("./:;,])*'");
-  const uint8_t left = offset > 0 ? line[offset - 1] : ' ';
-  const bool has_left_boundary = kLeftBoundaries[left] || ends_with_color_code(line.substr(0, offset));
-  if (!has_left_boundary && !kUpperCaseBoundaries[left]) return {};
-  const std::string_view text = line.substr(offset, kMaxWordLength + 1);
-  const std::string_view word(text.begin(), std::ranges::find_if_not(text, absl::ascii_isalpha));
-  const uint8_t right = word.size() < text.size() ? text[word.size()] : ' ';
-  if (!kRightBoundaries[right] && !kUpperCaseBoundaries[right]) return {};
-  if ((!has_left_boundary || !kRightBoundaries[right]) && !std::ranges::all_of(word, absl::ascii_isupper)) return {};
-  // Of java.util.logging. In lower case, it is an ordinary adjective.
-  if (word == "SEVERE") return "error";
-  const Spelling* spelling = kSpellingTable.find_entry(word);
-  return spelling != nullptr && spelling->is_word ? spelling->level : std::string_view();
+// True if a word that starts in upper case has the position of the level in the layout of a logging library.
+bool is_level_position(std::string_view prefix, std::string_view word, std::string_view suffix) {
+  constexpr size_t kMaxChannelBytes = 64;
+  // NLog, whose columns may be padded.
+  if (prefix.ends_with('|') && suffix.starts_with('|')) return true;
+  if (!std::ranges::all_of(word, absl::ascii_isupper)) return false;
+  const auto ends_token = [](std::string_view text) { return text.empty() || text.ends_with(' '); };
+  if (suffix.starts_with('|')) return ends_token(prefix);
+  if (prefix.ends_with('|')) return suffix.starts_with(' ');
+  // Celery.
+  if (suffix.starts_with('/')) return prefix.ends_with(": ");
+  if (prefix.ends_with('<')) return suffix.starts_with("> ") && ends_token(prefix.substr(0, prefix.size() - 1));
+  // Monolog's "[time] channel.LEVEL:".
+  const std::string_view tail = prefix.substr(prefix.size() - std::min(prefix.size(), kMaxChannelBytes));
+  return prefix.ends_with('.') && suffix.starts_with(':') && tail.substr(0, tail.rfind(' ') + 1).ends_with("] ");
 }
 
 struct LineScan {
   std::string_view first_word_level;
+  // Of the first word in upper case between equal separators, such as ",INFO,". It may also be an element of a list.
+  std::string_view fallback_level;
   bool may_have_level_key = false;
 };
+
+// Records the level that the word at `offset` names. Beside other punctuation than Loki's boundaries, a word is mostly
+// a part of a name, such as "cache:error", "/api/DEBUG/vars" or "Promise<Error>".
+[[gnu::noinline]] void match_level_word(std::string_view line, size_t offset, LineScan& scan) {
+  static constexpr auto kLeftBoundaries = make_byte_set(" \t\n[({\"=");
+  static constexpr auto kRightBoundaries = make_byte_set(" \t\n\r\x1b[](){}:,!\"=");
+  static constexpr auto kSeparators = make_byte_set(":;,*");
+  const std::string_view prefix = line.substr(0, offset);
+  const uint8_t left = offset > 0 ? line[offset - 1] : ' ';
+  const bool has_left_boundary = kLeftBoundaries[left] || ends_with_color_code(prefix);
+  if (!has_left_boundary && !absl::ascii_isupper(line[offset])) return;
+  const std::string_view text = line.substr(offset, kMaxWordLength + 1);
+  const std::string_view word(text.begin(), std::ranges::find_if_not(text, absl::ascii_isalpha));
+  const uint8_t right = word.size() < text.size() ? text[word.size()] : ' ';
+  // Of java.util.logging. In lower case, it is an ordinary adjective.
+  const Spelling* spelling = kSpellingTable.find_entry(word == "SEVERE" ? "error" : word);
+  if (spelling == nullptr || !spelling->is_word) return;
+  if ((has_left_boundary && kRightBoundaries[right]) ||
+      (absl::ascii_isupper(word[0]) && is_level_position(prefix, word, line.substr(offset + word.size())))) {
+    scan.first_word_level = spelling->level;
+  } else if (scan.fallback_level.empty() && left == right && kSeparators[left] &&
+             std::ranges::all_of(word, absl::ascii_isupper)) {
+    scan.fallback_level = spelling->level;
+  }
+}
 
 // Searches for the first three letters of the words and for the common letters of the keys, so that most lines need no
 // work for each byte.
@@ -164,10 +188,11 @@ WINTRAIL_KERNEL LineScan scan_line(std::string_view line) {
     uint64_t words = match_letters("tra") | match_letters("deb") | match_letters("inf") | match_letters("war") |
                      match_letters("err") | match_letters("cri") | match_letters("fat") | match_letters("sev");
     for (; words != 0 && scan.first_word_level.empty(); words &= words - 1) {
-      scan.first_word_level = match_level_word(line, offset + std::countr_zero(words));
+      match_level_word(line, offset + std::countr_zero(words), scan);
     }
     if (scan.may_have_level_key && !scan.first_word_level.empty()) break;
   }
+  if (scan.first_word_level.empty()) scan.first_word_level = scan.fallback_level;
   return scan;
 }
 

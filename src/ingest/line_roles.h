@@ -9,6 +9,7 @@
 #include "ingest/level.h"
 #include "ingest/level_detection.h"
 #include "ingest/object_scanner.h"
+#include "part/collected_line.h"
 
 namespace wintrail {
 

@@ -4,13 +4,12 @@
 #include <zlib.h>
 #include <zstd.h>
 
-#include "common/utf8.h"
-
 namespace wintrail {
 namespace {
 
 // Text that follows a quoted header fails long before either limit.
 constexpr size_t kMaxProbeInputBytes = size_t{256} << 10;
+constexpr size_t kFirstOutputBytes = 128;
 constexpr size_t kMaxProbeOutputBytes = size_t{16} << 20;
 
 class GzipDecompressor final : public StreamDecompressor {
@@ -78,17 +77,16 @@ size_t find_stream_header(std::string_view bytes) {
   return offset;
 }
 
-StreamProbe probe_stream(std::string_view bytes, size_t* frame_size, bool* has_text_line) {
+StreamProbe probe_stream(std::string_view bytes, size_t* frame_size, std::string* first_output) {
   const Compression compression = bytes.starts_with('\x1f') ? Compression::kGzip : Compression::kZstd;
   const auto decompressor = make_stream_decompressor(compression, /*allows_long_window=*/false);
   std::string_view input = bytes.substr(0, kMaxProbeInputBytes);
   std::string output(size_t{64} << 10, '\0');
   for (size_t output_bytes = 0; output_bytes < kMaxProbeOutputBytes;) {
     const Result<size_t> byte_count = decompressor->decompress_bytes(input, output);
-    if (has_text_line != nullptr)
-      *has_text_line |= output.find('\n') != std::string::npos &&
-                        is_valid_utf8(std::string_view(output).substr(0, output.find('\n')));
     if (!byte_count) return StreamProbe::kInvalid;
+    if (first_output != nullptr && output_bytes == 0)
+      first_output->assign(output, 0, std::min(*byte_count, kFirstOutputBytes));
     if (decompressor->is_between_frames()) {
       if (frame_size != nullptr) *frame_size = input.data() - bytes.data();
       break;

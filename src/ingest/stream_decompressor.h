@@ -31,7 +31,7 @@ enum class StreamProbe : uint8_t { kValid, kInvalid, kHeaderOnly, kTruncated };
 
 // `bytes` start at a result of find_stream_header. Tells a stream, whose first frame or first 256 KiB are valid, from
 // text that quotes a header. Sets `frame_size`, unless it is null, if the first frame ends within that limit.
-// Sets `has_text_line`, unless it is null, if the output starts with a line of UTF-8, even if damage follows.
-StreamProbe probe_stream(std::string_view bytes, size_t* frame_size = nullptr, bool* has_text_line = nullptr);
+// Sets `first_output`, unless it is null, to at most 128 decompressed bytes.
+StreamProbe probe_stream(std::string_view bytes, size_t* frame_size = nullptr, std::string* first_output = nullptr);
 
 }  // namespace wintrail

@@ -97,6 +97,26 @@ def test_gzip_file_after_an_unfinished_line_is_refused(cluster):
     assert b"starts within a line" in result.stderr and not list_values(cluster, "unfinished")
 
 
+@pytest.mark.parametrize("module", [gzip, lzma, bz2])
+@pytest.mark.parametrize("later_text", [b"last\n", b"\tat Main.run\n" * 300], ids=["line", "frames"])
+def test_text_after_a_file_within_a_line_does_not_hide_it(cluster, module, later_text):
+    content = b"first" + module.compress(b"rotated\n") + module.compress(b"older") + later_text
+    assert cluster.send_request("POST", "/api/v1/insert", content, service="hidden").status == 400
+    assert not list_values(cluster, "hidden")
+    result = cluster.run_command("insert", "--service", "reported", stdin=content, expected_exit_code=2)
+    assert b"standard input:1: compressed data" in result.stderr
+
+
+def test_quoted_header_does_not_stop_a_live_pipe(cluster):
+    with cluster.start_command("insert", "--service", "header", stdin=subprocess.PIPE) as process:
+        for index, line in enumerate([b"first", lzma.compress(b"")[:8], b"last"]):
+            process.stdin.write(line + b"\n")
+            process.stdin.flush()
+            wait_until(lambda: len(list_values(cluster, "header")) == index + 1, "the line is stored")
+        process.stdin.close()
+        assert process.wait(TIMEOUT_SECONDS) == 2
+
+
 def test_gzip_file_between_an_unfinished_line_and_more_text_fails_the_run_at_its_end(cluster):
     content = b"first" + gzip.compress(b"rotated\n", mtime=0) + b"\n" + b"a later line\n" * 3
     result = cluster.run_command("insert", "--service", "between", stdin=content, expected_exit_code=2)

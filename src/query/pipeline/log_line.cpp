@@ -10,9 +10,11 @@
 #include "common/result.h"
 #include "common/timestamp.h"
 #include "common/utf8.h"
+#include "part/collected_line.h"
 #include "part/event_marker.h"
 #include "part/service_key.h"
 #include "query/logql/literals.h"
+#include "query/pipeline/extractors.h"
 #include "query/pipeline/field_json.h"
 #include "query/pipeline/json_scanner.h"
 #include "query/pipeline/shown_fields.h"
@@ -42,13 +44,26 @@ bool is_ascii(std::string_view text) {
 // Ingest marks an event that has a message key with an empty text.
 bool marks_empty_message(const Field& field) { return field.path == kMessageLabel && field.value.empty(); }
 
-bool has_derived_text(std::string_view message, std::span<const Field> fields, logql::LabelRules rules) {
-  const auto prevents_derivation = [&](const Field& field) {
-    return is_stream_label(field.path) ||
-           (field.path == kMessageLabel && !(rules == logql::LabelRules::kCurrent && field.value.empty()));
+// True if an event's empty message is a blank line of a container or a file, of which its fields are only metadata.
+bool is_blank_line(std::span<const Field> fields, const Field* marker) {
+  if (marker != nullptr) {
+    const std::string key = EventMarker::decode_path(marker->path).keys.paths[kMessageRole];
+    // Under another key than these two, the collector has parsed an application's event.
+    if (key != kMessageLabel) return key == "log";
+  }
+  return std::ranges::any_of(fields, marks_collected_line);
+}
+
+bool has_derived_text(std::string_view message, std::span<const Field> fields, const Field* marker,
+                      logql::LabelRules rules) {
+  if (!message.empty() || fields.empty() || std::ranges::any_of(fields, is_stream_label, &Field::path)) return false;
+  const auto message_field = std::ranges::find(fields, kMessageLabel, &Field::path);
+  if (message_field == fields.end()) return true;
+  const auto is_content = [](const Field& field) {
+    return !marks_empty_message(field) && field.path != kWrittenLevelField;
   };
-  return message.empty() && !std::ranges::all_of(fields, marks_empty_message) &&
-         std::ranges::none_of(fields, prevents_derivation);
+  return rules == logql::LabelRules::kCurrent && message_field->value.empty() &&
+         std::ranges::any_of(fields, is_content) && !is_blank_line(fields, marker);
 }
 
 }  // namespace
@@ -65,7 +80,7 @@ void LogLine::load_row(const Row& row, Dialect dialect, logql::LabelRules rules)
   sample_label_ = {};
   has_stream_labels_ = has_non_ascii_names_ = has_error_ = is_level_removed_ = are_line_labels_hidden_ = false;
   is_level_detected_ = false;
-  is_message_derived_ = has_derived_text(row.message, fields_, rules);
+  is_message_derived_ = has_derived_text(row.message, fields_, event_marker_, rules);
   derived_text_.clear();
   labels_.clear();
   empty_built_in_fields_.clear();
@@ -237,8 +252,9 @@ void LogLine::remove_level() {
 }
 
 void LogLine::set_message(std::string_view message, bool is_same_event) {
-  if (is_event_ && !is_same_event) {
-    for (Label& label : labels_) label.is_message = label.is_alias = false;
+  // The event's own key now behaves as on a pushed line. An alias is no member, so it must never hide a parsed label.
+  if (is_event_ && !is_same_event && event_marker_ != nullptr) {
+    for (Label& label : labels_) label.is_message = label.is_alias;
   }
   is_event_ &= is_same_event;
   message_ = replace_invalid_utf8(message);
@@ -349,7 +365,7 @@ void LogLine::add_member_label(Label label, bool replaces_label) {
 }
 
 void LogLine::remove_message_aliases() {
-  if (is_event_) std::erase_if(labels_, [](const Label& label) { return label.is_alias; });
+  if (event_marker_ != nullptr) std::erase_if(labels_, [](const Label& label) { return label.is_alias; });
 }
 
 void LogLine::add_empty_label(std::string_view name) {

@@ -218,6 +218,11 @@ TEST(BatchReaderTest, LineThatQuotesAStreamIsUnchanged) {
   }
 }
 
+TEST(BatchReaderTest, DecompressesAFileAfterPadding) {
+  const std::string input = "the first line\n" + std::string(300, '\0') + compress_text("rotated\n", Encoding::kGzip);
+  EXPECT_THAT(read_batches(input, 1000), testing::ElementsAre("the first line\nrotated\n"));
+}
+
 TEST(BatchReaderTest, DecompressesAFileWhateverTheNextOneStartsWith) {
   for (const Encoding encoding : {Encoding::kGzip, Encoding::kZstd}) {
     for (const std::string next_file : {"\nlast\n", "\tat Main.run\n", "\"quoted\" text\n"}) {

@@ -110,12 +110,9 @@ TEST(BinaryFormat, CompressedDataAfterTextIsRefusedUnlessItOnlyQuotesAHeader) {
                                       "\xfd"
                                       "7zXZ\0\0\x04"s}}) {
     const std::string text_and_stream = text + stream;
-    for (const std::string& body : {text_and_stream, text_and_stream + "last\n", text_and_stream + stream}) {
-      if (name == "xz"s && body.ends_with('\n')) {
-        EXPECT_EQ(decode_rows(body).size(), 2U);  // A header within a line, and no stream.
-      } else {
-        EXPECT_THAT(get_decode_error({.body = body}).message, HasSubstr("line 2 holds "s + name));
-      }
+    for (const std::string& body :
+         {text_and_stream, text_and_stream + "last\n", text_and_stream + "\tat Main.run\n", text_and_stream + stream}) {
+      EXPECT_THAT(get_decode_error({.body = body}).message, HasSubstr("line 2 holds "s + name));
     }
     EXPECT_THAT(get_decode_error({.body = fmt::format("{}\n{}\nlast", text, stream)}).message,
                 HasSubstr("line 3 holds "s + name));

@@ -82,6 +82,19 @@ TEST(IrregularInput, LevelMayAdjoinPunctuationOrAColorCode) {
   EXPECT_EQ(detect_line_level("a severe storm"), "");
 }
 
+TEST(IrregularInput, WordWithinATagOrPathIsNoLevel) {
+  for (const char* text :
+       {"<trace:4bf9>", "[TRACE/4bf9]", "|debug-proxy|info|", "GET /api/DEBUG/vars", "Level.DEBUG", "<error>0</error>",
+        "<INFO>0</INFO>", "Promise<Error>", "state = 'FATAL'", "TRACE.log", "if level == logging.INFO:"}) {
+    EXPECT_EQ(detect_line_level(text), "") << text;
+    EXPECT_EQ(detect_line_level(text + " warning: a"s), "warn") << text;
+  }
+  for (const char* text : {"10:15:30:INFO:a", "1,INFO,a", "1;INFO;a", "*INFO* a"}) {
+    EXPECT_EQ(detect_line_level(text), "info") << text;
+    EXPECT_EQ(detect_line_level(text + " WARN"s), "warn") << text;
+  }
+}
+
 TEST(IrregularInput, ErrorSeverityIsTheLevelOnlyOfPostgresql) {
   EXPECT_THAT(decode_rows(R"({"error_severity":"ERROR","backend_type":"client backend"})"),
               ElementsAre(HasSubstr("|error|")));
@@ -125,22 +138,26 @@ TEST(IrregularInput, DeprecatedOtlpListIsReadUnlessTheNewOneIsSet) {
   }
 }
 
-TEST(IrregularInput, QuotedHeaderIsNoJoinedFile) {
-  SeededRandom random(1);
-  std::string data(2 << 20, '\0');
-  for (char& byte : data) byte = static_cast<char>(random.draw_bits());
-  const std::string text = "a line of text, which is long enough\n";
-  for (const std::string& header : {"\xfd\x37zXZ\0\0\x04"s, "BZh91AY&SY\xff\xff\xff\xff\0"s, "\x04\x22\x4d\x18\x64"s,
-                                    "PK\x03\x04\x14\0"s, "\x1f\x8b\x08\0"s}) {
-    const std::string short_file = header + data.substr(0, 40);
-    EXPECT_EQ(find_joined_file(fmt::format("{}{}{}", text, header, data), /*is_complete=*/false), text.size());
-    EXPECT_EQ(find_joined_file(text + short_file, /*is_complete=*/true), text.size());
-    EXPECT_EQ(find_joined_file(text + short_file + '\n', /*is_complete=*/false), std::nullopt);
-    for (const std::string& lines : {"body: " + short_file + '\n', fmt::format("{}\n{}", header, text)}) {
-      EXPECT_EQ(find_joined_file(text + lines, /*is_complete=*/true), std::nullopt);
-      EXPECT_GE(decode_rows(text + lines).size(), 2U);
+TEST(IrregularInput, NoTextAroundAHeaderHidesIt) {
+  const std::string line = "a line of text, which is long enough\n";
+  for (const std::string& header :
+       {"\xfd\x37zXZ\0\0\x04"s, "BZh91AY&SY\xff\xff\xff\xff\0"s, "BZh91AY&SY\xff\n"s, "\x04\x22\x4d\x18\x64"s,
+        "PK\x03\x04\x14\0"s, "\x1f\x8b\x08\0"s, "\x28\xb5\x2f\xfd"s}) {
+    for (const std::string& prefix : {line, line + "unfinished"}) {
+      for (const std::string& suffix : {""s, "\n"s, fmt::format("\n{0}{0}{0}", line)}) {
+        EXPECT_EQ(find_compressed_data(fmt::format("{}{}\xff{}", prefix, header, suffix)), prefix.size());
+      }
     }
   }
+}
+
+TEST(IrregularInput, QuotedStreamOfBinaryDataIsNotReported) {
+  SeededRandom random(1);
+  std::string data(200, '\0');
+  for (char& byte : data) byte = static_cast<char>(random.draw_bits());
+  const std::string prefix = "body: \x1f\x8b\x08\0\0\0\0\0\0\x03\0\0\x40\xff\xbf"s;  // A stored block of 16 KiB.
+  EXPECT_EQ(find_compressed_data(prefix + data + '\n'), std::nullopt);
+  EXPECT_EQ(find_compressed_data(prefix + "a line of text\n"), 6U);
 }
 
 }  // namespace

@@ -219,6 +219,35 @@ TEST(EventLabelsTest, EventWithAnEmptyMessageHasItsFieldsAsItsLine) {
   }
 }
 
+TEST(EventLabelsTest, BlankLineOfAContainerStaysBlank) {
+  for (const uint32_t version : {4U, kClusterFormatVersion}) {
+    TestShard shard;
+    shard.insert_rows(ingest_events({R"({"log":"\n","kubernetes":{"pod_name":"a"}})", R"({"log":"","stream":"stderr"})",
+                                     R"({"message":"","source_type":"file"})", R"({"level":"INFO","message":""})"},
+                                    BodyFormat::kLines, version));
+    EXPECT_EQ(shard.read_all_pages({.query = "{} |~ `^$`", .limit = 9}).size(), 4);
+  }
+  TestShard shard;
+  shard.insert_rows(ingest_events({R"({"log":"\n","tag":"a"})", R"({"msg":"","path":"/a","stream":"stdout"})"}));
+  EXPECT_EQ(shard.read_all_pages({.query = "{} |~ `^$`", .limit = 9}).size(), 1);
+  EXPECT_EQ(shard.read_all_pages({.query = "{} |= `/a`", .limit = 9}).size(), 1);
+}
+
+TEST(EventLabelsTest, ParserAfterLineFormatReplacesAMessageAlias) {
+  for (const uint32_t version : {4U, kClusterFormatVersion}) {
+    for (const std::string key : {"log", "message"}) {
+      const std::vector<TestRow> rows =
+          ingest_events({R"({"stream":"stderr",")" + key + R"(":"a=1 msg=boom"})"}, BodyFormat::kLines, version);
+      for (const Dialect dialect : kDialects) {
+        for (const char* parser : {"logfmt", "logfmt msg", "pattern `<_> msg=<msg>`"}) {
+          Pipeline pipeline("| json | line_format `{{." + key + "}}` | " + parser + " | msg != ``", dialect);
+          EXPECT_EQ(pipeline.find_value(rows.at(0), "msg"), "boom") << version << key << parser;
+        }
+      }
+    }
+  }
+}
+
 TEST(EventLabelsTest, ParsedLabelDoesNotReplaceTheRoutingLabel) {
   TestShard shard;
   const TestField app{std::string(kStreamLabelPrefix) + "app", "gateway"};
