@@ -158,9 +158,11 @@ TEST_F(ForgottenKeys, KeysOfALargeExpiredPartOutliveEveryProcess) {
   ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, pieces)));
   cluster->run_for(10min);
   ASSERT_EQ(get_status(kNodeA).target_part_count, 0U);
-  ASSERT_TRUE(try_insert(kNodeA, pieces.back())->front().is_duplicate);
+  const TestPiece& retried_piece = pieces[pieces.size() - 2];
+  ASSERT_TRUE(try_insert(kNodeA, retried_piece)->front().is_duplicate);
   for (const NodeId node : {kNodeA, kNodeB, kNodeC}) restart_node(node);
   cluster->run_for(10s);
+  EXPECT_TRUE(try_insert(kNodeA, retried_piece)->front().is_duplicate);
   const bool is_duplicate = try_insert(kNodeA, pieces.back())->front().is_duplicate;
   EXPECT_KNOWN_BUG(EXPECT_TRUE(is_duplicate), "is_duplicate");
 }
@@ -190,6 +192,29 @@ TEST_F(ForgottenKeys, KeysOfAPartThatAFastClockHasStampedOutliveIt) {
   send_piece(kNodeD, piece);
   expect_one_copy(piece);
 }
+
+// The parameter is the retention. The part expires after its key has left the window: before the retry, or after it.
+class FastClockStamp : public ForgottenKeys, public testing::WithParamInterface<Duration> {};
+
+TEST_P(FastClockStamp, DoesNotPreventTheRenewalOfAKey) {
+  options.replica.deduplication_time = 2min;
+  options.replica.retention = GetParam();
+  start_cluster();
+  cluster->set_wall_clock_offset(kNodeA, 2h);
+  const TestPiece piece = make_pushed_piece();
+  insert_piece(kNodeA, piece);
+  cluster->set_wall_clock_offset(kNodeA, 0s);
+  cluster->run_for(3min);
+  ASSERT_EQ(get_status(kNodeA).target_part_count == 0, GetParam() < 3min);
+  ASSERT_TRUE(try_insert(kNodeA, piece)->front().is_duplicate);
+  wait_until([&] { return get_status(kNodeA).target_part_count == 0; }, 60s);
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC}) restart_node(node);
+  cluster->run_for(10s);
+  send_piece(kNodeD, piece);
+  expect_one_copy(piece);
+}
+
+INSTANTIATE_TEST_SUITE_P(ForgottenKeys, FastClockStamp, testing::Values(130s, 190s));
 
 // The service "moved" has left shard 1 for shard 0, and no replica of shard 1 answers a lookup.
 class FormerShardOutage : public ForgottenKeys {

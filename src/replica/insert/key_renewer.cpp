@@ -33,10 +33,15 @@ bool KeyRenewer::is_renewal_due(const BatchKey& key, BlockNumber block) const {
   const ShardState& state = core_.log.get_state();
   const auto renewed = state.renewed_keys.find(key);
   const auto expired = state.expired_keys.find(key);
-  int64_t time_ns = deduplicator_.get_insert_time_ns(block);
-  if (expired != state.expired_keys.end() && expired->second.block == block) time_ns = expired->second.insert_time_ns;
-  if (renewed != state.renewed_keys.end() && renewed->second.block == block) time_ns = renewed->second.renewal_time_ns;
-  return time_ns <= core_.log.get_time_bounds().max_time_ns - get_renewal_period().count();
+  const int64_t due_time_ns = core_.log.get_time_bounds().max_time_ns - get_renewal_period().count();
+  if (renewed != state.renewed_keys.end() && renewed->second.block == block)
+    return renewed->second.renewal_time_ns <= due_time_ns;
+  if (expired != state.expired_keys.end() && expired->second.block == block)
+    return expired->second.insert_time_ns <= due_time_ns;
+  // Only indexes in memory have the key of a dropped block. And a part that expires leaves its keys out of the log by
+  // its measured age, whatever time a wrong clock has given it.
+  return block < state.blocks.first || block <= core_.log.find_aged_sample(get_renewal_period()).last_block ||
+         deduplicator_.get_insert_time_ns(block) <= due_time_ns;
 }
 
 Task<Status> KeyRenewer::wait_for_renewal(BlockNumber block, std::vector<BatchKey> keys, TimePoint deadline) {
