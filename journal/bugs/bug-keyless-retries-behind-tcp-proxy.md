@@ -8,6 +8,6 @@
 
 **Fix.** The node sends those bytes one at a time, 25 ms apart, as it already did before it starts a request. It sends the rest at once when the response is ready, so the fix costs no time.
 
-**Still open.** A retry that arrives before the reset, which takes a round trip, or about 50 ms more behind a proxy, draws a new key. It would have to wait while an equal request's input has ended. That was not built.
+A retry that arrives before the reset is [another bug](bug-keyless-retry-overtakes-reset.md).
 
 **Test.** `test_attempt_that_is_abandoned_during_its_commit_passes_its_key_on_behind_a_tcp_proxy`.

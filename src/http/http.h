@@ -49,6 +49,8 @@ struct HttpRequest {
   TimePoint connection_start_time;  // Server only.
   // Server only: when this machine received the first bytes, which is long ago if the process was paused.
   TimePoint arrival_time = kNoDeadline;
+  // Server only: how long this node has since waited for the client to send the body. It excludes this node's pauses.
+  Duration upload_time{};
   // Server only: a value that handlers keep from one request of a connection to the next. It starts at 0.
   std::shared_ptr<uint64_t> connection_tag;
   // Server only: see HttpServerOptions::acquire_body_credit.

@@ -90,11 +90,21 @@ Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline, 
   }
 }
 
+Task<bool> HttpConnection::wait_for_sender(TimePoint deadline, size_t expected_bytes) {
+  const TimePoint start_time = stream_->get_loop().get_time();
+  const bool has_arrived = co_await wait_for_body_bytes(*stream_, deadline, expected_bytes);
+  TimePoint end_time = stream_->get_loop().get_time();
+  // A paused process resumes long after the bytes have arrived. Shorter waits are not worth a system call.
+  if (has_arrived && end_time - start_time > kMaxBodyCollectionTime) end_time -= stream_->get_input_age();
+  sender_wait_time_ += std::max(std::min(end_time, deadline), start_time) - start_time;
+  co_return has_arrived;
+}
+
 Task<> HttpConnection::read_unsized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline) {
   const HttpMessage& message = parser.get_message();
   for (parse_buffered_input(parser); !message.is_done && message.body.size() < target_bytes;
        parse_buffered_input(parser)) {
-    if (!co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
+    if (!co_await wait_for_sender(deadline.time)) throw_timeout("body");
     std::optional<size_t> count;
     const auto read_input = [&] { count = append_available(*stream_, unparsed_, 8 * kReadBytes); };
     // The bytes so far are the only sign of the body's size.
@@ -132,8 +142,8 @@ Task<> HttpConnection::read_sized_body(HttpParser& parser, size_t target_bytes, 
     bool has_arrived = true;
     if (!is_first && is_fast) {
       const TimePoint read_time = std::min(deadline.time, stream_->get_loop().get_time() + kMaxBodyCollectionTime);
-      has_arrived = co_await wait_for_body_bytes(*stream_, read_time, target_bytes - message.body.size());
-    } else if (!is_first && !co_await wait_for_body_bytes(*stream_, deadline.time)) {
+      has_arrived = co_await wait_for_sender(read_time, target_bytes - message.body.size());
+    } else if (!is_first && !co_await wait_for_sender(deadline.time)) {
       throw_timeout("body");
     }
     if (stream_->should_use_worker(target_bytes - message.body.size())) {

@@ -19,6 +19,8 @@ class HttpConnection {
   // Both throw the parser's Failure, kTimeout at the deadline, or kUnreachable if the stream closes.
   Task<> read_header(HttpParser& parser, TimePoint deadline);
   Task<> read_body(HttpParser& parser, TransferDeadline deadline, BodyStepHook before_step = {});
+  // The time for which read_body has waited for the sender since the previous call.
+  Duration take_sender_wait_time() { return std::exchange(sender_wait_time_, 0s); }
   // Skips a body of `byte_count` bytes. Yields false if the stream closes or the deadline passes.
   Task<bool> skip_body(size_t byte_count, TransferDeadline deadline, DiscardHook before_read);
   // Yields false if the stream broke or the deadline passed.
@@ -42,6 +44,8 @@ class HttpConnection {
   void parse_buffered_input(HttpParser& parser);
   // Yields false on a timeout, or if the stream closes.
   Task<bool> read_refused_input(size_t max_bytes, Discard& discard);
+  // Yields false at `deadline`. Adds to sender_wait_time_.
+  Task<bool> wait_for_sender(TimePoint deadline, size_t expected_bytes = 0);
   // Both read until the body has `target_bytes` or is complete.
   Task<> read_sized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline);
   Task<> read_unsized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline);
@@ -49,6 +53,7 @@ class HttpConnection {
 
   std::unique_ptr<Stream> stream_;
   std::string unparsed_;
+  Duration sender_wait_time_{};
 };
 
 }  // namespace wintrail

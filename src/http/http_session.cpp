@@ -18,6 +18,8 @@ constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 constexpr Duration kPrefixWriteInterval = 25ms;
 constexpr Duration kMaxResetCheckInterval = 100ms;
+// From the end of a client's input: the writes of the status prefix, and a round trip.
+constexpr Duration kMaxResetDelay = 1s;
 constexpr Duration kBufferPollInterval = 100ms;
 constexpr Duration kMaxBacklogTime = 100ms;
 
@@ -141,6 +143,7 @@ Task<> HttpSession::serve_requests() {
 Task<bool> HttpSession::accept_tls(TimePoint deadline) {
   // A silent connection costs no CPU time, so it is no reason to refuse others.
   if (!co_await connection_.get_stream().wait_until_readable(deadline)) co_return false;
+  record_arrival();
   ++server_.handshake_count;
   const absl::Cleanup end_handshake = [this] { --server_.handshake_count; };
   // A host's own flow already starts with its newest connection, and a flood would bury the other late ones.
@@ -154,6 +157,7 @@ Task<bool> HttpSession::accept_tls(TimePoint deadline) {
   } catch (const Failure&) {
     co_return false;  // OpenSSL has sent the client an alert.
   }
+  handshake_time_ = server_.loop.get_time() - arrival_time_;
   co_return true;
 }
 
@@ -190,10 +194,11 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   Exchange exchange;
   exchange.request.connection_idle_time = idle_time;
   exchange.request.connection_start_time = start_time_;
-  exchange.request.arrival_time = arrival_time_;
+  exchange.request.arrival_time = arrival_time_ - std::exchange(handshake_time_, 0s);
   exchange.request.client_host_hash = host_.get_host_hash();
   exchange.request.connection_tag = connection_tag_;
   if (!co_await receive_request(exchange)) co_return false;
+  exchange.request.upload_time = connection_.take_sender_wait_time();
   exchange.finish_receiving();
   const TimePoint handler_start = server_.loop.get_time();
   if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
@@ -323,13 +328,29 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
     co_return true;
   }
   // Nothing would tell the abandoned attempts of an insert without a key from distinct requests.
-  if (exchange.request.kind == RequestKind::kInsert && !exchange.request.find_header("idempotency-key")) {
+  const bool is_keyless_insert =
+      exchange.request.kind == RequestKind::kInsert && !exchange.request.find_header("idempotency-key");
+  const size_t body_bytes = exchange.request.body.size();
+  auto& half_closed_inserts = server_.half_closed_inserts;
+  if (is_keyless_insert) {
+    // This may be the retry of such an insert, which releases its batch key only at the reset.
+    if (const auto [first, end] = half_closed_inserts.equal_range(body_bytes); first != end) {
+      HalfClosedInsert& latest = std::prev(end)->second;
+      co_await latest.handler_ended.wait_for_notification(latest.reset_deadline);
+    }
     // A disconnect must release the batch's key before the retry arrives.
     connection_.get_stream().set_poller(nullptr);
     if (connection_.get_unparsed_size() == 0 && !connection_.read_available()) {
       if (!co_await is_client_listening(exchange)) co_return false;
     }
   }
+  auto half_closed = half_closed_inserts.end();
+  // Runs after `scope` has cancelled the handler.
+  const absl::Cleanup notify_retries = [&] {
+    if (half_closed == half_closed_inserts.end()) return;
+    half_closed->second.handler_ended.notify_all();
+    half_closed_inserts.erase(half_closed);
+  };
   TaskScope scope;
   scope.spawn_task(run_handler(exchange));
   exchange.on_handler_done = [this] { connection_.get_stream().interrupt_read_wait(); };
@@ -338,6 +359,10 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
     co_await connection_.get_stream().wait_until_readable(kNoDeadline);
     if (exchange.response || connection_.read_available()) continue;
     if (needs_open_input) co_return refuse_request(/*has_started=*/true);
+    if (is_keyless_insert && !exchange.has_sent_status_prefix) {
+      half_closed = half_closed_inserts.emplace(
+          body_bytes, HalfClosedInsert{server_.loop.get_time() + kMaxResetDelay, Signal(server_.loop)});
+    }
     co_return co_await wait_for_handler_after_input(exchange);
   }
   if (!exchange.response) {

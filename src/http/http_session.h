@@ -1,6 +1,8 @@
 // One client connection of an HttpServer.
 #pragma once
 
+#include <map>
+
 #include "common/fair_budget.h"
 #include "http/client_hosts.h"
 #include "http/http_connection.h"
@@ -10,6 +12,12 @@
 #include "runtime/async.h"
 
 namespace wintrail {
+
+struct HalfClosedInsert {
+  // A client that has left has reset the connection by then.
+  TimePoint reset_deadline;
+  Signal handler_ended;
+};
 
 // What the sessions of one server share.
 struct HttpServerContext {
@@ -28,6 +36,8 @@ struct HttpServerContext {
   size_t active_request_count = 0;
   size_t handshake_count = 0;  // Of TLS handshakes that the client has begun and that are unfinished.
   bool is_stopping = false;
+  // By body size: the running inserts without a key whose client may have left.
+  std::multimap<size_t, HalfClosedInsert> half_closed_inserts;
 };
 
 class HttpSession {
@@ -73,6 +83,8 @@ class HttpSession {
   HttpServerContext& server_;
   // See HttpRequest::arrival_time.
   TimePoint arrival_time_ = kNoDeadline;
+  // From the arrival of the client's hello to the end of the handshake, for which the first request may have waited.
+  Duration handshake_time_{};
   TimePoint start_time_ = server_.loop.get_time();
   ClientHosts::Connection host_;
   HttpConnection connection_;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/ids.h"
 #include "runtime/async.h"
@@ -22,10 +23,18 @@ class BatchKeyPool {
       : runtime_(runtime), generation_duration_(generation_duration) {}
 
   BatchKey acquire_key(BatchKey content_hash);
-  void release_key(BatchKey content_hash, BatchKey key);
+  // `upload_digest` identifies the request and its tenant without decoding it.
+  void release_key(BatchKey content_hash, BatchKey key, uint64_t upload_digest);
+  // For a request that may have been refused before it could acquire a key.
+  void renew_keys(uint64_t upload_digest);
 
  private:
-  using Generation = std::multimap<BatchKey, BatchKey>;  // By content hash.
+  struct Generation {
+    bool is_full() const { return std::max(keys.size(), content_hashes.size()) >= kMaxGenerationKeyCount; }
+
+    std::multimap<BatchKey, BatchKey> keys;                  // By content hash.
+    std::set<std::pair<uint64_t, BatchKey>> content_hashes;  // Each follows its upload digest.
+  };
 
   void expire_keys();
   Task<> count_running_time();
@@ -43,14 +52,15 @@ class BatchKeyPool {
 // it.
 class BatchKeyLease {
  public:
-  BatchKeyLease(BatchKeyPool& pool, BatchKey content_hash, bool identifies_retry)
+  BatchKeyLease(BatchKeyPool& pool, BatchKey content_hash, bool identifies_retry, uint64_t upload_digest = 0)
       : pool_(identifies_retry ? nullptr : &pool),
         content_hash_(content_hash),
+        upload_digest_(upload_digest),
         key_(identifies_retry ? content_hash : pool.acquire_key(content_hash)) {}
   BatchKeyLease(const BatchKeyLease&) = delete;
   BatchKeyLease& operator=(const BatchKeyLease&) = delete;
   ~BatchKeyLease() {
-    if (pool_ != nullptr) pool_->release_key(content_hash_, key_);
+    if (pool_ != nullptr) pool_->release_key(content_hash_, key_, upload_digest_);
   }
 
   BatchKey get_key() const { return key_; }
@@ -60,6 +70,7 @@ class BatchKeyLease {
  private:
   BatchKeyPool* pool_;
   BatchKey content_hash_;
+  uint64_t upload_digest_;
   BatchKey key_;
 };
 

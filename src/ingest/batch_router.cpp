@@ -153,6 +153,12 @@ Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<For
   co_return status;
 }
 
+void BatchRouter::renew_batch_keys(const RoutedBatch& batch) {
+  key_finder_.follow_epoch();
+  for (const FormerGroup& former : list_groups_to_check(batch)) key_finder_.start_lookup(make_lookup(batch, former));
+  renew_piece_keys(batch);
+}
+
 void BatchRouter::renew_piece_keys(const RoutedBatch& batch) {
   for (const DecodedPiece& piece : batch.pieces)
     key_finder_.start_lookup(make_lookup(batch, {batch.router.get_group(piece.group), batch.router.get_version() + 1}));

@@ -40,6 +40,8 @@ class BatchRouter {
   const ShardRouter& get_router() { return routers_.get_router(*environment_.directory.get_map()); }
   // On an error, Error::is_outcome_unknown is false only if this call stored no row, and never will.
   Task<Result<BatchReceipt>> send_batch(RoutedBatch batch, DeliveryOptions options = {});
+  // For a refused batch: restarts the deduplication window of its stored pieces, also in former groups.
+  void renew_batch_keys(const RoutedBatch& batch);
 
   uint64_t get_piece_count() const { return piece_count_; }
   uint64_t get_rerouted_batch_count() const { return rerouted_batch_count_; }

@@ -1,9 +1,11 @@
 #include "ingest/gateway.h"
 
+#include "common/checksum.h"
 #include "ingest/admission.h"
 #include "ingest/batch_key_pool.h"
 #include "ingest/batch_router.h"
 #include "ingest/ingest_quotas.h"
+#include "ingest/refused_batches.h"
 #include "ingest/traffic_reporter.h"
 
 namespace wintrail {
@@ -16,6 +18,22 @@ constexpr uint64_t kBusyServiceBytes = 256 << 10;
 // equal event would have the first one's arrival time. It still covers the longest backoff of most shippers.
 constexpr Duration kDatedKeyDuration = 1h;
 constexpr Duration kUndatedKeyDuration = 60s;
+
+// While its tenant is over its quota, a batch renews its keys at most this often in a deduplication window.
+constexpr int kRenewalsPerWindow = 8;
+
+// Is equal for all attempts of a batch, and needs no decoding. A collision only changes when keys are renewed.
+uint64_t compute_upload_digest(const InsertRequest& request) {
+  constexpr size_t kSampleBytes = 1 << 10;
+  constexpr size_t kGzipHeaderBytes = 10;  // It may have the time of the attempt.
+  std::string_view sample = request.body;
+  if (request.compression == Compression::kGzip) sample.remove_prefix(std::min(sample.size(), kGzipHeaderBytes));
+  sample.remove_prefix(sample.size() - std::min(sample.size(), kSampleBytes));
+  const std::array<uint64_t, 4> words{compute_checksum(request.tenant),
+                                      request.idempotency_key ? compute_checksum(*request.idempotency_key) : 0,
+                                      request.body.size(), compute_checksum(sample)};
+  return compute_checksum({reinterpret_cast<const char*>(words.data()), sizeof words});
+}
 
 // Samples a piece by size, so that over many mixed batches each service is charged for its own bytes. Null without
 // rows.
@@ -55,6 +73,7 @@ class IngestGateway::Pipeline {
         dated_keys_(runtime_, kDatedKeyDuration),
         undated_keys_(runtime_, kUndatedKeyDuration),
         deduplication_time_(options.deduplication_time),
+        refused_batches_(options.deduplication_time / kRenewalsPerWindow),
         admission_(environment, options, health),
         report_budget_(std::make_shared<FairBudget>(options.buffer_bytes / 4)),
         decoder_(runtime_, options.decode, options.max_request_bytes),
@@ -77,9 +96,11 @@ class IngestGateway::Pipeline {
     };
     const uint64_t upload_bytes = request.body.size();
     const TimePoint start_time = runtime_.get_time() - request.credit_wait_time;
+    const uint64_t upload_digest = compute_upload_digest(request);
     bool is_admitted = false;
-    Result<InsertResult> result = co_await store_batch(std::move(request), is_admitted);
+    Result<InsertResult> result = co_await store_batch(std::move(request), upload_digest, is_admitted);
     if (result) co_return result;
+    for (BatchKeyPool* const pool : {&dated_keys_, &undated_keys_}) pool->renew_keys(upload_digest);
     ++statistics_.failed_request_counts[result.get_error().code];
     if (is_insert_outage(result.get_error())) sender_.get_outcomes().record_failed_request(runtime_.get_time());
     co_await admission_.delay_refusal(result.get_error().code, upload_bytes, is_admitted, start_time);
@@ -104,13 +125,20 @@ class IngestGateway::Pipeline {
 
  private:
   // Sets `is_admitted` once the request has its credit.
-  Task<Result<InsertResult>> store_batch(InsertRequest request, bool& is_admitted) {
+  Task<Result<InsertResult>> store_batch(InsertRequest request, uint64_t upload_digest, bool& is_admitted) {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
     const uint64_t upload_bytes = request.body.size();
     // The tenant has paid for recovered rows before.
     const auto account = request.format == BodyFormat::kRecoveredRows ? nullptr : quotas_.find_account(request.tenant);
-    if (const Status quota = account ? quotas_.check_upload(*account, upload_bytes) : Ok{}; !quota)
-      co_return quota.get_error();
+    bool is_renewal_due = false;
+    const auto record_quota_refusal = [&] {
+      is_renewal_due = is_renewal_due || refused_batches_.record_refusal(upload_digest, runtime_.get_time());
+      return is_renewal_due;
+    };
+    if (account) {
+      const Status quota = quotas_.check_upload(*account, upload_bytes, std::ref(record_quota_refusal));
+      if (!quota) co_return quota.get_error();
+    }
 
     const TimePoint arrival_time = std::min(request.arrival_time, runtime_.get_time() - request.credit_wait_time);
     Result<Admission::Ticket> admitted = co_await admission_.admit_request(request);
@@ -127,6 +155,7 @@ class IngestGateway::Pipeline {
     const BodyFormat format = request.format;
     const uint64_t quarantine_run_id = request.quarantine_run_id;
     Duration retry_age = request.retry_age;
+    const Duration upload_time = request.upload_time;
     // Its request is late already, and its client can move only after the response, so it waits for no regular seal.
     const bool is_connection_closing = admission_.is_connection_closing(request);
     const bool is_sender_waiting = request.is_sender_waiting;
@@ -138,7 +167,17 @@ class IngestGateway::Pipeline {
     Result<IngestQuotas::Charge> charge = IngestQuotas::Charge();
     if (account)
       charge = co_await quotas_.charge_batch(account, {upload_bytes, batch->content_hash}, batch->body_bytes);
-    if (!charge) co_return charge.get_error();
+    if (!charge) {
+      // An earlier attempt may be stored, and the refusals may outlast the deduplication window.
+      if (batch->identifies_retry && record_quota_refusal()) {
+        batch_router_.renew_batch_keys(
+            {.router = std::move(router),
+             .key = batch->content_hash,
+             .pieces = std::move(batch->pieces),
+             .origin_time = get_origin_time(runtime_.get_time(), retry_age, deduplication_time_)});
+      }
+      co_return charge.get_error();
+    }
 
     std::shared_ptr<ReportReservation> report_reservation;
     if (const uint64_t report_bytes = measure_bulk_report(batch->report);
@@ -150,8 +189,8 @@ class IngestGateway::Pipeline {
 
     uint64_t row_bytes = 0;
     for (const DecodedPiece& piece : batch->pieces) row_bytes += piece.rows.size();
-    BatchKeyLease key_lease(batch->is_dated ? dated_keys_ : undated_keys_, batch->content_hash,
-                            batch->identifies_retry);
+    BatchKeyLease key_lease(batch->is_dated ? dated_keys_ : undated_keys_, batch->content_hash, batch->identifies_retry,
+                            upload_digest);
     const BatchKey key = key_lease.get_key();
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_buffer_error("decoded lines");
@@ -163,7 +202,7 @@ class IngestGateway::Pipeline {
          std::move(batch->pieces),
          is_sender_waiting,
          [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); },
-         get_origin_time(arrival_time, retry_age, deduplication_time_),
+         get_origin_time(arrival_time, retry_age, deduplication_time_, upload_time),
          {batch->body_bytes, batch->report.line_count},
          quarantine_run_id},
         {flow.tenant_hash, std::move(reservation),
@@ -226,6 +265,7 @@ class IngestGateway::Pipeline {
   BatchKeyPool dated_keys_;
   BatchKeyPool undated_keys_;
   Duration deduplication_time_;
+  RefusedBatches refused_batches_;
   // These outlive decoder_ and sender_, which hold reservations.
   Admission admission_;
   std::shared_ptr<FairBudget> report_budget_;

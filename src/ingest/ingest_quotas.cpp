@@ -70,10 +70,12 @@ std::shared_ptr<IngestQuotas::Account> IngestQuotas::find_account(std::string_vi
   return account;
 }
 
-Status IngestQuotas::check_upload(Account& account, uint64_t upload_bytes) {
+Status IngestQuotas::check_upload(Account& account, uint64_t upload_bytes,
+                                  const std::function<bool()>& needs_decoding) {
   if (environment_.runtime.get_time() >= account.refusal_end_time) return Ok{};
   const auto paid = account.paid_batches.lower_bound({upload_bytes, BatchKey()});
   if (paid != account.paid_batches.end() && paid->first.first == upload_bytes) return Ok{};
+  if (needs_decoding && needs_decoding()) return Ok{};
   return record_refusal(account);
 }
 

@@ -51,8 +51,9 @@ class IngestQuotas {
 
   // Returns null for a tenant without a quota.
   std::shared_ptr<Account> find_account(std::string_view tenant);
-  // Refuses a request before it is decoded, if charge_batch would certainly refuse it.
-  Status check_upload(Account& account, uint64_t upload_bytes);
+  // Refuses a request before it is decoded, if charge_batch would certainly refuse it. It then calls `needs_decoding`,
+  // which can leave the refusal to charge_batch.
+  Status check_upload(Account& account, uint64_t upload_bytes, const std::function<bool()>& needs_decoding = {});
   // Yields kQuotaExceeded, or succeeds.
   Task<Result<Charge>> charge_batch(std::shared_ptr<Account> account, BatchIdentity batch, uint64_t byte_count);
   // By tenant, since the node's start or the quota's creation.

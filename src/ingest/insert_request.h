@@ -64,7 +64,8 @@ struct InsertRequest {
   Duration retry_age{};  // See kRetryAgeHeader.
   // When retry_age was true; see HttpRequest. By default, when the gateway gets the request.
   TimePoint arrival_time = kNoDeadline;
-  std::string tenant;  // Empty for the default tenant.
+  Duration upload_time{};  // See HttpRequest.
+  std::string tenant;      // Empty for the default tenant.
   // The gateway sets it to ClusterMap::format_version. The key and the routing of lines must not depend on it.
   uint32_t format_version = 2;
   bool names_containers_by_pod_label = false;  // The gateway copies it from ClusterMap.

@@ -94,6 +94,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .may_be_array = !has_content_type(request, "arrays=split"),
                        .retry_age = parse_retry_age(request),
                        .arrival_time = request.arrival_time,
+                       .upload_time = request.upload_time,
                        .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag,

@@ -3,6 +3,7 @@
 import http.client
 import json
 import signal
+import socket
 import threading
 import time
 
@@ -113,3 +114,28 @@ def test_attempt_that_is_abandoned_during_its_commit_passes_its_key_on_behind_a_
             cluster.send_signal(signal.SIGCONT, "node-1", "node-2")
         assert send_request("POST", url, target, b"once").status == 200
     assert list_messages(cluster, "interrupted") == ["once"]
+
+
+@pytest.mark.parametrize(("service", "is_abandoned"), [("overtaken", True), ("half-closed", False)])
+def test_equal_request_before_a_reset_is_a_retry_only_if_the_reset_comes(cluster, service, is_abandoned):
+    target = f"/api/v1/insert?service={service}"
+    first, second = cluster.open_connection(), cluster.open_connection()
+    cluster.wait_until_healthy()
+    cluster.send_signal(signal.SIGSTOP, "node-1", "node-2")
+    try:
+        first.request("POST", target, b"once")
+        time.sleep(0.3)  # The node starts the insert.
+        first.sock.shutdown(socket.SHUT_WR)
+        assert first.sock.recv(1, socket.MSG_PEEK) == b"H"
+        second.request("POST", target, b"once")
+        time.sleep(0.05)  # The round trip of the reset.
+        if is_abandoned:
+            first.close()
+            time.sleep(0.3)  # The node notices the reset.
+    finally:
+        cluster.send_signal(signal.SIGCONT, "node-1", "node-2")
+    assert second.getresponse().status == 200
+    assert is_abandoned or first.getresponse().status == 200
+    first.close()
+    second.close()
+    assert list_messages(cluster, service) == ["once"] * (1 if is_abandoned else 2)

@@ -16,8 +16,11 @@ inline Duration get_assumed_retry_age(Duration deduplication_time) {
 }
 
 // The time from which a writer must know every batch key, for a request that states `retry_age` at `arrival_time`.
-inline TimePoint get_origin_time(TimePoint arrival_time, Duration retry_age, Duration deduplication_time) {
-  return arrival_time - std::max(retry_age, get_assumed_retry_age(deduplication_time));
+// The client's `upload_time` is no wait in the cluster, so the assumed age counts from the end of the upload.
+inline TimePoint get_origin_time(TimePoint arrival_time, Duration retry_age, Duration deduplication_time,
+                                 Duration upload_time = 0s) {
+  const TimePoint assumed_time = arrival_time + upload_time - get_assumed_retry_age(deduplication_time);
+  return retry_age > 0s ? std::min(arrival_time - retry_age, assumed_time) : assumed_time;
 }
 
 // True if every shard still knows the keys of this age.

@@ -393,6 +393,63 @@ TEST_F(Gateway, KeepsTheKeyOfAFailedKeylessBatchForAnHourOnlyIfItIsDated) {
   EXPECT_EQ(count_deduplicated_lines(dated_body + "undated\n", 121s), 0U);
 }
 
+TEST_F(Gateway, RefusalsKeepTheKeyOfAnUndatedBatchOnlyIfTheyMayBeItsRetries) {
+  const auto count_deduplicated_lines = [&](const std::string& refused_body, const std::string& refused_tenant) {
+    failing_shard = ShardId(1);
+    EXPECT_FALSE(insert_body(make_mixed_body()));
+    failing_shard.reset();
+    store.set_quorum(false);
+    for (int attempt_count = 0; attempt_count < 10; ++attempt_count) {
+      runtime.run_for(30s);
+      const auto result = runtime.run_task(gateway->insert_batch({.body = refused_body, .tenant = refused_tenant}));
+      EXPECT_EQ(result.get_error().code, ErrorCode::kNoQuorum);
+    }
+    store.set_quorum(true);
+    runtime.run_for(10s);
+    return insert_body(make_mixed_body())->deduplicated_line_count;
+  };
+  EXPECT_GT(count_deduplicated_lines(make_mixed_body(), ""), 0U);
+  EXPECT_EQ(insert_body(make_mixed_body())->deduplicated_line_count, 0U);
+  EXPECT_EQ(count_deduplicated_lines(make_mixed_body(), "other"), 0U);
+  EXPECT_EQ(count_deduplicated_lines(std::string(make_mixed_body().size(), 'x'), ""), 0U);
+}
+
+TEST_F(Gateway, RetryOverTheQuotaRenewsItsKeysOnceInAnInterval) {
+  change_map([](ClusterMap& map) { map.ingest_rates[""] = 10; });
+  const std::string body = make_mixed_body() + make_line("s", 200'000);
+  const auto insert_batch = [&](const std::string& key) {
+    return runtime.run_task(gateway->insert_batch({.body = body, .idempotency_key = key}));
+  };
+  const auto count_renewed_shards = [&](const std::string& key, Duration delay) {
+    runtime.run_for(delay);
+    lookup_shards.clear();
+    EXPECT_EQ(insert_batch(key).get_error().code, ErrorCode::kQuotaExceeded);
+    runtime.run_for(1s);
+    return lookup_shards.size();
+  };
+  ASSERT_TRUE(insert_batch("stored"));
+  const size_t attempt_count = attempts.size();
+  EXPECT_EQ(count_renewed_shards("stored", 1s), 0U);
+  EXPECT_EQ(count_renewed_shards("stored", 8min), 2U);
+  EXPECT_EQ(count_renewed_shards("stored", 1min), 0U);
+  EXPECT_EQ(count_renewed_shards("stored", 7min), 2U);
+  EXPECT_EQ(count_renewed_shards("new", 8min), 0U);
+  EXPECT_EQ(attempts.size(), attempt_count);
+}
+
+TEST_F(Gateway, AddsTheUploadTimeOnlyToAStatedAge) {
+  const auto get_sent_age = [&](Duration retry_age) {
+    EXPECT_TRUE(runtime.run_task(gateway->insert_batch({.body = "a",
+                                                        .idempotency_key = "key",
+                                                        .retry_age = retry_age,
+                                                        .arrival_time = runtime.get_time() - 60min,
+                                                        .upload_time = 59min})));
+    return std::chrono::floor<std::chrono::minutes>(attempts.back().request.batches.at(0).retry_age);
+  };
+  EXPECT_EQ(get_sent_age(0s), 53min);
+  EXPECT_EQ(get_sent_age(10min), 70min);
+}
+
 TEST_F(Gateway, AddsItsOwnWaitToTheAgeOfARetry) {
   scripts[0].delay = 700ms;
   scripts[0].error = Error{ErrorCode::kReplicaStarting};
