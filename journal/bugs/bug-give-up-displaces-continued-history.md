@@ -27,6 +27,11 @@ too, `restore-log` asks for `--keep-lineage`, which it did not before.
 without asking. Two unfenced voters now also count if each has a block that the give-up's logs lack. So two given-up replicas that return together while the store
 is lost need `--keep-lineage` too. `SmallStates` had required that no choice is asked for in those states, and now requires the choice.
 
+**A bug of the first fix.** The returning node now keeps its map for long, and its gateway trusted replies of an earlier lineage. By reading, it would route by its own
+meaning of their routing version. It now refuses such a reply while the store lacks its lineage (`GatewayTest.RefusesTheRoutingOfAnEarlierLineageWhileTheStoreLacksTheGiveUp`).
+
+On real processes, release 0.4.0 omitted acknowledged lines after the node's return and `restore-log --allow-data-loss`. With the fix, the command refused, and `--keep-lineage` kept every line.
+
 **What remains.** A store that is restored to a snapshot with the give-up selects that history. So does `restore-log` if only one log of the continued history is left.
 Both equal the ordinary return of a given-up machine, and the later blocks are appended or quarantined.
 

@@ -39,6 +39,7 @@ struct QueryEngine::State {
         gateway(context, [&directory = environment.directory] { return directory.get_map(); }) {
     context.wait_for_routing = std::bind_front(&ClusterDirectory::wait_for_routing, &environment.directory);
     context.wait_for_map = std::bind_front(&ClusterDirectory::wait_for_map, &environment.directory);
+    context.is_store_behind = std::bind_front(&ClusterDirectory::is_store_behind, &environment.directory);
     context.confirm_routing = std::bind_front(confirm_routing, environment);
   }
 

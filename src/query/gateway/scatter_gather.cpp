@@ -272,6 +272,14 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
       if (const Status status = co_await follow_restore(reply->fence_restore_count, reply->lineage_id); !status)
         co_return status.get_error();
     }
+    // Given-up replicas may have continued on that store, and have given this routing version another meaning.
+    if (is_first_reply && reply->fence_version > RoutingVersion() &&
+        reply->lineage_id != get_map_()->lineage.get_id() && context_.is_store_behind()) {
+      co_return make_error(ErrorCode::kLogDiverged,
+                           "shard {} answered in lineage {:016x}, and the store lacks this node's lineage {:016x}; run "
+                           "wintrail admin restore-log",
+                           shard, reply->lineage_id, get_map_()->lineage.get_id());
+    }
     if (is_first_reply && reply->fence_version > router_.get_version() && !options_.shard) {
       if (const Status status = co_await follow_fence(reply->fence_version); !status) co_return status.get_error();
     }

@@ -41,6 +41,8 @@ struct QueryContext {
   std::function<Task<Status>(RoutingVersion, TimePoint)> wait_for_routing;
   // ClusterDirectory::wait_for_map.
   std::function<Task<Status>(std::function<bool(const ClusterMap&)>, TimePoint)> wait_for_map;
+  // ClusterDirectory::is_store_behind.
+  std::function<bool()> is_store_behind;
   // See replica/routing/routing_admin.h.
   std::function<Task<Status>(Duration)> confirm_routing;
   LocatorCache locators;

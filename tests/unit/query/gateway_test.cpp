@@ -285,6 +285,21 @@ TEST_F(GatewayTest, UnknownShardIsAClientErrorOnlyOnceTheMapIsKnownToBeCurrent) 
             ErrorCode::kBadRequest);
 }
 
+TEST_F(GatewayTest, RefusesTheRoutingOfAnEarlierLineageWhileTheStoreLacksTheGiveUp) {
+  cluster.change_routing({.shard_count = 8, .shards_per_group = 2});
+  ASSERT_TRUE(query_all_lines(cluster));
+  TestNode& gateway_node = cluster.get_node(TestCluster::kNodeCount - 1);
+  ClusterMap map = *gateway_node.map;
+  map.lineage.kept_ids = {GiveUpId(1)};
+  gateway_node.map = std::make_shared<const ClusterMap>(std::move(map));
+  gateway_node.context.is_store_behind = [] { return false; };
+  EXPECT_TRUE(query_all_lines(cluster));
+  gateway_node.context.is_store_behind = [] { return true; };
+  const auto result = query_all_lines(cluster);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kLogDiverged);
+}
+
 TEST_F(GatewayTest, TailContinuesAcrossRoutingChangesAtAnyGateway) {
   TailRequest request{.query = R"({service=~"service-1|service-2"})"};
   request.cursor = cluster.run_query(cluster.get_gateway().tail_logs(request))->cursor;
