@@ -1,4 +1,5 @@
 // A give-up removes an added shard from the cluster map, and its only holder returns.
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include "simulation/routed_client.h"
@@ -133,6 +134,40 @@ TEST_F(GivenUpShard, DeletionWaitsForItsQuarantinedBlocks) {
   remove_files([](const std::string& path) { return path.find("-0-") != std::string::npos; });
   EXPECT_TRUE(get_status(kNodeB).has_pending_deletion);
   remove_files([](const std::string& /*path*/) { return true; });
+  EXPECT_FALSE(get_status(kNodeB).has_pending_deletion);
+}
+
+class TieredGivenUpShard : public GivenUpShard {
+ protected:
+  TieredGivenUpShard() { options.tiering_age = 3s; }
+
+  void change_added_shard() override {
+    cluster->run_for(30s);
+    for (const auto& [name, object] : cluster->get_bucket().objects) given_up_names_.insert(name);
+  }
+
+  // Returns the number of objects that the given-up history had written for `shard`.
+  size_t erase_given_up_objects(ShardId shard) {
+    return std::erase_if(cluster->get_bucket().objects, [&](const auto& object) {
+      return given_up_names_.contains(object.first) && absl::StrContains(object.first, fmt::format("/{}/", shard));
+    });
+  }
+
+ private:
+  std::set<std::string> given_up_names_;
+};
+
+TEST_F(TieredGivenUpShard, DeletionWaitsForItsObjects) {
+  cluster->replace_disk(kNodeA);
+  cluster->start_node(kNodeA);
+  cluster->run_for(30s);
+  ASSERT_TRUE(cluster->run_call(cluster->resume_collection(kNodeB)));
+  erase_given_up_objects(ShardId(0));
+  delete_pieces(kNodeB, "", {PieceId(2)});
+  cluster->run_for(5min);
+  EXPECT_TRUE(get_status(kNodeB).has_pending_deletion);
+  ASSERT_GT(erase_given_up_objects(kAddedShard), 0);
+  cluster->run_for(30s);
   EXPECT_FALSE(get_status(kNodeB).has_pending_deletion);
 }
 

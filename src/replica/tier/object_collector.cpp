@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
+#include "coordination/map_ancestry.h"
 #include "coordination/placement.h"
 #include "replica/tier/cluster_announcer.h"
 #include "replica/tier/object_work.h"
@@ -40,6 +43,20 @@ std::set<ObjectAddress> list_logged_objects(const ShardState& state) {
   std::set<ObjectAddress> addresses = list_needed_objects(state);
   for (const ObsoleteObject& object : state.tier.obsolete_objects) addresses.insert(object.address);
   return addresses;
+}
+
+// The directories of the shards that `map` lacks. `sizes` lists the cluster's directory: a bucket yields its objects,
+// and a file system its subdirectories.
+std::set<ObjectAddress> list_removed_shard_directories(const ClusterMap& map, const std::string& location,
+                                                       const ObjectSizes& sizes) {
+  std::set<ObjectAddress> directories;
+  for (const auto& [name, byte_count] : sizes) {
+    uint32_t index = 0;
+    const auto parsed = std::from_chars(name.data() + name.find('/') + 1, name.data() + name.size(), index);
+    if (parsed.ec == std::errc() && index >= map.shards.size())
+      directories.insert(get_shard_objects_address(map, location, ShardId(index)));
+  }
+  return directories;
 }
 
 }  // namespace
@@ -252,8 +269,16 @@ Task<Status> ObjectCollector::check_listings() {
   for (const LoggedPart& lost : state.lost_parts) {
     if (lost.remote_object) directories.insert(get_directory(lost.remote_object->address));
   }
-  if (const ClusterMap& map = *context.directory.get_map(); map.tiering)
-    directories.insert(get_shard_objects_address(map, map.tiering->location, core_.shard));
+  if (const std::shared_ptr<const ClusterMap> map = context.directory.get_map(); map->tiering) {
+    const ObjectAddress own_directory = get_shard_objects_address(*map, map->tiering->location, core_.shard);
+    directories.insert(own_directory);
+    // No log is left of a shard that a give-up has removed, so shard 0 answers for its objects.
+    if (core_.shard == ShardId(0) && get_lineage(*map).get_id() != GiveUpId()) {
+      const auto sizes = co_await list_directory(get_directory(own_directory));
+      if (!sizes) co_return sizes.get_error();
+      directories.merge(list_removed_shard_directories(*map, own_directory.location, *sizes));
+    }
+  }
   for (const ObjectAddress& directory : directories) {
     const auto sizes = co_await list_directory(directory);
     if (!sizes) co_return sizes.get_error();
