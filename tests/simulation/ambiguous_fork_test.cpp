@@ -112,6 +112,27 @@ TEST_P(AmbiguousFork, RestoreWaitsForABlockThatHadAReadError) {
 
 INSTANTIATE_TEST_SUITE_P(Holders, AmbiguousFork, testing::Values(kNodeA, kNodeC));
 
+class ExpiringFork : public AmbiguousFork {
+ protected:
+  ExpiringFork() { options.replica.retention = 60s; }
+};
+
+TEST_P(ExpiringFork, BlockIsSkippedAfterItsCopyInTheKeptLogHasExpired) {
+  set_merges_paused(true);
+  fork_log({shared, acknowledged}, {shared, unacknowledged});
+  cluster->disable_checks();
+  cluster->run_for(30s);
+  for (const NodeId node : cluster->get_nodes()) drop_requests(MessageType::kAppendBlock, node);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  wait_until([&] { return get_status(kNodeC).blocks.first > BlockNumber(2); }, 2min);
+  ASSERT_EQ(get_status(kNodeC).blocks.first, BlockNumber(3));
+  heal_faults();
+  cluster->run_for(15s);
+  for (const NodeId node : cluster->get_nodes()) EXPECT_EQ(get_statistics(node).quarantined_block_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Holders, ExpiringFork, testing::Values(kNodeA, kNodeC));
+
 // A routing change is pending, but no replica can log its fence, because that takes a peer's answer to a
 // SyncLogRequest.
 class ForkBesideAFence : public Scenario {

@@ -124,6 +124,26 @@ TEST_F(GuaranteeLimits, LineOutlivesTwoOldDisksAndARollbackOfTheStore) {
   EXPECT_KNOWN_BUG(EXPECT_EQ(copy_count, 1), "copy_count");
 }
 
+TEST_F(GuaranteeLimits, TieredLineOutlivesOldDisksAfterItsObjectWasRewritten) {
+  options.tiering_age = 3s;
+  start_unchecked_cluster();
+  const std::vector batch{piece, cluster->make_piece()};
+  ASSERT_TRUE(cluster->run_call(cluster->insert_batch(kNodeA, batch)));
+  cluster->run_for(1min);
+  const StoreImage old_store = cluster->get_store().get_image();
+  std::map<NodeId, DiskImage> old_disks;
+  for (const NodeId node : cluster->get_nodes()) old_disks[node] = cluster->get_disk(node).take_image();
+  delete_pieces(kNodeA, "", {batch[1].id});
+  wait_until([&] { return !get_status(kNodeA).has_pending_deletion; }, 5min);
+  ASSERT_EQ(count_copies(), 1);
+  for (const auto& [node, image] : old_disks) cluster->replace_disk(node, image);
+  cluster->roll_back_store(old_store);
+  heal_faults();
+  cluster->run_for(5min);
+  const uint64_t lost_object_count = get_status(kNodeA).tier.lost_object_count;
+  EXPECT_KNOWN_BUG(EXPECT_EQ(lost_object_count, 0), "lost_object_count");
+}
+
 // Only D, which holds no replica, keeps the record of the give-up of A and B.
 class ContinuedHistory : public GuaranteeLimits {
  protected:
