@@ -66,9 +66,10 @@ def test_unlogged_retention_can_be_lengthened_but_not_shortened(tmp_path):
         cluster.wait_until_settled(lambda status: status["retention_seconds"])
         cluster.insert_lines(1)
         cluster.kill_processes("node-1", "node-2")
-        assert b"the retention is set" in set_retention("2s").body
-        assert b"no shard has recorded" in set_retention("1s").body
-        assert b"the retention is set" in set_retention("1d").body
+        for retention, expected_message in [("2s", b"the retention is set"), ("1s", b"no shard has recorded"),
+                                            ("1d", b"the retention is set")]:
+            response = set_retention(retention)
+            assert response.status == 503 and expected_message in response.body, (retention, response.body)
         cluster.run_cluster_command("start", "node-1", "node-2")
         cluster.wait_until_settled(lambda status: status["retention_seconds"] == 86400)
         time.sleep(3)

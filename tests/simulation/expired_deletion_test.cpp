@@ -111,6 +111,22 @@ TEST_F(ExpiredDeletion, KeyIsForgottenAfterTheWindow) {
   EXPECT_THAT(*read_pieces(kNodeA), ElementsAre(piece.id));
 }
 
+class ExpiredDeletionWithShortBlockWindow : public ExpiredDeletion {
+ protected:
+  ExpiredDeletionWithShortBlockWindow() { options.replica.deduplication_blocks = 4; }
+};
+
+// The index keeps a key until both deduplication_time and deduplication_blocks have passed.
+TEST_F(ExpiredDeletionWithShortBlockWindow, RunningWriterForgetsTheKeyAfterTheWindow) {
+  insert_piece(kNodeA, piece);
+  delete_piece();
+  cluster->run_for(61min);
+  insert_pieces(kNodeA, 4);
+  wait_for_expiry();
+  insert_piece(kNodeA, piece);
+  EXPECT_THAT(*read_pieces(kNodeA), ElementsAre(piece.id));
+}
+
 TEST_F(ExpiredDeletion, IdleShardForgetsTheKeyAfterTheWindow) {
   // A retry renews its key, so another piece of the same part shows that the keys last for the window.
   const TestPiece other_piece = cluster->make_piece();

@@ -286,14 +286,27 @@ TEST_F(LongRetries, KeepTheOmissionKeysOfTheirPieces) {
   const BatchKey key = compute_piece_key(batch.front().id);
   const ShardId shard = grown_router.get_group(0).select_shard(key);
   const FormerGroup source{router.get_group(router.select_group(batch.front().service)), RoutingVersion(1)};
-  FindKeysRequest request;
-  for (const BatchKey& omission_key :
-       list_omission_keys(grown_router.get_group(0).make_piece_key(key), grown_router, 0, {&source, 1}))
-    request.lookups.push_back({shard, omission_key, RoutingVersion(2), RoutingVersion(1)});
-  const auto results = cluster->run_call(cluster->run_on_node<FindKeysRequest::Reply>(
-      kNodeA, [request](NodeProcess& process) { return call_node(*process.network, kNodeA, request); }));
-  ASSERT_EQ(results->size(), 2U);
-  for (const KeyLookupResult& result : *results) EXPECT_TRUE(result.position);
+  const auto expect_stored_keys = [&](const std::vector<BatchKey>& keys) {
+    FindKeysRequest request;
+    for (const BatchKey& stored_key : keys)
+      request.lookups.push_back({shard, stored_key, RoutingVersion(2), RoutingVersion(1)});
+    const auto results = cluster->run_call(cluster->run_on_node<FindKeysRequest::Reply>(
+        kNodeA, [request](NodeProcess& process) { return call_node(*process.network, kNodeA, request); }));
+    ASSERT_EQ(results->size(), keys.size());
+    for (const KeyLookupResult& result : *results) EXPECT_TRUE(result.position);
+  };
+  const BatchKey piece_key = grown_router.get_group(0).make_piece_key(key);
+  const std::vector<BatchKey> omission_keys = list_omission_keys(piece_key, grown_router, 0, {&source, 1});
+  ASSERT_EQ(omission_keys.size(), 2U);
+  expect_stored_keys(omission_keys);
+  // These lookups renew only the omitting piece, so the source forgets the first attempt.
+  for (const TimePoint end_time = cluster->get_time() + 3 * kWindow; cluster->get_time() < end_time;) {
+    expect_stored_keys({piece_key});
+    cluster->run_for(1s);
+  }
+  const auto receipt = cluster->run_call(client.insert_batch(kNodeA, batch));
+  ASSERT_FALSE(receipt);
+  EXPECT_EQ(receipt.get_error().code, ErrorCode::kRetryIncomplete);
   stop_load();
 }
 
