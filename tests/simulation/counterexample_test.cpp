@@ -241,9 +241,8 @@ TEST_F(Counterexample, TwoVotersOfAnUnfinishedChangeDoNotVouchForAnOldDisk) {
     const bool is_append = !transaction.puts.empty() && transaction.puts[0].key.starts_with("head/");
     return TransactionDelays{.request = is_append && count_entries(EntryType::kChangeReplicas) == 1 ? 1s : 0s};
   });
-  EXPECT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
-    start_move(map, {ShardId(0), kNodeB, kNodeD});
-  })));
+  EXPECT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeB, kNodeD}); })));
   wait_until([&] { return count_entries(EntryType::kChangeReplicas) == 1; });
   cluster->run_for(500ms);
   // B and C never learn that the change completes, and that A and D then acknowledge a piece.

@@ -184,9 +184,8 @@ TEST_F(ShardStart, ReplacementOfADeadNodeStartsWithoutTheStoresEvidence) {
     const bool reads_evidence = !transaction.reads.empty() && transaction.reads[0].begin.starts_with("evidence/");
     return TransactionDelays{.request = reads_evidence ? 10s : 0s};
   });
-  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
-    start_move(map, {ShardId(0), kNodeC, kNodeD});
-  })));
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
   expect_convergence(kNodeC);
 }
 
@@ -194,9 +193,8 @@ TEST_F(ShardStart, ReplicasRebuildFromARestoredLogOfARetiredNode) {
   options.node_count = 4;
   start_cluster();
   cluster->kill_node(kNodeB);
-  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
-    start_move(map, {ShardId(0), kNodeC, kNodeD});
-  })));
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
   wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
   insert_pieces(kNodeA, 30);
   // C keeps its replica, and follows the log, until B is complete.
@@ -220,9 +218,8 @@ TEST_F(ShardStart, IncomingReplicaThatAloneWasFencedAsksForRestoreLog) {
   insert_pieces(kNodeA, 30);
   drop_requests(MessageType::kReadCheckpoint, kNodeD);
   cluster->get_store().cut_off_node(kNodeD);
-  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
-    start_move(map, {ShardId(0), kNodeC, kNodeD});
-  })));
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
   cluster->find_process(kNodeD)->directory->adopt_map(cluster->get_newest_map());
   cluster->run_for(1s);
   ASSERT_TRUE(cluster->run_call(cluster->run_on_node<LogReport>(kNodeA, [](NodeProcess& process) {
@@ -240,9 +237,8 @@ TEST_F(ShardStart, ReplacedNodeRetiresDespiteTheFenceOfAFailedRestore) {
   options.node_count = 4;
   start_cluster();
   isolate_node(kNodeB);
-  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
-    start_move(map, {ShardId(0), kNodeC, kNodeD});
-  })));
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeC, kNodeD}); })));
   wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
   ASSERT_TRUE(cluster->run_call(cluster->run_on_node<LogReport>(kNodeA, [](NodeProcess& process) {
     return call_node(*process.network, kNodeC, FenceLogRequest{ShardId(0), Epoch(2)});

@@ -107,12 +107,12 @@ TEST_F(RulerFaultTest, NodeWhoseQueriesRecoverBeforeItsPeersAnswerRepeatsNoAlert
     return 0s;
   });
   rulers_.reconnect_node(node);
-run_for(1min);
-// Now its state, which knows of no delivery, is ahead of the others'.
-std::ranges::fill(rulers_.query_faults, QueryFault::kFails);
-rulers_.query_faults[node] = QueryFault::kNone;
-run_for(30s);
-rulers_.network.set_interceptor({});
+  run_for(1min);
+  // Now its state, which knows of no delivery, is ahead of the others'.
+  std::ranges::fill(rulers_.query_faults, QueryFault::kFails);
+  rulers_.query_faults[node] = QueryFault::kNone;
+  run_for(30s);
+  rulers_.network.set_interceptor({});
   run_for(1min);
   EXPECT_EQ(firing_count_, 0);
 }
