@@ -31,7 +31,7 @@ class ForgottenKeys : public Scenario {
 
   // Other clients advance the window meanwhile.
   void insert_for(NodeId gateway, Duration duration) {
-    for (const TimePoint end_time = cluster->get_time() + duration; cluster->get_time() < end_time;) {
+    for (const TimePoint end_time = cluster->get_time() + duration; is_running_before(end_time);) {
       send_piece(gateway, make_pushed_piece());
       cluster->run_for(300ms);
     }
@@ -200,11 +200,14 @@ TEST_P(FastClockStamp, DoesNotPreventTheRenewalOfAKey) {
   options.replica.deduplication_time = 2min;
   options.replica.retention = GetParam();
   start_cluster();
-  cluster->set_wall_clock_offset(kNodeA, 2h);
+  for (const NodeId node : cluster->get_nodes()) cluster->set_wall_clock_offset(node, 2h);
+  insert_for(kNodeA, 2s);
   const TestPiece piece = make_pushed_piece();
   insert_piece(kNodeA, piece);
-  cluster->set_wall_clock_offset(kNodeA, 0s);
-  cluster->run_for(3min);
+  for (const NodeId node : cluster->get_nodes()) cluster->set_wall_clock_offset(node, 0s);
+  // Only further messages correct the readings of the peers' clocks.
+  insert_for(kNodeA, 10s);
+  cluster->run_for(170s);
   ASSERT_EQ(get_status(kNodeA).target_part_count == 0, GetParam() < 3min);
   ASSERT_TRUE(try_insert(kNodeA, piece)->front().is_duplicate);
   wait_until([&] { return get_status(kNodeA).target_part_count == 0; }, 60s);
@@ -249,7 +252,7 @@ TEST_F(FormerShardOutage, RetriesRenewTheirKeysInTheOtherShards) {
   const std::vector<TestPiece> batch = client->make_batch({"moved"});
   ASSERT_TRUE(send_batch(batch));
   start_outage();
-  for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); cluster->get_time() < end_time;)
+  for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); is_running_before(end_time);)
     ASSERT_FALSE(send_batch(batch));
   cluster->intercept_messages({});
   ASSERT_TRUE(send_batch(batch));
@@ -260,7 +263,7 @@ TEST_F(FormerShardOutage, RetriesRenewTheirKeysInTheOtherShards) {
 TEST_F(FormerShardOutage, RestartedGatewayNeedsNoShardWhoseOldKeysHaveExpired) {
   start_load(kNodeA, ShardId(1), 500ms);
   // After the first of these, the gateway has the shard's filter.
-  for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); cluster->get_time() < end_time;)
+  for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); is_running_before(end_time);)
     ASSERT_TRUE(send_batch(client->make_batch({"moved"})));
   stop_load();
   start_outage();

@@ -40,7 +40,7 @@ class GuaranteeLimits : public Scenario {
   }
 
   void advance_window() {
-    for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); cluster->get_time() < end_time;) {
+    for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); is_running_before(end_time);) {
       insert_pieces(kNodeA, 1);
       cluster->run_for(1s);
     }

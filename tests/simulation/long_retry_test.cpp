@@ -21,14 +21,14 @@ class LongRetries : public Scenario {
 
   // Other clients advance the window meanwhile.
   void insert_for(NodeId writer, Duration duration) {
-    for (const TimePoint end_time = cluster->get_time() + duration; cluster->get_time() < end_time;) {
+    for (const TimePoint end_time = cluster->get_time() + duration; is_running_before(end_time);) {
       insert_pieces(writer, 1);
       cluster->run_for(300ms);
     }
   }
 
   void retry_for(NodeId writer, const TestPiece& piece, Duration duration) {
-    for (const TimePoint end_time = cluster->get_time() + duration; cluster->get_time() < end_time;) {
+    for (const TimePoint end_time = cluster->get_time() + duration; is_running_before(end_time);) {
       ASSERT_TRUE(try_insert(writer, piece)->front().is_duplicate);
       insert_for(writer, 1s);
     }
@@ -56,7 +56,7 @@ TEST_F(LongRetries, RenewAKeyOnceInAQuarterOfTheWindowAndUntilTheyEnd) {
   insert_piece(kNodeA, piece);
   insert_for(kNodeA, 1s);
   EXPECT_EQ(count_entries(EntryType::kRenewKeys), 0U);
-  for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); cluster->get_time() < end_time;) {
+  for (const TimePoint end_time = cluster->get_time() + (2 * kWindow); is_running_before(end_time);) {
     insert_piece(kNodeA, piece);
     cluster->run_for(100ms);
   }
@@ -271,7 +271,7 @@ TEST_F(LongRetries, KeepTheOmissionKeysOfTheirPieces) {
   });
   ASSERT_LT(first_attempt.size(), batch.size());
   const auto retry_until_refused = [&](const std::vector<TestPiece>& pieces, Duration duration) -> Status {
-    for (const TimePoint end_time = cluster->get_time() + duration; cluster->get_time() < end_time;) {
+    for (const TimePoint end_time = cluster->get_time() + duration; is_running_before(end_time);) {
       if (const auto receipt = cluster->run_call(client.insert_batch(kNodeA, pieces)); !receipt)
         return receipt.get_error();
       cluster->run_for(1s);

@@ -59,6 +59,10 @@ class Scenario : public testing::Test {
   // Expects the replicas to converge in time, and each to show every acknowledged piece once, and nothing else.
   void expect_convergence(std::optional<NodeId> absent_node = {});
   void wait_until(const std::function<bool()>& is_done, Duration timeout = kConvergenceTimeout);
+  // For loops over simulated time, which stops at a violation.
+  bool is_running_before(TimePoint end_time) {
+    return !cluster->get_checker().get_violation() && cluster->get_time() < end_time;
+  }
 
   ReplicaStatus get_status(NodeId node, ShardId shard = {}) const;
   const ReplicaStatistics& get_statistics(NodeId node) const;
