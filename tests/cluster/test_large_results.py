@@ -83,7 +83,8 @@ def test_loki_result_of_several_pages_is_complete(cluster):
 
 def test_line_of_50_megabytes_of_nul_bytes_is_readable(cluster):
     query = '{service="truncated"}'
-    messages = ["before", "\0" * 50_000_000 + "text", "after"]
+    # A node removes NUL bytes from the start of a line.
+    messages = ["before", "start" + "\0" * 50_000_000 + "end", "after"]
     cursor = cluster.send_request("GET", "/api/v1/tail", query=query).parse_json()["next_cursor"]
     with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", query=query) as tail:
         assert cluster.send_request("POST", "/api/v1/insert", "\n".join(messages), service="truncated").status == 200

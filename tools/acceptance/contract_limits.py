@@ -28,13 +28,20 @@ def _check_insert_limits(cluster: LocalCluster) -> None:
     cluster.expect_equal("L1", "exactly 64 MiB", [cluster.insert(largest, service="fits").status,
                                                   cluster.count_lines('{service="fits"}')], [200, 65536])
     labels = json.dumps({"streams": [{"stream": {"a": "x" * _MIB}, "values": [["1772600400000000000", ""]] * 9999}]})
+    streams = [{"stream": {"service": "over"} | {f"k{index}": "0" for index in range(label_count)},
+                "values": [[str(time.time_ns()), "x"]]} for label_count in [0, 300000]]
     for name, path, body in [
             ("64 MiB and a byte", "/api/v1/insert", largest + b"x"),
             ("1 GiB in gzip", "/api/v1/insert", gzip.compress(largest, 1) * 16),
-            ("250,001 fields", "/api/v1/insert", line + encode_lines([{f"k{index}": 0 for index in range(250001)}])),
+            ("300,000 labels", "/loki/api/v1/push", json.dumps({"streams": streams}).encode()),
             ("repeated labels", "/loki/api/v1/push", labels.encode())]:
         response = cluster.post(path, body, {"Content-Type": "application/json"}, service="over")
         cluster.expect_equal("L1", name, [response.status, cluster.read_service("over")], [413, []])
+    wide_line = encode_lines([{f"k{index}": 0 for index in range(250001)}])
+    response = cluster.insert(wide_line, service="wide")
+    messages = [stored["message"] for stored in cluster.read_service("wide")]
+    cluster.expect_equal("L1", "250,001 fields", [response.status, messages == [wide_line.decode().strip()]],
+                         [200, True])
     for name, body, count in [("one line of 30 MiB", b"y" * 30 * _MIB, 1), ("a million lines", b"y\n" * 10**6, 10**6),
                               ("100,000 services", encode_lines([{"service": f"s{index}", "name": "many"}
                                                                  for index in range(10**5)]), 10**5)]:

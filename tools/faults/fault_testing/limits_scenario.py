@@ -39,12 +39,14 @@ def _make_bad_inserts(cluster: Cluster) -> dict[str, BadRequest]:
     line = b'{"service":"refused","message":"a line that must not be stored"}\n'
     text = line * (65 * MEBIBYTE // len(line))
     nested = b'{"a":' * 2_000_000 + b"1" + b"}" * 2_000_000
-    fields = json.dumps({"service": "refused"} | {f"key{index}": index for index in range(300_000)}).encode()
+    fields = {f"key{index}": str(index) for index in range(300_000)}
+    stream = {"stream": {"service": "refused"} | fields, "values": [[str(time.time_ns()), "a refused line"]]}
     return {
         "65 MiB body": make_insert(text, 413),
         "4 GiB in gzip": make_insert(gzip.compress(text) * 64, 413, encoding="gzip"),
         "4 GiB in zstd": make_insert(subprocess.check_output(["zstd"], input=text) * 64, 413, encoding="zstd"),
-        "300,000 fields": make_insert(fields, 413),
+        "300,000 fields, stored as a message": make_insert(json.dumps(fields).encode(), 200),
+        "300,000 Loki labels": make_insert(json.dumps({"streams": [stream]}).encode(), 413, "/loki/api/v1/push"),
         "2 million levels in Loki JSON": make_insert(b'{"streams":[' + nested + b"]}", 400, "/loki/api/v1/push"),
         "2 million levels in OTLP JSON": make_insert(b'{"resourceLogs":[' + nested + b"]}", 400, "/v1/logs")}
 
