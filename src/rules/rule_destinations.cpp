@@ -24,7 +24,10 @@ constexpr size_t kMaxConnectionCount = 16;
 constexpr size_t kMaxResponseBytes = size_t{1} << 20;
 constexpr size_t kMaxListingBytes = size_t{32} << 20;
 constexpr Duration kListingTimeout = 3s;
+// For an Alertmanager whose clock is behind.
+constexpr Duration kStartTimeTolerance = 1s;
 constexpr size_t kMaxQuotedResponseBytes = 300;
+constexpr std::string_view kAlertsPath = "/api/v2/alerts";
 
 void append_labels(std::string& output, const LabelSet& labels) {
   output.push_back('{');
@@ -43,22 +46,63 @@ HttpRequest make_post_request(const std::string& tenant, std::string content_typ
   return request;
 }
 
+struct AlertListing {
+  std::set<LabelSet> firing_label_sets;
+  std::set<LabelSet> expiring_label_sets;  // The subset that ends by `max_end_ns`.
+};
+
 // Takes the response of GET /api/v2/alerts, which omits resolved alerts.
-std::optional<std::set<LabelSet>> parse_expiring_alerts(const std::string& body, int64_t max_end_ns) {
+std::optional<AlertListing> parse_alert_listing(const std::string& body, int64_t max_end_ns) {
   boost::json::error_code error;
   const boost::json::value alerts = boost::json::parse(body, error);
   if (!alerts.is_array()) return std::nullopt;
-  std::set<LabelSet> label_sets;
+  AlertListing listing;
   for (const boost::json::value& alert : alerts.get_array()) {
     const boost::json::value* object = alert.find_pointer("/labels", error);
     const boost::json::value* end_time = alert.find_pointer("/endsAt", error);
     if (object == nullptr || end_time == nullptr || !end_time->is_string()) return std::nullopt;
-    if (parse_rfc3339(end_time->get_string()).value_or(0) > max_end_ns) continue;
     auto labels = boost::json::try_value_to<LabelSet>(*object);
     if (!labels) return std::nullopt;
-    label_sets.insert(std::move(*labels));
+    if (parse_rfc3339(end_time->get_string()).value_or(0) <= max_end_ns) listing.expiring_label_sets.insert(*labels);
+    listing.firing_label_sets.insert(std::move(*labels));
   }
-  return label_sets;
+  return listing;
+}
+
+// Takes the response of GET /api/v2/status, whose `uptime` is the start time of the process.
+std::optional<int64_t> parse_start_time(const std::string& body) {
+  boost::json::error_code error;
+  const boost::json::value status = boost::json::parse(body, error);
+  const boost::json::value* start_time = status.find_pointer("/uptime", error);
+  if (start_time == nullptr || !start_time->is_string()) return std::nullopt;
+  return parse_rfc3339(start_time->get_string());
+}
+
+// Returns the body to post, and updates `observation` to what holds once it is accepted. That an alert is not listed
+// shows its resolution only if Alertmanager, which keeps alerts in memory, cannot have lost it.
+std::string format_extension(const RuleDestinations::Extension& extension, const std::string& listing_body,
+                             std::optional<int64_t> start_ns, RuleDestinations::Observation& observation) {
+  std::optional<AlertListing> listing = parse_alert_listing(listing_body, extension.max_end_ns);
+  if (!listing || !start_ns) {
+    observation = {};
+    return extension.format_body(nullptr);
+  }
+  const bool may_have_restarted = observation.start_ns
+                                      ? start_ns != observation.start_ns
+                                      : *start_ns > extension.evaluated_ns - kStartTimeTolerance.count();
+  observation.start_ns = start_ns;
+  std::optional<std::set<LabelSet>>& expected_label_sets = observation.expected_label_sets;
+  const bool may_have_lost_alerts = may_have_restarted || extension.may_be_undelivered;
+  // The start time precedes this listing, so it shows only that no restart has affected the previous one.
+  if (!may_have_lost_alerts) expected_label_sets = std::move(observation.listed_label_sets);
+  if (expected_label_sets)
+    expected_label_sets->insert(listing->firing_label_sets.begin(), listing->firing_label_sets.end());
+  if (!may_have_lost_alerts) {
+    observation.listed_label_sets = std::move(listing->firing_label_sets);
+    return extension.format_body(&listing->expiring_label_sets);
+  }
+  observation.listed_label_sets = expected_label_sets;
+  return extension.format_body(expected_label_sets ? &*expected_label_sets : nullptr);
 }
 
 }  // namespace
@@ -141,7 +185,6 @@ RuleDestinations::RuleDestinations(Runtime& runtime, HttpClient& client,
                                    const std::vector<std::string>& alertmanager_urls,
                                    const std::string& remote_write_url)
     : runtime_(runtime), client_(client) {
-  constexpr std::string_view kAlertsPath = "/api/v2/alerts";
   for (const std::string& text : alertmanager_urls) {
     DestinationUrl url = parse_destination_url(text);
     while (url.path.ends_with('/')) url.path.pop_back();
@@ -156,11 +199,9 @@ Task<Status> RuleDestinations::post_alerts(std::string tenant, std::string body,
       [&](Destination& destination) { return post_to_alertmanager(destination, tenant, body, deadline); });
 }
 
-Task<Status> RuleDestinations::extend_alerts(std::string tenant, std::string alert_name, int64_t max_end_ns,
-                                             FormatBody format_body, TimePoint deadline) {
-  co_return co_await call_alertmanagers([&](Destination& destination) {
-    return extend_at_alertmanager(destination, tenant, alert_name, max_end_ns, format_body, deadline);
-  });
+Task<Status> RuleDestinations::extend_alerts(Extension extension, TimePoint deadline) {
+  co_return co_await call_alertmanagers(
+      [&](Destination& destination) { return extend_at_alertmanager(destination, extension, deadline); });
 }
 
 Task<Status> RuleDestinations::call_alertmanagers(std::function<Task<Status>(Destination&)> make_call) {
@@ -189,35 +230,53 @@ Task<Status> RuleDestinations::post_to_alertmanager(Destination& destination, co
                       [](int code) { return code == 400; });
 }
 
-Task<Status> RuleDestinations::extend_at_alertmanager(Destination& destination, std::string tenant,
-                                                      std::string alert_name, int64_t max_end_ns,
-                                                      FormatBody format_body, TimePoint deadline) {
-  HttpRequest request = make_post_request(tenant, "application/json", "");
+Task<Status> RuleDestinations::extend_at_alertmanager(Destination& destination, Extension extension,
+                                                      TimePoint deadline) {
+  HttpRequest request = make_post_request(extension.tenant, "application/json", "");
   request.method = "GET";
   request.max_response_bytes = kMaxListingBytes;
-  const std::string value = absl::StrReplaceAll(alert_name, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
+  HttpRequest status_request = request;
+  const std::string& path = destination.url.path;
+  status_request.path = path.substr(0, path.size() - kAlertsPath.size()) + "/api/v2/status";
+  const std::string value = absl::StrReplaceAll(extension.alert_name, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
   request.parameters = {{"filter", fmt::format("alertname=\"{}\"", value)}};
-  std::string listing;
-  const auto request_listing = [&] {
+  const Result<std::string> status =
+      co_await read_resource(destination, extension.tenant, std::move(status_request), deadline);
+  if (!status) co_return status.get_error();
+  const std::optional<int64_t> start_ns = parse_start_time(*status);
+  // The listing directly precedes the post, since another node's resolution between them would be undone.
+  Result<std::string> listing = std::string();
+  if (start_ns) listing = co_await read_resource(destination, extension.tenant, std::move(request), deadline);
+  if (!listing) co_return listing.get_error();
+  Observation& observation = (*extension.observations)[destination.statistics.url];
+  auto result = co_await run_work(runtime_, WorkClass::kLongGatewayQuery,
+                                  [extension, listing = std::move(*listing), start_ns, next = observation]() mutable {
+                                    std::string body = format_extension(extension, listing, start_ns, next);
+                                    return std::pair(std::move(body), std::move(next));
+                                  });
+  if (!result) co_return result.get_error();
+  Status outcome = Ok{};
+  if (!result->first.empty())
+    outcome = co_await post_to_alertmanager(destination, extension.tenant, std::move(result->first), deadline);
+  if (outcome || outcome.get_error().code == ErrorCode::kBadRequest) observation = std::move(result->second);
+  co_return outcome;
+}
+
+Task<Result<std::string>> RuleDestinations::read_resource(Destination& destination, std::string tenant,
+                                                          HttpRequest request, TimePoint deadline) {
+  std::string body;
+  const auto request_body = [&] {
     return send_request(
         destination, request, std::min(deadline, runtime_.get_time() + kListingTimeout), [](int) { return false; },
-        &listing);
+        &body);
   };
-  if (!co_await request_listing()) {
-    // Only an Alertmanager that takes alerts and still lists none may get all. Then `listing` is empty, and so invalid.
+  if (!co_await request_body()) {
+    // An outage that ends between two requests must not count as a refusal of GET.
     if (const Status status = co_await post_to_alertmanager(destination, tenant, "[]", deadline); !status)
-      co_return status;
-    std::ignore = co_await request_listing();
+      co_return status.get_error();
+    std::ignore = co_await request_body();
   }
-  Result<std::string> body =
-      co_await run_work(runtime_, WorkClass::kLongGatewayQuery,
-                        [max_end_ns, listing = std::move(listing), format_body = std::move(format_body)] {
-                          const auto label_sets = parse_expiring_alerts(listing, max_end_ns);
-                          return format_body(label_sets ? &*label_sets : nullptr);
-                        });
-  if (!body) co_return body.get_error();
-  if (body->empty()) co_return Ok{};
-  co_return co_await post_to_alertmanager(destination, tenant, std::move(*body), deadline);
+  co_return body;
 }
 
 Task<Status> RuleDestinations::write_samples(std::string tenant, std::string body) {
@@ -232,7 +291,7 @@ Task<Status> RuleDestinations::write_samples(std::string tenant, std::string bod
 Task<Status> RuleDestinations::send_request(Destination& destination, HttpRequest request, TimePoint deadline,
                                             bool (*is_final_status)(int), std::string* response_body) {
   const std::string& url = destination.statistics.url;
-  request.path = destination.url.path.empty() ? "/" : destination.url.path;
+  if (request.path.empty()) request.path = destination.url.path.empty() ? "/" : destination.url.path;
   if (!destination.url.authorization.empty())
     request.headers.emplace_back("authorization", destination.url.authorization);
   TaskGroup<Semaphore::Permit> admission(runtime_);

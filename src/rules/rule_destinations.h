@@ -49,6 +49,30 @@ class RuleDestinations {
   // Returns a body with those firing alerts that are in `label_sets`, or with all if that is null.
   using FormatBody = std::function<std::string(const std::set<LabelSet>* label_sets)>;
 
+  // What the last successful extension has learned about one Alertmanager.
+  struct Observation {
+    // Of its process, by its own clock. A change means that it has lost its alerts.
+    std::optional<int64_t> start_ns;
+    // The alerts that it has listed or accepted, and those that are not shown to be resolved. Absent for all alerts.
+    std::optional<std::set<LabelSet>> listed_label_sets;
+    std::optional<std::set<LabelSet>> expected_label_sets;
+  };
+  // By the Alertmanager's URL.
+  using Observations = std::map<std::string, Observation>;
+  struct Extension {
+    std::string tenant;
+    std::string alert_name;
+    // The evaluation time of the state that the alerts are from.
+    int64_t evaluated_ns = 0;
+    // A listed alert that ends later is not extended.
+    int64_t max_end_ns = 0;
+    // Failed requests may be the reason that an alert is not listed.
+    bool may_be_undelivered = false;
+    FormatBody format_body;
+    // Shared by the extensions of one state.
+    std::shared_ptr<Observations> observations;
+  };
+
   // `remote_write_url` may be empty. Throws what parse_destination_url throws.
   RuleDestinations(Runtime& runtime, HttpClient& client, const std::vector<std::string>& alertmanager_urls,
                    const std::string& remote_write_url);
@@ -56,10 +80,10 @@ class RuleDestinations {
   // Posts to every Alertmanager, and returns once one has accepted, so that a frozen one delays nothing. No request
   // starts after `deadline`. These yield kBadRequest if a repetition is useless.
   Task<Status> post_alerts(std::string tenant, std::string body, TimePoint deadline);
-  // Like post_alerts, but gives each Alertmanager only the alerts that it lists as firing until at most
-  // `max_end_ns`, so that it starts none. One that cannot list them gets all, since an alert must not expire.
-  Task<Status> extend_alerts(std::string tenant, std::string alert_name, int64_t max_end_ns, FormatBody format_body,
-                             TimePoint deadline);
+  // Like post_alerts, but gives each Alertmanager only the alerts that it lists as firing, so that none that another
+  // node has resolved starts again. One that may have lost alerts also gets those that it had before, and one that
+  // cannot list them gets all.
+  Task<Status> extend_alerts(Extension extension, TimePoint deadline);
   Task<Status> write_samples(std::string tenant, std::string body);
 
   bool has_alertmanager() const { return !alertmanagers_.empty(); }
@@ -86,8 +110,10 @@ class RuleDestinations {
   static Task<> report_outcome(Task<Status> call, std::shared_ptr<Broadcast> broadcast);
   Task<Status> post_to_alertmanager(Destination& destination, const std::string& tenant, std::string body,
                                     TimePoint deadline);
-  Task<Status> extend_at_alertmanager(Destination& destination, std::string tenant, std::string alert_name,
-                                      int64_t max_end_ns, FormatBody format_body, TimePoint deadline);
+  Task<Status> extend_at_alertmanager(Destination& destination, Extension extension, TimePoint deadline);
+  // Yields an empty body if the Alertmanager accepts alerts, but not `request`.
+  Task<Result<std::string>> read_resource(Destination& destination, std::string tenant, HttpRequest request,
+                                          TimePoint deadline);
   // Yields kBadRequest for a response whose status satisfies `is_final_status`.
   Task<Status> send_request(Destination& destination, HttpRequest request, TimePoint deadline,
                             bool (*is_final_status)(int), std::string* response_body = nullptr);

@@ -97,6 +97,7 @@ Task<> RuleRunner::run_rounds() {
     if (finished_ns_ > now_ns + kMaxClockLead / 1ns) finished_ns_ = 0;
     std::vector<NodeId> holders = peers_.select_holders(rule->key);
     is_holder_ = std::ranges::count(holders, environment_.node) > 0;
+    if (!is_holder_) outage_.reset();
     // A long interval is no reason to delay a retry, or to let alerts expire that were sent for a shorter one.
     const bool needs_retry =
         !state_->is_complete || (state_->interval != rule->definition.group.interval && has_notifications(*state_));
@@ -241,7 +242,9 @@ void RuleRunner::set_state(RuleState state) {
   record_delivered_range(state, delivered_range_);
   if (state.is_complete) {
     delivered_range_ = merge_ranges(delivered_range_, {state.first_evaluated_ns, state.evaluated_ns});
+    outage_.reset();
   }
+  if (state.evaluated_ns != state_->evaluated_ns) observations_.reset();
   state_ = std::make_shared<const RuleState>(std::move(state));
 }
 
@@ -258,7 +261,7 @@ void RuleRunner::discard_unusable_state(const Rule& rule) {
 //
 //   A resolution     The state has the result of the present time. Or both of the following hold.
 //   A firing alert   The same, or this node has just evaluated the rule, or no witness has a later state.
-//   A missed alert   That, and at least half of the machines know of no delivery.
+//   A missed alert   That, and at least half of the machines know of no delivery, or this node's own have failed.
 //
 // Without proof, the node only keeps alerts from expiring. A resolution that is not sent takes effect through endsAt.
 Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders,
@@ -272,6 +275,8 @@ Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders,
   const TimePoint survey_time = runtime_.get_time();
   const bool asks_witnesses = get_remaining_validity() <= 0s || has_missed_alerts(*state_);
   const Survey survey = co_await pull_states(asks_witnesses ? witnesses : holders);
+  // Other nodes may have delivered and resolved any alert during a freeze.
+  if (outage_ && peers_.has_frozen_since(outage_->start_time)) outage_.reset();
   const bool is_survey_valid = !peers_.has_frozen_since(survey_time);
   const std::vector<NodeId> members = peers_.list_members();
   // These have answered, or are known to lack the rule.
@@ -295,8 +300,9 @@ Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders,
   if (has_just_evaluated && is_confirmed && !survey.is_evaluating) {
     resolution_deadline = std::max(resolution_deadline, survey_time + kConfirmationValidity);
   }
+  observations_.reset();
   const bool sends_missed_alerts =
-      !has_missed_alerts(*state) ||
+      !has_missed_alerts(*state) || has_failed_to_deliver(*state) ||
       (is_survey_valid && 2 * peers_.count_machines(known_nodes) >= peers_.count_machines(members));
 
   const std::string& tenant = rule->definition.group.tenant;
@@ -323,11 +329,20 @@ Task<> RuleRunner::deliver_alerts(RulePointer rule, std::vector<NodeId> holders,
     if (sends_missed_alerts) record_delivery(next.resolved_alerts, now_ns);
     next.is_complete |= next.evaluated_ns == next.attempt_ns && is_resolution_sent && sends_missed_alerts;
   }
-  record_outcome(std::move(next), status);
+  record_outcome(std::move(next), status, now);
+  if (outage_ && !outage_->first_evaluated_ns) outage_->first_evaluated_ns = state->evaluated_ns;
+}
+
+bool RuleRunner::has_failed_to_deliver(const RuleState& state) const {
+  if (!outage_ || !outage_->first_evaluated_ns) return false;
+  return std::ranges::all_of(state.resolved_alerts, [first_ns = *outage_->first_evaluated_ns](const auto& entry) {
+    return entry.second.delivered_ns || entry.second.resolved_ns > first_ns;
+  });
 }
 
 // This node cannot tell whether the others are down, or have resolved its alerts. The Alertmanagers know.
 Task<> RuleRunner::extend_alerts(RulePointer rule) {
+  if (outage_) outage_->first_evaluated_ns.reset();
   RuleState next = *state_;
   const int64_t now_ns = peers_.get_cluster_time_ns();
   auto format_body = [rule, context = environment_.context, now_ns,
@@ -340,14 +355,32 @@ Task<> RuleRunner::extend_alerts(RulePointer rule) {
   }
   // An alert that was sent more recently may have a live evaluator, whose resolution must not be crossed.
   const Duration min_age = (rule->definition.group.interval * 3 / 2) + RulePeers::kCallTimeout;
-  const int64_t max_end_ns = now_ns + (get_alert_validity(*rule) - min_age).count();
-  const Status status = co_await environment_.destinations.extend_alerts(
-      rule->definition.group.tenant, rule->definition.name, max_end_ns, std::move(format_body),
-      runtime_.get_time() + RuleDestinations::kRequestTimeout);
-  record_outcome(std::move(next), status);
+  const TimePoint now = runtime_.get_time();
+  const Duration validity = get_alert_validity(*rule);
+  const bool has_undelivered_alert = std::ranges::any_of(
+      next.active_alerts, [](const auto& entry) { return entry.second.fired_ns && !entry.second.delivered_ns; });
+  // The last accepted request precedes the first failure by up to a quarter of the validity and its own timeout.
+  const Duration min_expiry_time = (validity * 3 / 4) - RuleDestinations::kRequestTimeout;
+  if (observations_ == nullptr) observations_ = std::make_shared<RuleDestinations::Observations>();
+  RuleDestinations::Extension extension{
+      .tenant = rule->definition.group.tenant,
+      .alert_name = rule->definition.name,
+      .evaluated_ns = next.evaluated_ns,
+      .max_end_ns = now_ns + (validity - min_age).count(),
+      .may_be_undelivered = outage_ && (has_undelivered_alert || now - outage_->start_time > min_expiry_time),
+      .format_body = std::move(format_body),
+      .observations = observations_};
+  const Status status =
+      co_await environment_.destinations.extend_alerts(std::move(extension), now + RuleDestinations::kRequestTimeout);
+  record_outcome(std::move(next), status, now);
 }
 
-void RuleRunner::record_outcome(RuleState state, const Status& delivery_status) {
+void RuleRunner::record_outcome(RuleState state, const Status& delivery_status, TimePoint start_time) {
+  if (delivery_status || delivery_status.get_error().code == ErrorCode::kBadRequest) {
+    outage_.reset();
+  } else if (!outage_) {
+    outage_ = DeliveryOutage{start_time};
+  }
   state.delivery_error = delivery_status ? "" : delivery_status.get_error().message;
   // An evaluation that runs meanwhile may have adopted a later state.
   if (get_progress(state) >= get_progress(*state_)) set_state(std::move(state));

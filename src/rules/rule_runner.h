@@ -42,6 +42,13 @@ class RuleRunner {
     bool is_evaluating = false;
   };
 
+  // Consecutive deliveries by this node that no Alertmanager has accepted.
+  struct DeliveryOutage {
+    TimePoint start_time;
+    // Each of them from this evaluation time on was of a current state.
+    std::optional<int64_t> first_evaluated_ns;
+  };
+
   Task<> run_rounds();
   Task<> run_round(RulePointer rule, std::vector<NodeId> holders);
   // Yields false if the result was discarded, because another node has a later checkpoint.
@@ -58,7 +65,9 @@ class RuleRunner {
   // `evaluation_start_time` is set if this round has just evaluated the rule.
   Task<> deliver_alerts(RulePointer rule, std::vector<NodeId> holders, std::optional<TimePoint> evaluation_start_time);
   Task<> extend_alerts(RulePointer rule);
-  void record_outcome(RuleState state, const Status& delivery_status);
+  // True if this node has itself failed to deliver each missed alert of `state` while that fired.
+  bool has_failed_to_deliver(const RuleState& state) const;
+  void record_outcome(RuleState state, const Status& delivery_status, TimePoint start_time);
 
   const RunnerEnvironment& environment_;
   Runtime& runtime_;
@@ -69,6 +78,9 @@ class RuleRunner {
   RuleEvaluator evaluator_;
   StatePointer state_ = std::make_shared<const RuleState>();
   DeliveredRange delivered_range_;
+  std::optional<DeliveryOutage> outage_;
+  // Null unless the present state's alerts have been extended.
+  std::shared_ptr<RuleDestinations::Observations> observations_;
   int64_t written_ns_ = 0;
   // See RuleStateRequest::Reply.
   int64_t start_ns_ = std::numeric_limits<int64_t>::max();

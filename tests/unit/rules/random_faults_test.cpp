@@ -16,6 +16,9 @@ constexpr size_t kSeriesCount = 2;
 constexpr int64_t kTimeCount = 400;
 constexpr int kFaultCount = 8;
 constexpr int kPhaseCount = 5;
+// A node whose query hangs sends once a minute, and its first request may fail. Half of the time in which alerts
+// expire.
+constexpr Duration kMaxResendDelay = 2min;
 
 class SeededRun {
  public:
@@ -80,6 +83,12 @@ class SeededRun {
                                                              nodes_per_machine_, interval_ / 1s, trace_);
   }
 
+  // The Alertmanagers also lose their alerts. Each firing one must return, and one that has ended may.
+  void run_faults_with_restarts() {
+    restarts_alertmanagers_ = true;
+    run_overlapping_faults();
+  }
+
  private:
   struct Episode {
     int64_t fired_index = 0;
@@ -93,6 +102,8 @@ class SeededRun {
     LabelSet alert_labels;
     std::vector<bool> is_present;  // At each evaluation time.
     std::vector<Episode> episodes;
+    // When the first Alertmanager's copy of an ended episode, which was sent after its restart, expires.
+    int64_t stale_end_ns = 0;
   };
 
   int64_t get_time_ns(int64_t index) const { return first_time_ns_ + (index * interval_.count()); }
@@ -272,6 +283,13 @@ class SeededRun {
           [this] { rulers_.is_remote_write_down = false; });
     }
     if (random_.draw_bool(0.3)) plan_reload();
+    if (restarts_alertmanagers_ && random_.draw_bool(0.7)) {
+      const auto restart = [this] {
+        for (ModelAlertmanager& alertmanager : rulers_.alertmanagers)
+          alertmanager.restart_process(rulers_.get_time_ns());
+      };
+      plan_fault("two restarts of the Alertmanagers", 3min, restart, restart);
+    }
   }
 
   // Edits an annotation of the first rule, on some nodes first and on the others later.
@@ -310,7 +328,18 @@ class SeededRun {
     // Two evaluators may cross, and a request may be under way.
     const Duration tolerance = RuleDestinations::kRequestTimeout + 2 * interval_;
     const bool is_extension = rulers_.alertmanagers[alertmanager_index].is_firing(labels, now_ns);
-    ASSERT_TRUE(is_extension || !resolution_ns || Duration(now_ns - *resolution_ns) <= tolerance)
+    // An extension from an old state has the start of an earlier episode than the resolution that it crosses.
+    const bool crosses_resolution = std::any_of(episode, series.episodes.end(), [&](const Episode& later) {
+      const std::optional<int64_t>& later_ns = later.resolution_ns[alertmanager_index];
+      return later_ns && Duration(now_ns - *later_ns) <= 100ms;
+    });
+    const int64_t start_ns = rulers_.alertmanagers[alertmanager_index].start_ns;
+    // A node without a current state cannot tell a resolution before the restart from a loss by it.
+    const bool may_be_lost = start_ns + (1s / 1ns) > get_time_ns(episode->fired_index);
+    if (may_be_lost && alertmanager_index == 0 && now_ns > get_time_ns(episode->resolved_index))
+      series.stale_end_ns = alert.end_ns;
+    ASSERT_TRUE(is_extension || crosses_resolution || may_be_lost || !resolution_ns ||
+                Duration(now_ns - *resolution_ns) <= tolerance)
         << "fires again: " << describe_episode(series, *episode);
     episode->has_arrived[alertmanager_index] = true;
   }
@@ -320,7 +349,12 @@ class SeededRun {
     for (; duration > 0s && !testing::Test::HasFailure(); duration -= 250ms) {
       rulers_.clock.run_for(std::min<Duration>(duration, 250ms));
       const int64_t now_ns = rulers_.get_time_ns();
+      if (rulers_.alertmanagers[0].status != 200) last_outage_ns_ = now_ns;
+      const int64_t start_ns = rulers_.alertmanagers[0].start_ns;
+      const bool is_resend_due =
+          start_ns == 0 || Duration(now_ns - std::max(start_ns, last_outage_ns_)) > kMaxResendDelay;
       for (const ModelSeries& series : series_) {
+        if (!is_resend_due && !rulers_.alertmanagers[0].alerts.contains(series.alert_labels)) continue;
         const auto episode =
             std::ranges::upper_bound(series.episodes, get_present_index(), {}, &Episode::resolved_index);
         if (episode == series.episodes.end() || !episode->has_arrived[0] ||
@@ -343,6 +377,7 @@ class SeededRun {
           << "lost: " << describe_episode(series, episode);
       const bool has_later_episode = end != series.episodes.end() && end->fired_index <= get_present_index();
       if (episode.resolved_index > recovery_index || has_later_episode) continue;
+      if (series.stale_end_ns > rulers_.get_time_ns()) continue;
       ASSERT_FALSE(rulers_.alertmanagers[0].is_firing(series.alert_labels, rulers_.get_time_ns()))
           << "not resolved: " << describe_episode(series, episode);
     }
@@ -411,6 +446,8 @@ class SeededRun {
   // The last period in which no node's queries succeeded.
   std::pair<int64_t, int64_t> outage_;
   bool is_second_alertmanager_checked_ = true;
+  bool restarts_alertmanagers_ = false;
+  int64_t last_outage_ns_ = 0;  // Of the Alertmanagers.
   std::string yaml_;
   // By their time from the start of the phase.
   std::multimap<Duration, std::function<void()>> actions_;
@@ -434,6 +471,10 @@ TEST(RandomRuleFaults, LoseDelayAndResolveNoAlertAndLeaveNoGapInSamples) { run_s
 
 TEST(RandomRuleFaults, OverlapWithoutALostFalseOrRepeatedAlertOrAGapInSamples) {
   run_seeds(100, &SeededRun::run_overlapping_faults, 3);
+}
+
+TEST(RandomRuleFaults, RestartsOfAlertmanagerLoseNoFiringAlert) {
+  run_seeds(50, &SeededRun::run_faults_with_restarts, 3);
 }
 
 }  // namespace

@@ -81,6 +81,61 @@ TEST_F(RulerFaultTest, LastNodeKeepsAnAlertFiringWhetherOrNotAlertmanagerListsAl
   EXPECT_TRUE(rulers_.alertmanagers[1].is_firing({{"alertname", "A"}}, rulers_.get_time_ns()));
 }
 
+TEST_F(RulerFaultTest, LastNodeResendsAnAlertAfterEachRestartOfAlertmanager) {
+  start_rule();
+  hold_condition(true, 20s);
+  rulers_.kill_node(1);
+  rulers_.kill_node(2);
+  rulers_.query_faults[0] = QueryFault::kFails;
+  // Only the first restart precedes every listing, and is detected by the clock.
+  for (const Duration clock_offset : {0h, -1h}) {
+    rulers_.alertmanagers[0].restart_process(rulers_.get_time_ns() + clock_offset.count());
+    run_for(15s);
+    EXPECT_TRUE(is_firing());
+    run_for(5min);
+  }
+}
+
+TEST_F(RulerFaultTest, IsolatedNodeResendsNoAlertThatWasResolvedBeforeARestartOfAlertmanager) {
+  const size_t node = start_rule();
+  hold_condition(true, 20s);
+  rulers_.isolate_node(node);
+  hold_condition(false, 40s);
+  firing_count_ = 0;
+  rulers_.alertmanagers[0].restart_process(rulers_.get_time_ns());
+  run_for(10min);
+  EXPECT_EQ(firing_count_, 0);
+}
+
+TEST_F(RulerFaultTest, LastNodeResendsAnAlertThatWasUndeliveredOrHasExpired) {
+  start_rule();
+  rulers_.kill_node(1);
+  rulers_.kill_node(2);
+  for (const Duration outage_duration : {20s, 300s}) {
+    for (ModelAlertmanager& alertmanager : rulers_.alertmanagers) alertmanager.status = 503;
+    hold_condition(true, outage_duration);
+    rulers_.query_faults[0] = QueryFault::kFails;
+    run_for(20s);
+    ASSERT_FALSE(is_firing());
+    for (ModelAlertmanager& alertmanager : rulers_.alertmanagers) alertmanager.status = 200;
+    run_for(15s);
+    EXPECT_TRUE(is_firing());
+  }
+}
+
+TEST_F(RulerFaultTest, LastNodeDeliversAnAlertThatEndedDuringAnOutageOfAlertmanager) {
+  start_rule();
+  rulers_.kill_node(1);
+  rulers_.kill_node(2);
+  for (ModelAlertmanager& alertmanager : rulers_.alertmanagers) alertmanager.status = 503;
+  hold_condition(true, 20s);
+  hold_condition(false, 1min);
+  for (ModelAlertmanager& alertmanager : rulers_.alertmanagers) alertmanager.status = 200;
+  run_for(1min);
+  EXPECT_GT(firing_count_, 0);
+  EXPECT_FALSE(is_firing());
+}
+
 TEST_F(RulerFaultTest, ReconnectedNodeRepeatsNoAlertThatTheOthersHaveDelivered) {
   const size_t node = start_rule();
   rulers_.isolate_node(node);

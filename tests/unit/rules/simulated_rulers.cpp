@@ -48,6 +48,17 @@ std::string ModelAlertmanager::list_alerts(int64_t now_ns) const {
   return boost::json::serialize(list);
 }
 
+std::string ModelAlertmanager::format_status() const {
+  std::string start_time;
+  append_rfc3339(start_time, start_ns);
+  return boost::json::serialize(boost::json::object{{"uptime", start_time}});
+}
+
+void ModelAlertmanager::restart_process(int64_t now_ns) {
+  alerts.clear();
+  start_ns = now_ns;
+}
+
 class SimulatedRulers::Client final : public HttpClient {
  public:
   Client(SimulatedRulers& rulers, size_t index) : rulers_(rulers), index_(index) {}
@@ -67,7 +78,10 @@ class SimulatedRulers::Client final : public HttpClient {
     } else if (ModelAlertmanager& alertmanager = rulers_.alertmanagers[base_url.back() - '0'];
                !alertmanager.is_frozen) {
       response.status = is_listing && !alertmanager.lists_alerts ? 405 : alertmanager.status;
-      if (response.status == 200 && is_listing) response.body = alertmanager.list_alerts(rulers_.get_time_ns());
+      if (response.status == 200 && is_listing) {
+        response.body = request.path == "/api/v2/status" ? alertmanager.format_status()
+                                                         : alertmanager.list_alerts(rulers_.get_time_ns());
+      }
       if (response.status == 200 && !is_listing) alertmanager.put_alerts(request.body, rulers_.get_time_ns());
     } else {
       co_await sleep_until(runtime, deadline);

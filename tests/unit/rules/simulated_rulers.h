@@ -18,8 +18,13 @@ struct ModelAlertmanager {
   bool is_firing(const LabelSet& labels, int64_t now_ns) const;
   // The body of GET /api/v2/alerts.
   std::string list_alerts(int64_t now_ns) const;
+  // The body of GET /api/v2/status.
+  std::string format_status() const;
+  // Loses all alerts. `now_ns` is by its own clock.
+  void restart_process(int64_t now_ns);
 
   std::map<LabelSet, StoredAlert> alerts;
+  int64_t start_ns = 0;
   bool is_frozen = false;
   // Any other status than 200 refuses the request.
   int status = 200;
