@@ -39,6 +39,8 @@ struct RuleStateRequest {
     bool is_evaluating = false;
     DeliveredRange delivered_range;
     bool has_alertmanager = false;
+    // For a receiver without a checkpoint: the last time of a recording rule whose samples it knows to be written.
+    int64_t written_ns = 0;
   };
 
   uint64_t rule_key = 0;

@@ -81,6 +81,7 @@ Task<RuleStateRequest::Reply> RuleRunner::serve_state(RuleStateRequest request) 
   reply.is_evaluating = is_evaluating_;
   reply.delivered_range = delivered_range_;
   reply.has_alertmanager = environment_.destinations.has_alertmanager();
+  reply.written_ns = written_ns_;
   co_return reply;
 }
 
@@ -227,6 +228,9 @@ Task<> RuleRunner::pull_former_states() {
 void RuleRunner::adopt_reply(RuleStateRequest::Reply& reply) {
   if (reply.delivered_range.last_ns <= peers_.get_cluster_time_ns() + kMaxClockLead / 1ns) {
     delivered_range_ = merge_ranges(delivered_range_, reply.delivered_range);
+  }
+  if (rule_->definition.is_recording && reply.written_ns <= peers_.get_cluster_time_ns()) {
+    written_ns_ = std::max(written_ns_, reply.written_ns);
   }
   adopt_state(std::move(reply.state));
   if (has_missed_alerts(*state_)) set_state(*state_);

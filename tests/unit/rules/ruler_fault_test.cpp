@@ -265,5 +265,16 @@ TEST_F(RulerFaultTest, WritesTheSamplesOfAnOutageOfAllHolders) {
   EXPECT_EQ(count_missing_samples(), 0);
 }
 
+TEST_F(RulerFaultTest, FirstHolderWithAnEmptyDiskWritesTheSamplesOfAnOutageOfAllHolders) {
+  set_condition(true);
+  const size_t first_holder = start_rule("{record: r, expr: vector(1)}");
+  for (size_t node = 0; node < 3; ++node) rulers_.kill_node(node);
+  rulers_.erase_disk(first_holder);
+  run_for(1min);
+  for (size_t node = 0; node < 3; ++node) rulers_.start_node(node);
+  run_for(1min);
+  EXPECT_EQ(count_missing_samples(), 0);
+}
+
 }  // namespace
 }  // namespace wintrail

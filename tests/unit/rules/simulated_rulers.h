@@ -45,6 +45,8 @@ class SimulatedRulers {
   void start_node(size_t index);
   void start_all_nodes(const std::string& yaml);
   void kill_node(size_t index);
+  // Of a node that is down.
+  void erase_disk(size_t index) { nodes_[index].written_times.clear(); }
   void freeze_node(size_t index);
   void resume_node(size_t index);
   void set_clock_offset(size_t index, Duration offset);
