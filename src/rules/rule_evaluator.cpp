@@ -103,9 +103,14 @@ Task<RuleEvaluator::FoldOutcome> RuleEvaluator::fold_times(RulePointer rule, int
   bool has_probed_present = false;
   int64_t skipped_time_count = 1;
   for (int64_t time_count = ((time_ns - first_time_ns) / interval_ns) + 1; first_time_ns <= time_ns;) {
+    // An earlier attempt's timeout stands for the first of this one, so that the present time is queried at once.
+    const bool has_timed_out =
+        timeout_ && timeout_->first == first_time_ns && first_time_ns < time_ns && !has_probed_present;
+    if (has_timed_out) time_count = 1;
     const int64_t last_time_ns = std::min(time_ns, first_time_ns + ((time_count - 1) * interval_ns));
     time_count = ((last_time_ns - first_time_ns) / interval_ns) + 1;
-    Result<Replay> replay = co_await query_replay(rule, first_time_ns, last_time_ns, failed_query_time);
+    Result<Replay> replay = has_timed_out ? Result<Replay>(timeout_->second) : Result<Replay>(Replay{});
+    if (!has_timed_out) replay = co_await query_replay(rule, first_time_ns, last_time_ns, failed_query_time);
     if (replay) {
       outcome.may_have_series |= !replay->series.empty();
       outcome.status = rule->definition.is_recording
@@ -126,6 +131,7 @@ Task<RuleEvaluator::FoldOutcome> RuleEvaluator::fold_times(RulePointer rule, int
     outcome.may_have_series = true;
     if (!is_final_error(error)) break;
     if (std::exchange(time_count, 1) > 1) continue;
+    if (is_time_limit_error(error)) timeout_.emplace(first_time_ns, error);
     if (!is_time_limit_error(error)) {
       // The failure would recur on every node, so this time is not replayed.
       state.evaluated_ns = last_time_ns;
@@ -134,12 +140,16 @@ Task<RuleEvaluator::FoldOutcome> RuleEvaluator::fold_times(RulePointer rule, int
     } else if (!std::exchange(has_probed_present, true)) {
       // The load is the cause, unless this time fails both before and after the present time has not.
       const Result<Replay> probe = co_await query_replay(rule, time_ns, time_ns, failed_query_time);
+      if (!probe) outcome.status = probe.get_error();
       if (!probe && (!is_final_error(probe.get_error()) || is_time_limit_error(probe.get_error()))) break;
       failed_query_time = {};
       continue;
     }
     if (last_time_ns == time_ns) break;
     if (failed_query_time >= kMaxFailedQueryTime) skipped_time_count *= 2;
+    // A present alert waits for this replay, which must therefore advance faster than its queries fail.
+    if (!rule->definition.is_recording && is_time_limit_error(error))
+      skipped_time_count = std::max<int64_t>(skipped_time_count, 2 * failed_query_time.count() / interval_ns);
     first_time_ns = std::min(time_ns, last_time_ns + (skipped_time_count * interval_ns));
   }
   co_return outcome;

@@ -84,6 +84,8 @@ class RuleEvaluator {
   Runtime& runtime_;
   TenantEvaluation& tenant_;
   std::function<Task<bool>()> confirm_checkpoint_;
+  // The last evaluation time whose own query has reached the time limit, and that error.
+  std::optional<std::pair<int64_t, Error>> timeout_;
   bool is_slow_ = false;
 };
 

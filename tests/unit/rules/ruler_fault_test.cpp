@@ -208,6 +208,15 @@ TEST_F(RulerFaultTest, QueryThatReachesTheTimeLimitIsNoResult) {
   EXPECT_TRUE(is_firing());
 }
 
+TEST_F(RulerFaultTest, AlertAfterTimesThatReachTheTimeLimitIsDelayedByAtMostOneTimeout) {
+  start_rule();
+  rulers_.delays_time_limit_errors = true;
+  set_result(make_time_limit_error({}));
+  run_for(1min);
+  hold_condition(true, QueryOptions().timeout + 15s);
+  EXPECT_TRUE(is_firing());
+}
+
 TEST_F(RulerFaultTest, InvalidTimeCostsOnlyItsOwnSample) {
   EXPECT_EQ(count_samples_lost_to_error({ErrorCode::kBadRequest, "pipeline error"}), 1);
 }

@@ -209,6 +209,8 @@ Task<Result<MetricResult>> SimulatedRulers::run_query(size_t index, MetricReques
   for (int64_t time_ns = request.start_ns; time_ns <= std::min(request.end_ns, start_ns);
        time_ns += request.step.count(), ++point_index) {
     const Result<InstantVector> vector = get_result(request.query, time_ns);
+    if (!vector && delays_time_limit_errors && vector.get_error().code == ErrorCode::kLimitExceeded)
+      co_await sleep_until(runtime, deadline);
     if (!vector) co_return vector.get_error();
     for (const auto& [labels, value] : *vector) {
       std::string key;

@@ -66,9 +66,10 @@ class SimulatedRulers {
   std::shared_ptr<ClusterMap> map = std::make_shared<ClusterMap>();
   // The result of a query at a past time. Lines of the future do not exist yet.
   std::function<Result<InstantVector>(const std::string& query, int64_t time_ns)> get_result;
-  std::vector<QueryFault> query_faults;  // For each node.
-  std::string slow_query;                // It takes 30 s.
-  Duration query_time{};                 // Added to each query.
+  std::vector<QueryFault> query_faults;   // For each node.
+  std::string slow_query;                 // It takes 30 s.
+  bool delays_time_limit_errors = false;  // Those of `get_result` take the whole time limit.
+  Duration query_time{};                  // Added to each query.
   std::vector<MetricRequest> queries;
   std::set<size_t> nodes_without_alertmanager;
   std::array<ModelAlertmanager, 2> alertmanagers;
