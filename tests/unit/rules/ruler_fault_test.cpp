@@ -1,5 +1,6 @@
 // What a node may send while it cannot show that its state is current, and what it replays afterwards.
 #include "query/shard/shard_server.h"
+#include "support/known_bug.h"
 #include "unit/rules/ruler_fixture.h"
 
 namespace wintrail {
@@ -67,6 +68,18 @@ TEST_F(RulerFaultTest, IsolatedNodeDoesNotFireAnAlertThatTheOthersHaveResolved) 
   firing_count_ = 0;
   run_for(10min);
   EXPECT_EQ(firing_count_, 0);
+}
+
+TEST_F(RulerFaultTest, IsolatedNodeLetsAnAlertExpireThatEndsDuringARestartOfTheOthers) {
+  start_rule();
+  hold_condition(true, 20s);
+  rulers_.isolate_node(0);
+  for (const size_t node : {1, 2}) rulers_.kill_node(node);
+  hold_condition(false, 20s);
+  for (const size_t node : {1, 2}) rulers_.start_node(node);
+  run_for(10min);
+  const bool has_expired = !is_firing();
+  EXPECT_KNOWN_BUG(EXPECT_TRUE(has_expired), "has_expired");
 }
 
 TEST_F(RulerFaultTest, LastNodeKeepsAnAlertFiringWhetherOrNotAlertmanagerListsAlerts) {
