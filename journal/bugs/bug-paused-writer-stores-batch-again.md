@@ -26,4 +26,4 @@ after three minutes without one, and an old retry. A request that has waited in 
 **Limits.** A gateway whose monotonic clock stops with its machine understates the age of the requests that it holds. A gateway of release 0.4.0 sends no block, and is trusted as before.
 
 **Tests.** `ForgottenKeys` in `tests/simulation/forgotten_key_test.cpp`, and `test_request_that_waited_at_a_paused_node_stores_no_second_copy`. Seeds with a short window pause a node beyond it,
-and no longer excuse a copy by a wait in the cluster. They find the planted bug `trust-later-block`. A run of under three minutes did not find `ignore-message-transit`.
+and no longer excuse a copy by a wait in the cluster. They find the planted bugs `trust-later-block` and `ignore-message-transit`, the latter rarely.

@@ -13,4 +13,4 @@ replica can confirm the block. When a lookup takes 500 ms, the gateway looks eac
 
 **Cost.** A retry of a key that is over 15 minutes old waits for one log entry, and gets 503 if the store does not take it. A shard logs up to ten such entries a second, or more if they are full, instead of one in 3.5 s.
 
-**Tests.** `AnsweredRetryHasRenewedItsKeyOnTwoReplicas`, `FormerShardOutage.RetriesRenewTheirKeysInTheOtherShards`, and the planted bug `answer-before-renewal`, which about 1,200 seeds did not find.
+**Tests.** `AnsweredRetryHasRenewedItsKeyOnTwoReplicas`, `FormerShardOutage.RetriesRenewTheirKeysInTheOtherShards`, and the planted bug `answer-before-renewal`, which the first test finds, but seven minutes of seeds on two cores did not.
