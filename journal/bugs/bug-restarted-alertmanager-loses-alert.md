@@ -12,7 +12,7 @@ deliveries. After a possible loss, it sends once the alerts that it has not seen
 
 **Options.** Sending everything while the start time is later than the state would undo each resolution of the other nodes. Reading the status in a healthy cluster would avoid the clock, for one more request per evaluation.
 
-**Wrong guesses.** A node kept the record of its failed deliveries after it had ceased to be a holder (seed 11 of the overlapping faults). And the status was read between the listing and the post, which doubled the time in which
+**Wrong guesses.** A node kept the record of its failed deliveries after it had ceased to be a holder (seed 11 of the overlapping faults). A former holder took a later outage for the reason that its old alert was undelivered (seed 1314). And the status was read between the listing and the post, which doubled the time in which
 they can cross a resolution. It is now read first, so it applies only to the previous listing. Seed 461 still has such a crossing, which the next evaluation repairs. The test meant to allow it, but compared it with an earlier episode.
 
 **Cost.** One more request per extension. An alert that ended shortly before the restart may fire again, which is better than a missed notification.

@@ -361,8 +361,12 @@ Task<> RuleRunner::extend_alerts(RulePointer rule) {
   const Duration min_age = (rule->definition.group.interval * 3 / 2) + RulePeers::kCallTimeout;
   const TimePoint now = runtime_.get_time();
   const Duration validity = get_alert_validity(*rule);
-  const bool has_undelivered_alert = std::ranges::any_of(
-      next.active_alerts, [](const auto& entry) { return entry.second.fired_ns && !entry.second.delivered_ns; });
+  const Duration outage_duration = outage_ ? now - outage_->start_time : Duration{};
+  // If the outage began much later than the state, as for a former holder, other nodes have had time to deliver.
+  const bool has_undelivered_alert =
+      Duration(now_ns - next.evaluated_ns) - outage_duration < rule->definition.group.interval + kResendPeriod &&
+      std::ranges::any_of(
+          next.active_alerts, [](const auto& entry) { return entry.second.fired_ns && !entry.second.delivered_ns; });
   // The last accepted request precedes the first failure by up to a quarter of the validity and its own timeout.
   const Duration min_expiry_time = (validity * 3 / 4) - RuleDestinations::kRequestTimeout;
   if (observations_ == nullptr) observations_ = std::make_shared<RuleDestinations::Observations>();
@@ -371,7 +375,7 @@ Task<> RuleRunner::extend_alerts(RulePointer rule) {
       .alert_name = rule->definition.name,
       .evaluated_ns = next.evaluated_ns,
       .max_end_ns = now_ns + (validity - min_age).count(),
-      .may_be_undelivered = outage_ && (has_undelivered_alert || now - outage_->start_time > min_expiry_time),
+      .may_be_undelivered = outage_ && (has_undelivered_alert || outage_duration > min_expiry_time),
       .format_body = std::move(format_body),
       .observations = observations_};
   const Status status =
