@@ -8,7 +8,7 @@
 arrived, during an outage of Alertmanager.
 
 **Fix.** An absence counts as a resolution only if Alertmanager cannot have lost the alert (`format_extension`). The node compares the start time in `GET /api/v2/status` with the previous one, and remembers its own failed
-deliveries. After a possible loss, it sends once the alerts that it has not seen resolved. Only the first reading is compared with a clock, namely with the state's evaluation time.
+deliveries. After a possible loss, it sends once the alerts that it has not seen resolved. Only the first reading is compared with a clock, namely with the last evaluation time that was delivered. The state's own time would hide a restart after which no delivery has succeeded (seed 2148 of the restarts).
 
 **Options.** Sending everything while the start time is later than the state would undo each resolution of the other nodes. Reading the status in a healthy cluster would avoid the clock, for one more request per evaluation.
 

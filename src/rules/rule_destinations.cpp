@@ -89,7 +89,7 @@ std::string format_extension(const RuleDestinations::Extension& extension, const
   }
   const bool may_have_restarted = observation.start_ns
                                       ? start_ns != observation.start_ns
-                                      : *start_ns > extension.evaluated_ns - kStartTimeTolerance.count();
+                                      : *start_ns > extension.delivered_ns - kStartTimeTolerance.count();
   observation.start_ns = start_ns;
   std::optional<std::set<LabelSet>>& expected_label_sets = observation.expected_label_sets;
   const bool may_have_lost_alerts = may_have_restarted || extension.may_be_undelivered;

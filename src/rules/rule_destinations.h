@@ -62,8 +62,8 @@ class RuleDestinations {
   struct Extension {
     std::string tenant;
     std::string alert_name;
-    // The evaluation time of the state that the alerts are from.
-    int64_t evaluated_ns = 0;
+    // The last evaluation time at which the alerts are known to have been delivered.
+    int64_t delivered_ns = 0;
     // A listed alert that ends later is not extended.
     int64_t max_end_ns = 0;
     // Failed requests may be the reason that an alert is not listed.

@@ -373,7 +373,8 @@ Task<> RuleRunner::extend_alerts(RulePointer rule) {
   RuleDestinations::Extension extension{
       .tenant = rule->definition.group.tenant,
       .alert_name = rule->definition.name,
-      .evaluated_ns = next.evaluated_ns,
+      .delivered_ns =
+          delivered_range_.last_ns > 0 ? std::min(next.evaluated_ns, delivered_range_.last_ns) : next.evaluated_ns,
       .max_end_ns = now_ns + (validity - min_age).count(),
       .may_be_undelivered = outage_ && (has_undelivered_alert || outage_duration > min_expiry_time),
       .format_body = std::move(format_body),
