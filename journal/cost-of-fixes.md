@@ -1,5 +1,25 @@
 # What the correctness fixes cost in speed
 
+## A draft of 0.5.0 against 0.4.0
+
+The draft is `9a4519bc` with a renewed profile. It has the fixes of clocks, consent, batch keys, event labels and log size. The two ran alternately without warm-ups, on one
+32-vCPU AMD EPYC VM, with the [command for ingest with queries and failures](../docs/performance.md#ingest-with-queries-and-failures), but for 90 s.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| Release | 0.4.0 | Draft | 0.4.0 | Draft | 0.4.0 | Draft |
+| Lines per server CPU-second | 142,343 | 167,395 | 167,371 | 160,966 | 171,559 | 157,193 |
+| Bytes per line in each replica | 39.0 | 38.1 | 38.3 | 37.9 | 38.6 | 38.1 |
+| Acknowledgement maximum, ms | 2,246 | 2,018 | 2,148 | 2,104 | 2,054 | 2,132 |
+| Newest-N p99, ms (limit 50) | **87** | **52** | 39 | **56** | 42 | **78** |
+| One service's aggregation or search p99, ms | 130 | 95 | 67 | 97 | 76 | 153 |
+| Cross-service p99, ms | 384 | 257 | 268 | 309 | 289 | 330 |
+| Seconds that the vCPUs waited for the host | 29 | 1 | 5 | 7 | 1 | 13 |
+
+No run lost or duplicated a line, gave a wrong answer, or failed a query. The draft's median is 4% lower, which lies within the range of 0.4.0. Runs with similar waits for the
+host differ by 2 to 4%. **The draft missed the limit for the newest lines in all three runs,** and its quietest run was 10 ms slower than that of 0.4.0, so the host does not explain
+that. The cause has not been looked for. The event markers, which every returned row now has, are a guess. The profile was trained on an overloaded machine.
+
 ## Release 0.4.0 against 0.3.0
 
 The fixes cost no CPU that this benchmark can show. `ebc1ab7` and `065597b` ran alternately without warm-ups, on one 32-vCPU AMD EPYC VM (Zen 3), with the

@@ -10,5 +10,6 @@
 
 **Fix.** After a refused chunk, each fetch of that replica begins with `PartDirectory::probe_write`: the rest of the part must fit, and a synced write of one byte must succeed.
 A complete fetch ends the probes. A disk that takes one byte but no chunk, although it reports free space, still causes repeated downloads.
+By reading, a failed probe also postpones the check of a quarantined copy of the part until the disk works.
 
 **Test.** `StorageFailure.UnwritableDiskDownloadsNoPartRepeatedly`.

@@ -8,4 +8,7 @@
 
 **Fix.** Below that version, a rebuilt log estimates its ages from the insert times, as a log does that 0.4.0 has written.
 
+**What remains.** An estimate trusts one clock. If that clock is fast during the upgrade, the earlier lines count as old for good, and only the median of the wall clocks protects
+them, as in 0.4.0. A third tester (a model) lost them with a later jump of all clocks.
+
 **Test.** `WrongClocks.RebuildsDuringTheUpgradeDoNotRestartTheRetention`.

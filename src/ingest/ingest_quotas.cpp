@@ -148,7 +148,9 @@ void IngestQuotas::share_debts() {
     if (debt.id == 0) continue;
     const std::vector<NodeId> owners = rank_quota_owners(*map, tenant);
     for (const NodeId node : std::span(owners).first(std::min(owners.size(), kDebtHolderCount))) {
-      if (node != environment_.node) tasks_.spawn_task(send_debt(node, {tenant, rate, 0, 0, debt}));
+      // A paused node would read the report only after the debt has been paid.
+      if (node != environment_.node && environment_.network.is_responsive(node))
+        tasks_.spawn_task(send_debt(node, {tenant, rate, 0, 0, debt}));
     }
   }
 }
