@@ -148,15 +148,16 @@ void IngestQuotas::share_debts() {
     if (debt.id == 0) continue;
     const std::vector<NodeId> owners = rank_quota_owners(*map, tenant);
     for (const NodeId node : std::span(owners).first(std::min(owners.size(), kDebtHolderCount))) {
-      // A paused node would read the report only after the debt has been paid.
-      if (node != environment_.node && environment_.network.is_responsive(node))
-        tasks_.spawn_task(send_debt(node, {tenant, rate, 0, 0, debt}));
+      if (node != environment_.node) tasks_.spawn_task(send_debt(node, {tenant, rate, 0, 0, debt}));
     }
   }
 }
 
 Task<> IngestQuotas::send_debt(NodeId node, AcquireQuotaRequest request) {
-  (void)co_await call_node(environment_.network, node, request, kAcquireOptions);
+  // A paused node would read the report only after the debt has been paid, so it must first answer an empty request.
+  const AcquireQuotaRequest empty_request{request.tenant, request.bytes_per_second};
+  if (co_await call_node(environment_.network, node, empty_request, kAcquireOptions))
+    (void)co_await call_node(environment_.network, node, request, kAcquireOptions);
 }
 
 QuotaGrant IngestQuotas::grant_bytes(const AcquireQuotaRequest& request) {

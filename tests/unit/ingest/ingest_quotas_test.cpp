@@ -123,6 +123,21 @@ TEST_F(Quotas, DebtOutlastsARollingRestartAndThenEnds) {
   EXPECT_EQ(accepted_byte_count, (100 * kRate) + 1);
 }
 
+TEST_F(Quotas, PausedOwnerDoesNotLearnOfADebtThatHasBeenPaid) {
+  const TimePoint start_time = runtime.get_time();
+  network.set_interceptor([&](const NetworkMessage& message) -> std::optional<Duration> {
+    if (message.receiver != owners[0]) return 0s;
+    // The insert's own request is lost, and the later messages wait.
+    if (runtime.get_time() < start_time + 3s) return std::nullopt;
+    return std::max<Duration>(start_time + 30s - runtime.get_time(), 0s);
+  });
+  nodes.at(owners[1])->calls.spawn_task(send_request(*nodes.at(owners[1])->quotas, 20 * kRate));
+  runtime.run_for(30s + 100ms);
+  nodes.at(owners[0])->calls.spawn_task(send_request(*nodes.at(owners[0])->quotas, 1));
+  runtime.run_for(10ms);
+  EXPECT_EQ(accepted_byte_count, (20 * kRate) + 1);
+}
+
 TEST(QuotaBucket, LateReportOfADebtDoesNotReviveIt) {
   const TimePoint start_time;
   QuotaBucket owner;
