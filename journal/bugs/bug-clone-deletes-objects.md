@@ -27,6 +27,8 @@ of a plain restart, after which collection must work.
 **Gaps that a second tester (a model) found.** A first replica with read-only credentials logged ids that it never wrote, which kept the others from taking over. It now
 yields to them. And the manual had dropped its warning against copies, although an original below format version 5 does not announce itself.
 
+**The soak test** took the running cluster's announcement for a leaked object. It now allows two announcements, the current one and its successor, and nothing else.
+
 **Cost.** A tiered cluster makes a listing, a write and a deletion every 10 s, and shard 0 logs one entry. Objects are not deleted for
 30 s after a replica of shard 0 starts, unless another replica has run longer, nor while shard 0 has no working replica. A restore that
 loses the entry of a written announcement needs `resume-collection`. Clusters announce themselves from format version 5 on.

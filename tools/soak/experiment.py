@@ -67,8 +67,12 @@ def _audit_drained_cluster(cluster: Deployment, bucket: S3Server, recorder: Reco
         files = [str(path) for machine in cluster.machines for pattern in ["*.part", "*.tmp"]
                  for path in machine.disk.glob(f"node-*/**/{pattern}")]
         objects = bucket.list_objects()
-        return files + (["no listing"] if objects is None else
-                        [key for key in objects if key != "probe" and not key.endswith("/marker")])
+        if objects is None:
+            return [*files, "no listing"]
+        # A running cluster keeps one announcement, and writes the next before it deletes that.
+        current_announcements = [key for key in objects if "/announcements/" in key][:2]
+        return files + [key for key in objects
+                        if key != "probe" and not key.endswith("/marker") and key not in current_announcements]
 
     seconds = poll_until(lambda: not list_leftovers(), 2 * settings.retention_seconds + _DRAIN_SLACK_SECONDS, 1)
     recorder.expect_equal("DRAINED", "files and objects after every line has expired", list_leftovers(), [])
