@@ -18,6 +18,8 @@ struct BenchmarkOptions {
 
   // Zero starts as soon as possible.
   int64_t start_ns = 0;
+  // What the generator's clock was set to at the program's start. Zero leaves it at the system's time.
+  int64_t clock_start_ns = 0;
   Duration duration = 60s;
   // How long server CPU still counts after the last response, so that it includes the merges that the load caused.
   Duration settle_time = 0s;

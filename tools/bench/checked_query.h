@@ -62,6 +62,8 @@ std::unique_ptr<CheckedQuery> make_newest_lines_query(const Ledger& ledger, Serv
 // substring.
 std::unique_ptr<CheckedQuery> make_id_lookup_query(const Ledger& ledger, std::string_view line,
                                                    bool is_substring = false);
+// Returns `lookup`, which is from make_id_lookup_query, with a random id. Its answer must be empty.
+std::unique_ptr<CheckedQuery> make_absent_id_query(const CheckedQuery& lookup, Random& random);
 // These two fetch the newest lines of its service up to the acknowledged `line`: those with a random phrase of its
 // message, or those of its customer. They return null if it has none.
 std::unique_ptr<CheckedQuery> make_phrase_lines_query(const Ledger& ledger, std::string_view line, Random& random);

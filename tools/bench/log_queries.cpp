@@ -1,8 +1,10 @@
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <span>
 
 #include "bench/checked_query.h"
 #include "bench/requests.h"
@@ -171,6 +173,18 @@ class SingleLineQuery final : public CheckedQuery {
   std::string id_;
 };
 
+class EmptyResultQuery final : public CheckedQuery {
+ public:
+  explicit EmptyResultQuery(NameValuePairs parameters) { parameters_ = std::move(parameters); }
+
+ private:
+  void check_answer(const json::value& answer, CheckResult& result) const override {
+    result.excess_line_count = answer.at("lines").as_array().size();
+    if (result.excess_line_count > 0)
+      result.add_problem(fmt::format("expected no lines: {:.300}", json::serialize(answer)));
+  }
+};
+
 std::optional<json::object> parse_sent_line(std::string_view line) {
   json::error_code error;
   const json::value value = json::parse(line, error);
@@ -250,6 +264,17 @@ std::unique_ptr<CheckedQuery> make_id_lookup_query(const Ledger& ledger, std::st
   NameValuePairs parameters = make_log_parameters(std::move(query), std::min(hour.get_start_ns(), timestamp_ns),
                                                   std::max(hour.get_end_ns(), timestamp_ns + 1), kLookupLimit);
   return std::make_unique<SingleLineQuery>(ledger, std::move(*expected), std::move(parameters), std::move(id));
+}
+
+std::unique_ptr<CheckedQuery> make_absent_id_query(const CheckedQuery& lookup, Random& random) {
+  static const RE2 id_pattern(R"re((?:trace_id="|\|= "|\\\\b)([[:xdigit:]]{16,}))re");
+  NameValuePairs parameters = lookup.get_parameters();
+  std::string& query = parameters.front().second;
+  re2::StringPiece id;
+  RE2::PartialMatch(query, id_pattern, &id);
+  for (char& digit : std::span(query).subspan(id.data() - query.data(), id.size()))
+    digit = "0123456789abcdef"[random.draw_below(16)];
+  return std::make_unique<EmptyResultQuery>(std::move(parameters));
 }
 
 std::unique_ptr<CheckedQuery> make_content_query(const Ledger& ledger, std::string_view line) {

@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "bench/clock.h"
 #include "bench/commands.h"
 #include "bench/files.h"
 #include "common/timestamp.h"
@@ -26,13 +27,13 @@ void add_choice_option(CLI::App& command, const std::string& name, Enum& value, 
       ->default_str(choices[static_cast<size_t>(value)]);
 }
 
-void add_start_time_option(CLI::App& command, int64_t& start_ns, const std::string& help) {
-  const auto apply_time = [&start_ns](const std::string& text) {
+void add_time_option(CLI::App& command, const std::string& name, int64_t& start_ns, const std::string& help) {
+  const auto apply_time = [name, &start_ns](const std::string& text) {
     const std::optional<int64_t> time_ns = parse_timestamp(text);
-    if (!time_ns) throw CLI::ValidationError("--start-time", "expected RFC 3339 or a Unix time, not " + text);
+    if (!time_ns) throw CLI::ValidationError(name, "expected RFC 3339 or a Unix time, not " + text);
     start_ns = *time_ns;
   };
-  command.add_option_function<std::string>("--start-time", apply_time, help)->type_name("TIME");
+  command.add_option_function<std::string>(name, apply_time, help)->type_name("TIME");
 }
 
 void add_workload_options(CLI::App& command, WorkloadOptions& options) {
@@ -146,9 +147,14 @@ void add_schedule_options(CLI::App& command, BenchmarkOptions& options) {
                    "Repeat no query, take terms and ids from the lines, and cut minutes with each window");
   add_duration_option(command, "--window-offset", options.ledger.window_offset,
                       "From a whole minute to the bounds of windows; default: 17321ms with --new-queries, else 0");
+  command
+      .add_option("--absent-id-fraction", options.queries.absent_id_fraction, "Share of id lookups that find nothing")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_flag("--faults", options.has_faults, "Machines will fail: judge requests to failed gateways separately");
 
-  add_start_time_option(command, options.start_ns, "When all generators start; default: now");
+  add_time_option(command, "--start-time", options.start_ns, "When all generators start; default: now");
+  add_time_option(command, "--clock-start", options.clock_start_ns,
+                  "Set the generator's clock, to continue stored lines; it also seeds the queries");
   command.add_option("--generator-index", options.workload.generator_index, "Of this process, from 0");
   command.add_option("--generator-count", options.workload.generator_count, "Processes that share the load");
   command.add_option("--threads", options.thread_count, "Insert threads; 0 derives them from the rate");
@@ -170,6 +176,8 @@ void register_run_command(CLI::App& parent) {
   add_report_options(command, *report);
   set_command_action(command, [&command, options, report] {
     apply_query_defaults(command, *options);
+    if (options->clock_start_ns != 0) set_clock(options->clock_start_ns);
+    options->queries.seed = options->clock_start_ns;
     const char* token = std::getenv("WINTRAIL_TOKEN");
     if (options->gateways.token.empty() && token != nullptr) options->gateways.token = token;
     return publish_report(run_benchmark(*options), *report);
@@ -211,7 +219,7 @@ void register_generate_command(CLI::App& parent) {
   add_workload_options(command, options->workload);
   command.add_option("--lines", options->line_count, "Number of lines");
   command.add_option("--rate", options->lines_per_second, "Lines per second of log time")->check(CLI::PositiveNumber);
-  add_start_time_option(command, options->start_ns, "The first timestamp; by default the last one is now");
+  add_time_option(command, "--start-time", options->start_ns, "The first timestamp; by default the last one is now");
   command.add_option("--seed", options->seed, "Selects the values in the lines");
   set_command_action(command, [&command, options] {
     apply_incident_defaults(command, options->workload);

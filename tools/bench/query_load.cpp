@@ -107,16 +107,20 @@ Task<Ok> run_query(LoadContext context, std::unique_ptr<CheckedQuery> query, Ser
 }  // namespace
 
 Task<> run_query_load(LoadContext context, QueryLoadOptions options) {
-  Random random(context.runtime.draw_random());
+  Random random(options.seed != 0 ? options.seed : context.runtime.draw_random());
   TaskGroup<Ok> queries(context.runtime);
   int64_t due_ns = context.schedule.start_ns + options.delay.count();
   int64_t scan_due_ns = options.full_scan_interval > 0s ? due_ns + options.full_scan_interval.count() : INT64_MAX;
   while (co_await wait_until_due(context, std::min(due_ns, scan_due_ns))) {
     const Series series = scan_due_ns < due_ns ? Series::kFullScan : draw_series(options.weights, random);
+    // The number of a query's draws depends on the ledger, and must not change the later queries.
+    Random query_random(random.draw_bits());
     if (std::unique_ptr<CheckedQuery> query =
-            (options.are_queries_new ? draw_new_query : draw_query)(series, context.ledger, random)) {
-      queries.spawn_task(run_query(context, std::move(query), series, random.draw_bits(), std::min(due_ns, scan_due_ns),
-                                   options.timeout));
+            (options.are_queries_new ? draw_new_query : draw_query)(series, context.ledger, query_random)) {
+      if (series == Series::kIdLookup && query_random.draw_fraction() < options.absent_id_fraction)
+        query = make_absent_id_query(*query, query_random);
+      queries.spawn_task(run_query(context, std::move(query), series, query_random.draw_bits(),
+                                   std::min(due_ns, scan_due_ns), options.timeout));
     }
     // Discards the results of finished queries.
     while (co_await queries.wait_for_result(TimePoint::min())) continue;

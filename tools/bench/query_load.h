@@ -25,6 +25,10 @@ struct QueryLoadOptions {
   Duration full_scan_interval{};
   // No query repeats, and log queries take their terms and ids from sampled lines.
   bool are_queries_new = false;
+  // The share of id lookups whose id no line has, as most shards of a large cluster see them.
+  double absent_id_fraction = 0;
+  // Zero draws one.
+  uint64_t seed = 0;
 };
 
 // Sends queries at Poisson-distributed times until the schedule ends, and checks each answer.

@@ -195,6 +195,17 @@ TEST_F(CheckerTest, SampledLineMustComeBackOnceWithEveryField) {
   }
 }
 
+TEST_F(CheckerTest, LookupOfAbsentIdMustReturnNothing) {
+  store_lines(make_lines(7, 8));
+  const auto lookup = make_id_lookup_query(ledger_, ledger_.get_sampled_lines(now_ns_).at(0));
+  Random random(1);
+  const auto query = make_absent_id_query(*lookup, random);
+  EXPECT_NE(query->get_parameters().front(), lookup->get_parameters().front());
+  EXPECT_EQ(query->get_parameters().front().second.size(), lookup->get_parameters().front().second.size());
+  EXPECT_EQ(query->check_response(make_log_answer({})).problem, "");
+  EXPECT_EQ(query->check_response(make_log_answer(make_lines(7, 8))).excess_line_count, 1);
+}
+
 class RetentionCheckerTest : public CheckerTest {
  protected:
   RetentionCheckerTest() : CheckerTest({.retention = 120s}) {}
