@@ -159,6 +159,7 @@ The [manual](../README.md#documentation) describes the present.
 - [TLS handshakes and the event loop](tls-handshakes.md)
 - [The cost of TLS records](tls-records.md)
 - [Traffic between sites](traffic-between-sites.md)
+- [A faster codec for rows](row-compression.md)
 - [Allocator settings](allocator.md)
 - [Profile-guided optimization](profile-guided-optimization.md)
 

@@ -86,15 +86,16 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
       ->check(CLI::Range(2, 1000));
   add_size_option(command, "--max-part-size", replica.merge_policy.max_part_bytes, "Largest result of a merge");
   const auto set_codec = [&options](const std::string& name) {
-    options.codec_between_sites = name == "lz4"    ? PayloadCodec::kLz4
+    // Earlier releases call the default "lz4".
+    options.codec_between_sites = name == "none"   ? PayloadCodec::kNone
                                   : name == "zstd" ? PayloadCodec::kZstd
-                                                   : PayloadCodec::kNone;
+                                                   : PayloadCodec::kRows;
   };
   command
       .add_option_function<std::string>("--compression-between-sites", set_codec,
                                         "Of the rows that a gateway sends to another site")
-      ->check(CLI::IsMember({"none", "lz4", "zstd"}))
-      ->default_str("lz4");
+      ->check(CLI::IsMember({"none", "fast", "lz4", "zstd"}))
+      ->default_str("fast");
   // ReplicaOptions::reproduces_merges explains why this is off.
   command.add_flag("--reproduce-merges", replica.reproduces_merges, "Repeat merges instead of fetching their results");
   add_duration_option(command, "--repair-after", options.repair.repair_after,

@@ -43,6 +43,12 @@ bool PeerContext::should_compress(NodeId peer, MessageType type, size_t byte_cou
          options.find_site(peer) != options.find_site(options.node) && !has_decode_backlog(loop);
 }
 
+PayloadCodec PeerContext::select_codec() const {
+  const bool may_be_unknown =
+      options.codec_between_sites == PayloadCodec::kRows && options.get_required_version() < kRowCodecProtocolVersion;
+  return may_be_unknown ? PayloadCodec::kLz4 : options.codec_between_sites;
+}
+
 Error make_timeout_error(NodeId node, Duration timeout) {
   return {ErrorCode::kTimeout, fmt::format("node {}: no reply within {} s", node, convert_to_seconds(timeout)),
           /*is_outcome_unknown=*/true};

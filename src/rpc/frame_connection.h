@@ -22,6 +22,8 @@ struct PeerContext {
   Duration get_tick_period() const { return options.unresponsive_timeout / 4; }
   Error make_too_large_error(size_t message_bytes) const;
   bool should_compress(NodeId peer, MessageType type, size_t byte_count) const;
+  // That of the options, or a substitute that every peer knows.
+  PayloadCodec select_codec() const;
 };
 
 Error make_timeout_error(NodeId node, Duration timeout);

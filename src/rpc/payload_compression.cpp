@@ -5,6 +5,8 @@
 
 #include <cstring>
 
+#include "part/codec/byte_stream.h"
+#include "part/codec/row_compressor.h"
 #include "rpc/peer_frame.h"
 
 namespace wintrail {
@@ -17,6 +19,9 @@ constexpr size_t kMinWorkerBytes = 8 << 10;
 constexpr size_t kMaxInlineBytes = 512 << 10;
 // Decompression is this many times as fast as compression.
 constexpr size_t kDecompressionSpeedup = 4;
+constexpr size_t kMinSeparateSegmentBytes = 128 << 10;
+
+static_assert(kPayloadPadding >= columnar::kPaddingBytes);
 
 struct [[gnu::packed]] PayloadHeader {
   PayloadCodec codec = PayloadCodec::kNone;
@@ -47,10 +52,28 @@ size_t compress_bytes(std::string_view input, PayloadCodec codec, std::span<char
 
 // Returns false unless `input` fills `output` exactly.
 bool decompress_bytes(std::string_view input, PayloadCodec codec, std::span<char> output) {
+  if (codec == PayloadCodec::kRows) return columnar::decompress_rows(input, output), true;
   if (codec == PayloadCodec::kLz4)
     return LZ4_decompress_safe(input.data(), output.data(), input.size(), output.size()) == std::ssize(output);
   thread_local const ContextPointer<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size()) == output.size();
+}
+
+// A large segment gains little from the text before it, so it is not copied.
+void compress_row_segments(const ByteSegments& payload, columnar::ByteBuffer& output) {
+  ByteSegments small_segments;
+  const auto flush_small_segments = [&] {
+    columnar::compress_rows(join_segments(std::exchange(small_segments, {})).get_view(), output);
+  };
+  for (const SharedBytes& segment : payload) {
+    if (segment.size() < kMinSeparateSegmentBytes) {
+      small_segments.push_back(segment);
+    } else {
+      flush_small_segments();
+      columnar::compress_rows(segment.get_view(), output);
+    }
+  }
+  flush_small_segments();
 }
 
 bool should_compress_inline(Runtime& runtime, size_t byte_count) {
@@ -64,21 +87,28 @@ bool is_worth_compressing(MessageType type, size_t byte_count) {
 }
 
 SharedBytes compress_payload(const ByteSegments& payload, PayloadCodec codec) {
-  const SharedBytes input = join_segments(payload);
-  const PayloadHeader header{codec, static_cast<uint32_t>(input.size())};
-  // LZ4 takes a slower loop unless the output has room for the worst case.
-  const size_t capacity = LZ4_COMPRESSBOUND(input.size());
-  const auto buffer = std::make_shared_for_overwrite<char[]>(sizeof header + capacity);
-  std::memcpy(buffer.get(), &header, sizeof header);
-  const size_t size = compress_bytes(input.get_view(), codec, {buffer.get() + sizeof header, capacity});
-  if (size == 0 || sizeof header + size >= input.size()) return {};
-  return {buffer, {buffer.get(), sizeof header + size}};
+  const size_t byte_count = count_bytes(payload);
+  columnar::ByteBuffer output;
+  columnar::write_fixed(output, PayloadHeader{codec, static_cast<uint32_t>(byte_count)});
+  if (codec == PayloadCodec::kRows) {
+    // Room for the usual result and the worst case of one segment, so that the buffer does not move.
+    output.reserve_tail(byte_count + (byte_count / 3));
+    compress_row_segments(payload, output);
+  } else {
+    // LZ4 takes a slower loop unless the output has room for the worst case.
+    const size_t capacity = LZ4_COMPRESSBOUND(byte_count);
+    char* const start = output.reserve_tail(capacity);
+    const size_t size = compress_bytes(join_segments(payload).get_view(), codec, {start, capacity});
+    if (size == 0) return {};
+    output.set_end(start + size);
+  }
+  return output.size() < byte_count ? columnar::share_bytes(std::move(output)) : SharedBytes();
 }
 
 SharedBytes decompress_payload(const SharedBytes& payload, size_t max_bytes) {
   const PayloadHeader header = read_header(payload);
   const size_t size = header.byte_count;
-  if (header.codec != PayloadCodec::kLz4 && header.codec != PayloadCodec::kZstd)
+  if (header.codec == PayloadCodec::kNone || header.codec > PayloadCodec::kRows)
     throw_failure(ErrorCode::kCorrupt, "a compressed payload of {} bytes names no known codec", payload.size());
   if (size > max_bytes)
     throw_failure(ErrorCode::kTooLarge, "a payload decompresses to {} bytes, but the limit is {}", size, max_bytes);

@@ -12,7 +12,7 @@ bool is_worth_compressing(MessageType type, size_t byte_count);
 
 // Returns the codec, the size of `payload` (4 bytes) and its compressed form, or an empty range if that is no smaller.
 SharedBytes compress_payload(const ByteSegments& payload, PayloadCodec codec);
-// Throws Failure with kCorrupt, or with kTooLarge if the result would exceed `max_bytes`.
+// `payload` must be padded. Throws Failure with kCorrupt, or with kTooLarge if the result would exceed `max_bytes`.
 SharedBytes decompress_payload(const SharedBytes& payload, size_t max_bytes);
 
 // The same two, on a worker if the payload is large or the event loop is busy.

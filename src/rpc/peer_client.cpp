@@ -166,7 +166,7 @@ Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, ByteSegment
   const TimePoint deadline = context_.loop.get_deadline_after(options.timeout);
   FrameKind kind = options.cancels_handler ? FrameKind::kCancellableRequest : FrameKind::kRequest;
   if (kind == FrameKind::kRequest && context_.should_compress(node_, type, byte_count)) {
-    if (SharedBytes compressed = co_await run_compression(context_.loop, request, context_.options.codec_between_sites);
+    if (SharedBytes compressed = co_await run_compression(context_.loop, request, context_.select_codec());
         !compressed.empty()) {
       request = {std::move(compressed)};
       kind = FrameKind::kCompressedRequest;

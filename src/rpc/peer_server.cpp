@@ -245,7 +245,7 @@ Task<> PeerServer::serve_remote_call(std::weak_ptr<Connection> connection, NodeI
   FrameKind reply_kind = FrameKind::kReply;
   if (const size_t byte_count = result ? count_bytes(*result) : 0;
       byte_count <= max_bytes && context_.should_compress(sender, frame.type, byte_count)) {
-    if (SharedBytes compressed = co_await run_compression(context_.loop, *result, context_.options.codec_between_sites);
+    if (SharedBytes compressed = co_await run_compression(context_.loop, *result, context_.select_codec());
         !compressed.empty()) {
       result = ByteSegments{std::move(compressed)};
       reply_kind = FrameKind::kCompressedReply;

@@ -29,7 +29,7 @@ struct TcpNetworkOptions {
   std::function<uint32_t()> get_required_version = [] { return kOldestPeerProtocolVersion; };
   // Returns a node's site, which may be empty, or std::nullopt while the node is unknown.
   std::function<std::optional<std::string>(NodeId)> find_site = [](NodeId) { return ""; };
-  PayloadCodec codec_between_sites = PayloadCodec::kLz4;
+  PayloadCodec codec_between_sites = PayloadCodec::kRows;
 
   // A peer with unanswered calls is unresponsive after 1 to 1.25 times this long without a received byte.
   Duration unresponsive_timeout = 500ms;

@@ -29,7 +29,7 @@ struct NodeOptions {
   TlsOptions store_tls;
   std::string token_file;
 
-  PayloadCodec codec_between_sites = PayloadCodec::kLz4;
+  PayloadCodec codec_between_sites = PayloadCodec::kRows;
 
   Duration shutdown_delay = 1s;
   Duration shutdown_timeout = 15s;

@@ -11,6 +11,7 @@
 #include "common/checksum.h"
 #include "cpu_time.h"
 #include "ingest/batch_decoder.h"
+#include "part/event_marker.h"
 #include "part/file/index_page.h"
 #include "part/part.h"
 #include "part/rollup/rollup_format.h"
@@ -179,7 +180,7 @@ class ShardBenchmark {
   std::vector<std::string> senders_;
   size_t next_sender_ = 0;
   ShardRouter router_{{.shards = std::vector<ShardPlacement>(1)}};
-  InsertRequest request_;
+  InsertRequest request_{.format_version = kEventMarkerFormatVersion};
   std::vector<KeyedRows> pieces_;
   std::vector<std::vector<BuiltPart>> levels_;
   BuiltPart inserted_part_;

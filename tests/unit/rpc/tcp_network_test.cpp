@@ -136,7 +136,7 @@ TEST(PayloadCompression, YieldsToInsertsThatWaitForACore) {
 }
 
 TEST(PayloadCompression, RefusesADamagedPayloadAndOneThatExceedsTheLimit) {
-  for (const PayloadCodec codec : {PayloadCodec::kLz4, PayloadCodec::kZstd}) {
+  for (const PayloadCodec codec : {PayloadCodec::kLz4, PayloadCodec::kZstd, PayloadCodec::kRows}) {
     const SharedBytes compressed =
         compress_payload({SharedBytes(std::string(600, 'a')), SharedBytes(std::string(400, 'b'))}, codec);
     const auto decompress = [&](size_t prefix_size, size_t max_bytes) {
