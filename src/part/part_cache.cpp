@@ -37,9 +37,13 @@ void PartCache::State::insert_value(Key key, std::shared_ptr<const void> value, 
   // Destroyed after the lock is released.
   std::list<Entry> evicted;
   const std::scoped_lock lock(mutex);
-  if (entries_by_key.contains(key)) return;
-  entries.push_front({key, std::move(value), byte_count + kEntryOverheadBytes});
-  entries_by_key.emplace(key, entries.begin());
+  if (const auto found = entries_by_key.find(key); found != entries_by_key.end()) {
+    entries.splice(entries.begin(), entries, found->second);
+  } else {
+    entries.push_front({key, std::move(value)});
+    entries_by_key.emplace(key, entries.begin());
+  }
+  used_bytes -= std::exchange(entries.front().byte_count, byte_count + kEntryOverheadBytes);
   used_bytes += entries.front().byte_count;
   while (used_bytes > capacity_bytes) {
     used_bytes -= entries.back().byte_count;

@@ -13,8 +13,8 @@ namespace wintrail {
 
 // Evicted values stay alive for the queries that hold them.
 struct PartCache::State {
-  // The second member is the index of an index page, or one of the constants.
-  using Key = std::pair<PartId, uint32_t>;
+  // The second member is the index of an index page, or one of the constants. FragmentCache has those above them.
+  using Key = std::pair<PartId, uint64_t>;
   static constexpr uint32_t kFooterSlot = UINT32_MAX;
   static constexpr uint32_t kTimeHistogramSlot = UINT32_MAX - 1;
   static constexpr uint32_t kTieGapsSlot = UINT32_MAX - 2;
@@ -23,6 +23,7 @@ struct PartCache::State {
 
   // Returns null if absent.
   std::shared_ptr<const void> find_value(Key key);
+  // If `key` has a value already, that value stays, and `byte_count` replaces its size.
   void insert_value(Key key, std::shared_ptr<const void> value, size_t byte_count);
 
   struct Entry {

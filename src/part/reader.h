@@ -141,9 +141,12 @@ class PartCache {
   // Returns null unless PartReader::may_have_id_tokens has built the part's filter. It outlives that reader.
   std::shared_ptr<const columnar::IdFilter> find_id_filter(PartId id) const;
 
+  // See part_cache.h.
+  struct State;
+  State& get_state() const { return *state_; }
+
  private:
   friend class PartReader;
-  struct State;
   std::unique_ptr<State> state_;
 };
 

@@ -47,8 +47,12 @@ void query_rollup(const PartInput& file, const RollupEntry& entry) {
   static const ScanPlan plan = make_scan_plan(logql::parse_log_query("{} |= `timeout` != `task g`", {}));
   const RollupCells cells(file, entry);
   static_cast<void>(capture_failure([&] {
-    FragmentFilter(plan.message_filters)
-        .count_cell_rows(file, entry, cells, list_indexes(cells.services.size()), kNeverCancelled);
+    const FragmentFilter filter(plan.message_filters);
+    const RollupFragments fragments(file, entry, cells);
+    ByteBuffer postings;
+    entry.read_section(file, kPostingSection, postings);
+    filter.count_cell_rows(filter.search_entries(fragments, kNeverCancelled), fragments.get_directory(), postings,
+                           cells, list_indexes(cells.services.size()));
   }));
   RollupAggregates aggregates(file, entry, cells);
   const std::array<KeyName, 2> names = {KeyName(ColumnSource::kFields, compute_name_code("host")),

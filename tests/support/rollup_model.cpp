@@ -20,7 +20,7 @@ void read_fragments(const PartInput& file, const RollupEntry& entry, const Rollu
       WINTRAIL_CHECK(cell < cells.get_cell_count(), "a posting has cell {}", cell);
     });
   }
-  fragments.match_substring("timeout of 1", /*ignores_ascii_case=*/true);
+  match_fragments(fragments.get_texts(), fragments.get_tags(), "timeout of 1", /*ignores_ascii_case=*/true);
   for (size_t service = 0; service < cells.services.size(); ++service) {
     if (fragments.covers_service(service)) content.services_with_fragments.emplace(cells.services[service]);
   }

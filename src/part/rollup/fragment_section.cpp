@@ -92,10 +92,11 @@ void FragmentWriter::write_sections(ByteBuffer& entry_output, ByteBuffer& postin
 }
 
 RollupFragments::RollupFragments(const PartInput& file, const RollupEntry& entry, const RollupCells& cells)
-    : file_(file), entry_(entry), cell_count_(cells.get_cell_count()), service_flags_(cells.services.size()) {
+    : file_(file), entry_(entry), cell_count_(cells.get_cell_count()) {
   ByteBuffer buffer;
   ByteReader input = entry.read_section(file, kFragmentSection, buffer);
-  read_integers(input, service_flags_);
+  directory_.service_flags.resize(cells.services.size());
+  read_integers(input, directory_.service_flags);
   read_strings(input, kMaxRollupElementCount, texts_);
   const Buffer<uint32_t> families = read_sized_integers(input);
   const Buffer<uint32_t> entry_families(texts_.size());
@@ -111,21 +112,22 @@ RollupFragments::RollupFragments(const PartInput& file, const RollupEntry& entry
   }
   const uint32_t section_size = entry.section_sizes[kPostingSection];
   check_format(section_size >= sizeof(uint64_t), "a rollup with fragments has no postings");
-  posting_offsets_ = read_offsets(input, texts_.size(), section_size - sizeof(uint64_t));
+  directory_.offsets = read_offsets(input, texts_.size(), section_size - sizeof(uint64_t));
 }
 
 std::string_view RollupFragments::get_text(uint32_t entry) const { return MessageTemplate(texts_[entry]).get_text(); }
 
-Buffer<TemplateMatch> RollupFragments::match_substring(std::string_view substring, bool ignores_ascii_case) const {
-  if (tags_.empty()) return {};
+Buffer<TemplateMatch> match_fragments(const StringList& texts, std::span<const uint32_t> tags,
+                                      std::string_view substring, bool ignores_ascii_case) {
+  if (tags.empty()) return {};
   Buffer<TemplateMatch> matches =
-      match_templates(texts_, substring, ignores_ascii_case, [](std::string_view) { return true; });
-  for (const uint32_t entry : find_empty_templates(texts_)) matches[entry] = TemplateMatch::kDependsOnVariables;
+      match_templates(texts, substring, ignores_ascii_case, [](std::string_view) { return true; });
+  for (const uint32_t entry : find_empty_templates(texts)) matches[entry] = TemplateMatch::kDependsOnVariables;
   StringList words;
   Buffer<uint32_t> word_entries;
-  for (uint32_t entry = 0; entry < tags_.size(); ++entry) {
-    if (tags_[entry] != kLineWordTag) continue;
-    words.push_back(get_text(entry));
+  for (uint32_t entry = 0; entry < tags.size(); ++entry) {
+    if (tags[entry] != kLineWordTag) continue;
+    words.push_back(MessageTemplate(texts[entry]).get_text());
     word_entries.push_back(entry);
   }
   if (word_entries.empty()) return matches;
@@ -143,7 +145,7 @@ ByteReader RollupFragments::load_postings(uint32_t entry) {
     entry_.read_section(file_, kPostingSection, bytes);
     postings_ = std::move(bytes);
   }
-  return ByteReader({&postings_[posting_offsets_[entry]], &postings_[posting_offsets_[entry + 1]]});
+  return directory_.get_postings(postings_, entry);
 }
 
 }  // namespace wintrail::columnar

@@ -59,18 +59,35 @@ class FragmentWriter {
   bool is_service_covered_ = true;
 };
 
+// Returns whether a row that has each entry contains `substring` there; see GranuleReader::find_message_rows. An empty
+// message gives kDependsOnVariables, and a line word never gives kAlways. `texts` are from RollupFragments::get_texts.
+Buffer<TemplateMatch> match_fragments(const StringList& texts, std::span<const uint32_t> tags,
+                                      std::string_view substring, bool ignores_ascii_case);
+
+// What the fragment section has besides the texts and tags of its entries.
+struct PostingDirectory {
+  bool covers_service(size_t service) const { return service_flags[service] != 0; }
+  // Returns the count list of `entry`. `section` is the rollup's posting section.
+  ByteReader get_postings(const ByteBuffer& section, uint32_t entry) const {
+    return ByteReader({&section[offsets[entry]], &section[offsets[entry + 1]]});
+  }
+
+  Buffer<uint32_t> service_flags;
+  Buffer<uint32_t> offsets;
+};
+
 class RollupFragments {
  public:
   // The arguments must outlive it.
   RollupFragments(const PartInput& file, const RollupEntry& entry, const RollupCells& cells);
 
-  bool covers_service(size_t service) const { return service_flags_[service] != 0; }
+  bool covers_service(size_t service) const { return directory_.covers_service(service); }
   std::span<const uint32_t> get_tags() const { return tags_; }
   // It is padded.
   std::string_view get_text(uint32_t entry) const;
-  // Returns whether a row that has each entry contains `substring` there; see GranuleReader::find_message_rows. An
-  // empty message gives kDependsOnVariables, and a line word never gives kAlways.
-  Buffer<TemplateMatch> match_substring(std::string_view substring, bool ignores_ascii_case) const;
+  // Each has the trailer of a template.
+  const StringList& get_texts() const { return texts_; }
+  const PostingDirectory& get_directory() const { return directory_; }
 
   // Calls visit(cell, row count) in ascending order of cells.
   template <class Visit>
@@ -84,10 +101,9 @@ class RollupFragments {
   const PartInput& file_;
   const RollupEntry& entry_;
   size_t cell_count_;
-  Buffer<uint32_t> service_flags_;
-  StringList texts_;  // With the trailer of a template.
+  StringList texts_;
   Buffer<uint32_t> tags_;
-  Buffer<uint32_t> posting_offsets_;
+  PostingDirectory directory_;
   ByteBuffer postings_;
 };
 

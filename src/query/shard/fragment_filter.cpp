@@ -14,9 +14,6 @@ namespace {
 
 // Bit i of a mask says that filter i's text is present, and bit i + kMaxFilterCount that it may be.
 constexpr unsigned kMaxFilterCount = 8;
-// For each stored byte.
-constexpr uint64_t kCellByteCostNs = 3;
-constexpr uint64_t kFragmentByteCostNs = 6;
 
 uint32_t get_family(uint32_t tag) { return tag >> kOrdinalBits; }
 
@@ -43,33 +40,28 @@ FragmentFilter::FragmentFilter(std::span<const MessagePredicate> filters) {
   }
 }
 
-uint64_t FragmentFilter::estimate_cost_ns(const RollupEntry& entry) {
-  return (kCellByteCostNs * entry.section_sizes[kCellSection]) +
-         (kFragmentByteCostNs * entry.section_sizes[kFragmentSection]) + (entry.section_sizes[kPostingSection] / 2);
-}
-
-// Returns, by tag, the entries with a filter's bit. A family that has them at several ordinals also gets all its
-// entries of the ordinal 0, whose counts add up to its rows.
-std::vector<FragmentFilter::MatchedEntry> FragmentFilter::search_entries(const RollupFragments& fragments,
-                                                                         const CancellationFlag& is_cancelled) const {
-  const std::span<const uint32_t> tags = fragments.get_tags();
+std::vector<FragmentFilter::Mask> FragmentFilter::match_entries(const StringList& texts, std::span<const uint32_t> tags,
+                                                                const CancellationFlag& is_cancelled) const {
   std::vector<Mask> masks(tags.size());
   for (size_t index = 0; index < filters_.size(); ++index) {
     const Mask possible_bit = 1 << (index + kMaxFilterCount);
     for (const RequiredLiteral& substring : filters_[index].substrings) {
       check_cancellation(is_cancelled);
       const Mask certain_bit = substring.is_sufficient ? static_cast<Mask>(1 << index) : possible_bit;
-      std::ranges::transform(masks, fragments.match_substring(substring.text, substring.ignores_case), masks.begin(),
+      std::ranges::transform(masks, match_fragments(texts, tags, substring.text, substring.ignores_case), masks.begin(),
                              [=](Mask mask, TemplateMatch match) -> Mask {
                                return mask | (match == TemplateMatch::kAlways ? certain_bit : 0) |
                                       (match == TemplateMatch::kDependsOnVariables ? possible_bit : 0);
                              });
     }
   }
-  std::vector<MatchedEntry> entries;
-  for (uint32_t entry = 0; entry < masks.size(); ++entry) {
-    if (masks[entry] != 0) entries.push_back({entry, tags[entry], masks[entry]});
-  }
+  return masks;
+}
+
+// The result is sorted by tag. A family that has entries at several ordinals also gets all its entries of the ordinal
+// 0, whose counts add up to its rows.
+std::vector<FragmentFilter::MatchedEntry> FragmentFilter::complete_entries(
+    std::vector<MatchedEntry> entries, absl::FunctionRef<std::span<const uint32_t>()> get_tags) {
   std::ranges::sort(entries, {}, &MatchedEntry::tag);
   absl::flat_hash_set<uint32_t> first_tags;
   for (std::span remaining(entries); !remaining.empty();) {
@@ -77,11 +69,25 @@ std::vector<FragmentFilter::MatchedEntry> FragmentFilter::search_entries(const R
     if (family.front().tag != family.back().tag) first_tags.insert(family.front().tag & ~kOrdinalMask);
   }
   if (first_tags.empty()) return entries;
-  for (uint32_t entry = 0; entry < masks.size(); ++entry) {
-    if (masks[entry] == 0 && first_tags.contains(tags[entry])) entries.push_back({entry, tags[entry]});
+  const std::span<const uint32_t> tags = get_tags();
+  std::vector<bool> is_listed(tags.size());
+  for (const MatchedEntry& matched : entries) is_listed[matched.entry] = true;
+  for (uint32_t entry = 0; entry < tags.size(); ++entry) {
+    if (first_tags.contains(tags[entry]) && !is_listed[entry]) entries.push_back({entry, tags[entry]});
   }
   std::ranges::sort(entries, {}, &MatchedEntry::tag);
   return entries;
+}
+
+std::vector<FragmentFilter::MatchedEntry> FragmentFilter::search_entries(const RollupFragments& fragments,
+                                                                         const CancellationFlag& is_cancelled) const {
+  const std::span<const uint32_t> tags = fragments.get_tags();
+  const std::vector<Mask> masks = match_entries(fragments.get_texts(), tags, is_cancelled);
+  std::vector<MatchedEntry> entries;
+  for (uint32_t entry = 0; entry < masks.size(); ++entry) {
+    if (masks[entry] != 0) entries.push_back({entry, tags[entry], masks[entry]});
+  }
+  return complete_entries(std::move(entries), [&] { return tags; });
 }
 
 // Returns the hint bits of the filters that `mask` has no bit of.
@@ -148,33 +154,32 @@ uint32_t FragmentFilter::count_rows(uint32_t row_count, Mask line_mask, std::spa
   return is_undecided ? kUndecidedCount : totals[static_cast<size_t>(TemplateMatch::kAlways)];
 }
 
-FragmentFilter::CellMatches FragmentFilter::count_cell_rows(const PartInput& file, const RollupEntry& entry,
-                                                            const RollupCells& cells,
-                                                            std::span<const uint32_t> services,
-                                                            const CancellationFlag& is_cancelled) const {
+FragmentFilter::CellMatches FragmentFilter::count_cell_rows(std::span<const MatchedEntry> entries,
+                                                            const PostingDirectory& directory,
+                                                            const ByteBuffer& postings, const RollupCells& cells,
+                                                            std::span<const uint32_t> services) const {
   CellMatches result{Buffer<uint32_t>(cells.get_cell_count(), kUndecidedCount)};
-  if (services.empty()) return result;
-  RollupFragments fragments(file, entry, cells);
   const uint32_t first_cell = cells.cell_offsets[services.front()];
   const uint32_t cell_count = cells.cell_offsets[services.back() + 1] - first_cell;
   Buffer<MatchedCount> matches;
   const Buffer<Mask> line_masks(cell_count, 0);
-  for (const MatchedEntry& matched : search_entries(fragments, is_cancelled)) {
-    fragments.visit_postings(matched.entry, [&](uint32_t cell, uint32_t row_count) {
-      if (cell - first_cell >= cell_count) return;
-      if (matched.tag == kLineWordTag) {
-        line_masks[cell - first_cell] |= matched.mask;
-      } else {
-        matches.push_back({cell, matched.tag, row_count, matched.mask});
-      }
-    });
+  for (const MatchedEntry& matched : entries) {
+    visit_count_list(directory.get_postings(postings, matched.entry), cells.get_cell_count(),
+                     [&](uint32_t cell, uint32_t row_count) {
+                       if (cell - first_cell >= cell_count) return;
+                       if (matched.tag == kLineWordTag) {
+                         line_masks[cell - first_cell] |= matched.mask;
+                       } else {
+                         matches.push_back({cell, matched.tag, row_count, matched.mask});
+                       }
+                     });
   }
   radix_sort(matches, std::bit_width(cell_count), [=](const MatchedCount& match) { return match.cell - first_cell; });
   Mask any_mask = 0;
   Mask any_line_mask = 0;
   const MatchedCount* next = matches.begin();
   for (const uint32_t service : services) {
-    if (!fragments.covers_service(service)) {
+    if (!directory.covers_service(service)) {
       any_line_mask = UINT16_MAX;
       continue;
     }

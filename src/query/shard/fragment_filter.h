@@ -1,6 +1,8 @@
 // Applies a query's line filters to the cells of a rollup. It is immutable, so threads may share it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "part/rollup/fragment_section.h"
 #include "query/cancellation.h"
 #include "query/pipeline/predicates.h"
@@ -18,31 +20,40 @@ class FragmentFilter {
     SearchHints hints;
   };
 
+  // For each filter, a bit that is set if an entry has its text, and one if it may have.
+  using Mask = uint16_t;
+
+  struct MatchedEntry {
+    uint32_t entry = 0;
+    uint32_t tag = 0;
+    Mask mask = 0;
+  };
+
   explicit FragmentFilter(std::span<const MessagePredicate> filters);
 
   // False if fragments decide none of the filters.
   bool is_useful() const { return !filters_.empty(); }
   // False if every row without a substring of the filters may pass them.
   bool requires_substring() const { return evaluate_mask(0) == TemplateMatch::kNever; }
-  // Roughly what count_cell_rows and reading the cells take. `entry` must have fragments.
-  static uint64_t estimate_cost_ns(const columnar::RollupEntry& entry);
-  // The result is only for the cells of `services`, which are ascending indexes into those of `cells`.
-  CellMatches count_cell_rows(const PartInput& file, const columnar::RollupEntry& entry,
-                              const columnar::RollupCells& cells, std::span<const uint32_t> services,
-                              const CancellationFlag& is_cancelled) const;
+  // Returns the mask of each entry.
+  std::vector<Mask> match_entries(const columnar::StringList& texts, std::span<const uint32_t> tags,
+                                  const CancellationFlag& is_cancelled) const;
+  // Takes the entries of a rollup whose mask is not 0. Returns those that count_cell_rows needs.
+  static std::vector<MatchedEntry> complete_entries(std::vector<MatchedEntry> entries,
+                                                    absl::FunctionRef<std::span<const uint32_t>()> get_tags);
+  // Does both.
+  std::vector<MatchedEntry> search_entries(const columnar::RollupFragments& fragments,
+                                           const CancellationFlag& is_cancelled) const;
+  // The result is only for the cells of `services`, which are ascending indexes into those of `cells`, and not empty.
+  // `postings` is the rollup's posting section, unless `entries` is empty.
+  CellMatches count_cell_rows(std::span<const MatchedEntry> entries, const columnar::PostingDirectory& directory,
+                              const columnar::ByteBuffer& postings, const columnar::RollupCells& cells,
+                              std::span<const uint32_t> services) const;
 
  private:
-  // For each filter, a bit that is set if an entry has its text, and one if it may have.
-  using Mask = uint16_t;
-
   struct Filter {
     std::vector<RequiredLiteral> substrings;
     uint32_t hint_bit = 0;
-  };
-  struct MatchedEntry {
-    uint32_t entry = 0;
-    uint32_t tag = 0;
-    Mask mask = 0;
   };
   struct MatchedCount {
     uint32_t cell = 0;
@@ -51,8 +62,6 @@ class FragmentFilter {
     Mask mask = 0;
   };
 
-  std::vector<MatchedEntry> search_entries(const columnar::RollupFragments& fragments,
-                                           const CancellationFlag& is_cancelled) const;
   uint32_t find_absent_filters(Mask mask) const;
   TemplateMatch evaluate_mask(Mask mask) const;
   uint32_t count_rows(uint32_t row_count, Mask line_mask, std::span<const MatchedCount> matches) const;

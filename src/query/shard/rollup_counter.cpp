@@ -162,7 +162,7 @@ bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& ca
   runs_.clear();
   uint64_t scan_cost_ns = 0;
   bool needs_columns = false;
-  bool needs_rows = searches || plan_.sample || !plan_.column_filters.empty() || !plan_.level_filters.empty();
+  bool needs_rows = plan_.sample || !plan_.column_filters.empty() || !plan_.level_filters.empty();
   are_levels_in_index_ = true;
   for (uint32_t index = 0; index < candidates.matches.size(); ++index) {
     const GranuleMatch& match = candidates.matches[index];
@@ -181,8 +181,8 @@ bool RollupCounter::select_runs(const ScannedPart& part, const RollupMatches& ca
                                                 : is_cut                       ? kTimestampRowCostNs
                                                                                : 0);
   }
-  uint64_t cost_ns =
-      searches ? FragmentFilter::estimate_cost_ns(entry) : kCellByteCostNs * entry.section_sizes[kCellSection];
+  if (searches) return scan_cost_ns > 0 && FragmentSearch::is_preferred(slice_, part, entry, scan_cost_ns);
+  uint64_t cost_ns = kCellByteCostNs * entry.section_sizes[kCellSection];
   if (needs_columns) {
     const uint64_t table_bytes = entry.section_sizes[kAggregateTableSection];
     cost_ns +=
@@ -555,8 +555,7 @@ std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, 
   cells_ = load_rollup_cells(part.reader, entry);
   if (scan_.counts_bytes) byte_counts_ = cells_->read_byte_counts();
   if (deferred != nullptr) {
-    slice_.add_cost(searches ? FragmentFilter::estimate_cost_ns(entry)
-                             : kCellByteCostNs * entry.section_sizes[kCellSection]);
+    slice_.add_cost(kCellByteCostNs * entry.section_sizes[kCellSection]);
     list_all_services();
   } else {
     list_services(part, candidates.matches);
@@ -564,8 +563,7 @@ std::vector<RemainingScan> RollupCounter::count_rollup(const ScannedPart& part, 
   if (searches) {
     std::vector<uint32_t> indexes(services_.size());
     std::ranges::transform(services_, indexes.begin(), &Service::index);
-    cell_matches_ = query_.get_filter().count_cell_rows(part.reader->get_file(), entry, *cells_, indexes,
-                                                        slice_.context.is_cancelled);
+    cell_matches_ = query_.get_search().count_cell_rows(slice_, part, entry, *cells_, indexes);
   }
   const uint64_t row_count = select_cells();
   if (deferred != nullptr) slice_.statistics.scanned_line_count += row_count;

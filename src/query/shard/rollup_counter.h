@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "query/shard/deferred_matches.h"
-#include "query/shard/fragment_filter.h"
+#include "query/shard/fragment_search.h"
 #include "query/shard/series_grouper.h"
 #include "query/shard/series_writer.h"
 #include "query/shard/tuple_columns.h"
@@ -16,15 +16,16 @@ namespace wintrail {
 // What the slices of a job share. Thread-safe.
 class RollupQuery {
  public:
-  explicit RollupQuery(std::span<const MessagePredicate> filters) : filter_(filters) {}
+  explicit RollupQuery(std::span<const MessagePredicate> filters) : search_(filters) {}
 
-  const FragmentFilter& get_filter() const { return filter_; }
+  const FragmentFilter& get_filter() const { return search_.get_filter(); }
+  FragmentSearch& get_search() { return search_; }
   // The names of the keys that resolving the query's labels has asked for so far.
   std::vector<KeyName> get_names() const;
   void add_names(std::span<const KeyName> names);
 
  private:
-  const FragmentFilter filter_;
+  FragmentSearch search_;
   mutable std::mutex mutex_;
   std::vector<KeyName> names_;
 };

@@ -11,24 +11,25 @@ namespace {
 
 constexpr uint64_t kSearchRowCostNs = 20;
 constexpr uint64_t kRunCostNs = 30;
+constexpr uint64_t kCellCostNs = 10;
 // A search moves on in time, so it seldom needs again what it forgets at this size.
 constexpr uint64_t kMaxKnownBytes = uint64_t{8} << 20;
 constexpr uint64_t kEntryOverheadBytes = 96;
 
 }  // namespace
 
-RollupPruner::PossibleCells RollupPruner::search_rollup(Slice& slice, const ScannedPart& part,
-                                                        const RollupEntry& entry) const {
-  slice.add_cost(FragmentFilter::estimate_cost_ns(entry));
-  const PartInput& file = part.reader->get_file();
+RollupPruner::PossibleCells RollupPruner::search_rollup(Slice& slice, const ScannedPart& part, const RollupEntry& entry,
+                                                        std::optional<std::string_view> service_key) {
   const std::shared_ptr<const RollupCells> loaded_cells = load_rollup_cells(part.reader, entry);
   const RollupCells& cells = *loaded_cells;
-  const FragmentFilter::CellMatches matches =
-      filter_.count_cell_rows(file, entry, cells, list_indexes(cells.services.size()), slice.context.is_cancelled);
+  const Buffer<uint32_t> services = service_key ? Buffer<uint32_t>(1, find_rollup_service(cells, *service_key, 0))
+                                                : list_indexes(cells.services.size());
+  slice.add_cost(kCellCostNs * (cells.cell_offsets[services.back() + 1] - cells.cell_offsets[services[0]]));
+  const FragmentFilter::CellMatches matches = search_.count_cell_rows(slice, part, entry, cells, services);
   PossibleCells possible{.hints = matches.hints, .byte_count = kEntryOverheadBytes + cells.levels.bytes.size()};
   for (size_t row_class = 0; row_class < cells.levels.size(); ++row_class)
     possible.levels.emplace_back(cells.levels[row_class]);
-  for (size_t service = 0; service < cells.services.size(); ++service) {
+  for (const uint32_t service : services) {
     std::vector<PossibleCell> service_cells;
     for (uint32_t cell = cells.cell_offsets[service]; cell < cells.cell_offsets[service + 1]; ++cell) {
       if (matches.row_counts[cell] > 0) service_cells.push_back({cells.slots[cell], cells.classes[cell]});
@@ -44,21 +45,25 @@ RollupPruner::PossibleCells RollupPruner::search_rollup(Slice& slice, const Scan
 std::shared_ptr<const RollupPruner::PossibleCells> RollupPruner::load_cells(GranuleScanner& scanner,
                                                                             const ScannedPart& part,
                                                                             const RollupEntry& entry,
+                                                                            std::optional<std::string_view> service_key,
                                                                             uint64_t row_count) {
   std::unique_lock lock(mutex_);
   if (byte_count_ > kMaxKnownBytes) {
     rollups_.clear();
     byte_count_ = 0;
   }
-  std::shared_ptr<KnownRollup>& slot = rollups_[{part.logged.id, entry.offset}];
+  std::shared_ptr<KnownRollup>& slot =
+      rollups_[{part.logged.id, entry.offset, std::optional<std::string>(service_key)}];
   const std::shared_ptr<KnownRollup> known = slot ? slot : slot = std::make_shared<KnownRollup>();
   lock.unlock();
   const std::scoped_lock rollup_lock(known->mutex);
   if (known->possible) return known->possible;
-  known->scan_cost_ns += kSearchRowCostNs * row_count;
-  if (scanner.get_plan().services && known->scan_cost_ns < FragmentFilter::estimate_cost_ns(entry)) return nullptr;
-  known->possible =
-      std::make_shared<const PossibleCells>(search_rollup(scanner.get_granule().get_slice(), part, entry));
+  Slice& slice = scanner.get_granule().get_slice();
+  const uint64_t scan_cost_ns = kSearchRowCostNs * row_count;
+  const uint64_t earlier_cost_ns = std::exchange(known->scan_cost_ns, known->scan_cost_ns + scan_cost_ns);
+  if (scanner.get_plan().services && !FragmentSearch::is_preferred(slice, part, entry, scan_cost_ns, earlier_cost_ns))
+    return nullptr;
+  known->possible = std::make_shared<const PossibleCells>(search_rollup(slice, part, entry, service_key));
   lock.lock();
   byte_count_ += known->possible->byte_count;
   return known->possible;
@@ -66,7 +71,7 @@ std::shared_ptr<const RollupPruner::PossibleCells> RollupPruner::load_cells(Gran
 
 bool RollupPruner::is_ruled_out(GranuleScanner& scanner, const ScannedPart& part, std::span<const GranuleMatch> group,
                                 SearchHints& hints) {
-  if (!filter_.requires_substring() || are_granules_in_stub(part.reader->get_file(), group)) return false;
+  if (!search_.get_filter().requires_substring() || are_granules_in_stub(part.reader->get_file(), group)) return false;
   Slice& slice = scanner.get_granule().get_slice();
   slice.current_part = part.logged.id;
   const std::shared_ptr<const RollupDirectory> directory = part.reader->load_rollup_directory();
@@ -74,6 +79,11 @@ bool RollupPruner::is_ruled_out(GranuleScanner& scanner, const ScannedPart& part
   std::shared_ptr<const PossibleCells> possible;
   SearchHints shared_hints{UINT32_MAX, UINT32_MAX};
   bool may_match = false;
+  const auto has_other_service = [&](const GranuleMatch& match) {
+    return match.runs.size() > 1 || match.runs[0].service != group[0].runs[0].service;
+  };
+  const auto& services = scanner.get_plan().services;
+  const bool is_one_service = services && services->size() == 1 && std::ranges::none_of(group, has_other_service);
   for (const GranuleMatch& match : group) {
     slice.add_cost(kRunCostNs * match.runs.size());
     const bool uses_levels = !scanner.get_plan().level_filters.empty() && scanner.are_filters_in_index(part, &match);
@@ -81,7 +91,8 @@ bool RollupPruner::is_ruled_out(GranuleScanner& scanner, const ScannedPart& part
       if (entry == nullptr || run.service > entry->last_service) {
         entry = find_rollup(*directory, match.granule->segment_index, run.service);
         if (entry == nullptr || !entry->has_section(kFragmentSection)) return false;
-        possible = load_cells(scanner, part, *entry, group.size() * match.granule->row_count);
+        possible = load_cells(scanner, part, *entry, is_one_service ? std::optional(run.service) : std::nullopt,
+                              group.size() * match.granule->row_count);
         if (!possible) return false;
         shared_hints.absent_filters &= possible->hints.absent_filters;
         shared_hints.filters_absent_from_lines &= possible->hints.filters_absent_from_lines;

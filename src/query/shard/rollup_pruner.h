@@ -5,17 +5,17 @@
 
 #include <mutex>
 
-#include "query/shard/fragment_filter.h"
+#include "query/shard/fragment_search.h"
 #include "query/shard/granule_scanner.h"
 
 namespace wintrail {
 
 class RollupPruner {
  public:
-  explicit RollupPruner(std::span<const MessagePredicate> filters) : filter_(filters) {}
+  explicit RollupPruner(std::span<const MessagePredicate> filters) : search_(filters) {}
 
   // True if no row of `group` passes the line filters and the level filters. Otherwise it may set `hints`. A query that
-  // names its services reads a rollup only once it has spent as much on the granules of that rollup.
+  // names its services reads a rollup only if FragmentSearch prefers it to the granules of that rollup.
   bool is_ruled_out(GranuleScanner& scanner, const ScannedPart& part, std::span<const GranuleMatch> group,
                     SearchHints& hints);
 
@@ -38,14 +38,17 @@ class RollupPruner {
     std::shared_ptr<const PossibleCells> possible;
   };
 
+  // With `service_key`, the results of these two are only for that service.
   std::shared_ptr<const PossibleCells> load_cells(GranuleScanner& scanner, const ScannedPart& part,
-                                                  const columnar::RollupEntry& entry, uint64_t row_count);
-  PossibleCells search_rollup(Slice& slice, const ScannedPart& part, const columnar::RollupEntry& entry) const;
+                                                  const columnar::RollupEntry& entry,
+                                                  std::optional<std::string_view> service_key, uint64_t row_count);
+  PossibleCells search_rollup(Slice& slice, const ScannedPart& part, const columnar::RollupEntry& entry,
+                              std::optional<std::string_view> service_key);
 
-  const FragmentFilter filter_;
+  FragmentSearch search_;
   std::mutex mutex_;
-  // By part and offset.
-  absl::flat_hash_map<std::pair<PartId, uint64_t>, std::shared_ptr<KnownRollup>> rollups_;
+  // By part, offset and service key.
+  absl::flat_hash_map<std::tuple<PartId, uint64_t, std::optional<std::string>>, std::shared_ptr<KnownRollup>> rollups_;
   uint64_t byte_count_ = 0;
 };
 

@@ -16,6 +16,7 @@
 #include "query/shard/alias_search.h"
 #include "query/shard/cached_results.h"
 #include "query/shard/count_cache.h"
+#include "query/shard/fragment_cache.h"
 #include "query/shard/granule_budget.h"
 #include "query/shard/open_parts.h"
 #include "query/shard/result_cache.h"
@@ -28,6 +29,7 @@ namespace wintrail {
 struct ScanCaches {
   ScanCaches(const QueryOptions& options, FileSystem& file_system)
       : indexes(options.index_cache_bytes),
+        fragments(indexes),
         open_parts(indexes, file_system, options),
         lines(options.count_cache_bytes / 4),
         counts(options.count_cache_bytes / 8),
@@ -35,6 +37,7 @@ struct ScanCaches {
         large_granules(options.max_total_memory_bytes / 4) {}
 
   PartCache indexes;
+  FragmentCache fragments;
   OpenParts open_parts;
   ResultCache<CachedLines> lines;
   CountCache counts;

@@ -185,8 +185,8 @@ SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slic
   max_slice_cost = {};
   std::unique_ptr<ScanJob> job;
   std::optional<SharedBytes> result;
-  for (Duration cost{}; !result;) {
-    if (cost >= cost_limit) throw_failure(ErrorCode::kCancelled, "the scan reached cost_limit");
+  for (total_cost = {}; !result;) {
+    if (total_cost >= cost_limit) throw_failure(ErrorCode::kCancelled, "the scan reached cost_limit");
     const RemoteReadScope scope;
     Slice slice{context, runtime_, 2ms};
     const int64_t budget_ns = slice.remaining_ns;
@@ -194,7 +194,7 @@ SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slic
     if (!job->run_steps(slice)) result = job->finish_phase(slice);
     statistics += slice.statistics;
     decoded_row_count += slice.scanned_row_count;
-    cost += Duration(budget_ns - slice.remaining_ns);
+    total_cost += Duration(budget_ns - slice.remaining_ns);
     max_slice_cost = std::max(max_slice_cost, Duration(budget_ns - slice.remaining_ns));
   }
   return *result;

@@ -49,6 +49,7 @@ class TestShard {
   // Of the last scan.
   ScanStatistics statistics;
   Duration max_slice_cost{};
+  Duration total_cost{};
   // Of all scans.
   uint64_t decoded_row_count = 0;
 
