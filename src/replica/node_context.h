@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -69,6 +70,10 @@ struct NodeContext : NodeEnvironment {
   // What the latest inserted part took to build and stage.
   Duration last_commit_time{};
   Semaphore chunk_permits;
+  // For merge results, which must not queue behind chunks that wait for a send budget.
+  Semaphore staging_chunk_permits{runtime, kMaxChunksInFlight};
+  // The size of the sources of the merges that are on a worker thread.
+  std::shared_ptr<std::atomic<uint64_t>> merging_byte_count = std::make_shared<std::atomic<uint64_t>>();
   // Of the pushed parts that wait for the disk.
   uint64_t pending_push_bytes = 0;
   // When a fetch from each node last timed out.

@@ -199,7 +199,6 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
   const absl::Cleanup end_push = [&] { push_counts_[peer] -= push_count; };
   do {
     if (context.network.is_responsive(peer)) {
-      context.send_budget.charge_push(proposal.bytes.size());
       context.statistics.sent_bytes[static_cast<size_t>(TransferPurpose::kStage)] += proposal.bytes.size();
     }
     // A long transfer of a merge result outlasts the proposal's positions; later ones keep the bytes for the next

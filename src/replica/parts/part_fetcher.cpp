@@ -299,10 +299,13 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
     while (true) {
       co_await pace_pull(part, start_time);
       Semaphore::Permit permit;
-      if (purpose != TransferPurpose::kCatchUp) permit = co_await context.chunk_permits.acquire_permit();
+      const bool is_staging = transfer.stage.has_value();
+      if (purpose != TransferPurpose::kCatchUp)
+        permit = co_await (is_staging ? context.staging_chunk_permits : context.chunk_permits).acquire_permit();
       if (!is_needed(part)) co_return make_error(ErrorCode::kCancelled, "the part is no longer needed");
       FetchPartRequest request{core_.shard, core_.log.make_request_exchange(source), part,
                                transfer.writer ? transfer.writer->get_byte_count() : 0, purpose};
+      request.is_staging = is_staging;
       const CallOptions options{.timeout = kChunkTimeout, .is_bulk = purpose != TransferPurpose::kCatchUp};
       auto reply = co_await call_node(context.network, source, request, options);
       if (!reply) {

@@ -53,6 +53,8 @@ struct FetchPartRequest {
   TransferPurpose purpose = TransferPurpose::kCatchUp;
   // The fetched file failed its checksum: the receiver verifies its copy, and sends nothing.
   bool is_suspect = false;
+  // A proposer has asked the sender to stage this merge result, so the receiver's send budget does not apply.
+  bool is_staging = false;
 };
 
 struct HeldKeys {

@@ -1,4 +1,4 @@
-// Serves a replica's part files to its peers, in chunks, within the node's send budget.
+// Serves a replica's part files to its peers, in chunks.
 #pragma once
 
 #include <map>

@@ -7,9 +7,6 @@ namespace {
 
 // Unused budget carries over for this long, which absorbs timer latency.
 constexpr Duration kBurstTime = 10ms;
-// Pushes in excess of the budget are not held against the other purposes for longer than this.
-constexpr Duration kMaxDebtTime = 1s;
-constexpr uint64_t kReservedRateDivisor = 4;
 constexpr uint64_t kMaxBypassingBytesPerByte = 4;
 
 }  // namespace
@@ -17,11 +14,6 @@ constexpr uint64_t kMaxBypassingBytesPerByte = 4;
 SendBudget::SendBudget(Runtime& runtime, uint64_t bytes_per_second)
     : runtime_(runtime), bytes_per_second_(std::max<uint64_t>(bytes_per_second, 1)), waiter_added_(runtime) {
   tasks_.spawn_task(grant_waiters());
-}
-
-void SendBudget::charge_push(uint64_t byte_count) {
-  advance_time(free_time_, byte_count);
-  free_time_ = std::min(free_time_, runtime_.get_time() + kMaxDebtTime);
 }
 
 Task<bool> SendBudget::acquire_bytes(TransferPurpose purpose, uint64_t byte_count, TimePoint deadline) {
@@ -37,16 +29,16 @@ Task<bool> SendBudget::acquire_bytes(TransferPurpose purpose, uint64_t byte_coun
 Task<> SendBudget::grant_waiters() {
   while (true) {
     co_await waiter_added_.wait_until(kNoDeadline, [this] { return select_waiter() != nullptr; });
-    if (const TimePoint grant_time = std::min(free_time_, reserved_free_time_); grant_time > runtime_.get_time()) {
-      co_await sleep_until(runtime_, grant_time);
+    if (free_time_ > runtime_.get_time()) {
+      co_await sleep_until(runtime_, free_time_);
       continue;
     }
     Waiter* const waiter = select_waiter();
     for (uint64_t& byte_count : bypassing_bytes_) byte_count += waiter->byte_count;
     bypassing_bytes_.at(waiter->purpose_index) = 0;
-    advance_time(free_time_, waiter->byte_count);
-    reserved_free_time_ = std::min(reserved_free_time_, runtime_.get_time());
-    advance_time(reserved_free_time_, waiter->byte_count * kReservedRateDivisor);
+    const std::chrono::duration<double> send_time(static_cast<double>(waiter->byte_count) / bytes_per_second_);
+    free_time_ =
+        std::max(free_time_, runtime_.get_time() - kBurstTime) + std::chrono::duration_cast<Duration>(send_time);
     waiter->is_granted = true;
     waiter->granted.set_value({});
   }
@@ -62,11 +54,6 @@ SendBudget::Waiter* SendBudget::select_waiter() {
     if (selected == nullptr || is_starved) selected = &*waiter;
   }
   return selected;
-}
-
-void SendBudget::advance_time(TimePoint& free_time, uint64_t byte_count) const {
-  const std::chrono::duration<double> send_time(static_cast<double>(byte_count) / bytes_per_second_);
-  free_time = std::max(free_time, runtime_.get_time() - kBurstTime) + std::chrono::duration_cast<Duration>(send_time);
 }
 
 }  // namespace wintrail

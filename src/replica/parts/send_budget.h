@@ -1,8 +1,8 @@
-// One node's bandwidth for part bytes, over all its shards.
+// One node's bandwidth for the parts that a replica has missed or a backup reads, over all its shards. The purposes
+// share it in priority order, but each gets about a fifth.
 //
-// Staged pushes never wait, because acknowledgements wait for them; they are charged, and the other purposes share
-// what is left in priority order. Two reservations prevent starvation: the other purposes together get a quarter of the
-// budget even if pushes alone exceed it, and each of them gets about a fifth of that traffic.
+// The staging of inserted parts and merge results is not charged. The ingest sets its rate, so any budget for it would
+// be a limit at which merges fall behind for good. See journal/merge-throughput.md.
 #pragma once
 
 #include <array>
@@ -17,7 +17,6 @@ class SendBudget {
  public:
   SendBudget(Runtime& runtime, uint64_t bytes_per_second);
 
-  void charge_push(uint64_t byte_count);
   // Yields false, having charged nothing, at `deadline`.
   Task<bool> acquire_bytes(TransferPurpose purpose, uint64_t byte_count, TimePoint deadline);
 
@@ -31,13 +30,11 @@ class SendBudget {
 
   Task<> grant_waiters();
   Waiter* select_waiter();
-  void advance_time(TimePoint& free_time, uint64_t byte_count) const;
 
   Runtime& runtime_;
   uint64_t bytes_per_second_;
-  // When everything charged so far has been sent, at the full rate and at the reserved rate.
+  // When everything charged so far has been sent.
   TimePoint free_time_;
-  TimePoint reserved_free_time_;
   // For each purpose, the bytes granted to others since its last grant.
   std::array<uint64_t, kTransferPurposeCount> bypassing_bytes_{};
   std::array<std::list<Waiter>, kTransferPurposeCount> waiters_;
