@@ -21,7 +21,14 @@ struct ClassPolicy {
   size_t min_running_count = 1;
   // Its threads mostly wait for the disk, and so occupy no core.
   bool is_blocking = false;
+  // Items beyond max_running_count may run at the priority kIdle.
+  bool can_overflow = false;
 };
+
+// A merge cannot be interrupted, so only `thread_count` of them may hold cores that other work waits for.
+ClassPolicy make_merge_policy(const char* name, WorkPriority priority, size_t thread_count) {
+  return {.name = name, .priority = priority, .max_running_count = thread_count, .can_overflow = true};
+}
 
 ClassPolicy make_blocking_policy(const char* name, WorkPriority priority, size_t thread_count) {
   return {name, priority, thread_count, thread_count, true};
@@ -48,8 +55,7 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kGatewayQuery:
       return {"gateway", WorkPriority::kQuery, std::max<size_t>(4, core_count), 4};
     case WorkClass::kSmallMerge:
-      // Few threads spread the burst of CPU time and transfers when several shards reach their fan-in together.
-      return {"small-merge", WorkPriority::kQuery, 1 + (core_count / 16)};
+      return make_merge_policy("small-merge", WorkPriority::kQuery, 1 + (core_count / 16));
     case WorkClass::kTransfer:
       return make_blocking_policy("transfer", WorkPriority::kQuery, std::max<size_t>(8, core_count));
     case WorkClass::kLongQuery:
@@ -65,7 +71,7 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kObjectTransfer:
       return make_blocking_policy("object-transfer", WorkPriority::kBackground, 32);
     case WorkClass::kLargeMerge:
-      return {"large-merge", WorkPriority::kBackground, (core_count + 1) / 2};
+      return make_merge_policy("large-merge", WorkPriority::kBackground, (core_count + 1) / 2);
   }
   std::abort();
 }
@@ -78,6 +84,7 @@ WorkPriority get_priority(WorkClass work_class) { return get_policy(work_class).
 
 int get_nice_increment(WorkPriority priority, size_t machine_node_count) {
   if (priority == WorkPriority::kInsert) return 0;
+  if (priority == WorkPriority::kIdle) return 19;
   const double sharing_increment = std::log(std::max<size_t>(machine_node_count, 1)) / std::log(kWeightRatio);
   // The limit leaves the background priority, whose nice value ends at 19, a third of the query priority's weight.
   const int query_increment = std::min(5 + static_cast<int>(std::lround(sharing_increment)), 14);
@@ -153,34 +160,50 @@ std::optional<WorkItem> WorkScheduler::remove_item(WorkId id) {
   return std::move(entry.mapped().item);
 }
 
-bool WorkScheduler::can_start_item(WorkClass work_class) const {
-  const WorkClassStatistics& statistics = queues_[static_cast<size_t>(work_class)].get_statistics();
-  if (statistics.queued_count == 0) return false;
-  const ClassPolicy policy = get_policy(work_class, core_count_);
-  if (statistics.running_count < policy.min_running_count) return true;
-  if (statistics.running_count >= policy.max_running_count) return false;
-  size_t busy_core_count = 0;
+size_t WorkScheduler::count_busy_cores(WorkPriority priority) const {
+  size_t core_count = 0;
   for (size_t index = 0; index < kWorkClassCount; ++index) {
-    const ClassPolicy other = get_policy(static_cast<WorkClass>(index));
-    if (!other.is_blocking && other.priority <= policy.priority)
-      busy_core_count += queues_[index].get_statistics().running_count;
+    const ClassPolicy policy = get_policy(static_cast<WorkClass>(index));
+    if (policy.is_blocking || policy.priority > priority) continue;
+    core_count += queues_[index].get_statistics().running_count;
+    if (priority != WorkPriority::kIdle) core_count -= overflow_counts_[index];
   }
-  return busy_core_count < core_count_;
+  return core_count;
+}
+
+std::optional<WorkPriority> WorkScheduler::select_start_priority(WorkClass work_class) const {
+  const auto index = static_cast<size_t>(work_class);
+  const WorkClassStatistics& statistics = queues_[index].get_statistics();
+  if (statistics.queued_count == 0) return std::nullopt;
+  const ClassPolicy policy = get_policy(work_class, core_count_);
+  const size_t running_count = statistics.running_count - overflow_counts_[index];
+  if (running_count < policy.min_running_count ||
+      (running_count < policy.max_running_count && count_busy_cores(policy.priority) < core_count_)) {
+    return policy.priority;
+  }
+  if (policy.can_overflow && count_busy_cores(WorkPriority::kIdle) < core_count_) return WorkPriority::kIdle;
+  return std::nullopt;
 }
 
 std::optional<StartedWork> WorkScheduler::start_next_item() {
   std::optional<std::tuple<WorkPriority, uint64_t, WorkClass>> best;
   for (size_t index = 0; index < kWorkClassCount; ++index) {
     const auto work_class = static_cast<WorkClass>(index);
-    if (!can_start_item(work_class)) continue;
-    const std::tuple candidate(get_priority(work_class), queues_[index].get_statistics().running_count, work_class);
+    const std::optional<WorkPriority> priority = select_start_priority(work_class);
+    if (!priority) continue;
+    const std::tuple candidate(*priority, queues_[index].get_statistics().running_count, work_class);
     if (!best || candidate < *best) best = candidate;
   }
   if (!best) return std::nullopt;
-  return std::move(queued_items_.extract(get_queue(std::get<WorkClass>(*best)).start_next_item()).mapped());
+  const auto [priority, running_count, work_class] = *best;
+  if (priority == WorkPriority::kIdle) ++overflow_counts_[static_cast<size_t>(work_class)];
+  StartedWork started = std::move(queued_items_.extract(get_queue(work_class).start_next_item()).mapped());
+  started.priority = priority;
+  return started;
 }
 
-void WorkScheduler::finish_item(const WorkTag& tag, Duration cpu_time) {
+void WorkScheduler::finish_item(const WorkTag& tag, Duration cpu_time, bool is_overflow) {
+  if (is_overflow) --overflow_counts_[static_cast<size_t>(tag.work_class)];
   get_queue(tag.work_class).finish_item(tag.flow, cpu_time);
 }
 

@@ -7,6 +7,7 @@
 //    Every class may run one item regardless, so none starves.
 // 3. The classes of a priority share its cores equally, and the flows of a class share its CPU time equally.
 // 4. The items of a flow start in the order of their ranks.
+// 5. A merge that exceeds the limit of its class overflows: it starts at the priority kIdle if any core is free.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -19,8 +20,8 @@
 
 namespace wintrail {
 
-enum class WorkPriority : uint8_t { kInsert, kQuery, kBackground };
-inline constexpr size_t kWorkPriorityCount = 3;
+enum class WorkPriority : uint8_t { kInsert, kQuery, kBackground, kIdle };
+inline constexpr size_t kWorkPriorityCount = 4;
 
 // At most 15 characters, so that it can name a thread.
 const char* get_work_class_name(WorkClass work_class);
@@ -37,6 +38,8 @@ struct WorkItem {
 struct StartedWork {
   WorkTag tag;
   WorkItem item;
+  // That of its class, or kIdle.
+  WorkPriority priority = WorkPriority::kInsert;
 };
 
 class WorkScheduler {
@@ -48,7 +51,8 @@ class WorkScheduler {
   std::optional<WorkItem> remove_item(WorkId id);
   // Call this after add_item and finish_item, until it returns std::nullopt.
   std::optional<StartedWork> start_next_item();
-  void finish_item(const WorkTag& tag, Duration cpu_time);
+  // `is_overflow`: the item was started at the priority kIdle.
+  void finish_item(const WorkTag& tag, Duration cpu_time, bool is_overflow = false);
 
   WorkStatistics get_statistics() const;
 
@@ -82,13 +86,18 @@ class WorkScheduler {
     WorkClassStatistics statistics_;
   };
 
-  bool can_start_item(WorkClass work_class) const;
+  // Returns std::nullopt if no item of the class may start.
+  std::optional<WorkPriority> select_start_priority(WorkClass work_class) const;
+  // The cores that work of `priority` and higher ones occupies.
+  size_t count_busy_cores(WorkPriority priority) const;
   FairQueue& get_queue(WorkClass work_class) { return queues_[static_cast<size_t>(work_class)]; }
 
   size_t core_count_;
   WorkId last_id_ = 0;
   absl::flat_hash_map<WorkId, StartedWork> queued_items_;
   std::array<FairQueue, kWorkClassCount> queues_;
+  // For each class, the running items that have the priority kIdle.
+  std::array<size_t, kWorkClassCount> overflow_counts_{};
 };
 
 }  // namespace wintrail

@@ -60,7 +60,7 @@ std::optional<StartedWork> WorkerPool::dispatch_items(std::unique_lock<std::mute
   if (is_stopped_) return std::nullopt;
   Sleepers sleepers;
   while (std::optional<StartedWork> started = scheduler_.start_next_item()) {
-    const WorkPriority priority = get_priority(started->tag.work_class);
+    const WorkPriority priority = started->priority;
     PriorityState& state = get_state(priority);
     state.ready_items.push_back(std::move(*started));
     // A thread that is between two items will find this one.
@@ -148,7 +148,7 @@ void WorkerPool::run_worker(Worker& worker) {
     WorkItem finished = std::move(started->item);
     const Duration start_cpu_time = std::exchange(cpu_time, read_thread_cpu_time());
     std::unique_lock lock(mutex_);
-    scheduler_.finish_item(tag, cpu_time - start_cpu_time);
+    scheduler_.finish_item(tag, cpu_time - start_cpu_time, worker.priority == WorkPriority::kIdle);
     --get_state(worker.priority).unfinished_item_count;
     started = dispatch_items(std::move(lock), &worker);
     on_finished_(std::move(finished), started.has_value());

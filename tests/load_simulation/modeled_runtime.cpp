@@ -106,7 +106,7 @@ Duration ModeledRuntime::take_work_cost(WorkClass work_class) {
 
 Task<> ModeledRuntime::run_work_item(StartedWork started) {
   const WorkClass work_class = started.tag.work_class;
-  const WorkPriority priority = get_priority(work_class);
+  const WorkPriority priority = started.priority;
   std::exchange(started.item.work, {})();
   const Duration cost = std::exchange(charged_time_, 0s) + take_work_cost(work_class);
   machine_.add_threads(priority, 1);
@@ -120,7 +120,7 @@ Task<> ModeledRuntime::run_work_item(StartedWork started) {
   machine_.add_threads(priority, -1);
   co_await sleep_for(clock_, work_class == WorkClass::kDisk ? costs_.disk_delay : 0s);
   cpu_time_ += cost;
-  scheduler_.finish_item(started.tag, cost);
+  scheduler_.finish_item(started.tag, cost, priority == WorkPriority::kIdle);
   post_callback(std::move(started.item.on_done));
   clock_.post_callback([this] { start_work(); });
 }
