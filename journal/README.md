@@ -81,6 +81,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Binding a part's sections to its log entry](section-salt.md)
 - [Writing part files](file-writes.md)
 - [Merge fan-in](merge-policy.md)
+- [Merges and rebuilds that keep up with inserts](merge-throughput.md)
 - [A shard with 30 days of parts](thirty-days.md)
 
 ## Tiering, backup and deletion

@@ -180,6 +180,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     status.masked_row_count += part.get_masked_row_count();
   }
   status.tier = get_tier_status();
+  status.merges = merger_.get_status();
   status.lacks_store_quorum = !context_->directory.has_quorum();
   status.has_pending_deletion = state.deletion_log.has_pending_request();
   status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);

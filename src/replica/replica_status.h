@@ -40,6 +40,15 @@ struct TierStatus {
   bool has_failed_download = false;
 };
 
+// Lets the replicas of a shard share a backlog of merges.
+struct MergeStatus {
+  // The blocks of its merges in progress.
+  std::vector<BlockRange> busy_ranges;
+  // It cannot start another merge of that size now, so the next replica should.
+  bool is_small_lane_full = false;
+  bool is_large_lane_full = false;
+};
+
 // Taken at one instant.
 struct ReplicaStatus {
   ShardId shard;
@@ -95,6 +104,7 @@ struct ReplicaStatus {
   ChainPoint head;
   uint64_t retention_version = 0;
   AgeSamples block_ages;  // Only with ReplicaStatusRequest::reads_block_ages.
+  MergeStatus merges;
 };
 
 inline bool is_disk_error(const Error& error) {

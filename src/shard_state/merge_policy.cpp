@@ -92,14 +92,23 @@ std::span<const LoggedPart> select_idle_suffix(std::span<const LoggedPart> parts
 std::vector<std::span<const LoggedPart>> select_merges(std::span<const LoggedPart> parts, const MergePolicy& policy,
                                                        const MergeLimits& limits) {
   std::vector<std::span<const LoggedPart>> runs;
+  const auto is_busy = [&](const LoggedPart& part) {
+    return std::ranges::any_of(limits.busy_ranges, [&](BlockRange busy) { return busy.overlaps(part.blocks); });
+  };
+  bool has_busy_part = false;
   for (size_t begin = 0; begin < parts.size();) {
     const LoggedPart& first = parts[begin];
+    if (is_busy(first)) {
+      has_busy_part = true;
+      ++begin;
+      continue;
+    }
     RunExtent extent;
     extent.add_part(first);
     size_t end = begin + 1;
     for (; end < parts.size() && end - begin < kMaxSourceCount && parts[end].level == first.level; ++end) {
       extent.add_part(parts[end]);
-      if (!extent.fits_in_one_part(policy, limits)) break;
+      if (is_busy(parts[end]) || !extent.fits_in_one_part(policy, limits)) break;
     }
     // A run that is followed by a part of its own or a higher level can never grow, so it does not wait for fan_in.
     const bool can_grow = end == parts.size() || parts[end].level < first.level;
@@ -108,7 +117,8 @@ std::vector<std::span<const LoggedPart>> select_merges(std::span<const LoggedPar
     if (end - begin >= std::max<size_t>(min_count, 2)) runs.push_back(parts.subspan(begin, end - begin));
     begin = end;
   }
-  if (runs.empty() && !parts.empty() && limits.now_ns - parts.back().max_insert_time_ns >= policy.idle_time.count()) {
+  if (runs.empty() && !has_busy_part && !parts.empty() &&
+      limits.now_ns - parts.back().max_insert_time_ns >= policy.idle_time.count()) {
     if (const auto suffix = select_idle_suffix(parts, policy, limits); !suffix.empty()) runs.push_back(suffix);
   }
   return runs;

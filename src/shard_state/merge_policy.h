@@ -32,6 +32,8 @@ struct MergeLimits {
   // A run with a later insert time than a key has at most that key's span, because a tenant with a shorter retention
   // still has rows in it. The spans descend.
   std::map<int64_t, Duration> recent_spans;
+  // The blocks of the merges in progress. No run has a part that overlaps them.
+  std::vector<BlockRange> busy_ranges;
 };
 
 // Returns the runs of `parts` that are worth merging, in block order. They do not overlap. `parts` are adjacent and in

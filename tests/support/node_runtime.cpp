@@ -49,11 +49,14 @@ Duration NodeRuntime::draw_work_delay() {
 WorkId NodeRuntime::submit_work(WorkTag tag, Callback work, Callback on_done) {
   const WorkClass work_class = tag.work_class;
   const bool uses_disk = work_class == WorkClass::kDisk || work_class == WorkClass::kTransfer;
-  return schedule_timer(get_time() + draw_work_delay() + (uses_disk ? delays_.disk_delay : 0s) +
+  const bool is_merge = work_class == WorkClass::kSmallMerge || work_class == WorkClass::kLargeMerge;
+  const Duration run_time = is_merge ? delays_.merge_run_time : 0s;
+  return schedule_timer(get_time() + draw_work_delay() + (is_merge ? delays_.merge_queue_time : 0s) +
+                            (uses_disk ? delays_.disk_delay : 0s) +
                             (work_class == WorkClass::kLongQuery ? delays_.long_query_delay : 0s),
-                        [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+                        [this, run_time, work = std::move(work), on_done = std::move(on_done)]() mutable {
                           work();
-                          schedule_timer(get_time() + draw_work_delay(), std::move(on_done));
+                          schedule_timer(get_time() + run_time + draw_work_delay(), std::move(on_done));
                         });
 }
 

@@ -20,6 +20,9 @@ struct WorkDelays {
   Duration disk_delay = 0s;
   // Added before the start of each kLongQuery item.
   Duration long_query_delay = 0s;
+  // How long each merge waits for a core, and how long it then takes.
+  Duration merge_queue_time = 0s;
+  Duration merge_run_time = 0s;
 };
 
 class NodeRuntime : public Runtime {

@@ -12,6 +12,12 @@ namespace {
 constexpr Duration kFailureBackoff = 3s;
 // A replica that is not the first choice lets a merge wait this long before it asks whether it should take over.
 constexpr Duration kTakeoverDelay = 2s;
+// Most of them wait for a copy or for an idle core. Each takes the disk space of its result.
+constexpr size_t kMaxMergesPerLane = 8;
+// A lane runs another merge only if none has ended for this long. Short merges thus run one after another, and a burst
+// of their entries does not use up the kInsertStagePositions of an insert.
+constexpr Duration kStartInterval = 100ms;
+constexpr Duration kSelectionInterval = 1s;
 constexpr Duration kStageTimeout = 60s;
 // With more target parts than this missing, a replica is too far behind to merge for the shard.
 constexpr size_t kMaxMissingParts = 4;
@@ -21,7 +27,10 @@ constexpr size_t kMaxRewritesBeforeUpload = 4;
 
 }  // namespace
 
-Merger::Merger(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
+Merger::Merger(ShardCore& core, Quorum& quorum)
+    : core_(core),
+      quorum_(quorum),
+      lanes_{LaneState(core.context.runtime), LaneState(core.context.runtime), LaneState(core.context.runtime)} {
   tasks_.spawn_task(run_lane(kSmallLane));
   tasks_.spawn_task(run_lane(kLargeLane));
   tasks_.spawn_task(run_lane(kRemoteLane));
@@ -47,36 +56,80 @@ Task<> Merger::run_lane(Lane lane) {
   while (true) {
     co_await context.tick.wait_for_notification(kNoDeadline);
     if (lane == kRemoteLane && !core_.log.get_state().deletion_log.is_pending()) {
-      problems_[lane].clear();
+      lanes_[lane].problem.clear();
       has_failed_download_ = false;
       continue;
     }
-    if (select_sources(lane).empty()) continue;
+    if (select_sources(lane, {}).empty()) continue;
     if (core_.get_rank() > 0) co_await sleep_for(context.runtime, kTakeoverDelay);
-    while (!select_sources(lane).empty() && co_await check_merge_ownership(lane)) {
-      auto sources = select_sources(lane);
-      if (sources.empty()) break;
-      busy_ranges_[lane] = {sources.front().part.blocks.first, sources.back().part.blocks.last};
-      const Status status = co_await merge_sources(std::move(sources));
-      busy_ranges_[lane] = {};
-      problems_[lane] = status ? "" : status.get_error().message;
-      if (status) continue;
-      if (status.get_error().code != ErrorCode::kConflict) {
-        spdlog::warn("shard {}: a merge failed: {}", core_.shard, status.get_error().message);
-        if (lane == kRemoteLane) {
-          co_await sleep_for(context.runtime, kFailureBackoff);
-        } else {
-          retry_time_ = context.get_time() + kFailureBackoff;
-        }
-      }
-      break;
+    co_await dispatch_merges(lane);
+  }
+}
+
+Task<> Merger::dispatch_merges(Lane lane) {
+  LaneState& state = lanes_[lane];
+  for (state.has_failed = false; !state.has_failed;) {
+    state.is_full = !has_capacity(lane);
+    may_have_helpers_ |= state.is_full && lane != kRemoteLane;
+    const bool may_start_more = state.is_full || co_await try_start_merge(lane);
+    if (std::ranges::count(merges_, lane, &RunningMerge::lane) == 0) break;
+    co_await state.merge_ended.wait_for_notification(core_.context.get_time() +
+                                                     (may_start_more ? kStartInterval : kSelectionInterval));
+  }
+  state.is_full = false;
+}
+
+// A second merge in the scheduler's queue would start no sooner, and a peer may have a core for its run.
+bool Merger::has_capacity(Lane lane) const {
+  size_t merge_count = 0;
+  for (const RunningMerge& merge : merges_) {
+    if (merge.lane != lane) continue;
+    if (!*merge.has_started || lane == kRemoteLane) return false;
+    ++merge_count;
+  }
+  return merge_count < kMaxMergesPerLane;
+}
+
+Task<bool> Merger::try_start_merge(Lane lane) {
+  if (select_sources(lane, {}).empty()) co_return false;
+  const std::optional<MergeShare> share = co_await check_merge_ownership(lane);
+  if (!share) co_return false;
+  auto sources = select_sources(lane, *share);
+  if (sources.empty()) co_return false;
+  merges_.push_back({lane, {sources.front().part.blocks.first, sources.back().part.blocks.last}, sources.size() == 1});
+  tasks_.spawn_task(run_merge(std::prev(merges_.end()), std::move(sources)));
+  co_return true;
+}
+
+Task<> Merger::run_merge(std::list<RunningMerge>::iterator merge, std::vector<VisiblePart> sources) {
+  NodeContext& context = core_.context;
+  LaneState& state = lanes_[merge->lane];
+  const Status status = co_await merge_sources(std::move(sources), merge->has_started);
+  state.problem = status ? "" : status.get_error().message;
+  state.has_failed |= !status;
+  if (!status && status.get_error().code != ErrorCode::kConflict) {
+    spdlog::warn("shard {}: a merge failed: {}", core_.shard, status.get_error().message);
+    if (merge->lane == kRemoteLane) {
+      co_await sleep_for(context.runtime, kFailureBackoff);
+    } else {
+      retry_time_ = context.get_time() + kFailureBackoff;
     }
   }
+  merges_.erase(merge);
+  state.merge_ended.notify_all();
+}
+
+MergeStatus Merger::get_status() const {
+  MergeStatus status{{}, lanes_[kSmallLane].is_full, lanes_[kLargeLane].is_full};
+  for (const RunningMerge& merge : merges_) {
+    if (!merge.is_rewrite) status.busy_ranges.push_back(merge.blocks);
+  }
+  return status;
 }
 
 // A part that cannot be obtained divides the shard, so that it does not hold up the merges of its neighbours. So does a
 // tiered part.
-std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
+std::vector<std::span<const LoggedPart>> Merger::list_runs(const MergeShare& share) const {
   const NodeContext& context = core_.context;
   const ShardState& state = core_.log.get_state();
   const std::set<Duration> retentions = context.list_expected_retentions();
@@ -84,6 +137,8 @@ std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
                      boundaries_};
   for (const Duration retention : retentions)
     limits.recent_spans[limits.now_ns - retention.count()] = retention / kPartsPerRetention;
+  limits.busy_ranges = get_status().busy_ranges;
+  std::ranges::copy(share.peer_ranges, std::back_inserter(limits.busy_ranges));
   std::vector<std::span<const LoggedPart>> runs;
   const auto add_runs = [&](BlockRange blocks) {
     for (auto parts = find_target_parts(state, blocks); !parts.empty();) {
@@ -100,7 +155,9 @@ std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
     rest.first = missing.part.blocks.last + 1;
   }
   add_runs(rest);
-  if (!state.deletion_log.is_pending()) return runs;
+  // The owner takes the oldest run, and may be selecting it at this moment.
+  if (share.is_helper) std::ranges::reverse(runs);
+  if (share.is_helper || !state.deletion_log.is_pending()) return runs;
   // Rewrites follow the merges, which apply masks too. The oldest deletion's come first.
   const auto merge_count = std::ssize(runs);
   for (const LoggedPart& part : state.parts) {
@@ -111,18 +168,20 @@ std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
   return runs;
 }
 
-std::vector<VisiblePart> Merger::select_sources(Lane lane) const {
+std::vector<VisiblePart> Merger::select_sources(Lane lane, const MergeShare& share) const {
   const NodeContext& context = core_.context;
   if (context.directory.get_map()->are_merges_paused || !can_merge()) return {};
-  for (const auto run : list_runs()) {
+  for (const auto run : list_runs(share)) {
     const BlockRange blocks{run.front().blocks.first, run.back().blocks.last};
-    uint64_t byte_count = 0;
-    for (const LoggedPart& part : run) byte_count += part.summary.byte_count;
-    const Lane run_lane = run[0].is_remote()                       ? kRemoteLane
-                          : is_small_merge(run.size(), byte_count) ? kSmallLane
-                                                                   : kLargeLane;
+    MergeSize size;
+    for (const LoggedPart& part : run) size.add_source(part.summary);
+    // Rewrites may take the last free space, so a lane runs one at a time.
+    const auto conflicts_with_run = [&](const RunningMerge& merge) {
+      return merge.blocks.overlaps(blocks) || (merge.lane == lane && merge.is_rewrite && run.size() == 1);
+    };
+    const Lane run_lane = run[0].is_remote() ? kRemoteLane : size.is_small() ? kSmallLane : kLargeLane;
     if (run_lane != lane || (lane == kRemoteLane && !may_rewrite_remote_part(run[0])) ||
-        std::ranges::any_of(busy_ranges_, [&](BlockRange busy) { return busy.overlaps(blocks); }) ||
+        std::ranges::any_of(merges_, conflicts_with_run) ||
         std::ranges::any_of(run, [&](const LoggedPart& part) { return core_.parts.is_missing(part); })) {
       continue;
     }
@@ -168,17 +227,37 @@ Task<Result<VisiblePart>> Merger::download_source(VisiblePart source) {
 }
 
 // Two replicas that merge at once waste work, and nothing else: only one result is valid in the log.
-Task<bool> Merger::check_merge_ownership(Lane lane) {
-  const ReplicaSet replicas = core_.context.get_placement(core_.shard).replicas;
+Task<std::optional<Merger::MergeShare>> Merger::check_merge_ownership(Lane lane) {
+  NodeContext& context = core_.context;
+  const ReplicaSet replicas = context.get_placement(core_.shard).replicas;
+  if (!contains_node(replicas, context.node)) co_return std::nullopt;
+  MergeShare share;
+  bool is_earlier = true;
+  bool has_helpers = false;
   for (const NodeId node : replicas) {
-    if (node == core_.context.node) co_return true;
-    const auto status = co_await call_node(core_.context.network, node, ReplicaStatusRequest{core_.shard});
-    if (status && status->can_merge && (lane != kRemoteLane || !status->tier.has_failed_download)) co_return false;
+    if (node == context.node) {
+      is_earlier = false;
+      continue;
+    }
+    if (!is_earlier && !(may_have_helpers_ && context.network.is_responsive(node))) continue;
+    const auto status = co_await call_node(context.network, node, ReplicaStatusRequest{core_.shard});
+    if (!status || !status->can_merge) continue;
+    const MergeStatus& merges = status->merges;
+    std::ranges::copy(merges.busy_ranges, std::back_inserter(share.peer_ranges));
+    if (!is_earlier) {
+      has_helpers |= !merges.busy_ranges.empty();
+    } else if (lane == kRemoteLane) {
+      if (!status->tier.has_failed_download) co_return std::nullopt;
+    } else {
+      if (!(lane == kSmallLane ? merges.is_small_lane_full : merges.is_large_lane_full)) co_return std::nullopt;
+      share.is_helper = true;
+    }
   }
-  co_return false;
+  may_have_helpers_ = has_helpers || lanes_[kSmallLane].is_full || lanes_[kLargeLane].is_full;
+  co_return share;
 }
 
-Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources) {
+Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources, std::shared_ptr<std::atomic<bool>> has_started) {
   NodeContext& context = core_.context;
   if (std::ranges::none_of(core_.log.list_peers(), [&](NodeId peer) { return context.network.is_responsive(peer); })) {
     co_return make_error(ErrorCode::kNotEnoughReplicas, "no peer is reachable to stage the result");
@@ -192,7 +271,10 @@ Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources) {
     sources[0] = std::move(*local);
   }
   const PartId id(context.runtime.draw_random());
-  const auto merged = co_await write_merged_file(core_, id, std::move(sources));
+  const auto merged = co_await write_merged_file(core_, id, std::move(sources), std::nullopt, std::move(has_started));
+  // The merges that hold the disk space will end, so this is no reason for a takeover.
+  if (!merged && merged.get_error().code == ErrorCode::kOverloaded)
+    co_return Error{ErrorCode::kConflict, merged.get_error().message};
   if (!merged) co_return merged.get_error();
   if (generation != core_.log.get_generation()) co_return make_error(ErrorCode::kConflict, "the log was replaced");
   // Interleaved rows can take more bytes than their sources. A rewrite is exempt, because a deletion waits for it.
