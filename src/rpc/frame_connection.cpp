@@ -20,10 +20,10 @@ std::span<char> get_read_buffer() {
 }
 
 // Ticks are aligned to the wall clock, so that a node sends, and receives, many heartbeats in one wake-up.
-Duration get_time_to_next_tick(const PeerContext& context) {
+TimePoint get_next_tick_time(const PeerContext& context, TimePoint min_time) {
   const Duration period = context.get_tick_period();
-  const Duration remaining = period - Duration(context.loop.get_unix_time_ns()) % period;
-  return remaining < period / 4 ? remaining + period : remaining;
+  const Duration offset = Duration(context.loop.get_unix_time_ns()) - context.loop.get_time().time_since_epoch();
+  return min_time + (period - ((min_time.time_since_epoch() + offset) % period + period) % period);
 }
 
 // Compression saves traffic between sites, which is not worth the inserts that its CPU time would displace.
@@ -58,21 +58,25 @@ FrameConnection::FrameConnection(PeerContext& context, Duration idle_timeout)
     : context_(context),
       idle_timeout_(idle_timeout),
       stream_returned_(context.loop),
-      became_busy_(context.loop),
+      last_tick_time_(context.loop.get_time()),
       close_reason_(context.loop) {
   ++context_.statistics.connection_count;
 }
 
-FrameConnection::~FrameConnection() { --context_.statistics.connection_count; }
+FrameConnection::~FrameConnection() {
+  set_timer(kNoDeadline);
+  --context_.statistics.connection_count;
+}
 
 Task<std::string> FrameConnection::run_connection() {
   const absl::Cleanup stop = [this] {
     is_closed_ = true;
+    set_timer(kNoDeadline);
     scope_.cancel_tasks();
     stream_.reset();
   };
   scope_.spawn_task(close_after(read_frames()));
-  scope_.spawn_task(close_after(run_ticks()));
+  update_timer();
   co_return *co_await close_reason_.wait_until(kNoDeadline);
 }
 
@@ -113,8 +117,10 @@ Task<> FrameConnection::read_frames() {
     if (!count) co_return close_connection(stream_->get_close_reason());
     if (*count == 0 || is_closed_) continue;
     context_.statistics.received_bytes += *count;
+    has_late_output_ = false;
     handle_input_bytes();
     parse_input({buffer.data(), is_direct ? 0 : *count});
+    update_timer();
     // The rest of a large payload has probably arrived with its start.
     is_rest_pending =
         !is_direct && *count == buffer.size() && parser_.get_missing_payload().size() >= kMinDirectReadBytes;
@@ -139,18 +145,43 @@ void FrameConnection::parse_input(std::string_view input) {
   }
 }
 
-Task<> FrameConnection::run_ticks() {
-  while (!is_closed_) {
-    if (!is_busy() && !co_await became_busy_.wait_for_notification(context_.loop.get_time() + idle_timeout_) &&
-        !is_busy()) {
-      co_return close_connection("idle");
-    }
-    co_await sleep_for(context_.loop, get_time_to_next_tick(context_));
-    if (is_closed_ || !is_busy()) continue;
+void FrameConnection::update_timer() {
+  if (is_closed_) return;
+  if (!is_busy()) return set_timer(context_.loop.get_deadline_after(idle_timeout_));
+  const TimePoint min_time = get_min_tick_time();
+  if (timer_time_ < min_time) set_timer(kNoDeadline);
+  if (min_time != kNoDeadline) request_tick(min_time);
+}
+
+void FrameConnection::request_tick(TimePoint min_time) {
+  const Duration period = context_.get_tick_period();
+  min_time = std::max({min_time, context_.loop.get_time(), last_tick_time_ + (period / 4)});
+  if (!is_closed_ && timer_time_ > min_time + period) set_timer(get_next_tick_time(context_, min_time));
+}
+
+void FrameConnection::set_timer(TimePoint time) {
+  if (timer_) context_.loop.cancel_timer(*std::exchange(timer_, std::nullopt));
+  timer_time_ = time;
+  if (time != kNoDeadline) timer_ = context_.loop.schedule_timer(time, [this] { handle_timer(); });
+}
+
+void FrameConnection::handle_timer() {
+  const TimePoint now = context_.loop.get_time();
+  const bool is_late = now >= timer_time_ + context_.get_tick_period();
+  set_timer(kNoDeadline);
+  if (is_closed_) return;
+  if (!is_busy()) return close_connection("idle");
+  if (get_min_tick_time() <= now) {
+    last_tick_time_ = now;
     // A payload that arrives slowly is not silence. A worker that has the stream may be changing the parser.
     if (is_stream_lent_ || !parser_.get_missing_payload().empty()) stream_->interrupt_read_wait();
-    handle_tick();
+    handle_tick(is_late);
   }
+  update_timer();
+}
+
+bool FrameConnection::has_late_output() const {
+  return has_late_output_ || context_.loop.get_time() - context_.get_tick_period() >= flush_request_time_;
 }
 
 void FrameConnection::set_checksum_mode(const PeerWelcome& welcome) {
@@ -190,6 +221,7 @@ void FrameConnection::drop_queued_frames() {
 void FrameConnection::schedule_flush() {
   if (is_flush_pending_ || !is_established_ || is_closed_) return;
   is_flush_pending_ = true;
+  flush_request_time_ = context_.loop.get_time();
   context_.loop.post_after_turn([weak_connection = weak_from_this()] {
     if (const auto connection = weak_connection.lock()) connection->flush_queue();
   });
@@ -270,6 +302,9 @@ bool FrameConnection::commit_write(const QueueWrite& write) {
     queued_bytes_ -= queue_.front().byte_count;
     ++written_frame_count_;
   }
+  has_late_output_ = has_late_output();
+  flush_request_time_ = kNoDeadline;
+  update_timer();
   return *count == write.offered_bytes;
 }
 

@@ -1,5 +1,5 @@
-// What both ends of a peer connection share: batched frame I/O, and a clock that ticks only while the connection is
-// busy. Instances are owned by std::shared_ptr.
+// What both ends of a peer connection share: batched frame I/O, and a clock that ticks only while an answer is
+// overdue. Instances are owned by std::shared_ptr.
 #pragma once
 
 #include <algorithm>
@@ -50,15 +50,18 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   bool is_queue_full() const { return queued_bytes_ >= context_.options.max_queued_bytes; }
 
  protected:
-  // These three may throw Failure to close the connection.
+  // These two may throw Failure to close the connection.
   virtual Task<std::unique_ptr<Stream>> open_stream() = 0;
   virtual void handle_frame(Frame frame) = 0;
-  virtual void handle_tick() = 0;
+  // `is_late` is true if this event loop has stalled for a tick period.
+  virtual void handle_tick(bool is_late) = 0;
   virtual void handle_input_bytes() = 0;
-  // Call notify_busy when this becomes true.
   virtual bool is_busy() const = 0;
+  // No tick has work before this time, which may be kNoDeadline. It is read after each input, output and tick.
+  virtual TimePoint get_min_tick_time() const = 0;
 
-  void notify_busy() { became_busy_.notify_all(); }
+  // For any other event that moves get_min_tick_time forward to `min_time`.
+  void request_tick(TimePoint min_time);
   // Applies to the frames after `welcome`.
   void set_checksum_mode(const PeerWelcome& welcome);
   // Enables output, and lifts the payload limit.
@@ -66,17 +69,21 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   // Only before the handshake has completed, when nothing has been written.
   void drop_queued_frames();
   bool has_partial_input() const { return parser_.has_partial_frame(); }
+  // True if, since the last input, a stall of this process has delayed a write by a tick period.
+  bool has_late_output() const;
   size_t get_queued_frame_count() const { return queue_.size(); }
   PeerContext& get_context() const { return context_; }
 
   // A call is due once its reply delay has passed. Heartbeats are sent and expected only while a call is due.
-  TimePoint get_due_time(Duration reply_delay) const {
-    return reply_delay > 0s ? context_.loop.get_time() + reply_delay : TimePoint::min();
-  }
+  // Returns `delay` after the first time from `start_time` on at which a call is due, or kNoDeadline without a call.
   template <class CallsById>
-  bool has_due_call(const CallsById& calls) const {
-    const TimePoint now = context_.loop.get_time();
-    return std::ranges::any_of(calls, [now](const auto& entry) { return entry.second.due_time <= now; });
+  static TimePoint get_time_after_due(const CallsById& calls, TimePoint start_time, Duration delay) {
+    TimePoint due_time = kNoDeadline;
+    for (const auto& [call_id, call] : calls) {
+      if (call.due_time <= start_time) return start_time + delay;
+      due_time = std::min(due_time, call.due_time);
+    }
+    return calls.empty() ? kNoDeadline : due_time + delay;
   }
 
   // Writes a frame of the handshake, ahead of the queue. Throws Failure.
@@ -108,7 +115,10 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   void parse_input(std::string_view input);
   Task<> wait_for_stream();
   Task<> run_on_worker(std::function<void()> transfer);
-  Task<> run_ticks();
+  // Sets the timer to the next tick that has work, or to the end of idle_timeout_.
+  void update_timer();
+  void set_timer(TimePoint time);
+  void handle_timer();
   void schedule_flush();
   void flush_queue();
   QueueWrite prepare_write();
@@ -133,13 +143,18 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   size_t front_offset_ = 0;  // Bytes of the first queued frame that have been written.
   uint64_t written_frame_count_ = 0;
   bool is_flush_pending_ = false;  // At the end of the turn, or when the socket becomes writable.
+  TimePoint flush_request_time_ = kNoDeadline;  // Until the next attempt to write.
+  bool has_late_output_ = false;
 
   bool is_stream_lent_ = false;
   // The frames that a worker may have written.
   size_t lent_frame_count_ = 0;
   Signal stream_returned_;
 
-  Signal became_busy_;
+  std::optional<TimerId> timer_;
+  TimePoint timer_time_ = kNoDeadline;
+  TimePoint last_tick_time_;
+
   Future<std::string> close_reason_;
   TaskScope scope_;
 };

@@ -12,6 +12,8 @@ namespace {
 
 // Silence is counted in ticks, not in time, so that a stall of this event loop counts as one tick however long it is.
 constexpr int kMaxSilentTicks = 5;
+// The first ticks of a silence wake nobody, because nearly every reply arrives by then.
+constexpr int kSkippedTicks = 2;
 // A stalled connection is closed after this many, which is 3 s; in a TLS handshake, 5 s.
 constexpr int kMaxStalledTicks = 25;
 constexpr int kMaxHandshakeTicks = 40;
@@ -33,8 +35,9 @@ class PeerClient::Connection final : public FrameConnection {
     if (!is_busy()) silent_tick_count_ = 0;
     const auto reply_delay = floor<decltype(Frame::reply_delay)>(std::min(options.reply_delay, kMaxReplyDelay));
     const uint64_t frame_index = queue_segments({kind, ++last_call_id_, {}, type, reply_delay}, std::move(request));
-    calls_.emplace(last_call_id_, Call{std::move(reply), frame_index, get_due_time(reply_delay)});
-    notify_busy();
+    const TimePoint due_time = get_context().loop.get_time() + reply_delay;
+    calls_.emplace(last_call_id_, Call{std::move(reply), frame_index, due_time});
+    if (is_established()) request_tick(due_time + get_skipped_time());
     return last_call_id_;
   }
 
@@ -117,14 +120,21 @@ class PeerClient::Connection final : public FrameConnection {
 
   void handle_input_bytes() override {
     silent_tick_count_ = 0;
+    input_time_ = get_context().loop.get_time();
     if (is_established()) peer_.mark_responsive();
   }
 
-  void handle_tick() override {
-    if (is_established() && !has_due_call(calls_)) {
-      silent_tick_count_ = 0;
-      return;
-    }
+  // The node has had less time for a request that was written late.
+  int count_skipped_ticks() const { return has_late_output() ? 0 : kSkippedTicks; }
+  Duration get_skipped_time() const { return count_skipped_ticks() * get_context().get_tick_period(); }
+
+  TimePoint get_min_tick_time() const override {
+    if (!is_established() || silent_tick_count_ > 0) return TimePoint::min();
+    return get_time_after_due(calls_, input_time_, get_skipped_time());
+  }
+
+  void handle_tick(bool is_late) override {
+    if (is_established() && silent_tick_count_ == 0 && !is_late) silent_tick_count_ = count_skipped_ticks();
     if (++silent_tick_count_ % kMaxSilentTicks != 0) return;
     const std::string reason =
         fmt::format("no response within {} s", convert_to_seconds(get_context().options.unresponsive_timeout));
@@ -154,6 +164,7 @@ class PeerClient::Connection final : public FrameConnection {
   absl::flat_hash_map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
   int silent_tick_count_ = 0;
+  TimePoint input_time_;
   bool has_tls_session_ = false;  // Replacing it would repeat a TLS handshake.
 };
 

@@ -43,8 +43,7 @@ class PeerServer::Connection final : public FrameConnection {
   Connection(PeerServer& server, Socket socket)
       : FrameConnection(server.context_, 2 * server.context_.options.idle_timeout),
         server_(server),
-        socket_(std::move(socket)),
-        silence_start_(server.context_.loop.get_time()) {}
+        socket_(std::move(socket)) {}
 
   ~Connection() override {
     for (const auto& [call_id, call] : running_calls_) {
@@ -75,7 +74,7 @@ class PeerServer::Connection final : public FrameConnection {
     }
     if (!result) return send_frame(make_error_frame(call_id, result.get_error()));
     queue_segments({reply_kind, call_id}, std::move(*result));
-    silence_start_ = get_context().loop.get_time();
+    output_time_ = get_context().loop.get_time();
   }
 
  private:
@@ -129,7 +128,8 @@ class PeerServer::Connection final : public FrameConnection {
   void start_call(Frame frame) {
     std::optional<Future<Ok>> cancelled;
     if (frame.kind == FrameKind::kCancellableRequest) cancelled.emplace(get_context().loop);
-    if (!running_calls_.emplace(frame.call_id, Call{cancelled, get_due_time(frame.reply_delay)}).second) {
+    const TimePoint due_time = frame_start_time_ + frame.reply_delay;
+    if (!running_calls_.emplace(frame.call_id, Call{cancelled, due_time}).second) {
       throw_failure(ErrorCode::kCorrupt, "call {} is already running", frame.call_id);
     }
     Task<> call =
@@ -140,22 +140,25 @@ class PeerServer::Connection final : public FrameConnection {
 
   void send_frame(Frame frame) {
     queue_frame(std::move(frame));
-    silence_start_ = get_context().loop.get_time();
+    output_time_ = get_context().loop.get_time();
   }
 
   void handle_input_bytes() override {
-    if (!is_busy()) silence_start_ = get_context().loop.get_time();
-    notify_busy();
+    if (!has_partial_input()) frame_start_time_ = get_context().loop.get_time();
   }
 
   // Heartbeats go out every second tick, which is half the client's timeout, and never for a quick call.
-  void handle_tick() override {
-    const Duration silence = get_context().loop.get_time() - silence_start_;
+  TimePoint get_min_tick_time() const override {
+    if (!is_established()) return start_time_ + kHandshakeTimeout;
+    const Duration max_silence = get_context().get_tick_period() * 3 / 2;
+    const TimePoint time = get_time_after_due(running_calls_, output_time_, max_silence);
+    return has_partial_input() ? std::min(time, std::max(frame_start_time_, output_time_) + max_silence) : time;
+  }
+
+  void handle_tick(bool /*is_late*/) override {
     if (!is_established()) {
-      if (silence > kHandshakeTimeout) close_connection("handshake timeout");
-    } else if (!has_partial_input() && !has_due_call(running_calls_)) {
-      silence_start_ = get_context().loop.get_time();
-    } else if (silence > get_context().get_tick_period() * 3 / 2 && get_queued_frame_count() == 0) {
+      close_connection("handshake timeout");
+    } else if (get_queued_frame_count() == 0) {
       send_frame({FrameKind::kHeartbeat});
     }
   }
@@ -171,8 +174,9 @@ class PeerServer::Connection final : public FrameConnection {
   Socket socket_;  // Until open_stream.
   std::optional<NodeId> sender_;
   uint32_t sender_max_version_ = 0;
-  // When the client began to wait for a byte.
-  TimePoint silence_start_;
+  // The last input that did not continue a frame. The client has waited for an answer since then at most.
+  TimePoint frame_start_time_;
+  TimePoint output_time_;
   absl::flat_hash_map<uint64_t, Call> running_calls_;
 };
 

@@ -10,6 +10,7 @@
 #include "rpc/payload_compression.h"
 #include "rpc/peer_frame.h"
 #include "support/loopback_support.h"
+#include "support/thread_sleeps.h"
 
 namespace wintrail {
 namespace {
@@ -244,6 +245,31 @@ TEST_P(TcpNetworkTest, SendsHeartbeatsOnlyAfterTheReplyDelay) {
   loop.run_task(sleep_for(loop, 2 * options.unresponsive_timeout));
   released.notify_all();
   EXPECT_TRUE(call.wait_for_value());
+}
+
+TEST_P(TcpNetworkTest, NoTickWakesTheLoopAfterAQuickCallOrWithinTheReplyDelay) {
+  start_nodes();
+  EXPECT_TRUE(call_echo());
+  RunningTask call(loop, start_call(kWait, "", {.timeout = kTestTimeout, .reply_delay = kMaxReplyDelay}));
+  wait_for_waiting_count(1);
+  const TimePoint end_time = loop.get_time() + (kMaxReplyDelay * 3 / 4);
+  // With ticks there would be seven. The bound leaves room for those of a test that has started late.
+  EXPECT_LE(count_thread_sleeps([&] { loop.run_task(sleep_until(loop, end_time)); }), 4);
+  released.notify_all();
+  EXPECT_TRUE(call.wait_for_value());
+}
+
+TEST_P(TcpNetworkTest, AStallBeforeTheRequestIsWrittenIsNotSilence) {
+  start_nodes();
+  EXPECT_TRUE(call_echo());
+  for (const Duration stall_time : {260ms, 360ms}) {
+    RunningTask call(loop, start_call(kWait));
+    std::this_thread::sleep_for(stall_time);
+    wait_for_waiting_count(1);
+    loop.run_task(sleep_for(loop, options.unresponsive_timeout));
+    released.notify_all();
+    EXPECT_TRUE(call.wait_for_value());
+  }
 }
 
 TEST_P(TcpNetworkTest, DetectsAFrozenNodeAfterTheReplyDelay) {
