@@ -20,8 +20,8 @@ namespace {
 constexpr size_t kMinWorkerTransferBytes = size_t{32} << 10;
 // A shorter wait would not save the two system calls that set and reset its threshold.
 constexpr size_t kMinReadThresholdBytes = size_t{32} << 10;
-// The kernel grows the socket's buffer to hold the threshold.
-constexpr size_t kMaxReadThresholdBytes = size_t{512} << 10;
+// A typical inserted part. The kernel grows the socket's buffer to hold the threshold, or lowers the threshold.
+constexpr size_t kMaxReadThresholdBytes = size_t{2} << 20;
 
 // Also true after an error or a reset, which poll always reports.
 bool has_poll_event(int descriptor, int16_t events) {
@@ -136,8 +136,8 @@ std::optional<size_t> Stream::write_available(std::span<const std::string_view> 
 }
 
 Socket::Awaiter Stream::wait_until_readable(TimePoint deadline, size_t expected_bytes) const {
-  // OpenSSL may hold an incomplete record.
-  const size_t socket_bytes = expected_bytes - (tls_ ? std::min(expected_bytes, kTlsRecordBytes) : 0);
+  const size_t socket_bytes =
+      expected_bytes - (tls_ ? std::min(expected_bytes, tls_->count_partial_record_bytes()) : 0);
   socket_.set_read_threshold(socket_bytes < kMinReadThresholdBytes ? 1
                                                                    : std::min(socket_bytes, kMaxReadThresholdBytes));
   if (tls_ && tls_->has_buffered_input()) interrupt_read_wait();

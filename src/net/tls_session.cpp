@@ -105,6 +105,7 @@ int TlsSession::supply_input(std::span<char> buffer) {
   }
   const size_t count = input_.copy(buffer.data(), buffer.size());
   input_.remove_prefix(count);
+  partial_record_bytes_ += count;
   return static_cast<int>(count);
 }
 
@@ -186,6 +187,7 @@ std::optional<size_t> TlsSession::read_available(std::span<char> buffer) {
       break;
     }
     size += count;
+    partial_record_bytes_ = 0;
   }
   finish_reading();
   read_byte_count_ += size;

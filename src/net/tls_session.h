@@ -58,6 +58,8 @@ class TlsSession {
 
   // True if it holds input, or the end of input, that the reactor will not report.
   bool has_buffered_input() const;
+  // At least the bytes of an incomplete record that have left the socket.
+  size_t count_partial_record_bytes() const { return partial_record_bytes_; }
 
  private:
   struct Deleter {
@@ -93,6 +95,8 @@ class TlsSession {
   std::string_view input_;  // Received, and not yet passed to OpenSSL. Between calls it is in saved_input_.
   std::string saved_input_;
   size_t read_ahead_bytes_ = 0;
+  // Passed to OpenSSL since it last returned plain bytes. It reads nothing beyond the record that it needs.
+  size_t partial_record_bytes_ = 0;
   bool is_socket_drained_ = false;  // During this call.
   bool has_input_ended_ = false;
   bool is_input_closed_ = false;

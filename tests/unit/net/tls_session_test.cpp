@@ -107,6 +107,20 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(PeerSettings{TLS1_3_VERSION}, PeerSettings{TLS1_2_VERSION, "ECDHE-ECDSA-AES128-GCM-SHA256"},
                     PeerSettings{TLS1_2_VERSION, "ECDHE-ECDSA-AES256-SHA384", TLSEXT_max_fragment_length_512}));
 
+// A larger threshold than the bytes that are still to come would never end a wait.
+TEST_P(TlsSessionTest, CountsTheBytesOfAnIncompleteRecord) {
+  const std::string first = encrypt_at_peer(std::string(300, 'a'));
+  const std::string records = first + encrypt_at_peer(std::string(400, 'b'));
+  const size_t sent_bytes = first.size() + 100;
+  ASSERT_EQ(send(peer_socket.get(), records.data(), sent_bytes, 0), sent_bytes);
+  EXPECT_EQ(session->read_available(buffer), 300);
+  EXPECT_EQ(session->read_available(buffer), 0);
+  EXPECT_EQ(session->count_partial_record_bytes(), 100);
+  ASSERT_GT(send(peer_socket.get(), records.data() + sent_bytes, records.size() - sent_bytes, 0), 0);
+  EXPECT_EQ(session->read_available(buffer), 400);
+  EXPECT_EQ(session->count_partial_record_bytes(), 0);
+}
+
 TEST_P(TlsSessionTest, ReadsEveryByteWhateverTheSizesOfRecordsAndBuffers) {
   const std::string expected = make_random_bytes(5'000'000);
   std::string received;
