@@ -26,6 +26,11 @@ constexpr size_t kMaxEventsPerTurn = 1024;
 constexpr Duration kMaxAwakeDebt = 10ms;
 // A shorter wait for events has found some that were ready already.
 constexpr Duration kMinSleepTime = 20us;
+// Deadlines that are derived from the wall clock differ by a clock reading or two.
+constexpr Duration kTimerTolerance = 10us;
+// The kernel timer is not postponed while the loop expects this many wake-ups before it expires.
+constexpr int kMinWakeUpsBeforeTimer = 4;
+constexpr int kSleepSampleCount = 16;
 // With fewer, a loop that uses half a core leaves none idle: decoding and sealing take several times its CPU time.
 constexpr size_t kMinOffloadCoreCount = 4;
 
@@ -88,6 +93,7 @@ struct EventLoop::State {
     if (may_block && now - poll_time >= kMinSleepTime) {
       awake_debt = std::max<Duration>(get_awake_debt(poll_time) - ((now - poll_time) / 2), 0s);
       wake_up_time = now;
+      mean_sleep_time += (now - poll_time - mean_sleep_time) / kSleepSampleCount;
     }
     workers.wake_overdue_workers(now);
     take_delivered();
@@ -117,11 +123,19 @@ struct EventLoop::State {
     return std::min(awake_debt + ((now - wake_up_time) / 2), 4 * kMaxAwakeDebt);
   }
 
+  // Most deadlines are timeouts that a reply cancels, and the next request would move the timer forward again.
+  bool should_set_kernel_timer(TimePoint now, TimePoint deadline) const {
+    if (armed_deadline <= now || armed_deadline - deadline > kTimerTolerance) return true;
+    return deadline - armed_deadline > kTimerTolerance &&
+           armed_deadline - now < kMinWakeUpsBeforeTimer * mean_sleep_time;
+  }
+
   // Returns false if there is something to do. A busy loop sets no kernel timer, and its workers wake nobody.
   bool prepare_to_sleep(TimePoint now) {
     const TimePoint deadline = std::min(timers.get_next_deadline(), workers.get_wake_deadline());
     if (deadline <= now) return false;
-    if (std::exchange(armed_deadline, deadline) != deadline) {
+    if (should_set_kernel_timer(now, deadline)) {
+      armed_deadline = deadline;
       const auto seconds = floor<std::chrono::seconds>(deadline.time_since_epoch());
       const itimerspec setting{.it_value = {seconds.count(), (deadline.time_since_epoch() - seconds).count()}};
       timerfd_settime(kernel_timer.get_descriptor(), TFD_TIMER_ABSTIME, &setting, nullptr);
@@ -134,8 +148,8 @@ struct EventLoop::State {
   // Thread-safe. The results of consecutive items share one wake-up, and their replies one packet.
   void deliver_to_loop(WorkItem item, bool has_next_item) {
     std::unique_lock lock(delivered_mutex);
-    delivered.push_back(std::move(item));
-    if ((has_next_item && is_sleep_short) || !std::exchange(is_sleeping, false)) return;
+    const bool is_awaited = delivered.emplace_back(std::move(item)).on_done != nullptr;
+    if (!is_awaited || (has_next_item && is_sleep_short) || !std::exchange(is_sleeping, false)) return;
     lock.unlock();  // The loop needs the mutex first.
     wake_loop();
   }
@@ -164,6 +178,7 @@ struct EventLoop::State {
 
   TimePoint wake_up_time = std::chrono::steady_clock::now();
   Duration awake_debt{};  // At wake_up_time.
+  Duration mean_sleep_time{};
 
   std::vector<Callback> posted;
   std::vector<Callback> after_turn;

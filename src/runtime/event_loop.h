@@ -72,7 +72,8 @@ class EventLoop final : public Runtime {
   void post_callback(Callback callback) override;
   TimerId schedule_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override;
-  // `work` is destroyed on the event loop, before `on_done` runs.
+  // `work` is destroyed on the event loop, before `on_done` runs. If `on_done` is empty, the loop is not woken for
+  // that.
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override;
   bool has_spare_time() override;

@@ -121,7 +121,7 @@ Task<> ModeledRuntime::run_work_item(StartedWork started) {
   co_await sleep_for(clock_, work_class == WorkClass::kDisk ? costs_.disk_delay : 0s);
   cpu_time_ += cost;
   scheduler_.finish_item(started.tag, cost, priority == WorkPriority::kIdle);
-  post_callback(std::move(started.item.on_done));
+  if (started.item.on_done) post_callback(std::move(started.item.on_done));
   clock_.post_callback([this] { start_work(); });
 }
 

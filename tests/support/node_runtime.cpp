@@ -56,7 +56,7 @@ WorkId NodeRuntime::submit_work(WorkTag tag, Callback work, Callback on_done) {
                             (work_class == WorkClass::kLongQuery ? delays_.long_query_delay : 0s),
                         [this, run_time, work = std::move(work), on_done = std::move(on_done)]() mutable {
                           work();
-                          schedule_timer(get_time() + run_time + draw_work_delay(), std::move(on_done));
+                          if (on_done) schedule_timer(get_time() + run_time + draw_work_delay(), std::move(on_done));
                         });
 }
 

@@ -13,7 +13,7 @@ void SimulatedRuntime::cancel_timer(TimerId timer) { callbacks_.extract(timer); 
 WorkId SimulatedRuntime::submit_work(WorkTag /*tag*/, Callback work, Callback on_done) {
   return schedule_timer(time_, [work = std::move(work), on_done = std::move(on_done)]() mutable {
     std::exchange(work, nullptr)();
-    on_done();
+    if (on_done) on_done();
   });
 }
 

@@ -1,6 +1,7 @@
 #include "replica/parts/part_directory.h"
 
 #include <charconv>
+#include <mutex>
 #include <optional>
 
 namespace wintrail {
@@ -47,6 +48,23 @@ void adopt_pushed_files(FileSystem& file_system, const std::string& directory) {
         path, directory + "/" + format_part_file_name(name->id, name->sequence_number, /*is_temporary=*/false));
   }
 }
+
+// A step that the first of several worker threads runs. The others wait for it, and share its outcome.
+class SharedStep {
+ public:
+  explicit SharedStep(std::function<void()> function) : function_(std::move(function)) {}
+
+  Status run_once() {
+    const std::scoped_lock lock(mutex_);
+    if (!status_) status_ = capture_failure(function_);
+    return *status_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::function<void()> function_;
+  std::optional<Status> status_;
+};
 
 }  // namespace
 
@@ -134,21 +152,30 @@ Task<Result<std::shared_ptr<OwnedFile>>> PartDirectory::store_file(LoggedPart pa
                                        part.summary.checksum, kTemporaryExtension);
   const auto writer = register_writer(part.id, register_file(name, /*is_kept=*/false), {},
                                       context_.get_time() < cached_until_ ? WriteMode::kCached : WriteMode::kBulk);
-  const auto run_step = [this](auto step) { return run_work(context_.runtime, WorkClass::kDisk, std::move(step)); };
-  const Status status = co_await run_step([writer, bytes, needed_bytes, &file_system = context_.file_system,
-                                           path = path_, reserved_bytes = context_.options.reserved_disk_bytes] {
-    if (needed_bytes > 0 && file_system.get_free_bytes(path) < reserved_bytes + needed_bytes + bytes.size())
+  FileSystem& file_system = context_.file_system;
+  const auto creation = std::make_shared<SharedStep>([writer, byte_count = bytes.size(), needed_bytes, &file_system,
+                                                      path = path_,
+                                                      reserved_bytes = context_.options.reserved_disk_bytes] {
+    if (needed_bytes > 0 && file_system.get_free_bytes(path) < reserved_bytes + needed_bytes + byte_count)
       throw_failure(ErrorCode::kDiskFull, "{} needs its free space for {} bytes of earlier parts", path, needed_bytes);
-    writer->append_bytes(bytes.get_view());
+    writer->prepare_append(byte_count);
   });
+  const auto directory_sync = std::make_shared<SharedStep>([creation, &file_system, path = path_] {
+    creation->run_once().throw_if_error();
+    file_system.sync_directory(path);
+  });
+  // Either name of the file identifies it after a power cut, so the two syncs need no order. This item only lets them
+  // overlap. The other one awaits both, so the event loop is woken once.
+  context_.runtime.submit_work(
+      WorkClass::kDisk, [directory_sync] { std::ignore = directory_sync->run_once(); }, nullptr);
+  const Status status = co_await run_work(context_.runtime, WorkClass::kDisk,
+                                          [writer, bytes, summary = part.summary, creation, directory_sync] {
+                                            creation->run_once().throw_if_error();
+                                            writer->append_bytes(bytes.get_view());
+                                            writer->sync_and_rename(summary);
+                                            directory_sync->run_once().throw_if_error();
+                                          });
   if (!status) co_return status.get_error();
-  // Either name of the file identifies it after a power cut, so the two syncs need no order.
-  TaskGroup<Status> syncs(context_.runtime);
-  syncs.spawn_task(run_step([writer, summary = part.summary] { writer->sync_and_rename(summary); }));
-  syncs.spawn_task(run_step([&file_system = context_.file_system, path = path_] { file_system.sync_directory(path); }));
-  while (const std::optional<Status> synced = co_await syncs.wait_for_result()) {
-    if (!*synced) co_return synced->get_error();
-  }
   co_return writer->get_final_file();
 }
 

@@ -47,14 +47,18 @@ uint64_t PartFileWriter::check_free_space(uint64_t byte_count) const {
   return free_bytes - reserved_disk_bytes_ - byte_count;
 }
 
-void PartFileWriter::append_bytes(std::string_view bytes) {
+void PartFileWriter::prepare_append(uint64_t byte_count) {
   if (partial_file_) open_output();
-  if (byte_count_ + bytes.size() > checked_byte_count_) {
-    const uint64_t usable_bytes = check_free_space(bytes.size());
-    checked_byte_count_ =
-        byte_count_ + bytes.size() + std::min(usable_bytes / kUsableSpaceDivisor, kFreeSpaceCheckBytes);
+  if (byte_count_ + byte_count > checked_byte_count_) {
+    const uint64_t usable_bytes = check_free_space(byte_count);
+    checked_byte_count_ = byte_count_ + byte_count + std::min(usable_bytes / kUsableSpaceDivisor, kFreeSpaceCheckBytes);
   }
-  open_output().append_bytes(bytes);
+  open_output();
+}
+
+void PartFileWriter::append_bytes(std::string_view bytes) {
+  prepare_append(bytes.size());
+  output_->append_bytes(bytes);
   checksum_.append(bytes);
   byte_count_ += bytes.size();
 }

@@ -50,6 +50,8 @@ class PartFileWriter : public WritableFile {
                  std::shared_ptr<OwnedFile> final_file, FoundFile partial, uint64_t reserved_disk_bytes,
                  WriteMode mode);
 
+  // Creates the temporary file, if the disk has space for `byte_count` more bytes. append_bytes does both by itself.
+  void prepare_append(uint64_t byte_count);
   void append_bytes(std::string_view bytes) override;
   void sync_data() override;
   // Makes the file durable under its final name. Throws Failure(kCorrupt) if it does not match `summary`.
