@@ -12,14 +12,15 @@ constexpr int kBusyHoldPeriods = 3;
 // A writer of many shards gets larger messages, or their batches would have few rows each. A message also costs about
 // 0.1 ms in calls and wake-ups. See journal/cost-of-an-incident-line.md.
 constexpr uint64_t kPushedBytesPerBatch = 192 << 10;
+constexpr uint64_t kMinFullMessageBytes = 448 << 10;  // With its last piece, it is still compressed on the event loop.
 constexpr uint64_t kMaxMultiShardMessageBytes = 1 << 20;
 // A larger piece gains nothing from sharing a batch, and needs no copy if it has all rows of its client's batch.
 constexpr uint64_t kMaxSharingPieceBytes = 64 << 10;
 
 bool is_message_full(const PieceMessage& message, uint64_t row_bytes) {
   if (message.offer_flow) return message.charged_bytes >= kFullOfferBytes;
-  return row_bytes >= std::clamp(kPushedBytesPerBatch * message.batches.size(), WriterClient::kMaxPushedMessageBytes,
-                                 kMaxMultiShardMessageBytes);
+  return row_bytes >=
+         std::clamp(kPushedBytesPerBatch * message.batches.size(), kMinFullMessageBytes, kMaxMultiShardMessageBytes);
 }
 
 }  // namespace
