@@ -7,6 +7,7 @@
 #include "common/record.h"
 #include "common/units.h"
 #include "coordination/log_store.h"
+#include "runtime/periodic.h"
 
 namespace wintrail {
 namespace {
@@ -117,7 +118,7 @@ ClusterDirectory::ClusterDirectory(Runtime& runtime, FileSystem& file_system, Ke
       store_(store),
       cluster_id_(cluster_id),
       data_directory_(std::move(data_directory)),
-      tick_phase_(runtime.draw_random() % kTickInterval.count()),
+      tick_phase_(draw_slot_phase(runtime, kTickInterval, kPollSlotCount)),
       lease_(runtime, store),
       changed_(runtime) {}
 
@@ -126,10 +127,7 @@ void ClusterDirectory::start_polling() {
   tasks_.spawn_task(poll_store());
 }
 
-Task<> ClusterDirectory::wait_for_tick() {
-  const TimePoint now = runtime_.get_time();
-  return sleep_until(runtime_, now + kTickInterval - (now.time_since_epoch() + tick_phase_) % kTickInterval);
-}
+Task<> ClusterDirectory::wait_for_tick() { return sleep_until_next_multiple(runtime_, kTickInterval, tick_phase_); }
 
 void ClusterDirectory::adopt_map(ClusterMap map) {
   if (map.cluster_id != cluster_id_ || (map_ && !supersedes_map(map, *map_))) return;
@@ -259,13 +257,14 @@ Task<> ClusterDirectory::poll_store() {
       spdlog::error("cannot read the cluster map: {}", status.get_error().message);
     co_await (is_store_foreign_ || (map_ && has_quorum && has_map_lease()) ? wait_for_tick()
                                                                            : sleep_for(runtime_, 200ms));
+    // The other reads of this tick are queued meanwhile, and leave with the poll.
+    co_await sleep_for(runtime_, 0s);
   }
 }
 
 Task<Status> ClusterDirectory::refresh_map() {
   const TimePoint send_time = runtime_.get_time();
-  const auto polled = co_await store_.execute_transaction(
-      {.reads = {{kVersionKey}, {kHeartbeatKey}}, .max_delay = kPollDelay}, kQuorumTimeout);
+  const auto polled = co_await store_.execute_transaction({.reads = {{kVersionKey}, {kHeartbeatKey}}}, kQuorumTimeout);
   if (!polled) co_return polled.get_error();
   lease_.record_read(send_time, polled->reads.at(1));
   const std::vector<KeyValue>& values = polled->reads.at(0);

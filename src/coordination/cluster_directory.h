@@ -94,6 +94,10 @@ class ClusterDirectory {
   // Returns once a second, at the time of the poll. Reads issued then, with kPollDelay, share the poll's request.
   Task<> wait_for_tick();
   static constexpr Duration kPollDelay = 5ms;
+  // For get_next_multiple. Periodic work with this phase shares the tick's wake-up.
+  Duration get_tick_phase() const { return tick_phase_; }
+  // Polls that reach etcd together share a round of raft messages, but delay an append. See journal/etcd-cpu.md.
+  static constexpr int kPollSlotCount = 10;
 
   // Applies `change` to the store's map by compare-and-swap, calling it again after each conflict. `change` must be
   // idempotent, and may throw Failure to give up. The same transaction creates the logs of the shards that it adds,
@@ -141,7 +145,6 @@ class ClusterDirectory {
   std::optional<Lineage> conflicting_lineage_;
   // Of a map that drops the routing of this node's, or whose routing this node's drops.
   std::optional<GiveUpId> diverged_lineage_id_;
-  // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;
   StoreLease lease_;
   TimePoint map_lease_expiry_time_;

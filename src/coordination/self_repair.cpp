@@ -11,6 +11,7 @@
 #include <set>
 
 #include "coordination/placement.h"
+#include "runtime/periodic.h"
 
 namespace wintrail {
 namespace {
@@ -396,7 +397,8 @@ class SelfRepair::Implementation {
       const bool has_moved = is_active && co_await observe_cluster();
       const bool is_busy = has_moved || !silence_start_times_.empty() || !return_start_times_.empty() ||
                            (is_active && has_requested_moves(*directory_.get_map()));
-      round_time = runtime_.get_time() + (is_busy ? std::min(kBusyInterval, idle_interval_) : idle_interval_);
+      round_time = is_busy ? runtime_.get_time() + std::min(kBusyInterval, idle_interval_)
+                           : get_next_multiple(runtime_.get_time(), idle_interval_, directory_.get_tick_phase());
     }
   }
 

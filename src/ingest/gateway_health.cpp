@@ -58,7 +58,8 @@ Task<Result<GatewayHealthReply>> GatewayHealth::serve_request() const {
 Task<> GatewayHealth::sample_delays() {
   Runtime& runtime = environment_.runtime;
   while (true) {
-    const TimePoint due_time = get_next_multiple(runtime.get_time(), has_clients() ? kSamplePeriod : kIdleSamplePeriod);
+    const TimePoint due_time = get_next_multiple(runtime.get_time(), has_clients() ? kSamplePeriod : kIdleSamplePeriod,
+                                                 environment_.directory.get_tick_phase());
     co_await sleep_until(runtime, due_time);
     const TimePoint now = runtime.get_time();
     if (std::exchange(has_new_insert_, false)) client_end_time_ = now + kClientTimeout;

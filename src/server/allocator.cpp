@@ -15,8 +15,9 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kCheckInterval = 200ms;
-// After a check that found the resident size unchanged. Each wake-up costs an idle node about 0.01% of a core.
+// After a check that found less growth than kMinFastGrowthBytes. Each wake-up costs an idle node about 0.01% of a core.
 constexpr Duration kIdleCheckInterval = 1s;
+constexpr uint64_t kMinFastGrowthBytes = uint64_t{8} << 20;
 constexpr Duration kPurgeInterval = 30s;
 // A node that used more CPU time than this in the interval would fault the purged pages in again at once.
 constexpr std::clock_t kMaxQuietClockTicks = 3 * CLOCKS_PER_SEC;
@@ -53,14 +54,14 @@ AllocatorStatistics read_allocator_statistics() {
   return {.live_bytes = read_statistic("stats.allocated"), .free_bytes = free_page_count * sysconf(_SC_PAGESIZE)};
 }
 
-Task<> release_free_memory(Runtime& runtime) {
+Task<> release_free_memory(Runtime& runtime, Duration phase) {
   TimePoint purge_time = runtime.get_time() + kPurgeInterval;
   std::clock_t clock_ticks = std::clock();
   uint64_t resident_bytes = 0;
   for (Duration interval = kCheckInterval; &mallctl != nullptr;) {
-    co_await sleep_until_next_multiple(runtime, interval);
+    co_await sleep_until_next_multiple(runtime, interval, phase);
     const uint64_t previous_bytes = std::exchange(resident_bytes, read_resident_bytes());
-    interval = resident_bytes == previous_bytes ? kIdleCheckInterval : kCheckInterval;
+    interval = resident_bytes < previous_bytes + kMinFastGrowthBytes ? kIdleCheckInterval : kCheckInterval;
     uint64_t max_free_bytes = kMaxFreeBytes;
     if (runtime.get_time() >= purge_time) {
       purge_time = runtime.get_time() + kPurgeInterval;

@@ -17,6 +17,7 @@ AllocatorStatistics read_allocator_statistics();
 
 // Returns jemalloc's free pages to the kernel periodically while the node is quiet, and whenever there are many,
 // because main.cpp turns off its own gradual release. Never finishes, unless the program uses another allocator.
-Task<> release_free_memory(Runtime& runtime);
+// For `phase`, see ClusterDirectory::get_tick_phase.
+Task<> release_free_memory(Runtime& runtime, Duration phase = 0s);
 
 }  // namespace wintrail

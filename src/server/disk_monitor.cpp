@@ -36,13 +36,14 @@ uint64_t get_default_reserved_bytes(uint64_t capacity_bytes) {
   return std::clamp(capacity_bytes / 100, kCoordinatorGrowthBytes, uint64_t{256} << 20);
 }
 
-DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes)
+DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes,
+                         Duration phase)
     : runtime_(runtime),
       file_system_(file_system),
       data_directory_(std::move(data_directory)),
       reserved_bytes_(reserved_bytes),
       free_bytes_(file_system.get_free_bytes(data_directory_)) {
-  tasks_.spawn_task(poll_disk());
+  tasks_.spawn_task(poll_disk(phase));
 }
 
 std::optional<Error> DiskMonitor::find_problem() const {
@@ -68,7 +69,7 @@ void DiskMonitor::record_write_time(Duration write_time) {
   slow_write_time_ = slow_start_time_ && now - *slow_start_time_ >= kMinSlowPeriod ? write_time : 0s;
 }
 
-Task<> DiskMonitor::poll_disk() {
+Task<> DiskMonitor::poll_disk(Duration phase) {
   for (uint64_t poll_count = 0;; ++poll_count) {
     const bool tests_write = last_error_ || slow_start_time_ || poll_count % kPollsPerWrite == 0;
     const auto check_disk = [&file_system = file_system_, path = data_directory_, tests_write] {
@@ -86,7 +87,7 @@ Task<> DiskMonitor::poll_disk() {
       last_error_ = write_time ? std::nullopt : std::optional(write_time.get_error());
     }
     if (last_error_ && last_error_->code != ErrorCode::kDiskFull) last_error_->code = ErrorCode::kDiskFailure;
-    co_await sleep_until_next_multiple(runtime_, kPollInterval);
+    co_await sleep_until_next_multiple(runtime_, kPollInterval, phase);
   }
 }
 

@@ -15,7 +15,9 @@ uint64_t get_default_reserved_bytes(uint64_t capacity_bytes);
 
 class DiskMonitor {
  public:
-  DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes);
+  // For `phase`, see ClusterDirectory::get_tick_phase.
+  DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes,
+              Duration phase = 0s);
 
   uint64_t get_free_bytes() const { return free_bytes_; }
   // kDiskFull or kDiskFailure.
@@ -24,7 +26,7 @@ class DiskMonitor {
   Duration get_slow_write_time() const { return slow_write_time_; }
 
  private:
-  Task<> poll_disk();
+  Task<> poll_disk(Duration phase);
   void record_write_time(Duration write_time);
 
   Runtime& runtime_;

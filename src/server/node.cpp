@@ -199,7 +199,7 @@ Task<> Node::report_exit(Task<Status> task) { exit_status_.set_value(co_await ta
 
 Task<Status> Node::manage_lifecycle() {
   TaskScope serving;
-  serving.spawn_task(release_free_memory(loop_));
+  serving.spawn_task(release_free_memory(loop_, directory_.get_tick_phase()));
   serving.spawn_task(report_exit(serve_cluster()));
   const Status status = *co_await exit_status_.wait_until(kNoDeadline);
   if (!status || !services_) co_return status;

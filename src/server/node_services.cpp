@@ -81,7 +81,8 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       settings_negotiator_(
           node, loop, *network_, directory, options.replica.retention,
           [&file_system, path = options.data_directory] { raise_directory_format(file_system, path); }),
-      disk_monitor_(loop, file_system, options.data_directory, options.replica.reserved_disk_bytes),
+      disk_monitor_(loop, file_system, options.data_directory, options.replica.reserved_disk_bytes,
+                    directory.get_tick_phase()),
       store_inspector_(loop, store_client, options.store),
       status_collector_(environment_, replicas_, store_inspector_, gateway_.get_outcomes(),
                         query_engine_.get_gateway().get_outcomes(), [this] { return get_node_status(); }),

@@ -1,7 +1,7 @@
 // Appends to shard logs in a running etcd as nodes do, and reports the latency from the time each append was due.
 // Measure etcd's CPU from outside, or kill its leader during a run to see the longest stall.
 //
-//   store_benchmark URL,URL,URL NODES SHARDS MAX_DELAY SECONDS
+//   store_benchmark URL,URL,URL NODES SHARDS MAX_DELAY SECONDS POLL_SLOTS
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -10,7 +10,7 @@
 #include "common/units.h"
 #include "coordination/etcd_store.h"
 #include "http/http_client.h"
-#include "runtime/async.h"
+#include "runtime/periodic.h"
 
 namespace wintrail {
 namespace {
@@ -24,6 +24,7 @@ struct Workload {
   EventLoop& loop;
   Duration max_delay;
   TimePoint end_time;
+  int poll_slot_count;
   std::vector<Duration> latencies;
 };
 
@@ -49,12 +50,12 @@ Task<> append_entries(Workload& workload, KeyValueStore& store, size_t shard) {
 }
 
 Task<> poll_heads(Workload& workload, KeyValueStore& store, size_t replica_count) {
-  co_await sleep_for(workload.loop, Duration(workload.loop.draw_random() % Duration(1s).count()));
+  const Duration phase = draw_slot_phase(workload.loop, 1s, workload.poll_slot_count);
   while (true) {
+    co_await sleep_until_next_multiple(workload.loop, 1s, phase);
     Transaction poll{.reads = {{"map"}}};
     for (size_t shard = 0; shard < replica_count; ++shard) poll.reads.push_back({fmt::format("{}/head", shard)});
     (co_await store.execute_transaction(std::move(poll), kTimeout)).throw_if_error();
-    co_await sleep_for(workload.loop, 1s);
   }
 }
 
@@ -63,7 +64,7 @@ void run_benchmark(const std::vector<std::string>& arguments) {
   const size_t node_count = std::stoul(arguments[1]);
   const size_t shard_count = std::stoul(arguments[2]);
   Workload workload{loop, parse_duration(arguments[3]),
-                    loop.get_time() + std::chrono::seconds(std::stoul(arguments[4]))};
+                    loop.get_time() + std::chrono::seconds(std::stoul(arguments[4])), std::stoi(arguments[5])};
   const EtcdStoreOptions options{absl::StrSplit(arguments[0], ','),
                                  fmt::format("/benchmark-{:x}/", loop.draw_random())};
   std::vector<std::unique_ptr<HttpClient>> clients;
@@ -95,8 +96,8 @@ void run_benchmark(const std::vector<std::string>& arguments) {
 }  // namespace wintrail
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 6) {
-    fmt::print(stderr, "usage: store_benchmark URL,URL,URL NODES SHARDS MAX_DELAY SECONDS\n");
+  if (argument_count != 7) {
+    fmt::print(stderr, "usage: store_benchmark URL,URL,URL NODES SHARDS MAX_DELAY SECONDS POLL_SLOTS\n");
     return 2;
   }
   wintrail::run_benchmark({arguments + 1, arguments + argument_count});

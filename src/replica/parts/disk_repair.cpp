@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/periodic.h"
+
 namespace wintrail {
 namespace {
 
@@ -52,7 +54,7 @@ Task<> free_space_for_fetches(ShardCore& core) {
 
 Task<> repair_disk(ShardCore& core) {
   for (TimePoint scan_time = core.context.get_time();;) {
-    co_await sleep_for(core.context.runtime, kRepairInterval);
+    co_await sleep_until_next_multiple(core.context.runtime, kRepairInterval, core.context.directory.get_tick_phase());
     const bool was_displaced = co_await core.log.restore_missing_file();
     if (was_displaced)
       spdlog::error("shard {}: the local log in {} was moved or replaced; writing it again", core.shard, core.path);
