@@ -142,7 +142,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   size_t queued_bytes_ = 0;
   size_t front_offset_ = 0;  // Bytes of the first queued frame that have been written.
   uint64_t written_frame_count_ = 0;
-  bool is_flush_pending_ = false;  // At the end of the turn, or when the socket becomes writable.
+  bool is_flush_pending_ = false;               // At the end of the turn, or when the socket becomes writable.
   TimePoint flush_request_time_ = kNoDeadline;  // Until the next attempt to write.
   bool has_late_output_ = false;
 

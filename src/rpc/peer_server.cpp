@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kHandshakeTimeout = 10s;
 // A peer has given up its connection by then.
 constexpr Duration kMinEvictionAge = 500ms;
+// A shorter copy costs the event loop less than submitting it to a worker does.
+constexpr size_t kMinWorkerCopyBytes = size_t{64} << 10;
 
 std::optional<Error> check_format_version(uint32_t max_version, const TcpNetworkOptions& options) {
   const uint32_t required_version = options.get_required_version();
@@ -32,6 +34,14 @@ std::optional<Error> check_hello(const PeerHello& hello, const TcpNetworkOptions
     return make_error(ErrorCode::kForbidden, "its address belongs to node {}, not node {}", options.node, hello.target);
   }
   return std::nullopt;
+}
+
+// A gateway that is also a writer copies its share of all rows here.
+Task<Result<SharedBytes>> join_local_message(EventLoop& loop, ByteSegments segments) {
+  if (segments.size() == 1 || count_bytes(segments) < kMinWorkerCopyBytes || !loop.should_offload_transfers())
+    co_return join_segments(segments);
+  co_return co_await run_work(loop, WorkClass::kSocket,
+                              [segments = std::move(segments)] { return join_segments(segments); });
 }
 
 }  // namespace
@@ -259,10 +269,14 @@ Task<> PeerServer::serve_remote_call(std::weak_ptr<Connection> connection, NodeI
     open_connection->finish_call(frame.call_id, std::move(result), reply_kind);
 }
 
-Task<> PeerServer::serve_local_call(MessageType type, SharedBytes request, Future<Result<SharedBytes>> reply) {
+Task<> PeerServer::serve_local_call(MessageType type, ByteSegments request, Future<Result<SharedBytes>> reply) {
   // As for a remote call, the handler does not run inside its caller.
   co_await yield_to_sockets(context_.loop);
-  reply.set_value(join_reply(co_await run_handler(context_.options.node, type, std::move(request))));
+  Result<SharedBytes> bytes = co_await join_local_message(context_.loop, std::move(request));
+  if (!bytes) co_return reply.set_value(bytes.get_error());
+  Result<ByteSegments> result = co_await run_handler(context_.options.node, type, std::move(*bytes));
+  if (!result) co_return reply.set_value(result.get_error());
+  reply.set_value(co_await join_local_message(context_.loop, std::move(*result)));
 }
 
 Task<> PeerServer::run_until_cancelled(Task<> task, Future<Ok> cancelled) {
@@ -271,7 +285,7 @@ Task<> PeerServer::run_until_cancelled(Task<> task, Future<Ok> cancelled) {
   co_await cancelled.wait_until(kNoDeadline);
 }
 
-Task<Result<SharedBytes>> PeerServer::call_local_handler(MessageType type, SharedBytes request, CallOptions options) {
+Task<Result<SharedBytes>> PeerServer::call_local_handler(MessageType type, ByteSegments request, CallOptions options) {
   const Future<Result<SharedBytes>> reply(context_.loop);
   Task<> call = serve_local_call(type, std::move(request), reply);
   std::optional<Future<Ok>> cancelled;

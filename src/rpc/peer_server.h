@@ -17,7 +17,7 @@ class PeerServer {
   uint16_t get_port() const { return port_; }
   void set_handler(MessageType type, Network::Handler handler);
   // Serves a call from this node without a socket.
-  Task<Result<SharedBytes>> call_local_handler(MessageType type, SharedBytes request, CallOptions options);
+  Task<Result<SharedBytes>> call_local_handler(MessageType type, ByteSegments request, CallOptions options);
   void stop_serving();
 
  private:
@@ -27,7 +27,7 @@ class PeerServer {
   Task<> run_connection(Socket socket);
   Task<Result<ByteSegments>> run_handler(NodeId sender, MessageType type, SharedBytes request);
   Task<> serve_remote_call(std::weak_ptr<Connection> connection, NodeId sender, Frame frame);
-  Task<> serve_local_call(MessageType type, SharedBytes request, Future<Result<SharedBytes>> reply);
+  Task<> serve_local_call(MessageType type, ByteSegments request, Future<Result<SharedBytes>> reply);
   // Runs `task` until it ends or `cancelled` is set.
   static Task<> run_until_cancelled(Task<> task, Future<Ok> cancelled);
 

@@ -34,7 +34,7 @@ class PeerNetwork final : public TcpNetwork {
 
   Task<Result<SharedBytes>> send_segments(NodeId node, MessageType type, ByteSegments request,
                                           CallOptions options) override {
-    if (node == context_.options.node) return server_.call_local_handler(type, join_segments(request), options);
+    if (node == context_.options.node) return server_.call_local_handler(type, std::move(request), options);
     return get_client(node).send_request(type, std::move(request), options);
   }
 
