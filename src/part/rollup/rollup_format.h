@@ -80,13 +80,14 @@ class CountListWriter {
   uint64_t next_index_ = 0;
 };
 
-// Calls visit(index, count) for each element of `list`. Each index is less than `end_index`.
+// Calls visit(index, count) for each element of `list` below `stop_index`. Each index is less than `end_index`.
 template <class Visit>
-void visit_count_list(ByteReader list, uint64_t end_index, Visit visit) {
+void visit_count_list(ByteReader list, uint64_t end_index, Visit visit, uint64_t stop_index = UINT64_MAX) {
   for (uint64_t index = 0; !list.empty(); ++index) {
     const uint64_t head = list.read_varint();
     index += head >> 2;
     check_format(index < end_index, "a count list of a rollup passes its last index");
+    if (index >= stop_index) return;
     const uint32_t count = (head & 3) + 1;
     visit(index, count < 4 ? count : count + list.read_bounded_varint(UINT32_MAX - 4));
   }

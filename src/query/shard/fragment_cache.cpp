@@ -1,6 +1,6 @@
 #include "query/shard/fragment_cache.h"
 
-#include "part/codec/integer_codec.h"
+#include "part/codec/radix_sort.h"
 #include "part/part_cache.h"
 
 namespace wintrail {
@@ -9,7 +9,7 @@ using namespace columnar;
 
 namespace {
 
-enum class Kind : uint8_t { kFragments = 1, kPostings, kScanCost, kDictionary };
+enum class Kind : uint8_t { kFragments = 1, kPostings, kServiceEntries, kScanCost, kDictionary };
 
 // A full dictionary takes no more rollups, so the text of deleted parts goes once the others in it have gone.
 constexpr uint64_t kMinDictionaryCount = 8;
@@ -37,6 +37,52 @@ WINTRAIL_KERNEL void intern_fragments(const RollupFragments& fragments, StringDi
 }
 
 }  // namespace
+
+ServiceEntries::ServiceEntries(const PostingDirectory& directory, const ByteBuffer& postings, const RollupCells& cells)
+    : entry_count_(directory.offsets.size() - 1) {
+  const uint32_t service_count = cells.services.size();
+  const Buffer<uint32_t> cell_services(cells.get_cell_count());
+  for (uint32_t service = 0; service < service_count; ++service)
+    std::fill(&cell_services[cells.cell_offsets[service]], &cell_services[cells.cell_offsets[service + 1]], service);
+  struct Pair {
+    uint32_t service;
+    uint32_t entry;
+  };
+  Buffer<Pair> pairs;
+  for (uint32_t entry = 0; entry < entry_count_; ++entry) {
+    const ByteReader list = directory.get_postings(postings, entry);
+    Pair* next = pairs.reserve_tail(list.get_remaining_bytes().size());
+    visit_count_list(list, cell_services.size(), [&, last_service = UINT32_MAX](uint32_t cell, uint32_t) mutable {
+      *next = {cell_services[cell], entry};
+      next += std::exchange(last_service, cell_services[cell]) == cell_services[cell] ? 0 : 1;
+    });
+    pairs.set_end(next);
+  }
+  radix_sort(pairs, std::bit_width(service_count), [](const Pair& pair) { return pair.service; });
+  ByteBuffer lists;
+  const Pair* pair = pairs.begin();
+  for (uint32_t service = 0; service < service_count; ++service) {
+    offsets_.push_back(lists.size());
+    for (CountListWriter list(lists); pair != pairs.end() && pair->service == service; ++pair)
+      list.add_count(pair->entry, 1);
+  }
+  offsets_.push_back(lists.size());
+  // The copy has no spare capacity.
+  count_lists_.append(lists);
+}
+
+Buffer<uint32_t> ServiceEntries::list_entries(uint32_t service) const {
+  Buffer<uint32_t> entries(offsets_[service + 1] - offsets_[service]);
+  uint32_t* next = entries.data();
+  visit_count_list(ByteReader({&count_lists_[offsets_[service]], entries.size()}), entry_count_,
+                   [&](uint32_t entry, uint32_t) { *next++ = entry; });
+  entries.set_end(next);
+  return entries;
+}
+
+size_t ServiceEntries::estimate_memory_bytes() const {
+  return sizeof *this + (2 * kBufferOverheadBytes) + (2 * sizeof(uint32_t) * offsets_.size()) + count_lists_.size();
+}
 
 uint64_t FragmentCache::get_max_query_fragment_bytes() const { return cache_.capacity_bytes / 3; }
 
@@ -94,6 +140,17 @@ std::shared_ptr<const ByteBuffer> FragmentCache::find_postings(PartId part, cons
 void FragmentCache::insert_postings(PartId part, const RollupEntry& entry, std::shared_ptr<const ByteBuffer> postings) {
   const size_t byte_count = kBufferOverheadBytes + postings->size();
   cache_.insert_value(make_key(part, Kind::kPostings, entry.offset), std::move(postings), byte_count);
+}
+
+std::shared_ptr<const ServiceEntries> FragmentCache::find_service_entries(PartId part, const RollupEntry& entry) {
+  return std::static_pointer_cast<const ServiceEntries>(
+      cache_.find_value(make_key(part, Kind::kServiceEntries, entry.offset)));
+}
+
+void FragmentCache::insert_service_entries(PartId part, const RollupEntry& entry,
+                                           std::shared_ptr<const ServiceEntries> entries) {
+  const size_t byte_count = entries->estimate_memory_bytes();
+  cache_.insert_value(make_key(part, Kind::kServiceEntries, entry.offset), std::move(entries), byte_count);
 }
 
 bool FragmentCache::add_scan_cost(PartId part, const RollupEntry& entry, uint64_t cost_ns, uint64_t max_cost_ns) {

@@ -28,6 +28,24 @@ struct CachedFragments {
   uint32_t end_dictionary_index = 0;              // Greater than all of them.
   columnar::PostingDirectory directory;
   size_t byte_count = 0;  // Includes what it has added to the dictionary.
+  // Of one service, since ServiceEntries were last built.
+  mutable std::atomic<uint32_t> unindexed_search_count = 0;
+};
+
+// The entries of a rollup that each of its services has postings of.
+class ServiceEntries {
+ public:
+  ServiceEntries(const columnar::PostingDirectory& directory, const columnar::ByteBuffer& postings,
+                 const columnar::RollupCells& cells);
+
+  // In ascending order.
+  columnar::Buffer<uint32_t> list_entries(uint32_t service) const;
+  size_t estimate_memory_bytes() const;
+
+ private:
+  uint32_t entry_count_;
+  columnar::Buffer<uint32_t> offsets_;  // By service.
+  columnar::ByteBuffer count_lists_;
 };
 
 class FragmentCache {
@@ -39,14 +57,17 @@ class FragmentCache {
   uint64_t get_max_query_fragment_bytes() const;
   uint64_t get_max_query_posting_bytes() const;
 
-  // These two return null if absent.
+  // These three return null if absent.
   std::shared_ptr<const CachedFragments> find_fragments(PartId part, const columnar::RollupEntry& entry);
   std::shared_ptr<const columnar::ByteBuffer> find_postings(PartId part, const columnar::RollupEntry& entry);
+  std::shared_ptr<const ServiceEntries> find_service_entries(PartId part, const columnar::RollupEntry& entry);
 
   std::shared_ptr<const CachedFragments> insert_fragments(PartId part, const columnar::RollupEntry& entry,
                                                           const columnar::RollupFragments& fragments);
   void insert_postings(PartId part, const columnar::RollupEntry& entry,
                        std::shared_ptr<const columnar::ByteBuffer> postings);
+  void insert_service_entries(PartId part, const columnar::RollupEntry& entry,
+                              std::shared_ptr<const ServiceEntries> entries);
 
   // Adds to what queries have spent on the rollup's granules for lack of its fragments. Returns true, and starts again
   // from 0, once that total has reached `max_cost_ns`.

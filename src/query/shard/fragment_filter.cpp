@@ -1,8 +1,7 @@
 #include "query/shard/fragment_filter.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
+#include <numeric>
 
 #include "part/codec/radix_sort.h"
 
@@ -14,6 +13,8 @@ namespace {
 
 // Bit i of a mask says that filter i's text is present, and bit i + kMaxFilterCount that it may be.
 constexpr unsigned kMaxFilterCount = 8;
+
+static_assert(TemplateMatch{0} == TemplateMatch::kNever && TemplateMatch{2} == TemplateMatch::kAlways);
 
 uint32_t get_family(uint32_t tag) { return tag >> kOrdinalBits; }
 
@@ -61,20 +62,16 @@ std::vector<FragmentFilter::Mask> FragmentFilter::match_entries(const StringList
 // The result is sorted by tag. A family that has entries at several ordinals also gets all its entries of the ordinal
 // 0, whose counts add up to its rows.
 std::vector<FragmentFilter::MatchedEntry> FragmentFilter::complete_entries(
-    std::vector<MatchedEntry> entries, absl::FunctionRef<std::span<const uint32_t>()> get_tags) {
+    std::vector<MatchedEntry> entries,
+    absl::FunctionRef<void(const TagSet&, std::vector<MatchedEntry>&)> add_unmatched_entries) {
   std::ranges::sort(entries, {}, &MatchedEntry::tag);
-  absl::flat_hash_set<uint32_t> first_tags;
+  TagSet first_tags;
   for (std::span remaining(entries); !remaining.empty();) {
     const std::span family = take_leading_items(remaining, get_family);
     if (family.front().tag != family.back().tag) first_tags.insert(family.front().tag & ~kOrdinalMask);
   }
   if (first_tags.empty()) return entries;
-  const std::span<const uint32_t> tags = get_tags();
-  std::vector<bool> is_listed(tags.size());
-  for (const MatchedEntry& matched : entries) is_listed[matched.entry] = true;
-  for (uint32_t entry = 0; entry < tags.size(); ++entry) {
-    if (first_tags.contains(tags[entry]) && !is_listed[entry]) entries.push_back({entry, tags[entry]});
-  }
+  add_unmatched_entries(first_tags, entries);
   std::ranges::sort(entries, {}, &MatchedEntry::tag);
   return entries;
 }
@@ -87,7 +84,11 @@ std::vector<FragmentFilter::MatchedEntry> FragmentFilter::search_entries(const R
   for (uint32_t entry = 0; entry < masks.size(); ++entry) {
     if (masks[entry] != 0) entries.push_back({entry, tags[entry], masks[entry]});
   }
-  return complete_entries(std::move(entries), [&] { return tags; });
+  return complete_entries(std::move(entries), [&](const TagSet& added_tags, std::vector<MatchedEntry>& output) {
+    for (uint32_t entry = 0; entry < masks.size(); ++entry) {
+      if (masks[entry] == 0 && added_tags.contains(tags[entry])) output.push_back({entry, tags[entry]});
+    }
+  });
 }
 
 // Returns the hint bits of the filters that `mask` has no bit of.
@@ -110,12 +111,8 @@ TemplateMatch FragmentFilter::evaluate_mask(Mask mask) const {
 // For one cell, whose `matches` are sorted by tag. A rollup does not say which fragments of two ordinals share a row.
 // So in each family, one ordinal divides the rows and the others count as present on all, if they have one mask on all,
 // or else as possible.
-uint32_t FragmentFilter::count_rows(uint32_t row_count, Mask line_mask, std::span<const MatchedCount> matches) const {
-  std::array<uint32_t, 3> totals{};  // By TemplateMatch.
-  const auto add_rows = [&](Mask mask, uint32_t count) {
-    totals[static_cast<size_t>(evaluate_mask(mask))] += count;
-    row_count -= count;
-  };
+void FragmentFilter::add_family_rows(Mask line_mask, std::span<const MatchedCount> matches, CellTotals& totals) const {
+  const auto add_rows = [&](Mask mask, uint32_t count) { totals[static_cast<size_t>(evaluate_mask(mask))] += count; };
   while (!matches.empty()) {
     std::span family = take_leading_items(matches, get_family);
     if (family.front().tag == family.back().tag) {
@@ -149,54 +146,74 @@ uint32_t FragmentFilter::count_rows(uint32_t row_count, Mask line_mask, std::spa
     }
     add_rows(shared_mask, *family_row_count);
   }
-  add_rows(line_mask, row_count);
-  const bool is_undecided = totals[static_cast<size_t>(TemplateMatch::kDependsOnVariables)] > 0;
-  return is_undecided ? kUndecidedCount : totals[static_cast<size_t>(TemplateMatch::kAlways)];
 }
 
 FragmentFilter::CellMatches FragmentFilter::count_cell_rows(std::span<const MatchedEntry> entries,
                                                             const PostingDirectory& directory,
                                                             const ByteBuffer& postings, const RollupCells& cells,
                                                             std::span<const uint32_t> services) const {
-  CellMatches result{Buffer<uint32_t>(cells.get_cell_count(), kUndecidedCount)};
   const uint32_t first_cell = cells.cell_offsets[services.front()];
   const uint32_t cell_count = cells.cell_offsets[services.back() + 1] - first_cell;
-  Buffer<MatchedCount> matches;
+  // The cells that `visit` gets are relative to first_cell.
+  const auto visit_postings = [&](const MatchedEntry& matched, auto visit) {
+    const auto visit_cell = [&](uint32_t cell, uint32_t row_count) {
+      if (cell >= first_cell) visit(cell - first_cell, row_count);
+    };
+    visit_count_list(directory.get_postings(postings, matched.entry), cells.get_cell_count(), visit_cell,
+                     first_cell + cell_count);
+  };
+  for (const MatchedEntry& matched : entries) __builtin_prefetch(&postings[directory.offsets[matched.entry]]);
+
+  // A line word lists any one cell of a service, and counts for all of them.
   const Buffer<Mask> line_masks(cell_count, 0);
-  for (const MatchedEntry& matched : entries) {
-    visit_count_list(directory.get_postings(postings, matched.entry), cells.get_cell_count(),
-                     [&](uint32_t cell, uint32_t row_count) {
-                       if (cell - first_cell >= cell_count) return;
-                       if (matched.tag == kLineWordTag) {
-                         line_masks[cell - first_cell] |= matched.mask;
-                       } else {
-                         matches.push_back({cell, matched.tag, row_count, matched.mask});
-                       }
-                     });
-  }
-  radix_sort(matches, std::bit_width(cell_count), [=](const MatchedCount& match) { return match.cell - first_cell; });
-  Mask any_mask = 0;
   Mask any_line_mask = 0;
-  const MatchedCount* next = matches.begin();
-  for (const uint32_t service : services) {
-    if (!directory.covers_service(service)) {
-      any_line_mask = UINT16_MAX;
-      continue;
+  for (; !entries.empty() && entries.back().tag == kLineWordTag; entries = entries.first(entries.size() - 1))
+    visit_postings(entries.back(),
+                   [&](uint32_t cell, uint32_t) { any_line_mask |= line_masks[cell] |= entries.back().mask; });
+  for (const uint32_t service : services.first(any_line_mask == 0 ? 0 : services.size())) {
+    const std::span masks = line_masks.get_span(cells.cell_offsets[service] - first_cell,
+                                                cells.cell_offsets[service + 1] - cells.cell_offsets[service]);
+    std::ranges::fill(masks, std::reduce(masks.begin(), masks.end(), Mask{0}, std::bit_or<Mask>()));
+  }
+
+  // The entries of a family with one tag share no row, so their counts add up. The others are sorted by cell.
+  const Buffer<CellTotals> totals(cell_count, {});
+  Buffer<MatchedCount> matches;
+  Mask any_mask = 0;
+  while (!entries.empty()) {
+    const std::span family = take_leading_items(entries, get_family);
+    for (const MatchedEntry& matched : family) {
+      const TemplateMatch match = evaluate_mask(matched.mask);
+      visit_postings(matched, [&, has_one_tag = family.front().tag == family.back().tag](uint32_t cell,
+                                                                                         uint32_t row_count) {
+        any_mask |= matched.mask;
+        if (!has_one_tag) return matches.push_back({cell, matched.tag, row_count, matched.mask});
+        const TemplateMatch row_match = line_masks[cell] == 0 ? match : evaluate_mask(matched.mask | line_masks[cell]);
+        totals[cell][static_cast<size_t>(row_match)] += row_count;
+      });
     }
+  }
+  radix_sort(matches, std::bit_width(cell_count), [](const MatchedCount& match) { return match.cell; });
+  for (const MatchedCount* next = matches.begin(); next != matches.end();) {
+    const MatchedCount* const first = next;
+    while (next != matches.end() && next->cell == first->cell) ++next;
+    add_family_rows(line_masks[first->cell], {first, next}, totals[first->cell]);
+  }
+
+  CellMatches result{Buffer<uint32_t>(cells.get_cell_count(), kUndecidedCount)};
+  for (const uint32_t service : services) {
     const uint32_t first = cells.cell_offsets[service];
     const uint32_t end = cells.cell_offsets[service + 1];
-    Mask line_mask = 0;
-    for (uint32_t cell = first; cell < end; ++cell) line_mask |= line_masks[cell - first_cell];
-    any_line_mask |= line_mask;
-    const TemplateMatch unmatched = evaluate_mask(line_mask);
-    while (next != matches.end() && next->cell < first) ++next;
+    if (!directory.covers_service(service)) any_line_mask = UINT16_MAX;
+    if (!directory.covers_service(service) || first == end) continue;
+    const TemplateMatch unmatched = evaluate_mask(line_masks[first - first_cell]);
+    const uint32_t passing_bits = unmatched == TemplateMatch::kAlways ? UINT32_MAX : 0;
+    const uint32_t undecided_bits = unmatched == TemplateMatch::kDependsOnVariables ? UINT32_MAX : 0;
     for (uint32_t cell = first; cell < end; ++cell) {
-      const MatchedCount* const first_match = next;
-      for (; next != matches.end() && next->cell == cell; ++next) any_mask |= next->mask;
-      result.row_counts[cell] = next != first_match ? count_rows(cells.row_counts[cell], line_mask, {first_match, next})
-                                : unmatched == TemplateMatch::kAlways ? cells.row_counts[cell]
-                                : unmatched == TemplateMatch::kNever  ? 0
-                                                                      : kUndecidedCount;
+      const auto [rejected_count, undecided_count, passing_count] = totals[cell - first_cell];
+      const uint32_t unmatched_count = cells.row_counts[cell] - rejected_count - undecided_count - passing_count;
+      const bool is_undecided = (undecided_count | (unmatched_count & undecided_bits)) != 0;
+      result.row_counts[cell] = is_undecided ? kUndecidedCount : passing_count + (unmatched_count & passing_bits);
     }
   }
   result.hints = {find_absent_filters(any_mask | any_line_mask), find_absent_filters(any_line_mask)};

@@ -1,6 +1,7 @@
 // Applies a query's line filters to the cells of a rollup. It is immutable, so threads may share it.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "part/rollup/fragment_section.h"
@@ -29,6 +30,8 @@ class FragmentFilter {
     Mask mask = 0;
   };
 
+  using TagSet = absl::flat_hash_set<uint32_t>;
+
   explicit FragmentFilter(std::span<const MessagePredicate> filters);
 
   // False if fragments decide none of the filters.
@@ -38,9 +41,11 @@ class FragmentFilter {
   // Returns the mask of each entry.
   std::vector<Mask> match_entries(const columnar::StringList& texts, std::span<const uint32_t> tags,
                                   const CancellationFlag& is_cancelled) const;
-  // Takes the entries of a rollup whose mask is not 0. Returns those that count_cell_rows needs.
-  static std::vector<MatchedEntry> complete_entries(std::vector<MatchedEntry> entries,
-                                                    absl::FunctionRef<std::span<const uint32_t>()> get_tags);
+  // Takes the entries of a rollup whose mask is not 0. Returns those that count_cell_rows needs. Both may leave out the
+  // entries that its services lack. `add_unmatched_entries` appends those with the mask 0 and one of the given tags.
+  static std::vector<MatchedEntry> complete_entries(
+      std::vector<MatchedEntry> entries,
+      absl::FunctionRef<void(const TagSet&, std::vector<MatchedEntry>&)> add_unmatched_entries);
   // Does both.
   std::vector<MatchedEntry> search_entries(const columnar::RollupFragments& fragments,
                                            const CancellationFlag& is_cancelled) const;
@@ -51,6 +56,9 @@ class FragmentFilter {
                               std::span<const uint32_t> services) const;
 
  private:
+  // The rows of a cell that have a matched entry, by TemplateMatch.
+  using CellTotals = std::array<uint32_t, 3>;
+
   struct Filter {
     std::vector<RequiredLiteral> substrings;
     uint32_t hint_bit = 0;
@@ -64,7 +72,7 @@ class FragmentFilter {
 
   uint32_t find_absent_filters(Mask mask) const;
   TemplateMatch evaluate_mask(Mask mask) const;
-  uint32_t count_rows(uint32_t row_count, Mask line_mask, std::span<const MatchedCount> matches) const;
+  void add_family_rows(Mask line_mask, std::span<const MatchedCount> matches, CellTotals& totals) const;
 
   std::vector<Filter> filters_;
   Mask negated_bits_ = 0;

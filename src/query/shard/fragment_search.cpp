@@ -1,5 +1,7 @@
 #include "query/shard/fragment_search.h"
 
+#include <ranges>
+
 #include "query/shard/rollup_matches.h"
 
 namespace wintrail {
@@ -18,6 +20,10 @@ constexpr uint64_t kFragmentByteCostNs = 6;
 // For each entry of a cached rollup, and for each byte of the entries that the job has not matched before.
 constexpr uint64_t kCachedEntryCostNs = 4;
 constexpr uint64_t kTextBytesPerNs = 2;
+// What ServiceEntries save a search for each entry of a rollup, and what they cost for each byte of its postings.
+constexpr uint64_t kUnindexedEntryCostNs = 10;
+constexpr uint64_t kPostingByteCostNs = 4;
+constexpr size_t kMinIndexedServiceCount = 4;
 // Bounds the memory of a job's matches, which take 7 bytes for each index.
 constexpr uint64_t kMaxMatchedIndexCount = 1 << 20;
 
@@ -60,9 +66,11 @@ void FragmentSearch::match_entries(Slice& slice, FragmentDictionary& dictionary,
   }
 }
 
-std::vector<MatchedEntry> FragmentSearch::search_entries(Slice& slice, const CachedFragments& fragments) {
-  const std::span<const uint32_t> indexes = fragments.dictionary_indexes;
-  slice.add_cost(kCachedEntryCostNs * indexes.size());
+template <class Entries>
+std::vector<MatchedEntry> FragmentSearch::search_entries(Slice& slice, const CachedFragments& fragments,
+                                                         const Entries& entries) {
+  const uint32_t* const indexes = fragments.dictionary_indexes.data();
+  slice.add_cost(kCachedEntryCostNs * entries.size());
   const std::scoped_lock lock(mutex_);
   if (matched_index_count_ > kMaxMatchedIndexCount) {
     matches_.clear();
@@ -76,11 +84,11 @@ std::vector<MatchedEntry> FragmentSearch::search_entries(Slice& slice, const Cac
     matches.masks.extend(count);
     matched_index_count_ += count;
   }
-  Buffer<uint32_t> candidates(indexes.size());
+  Buffer<uint32_t> candidates(entries.size());
   uint32_t* next = candidates.data();
   const EntryState* const states = matches.states.data();
   // Which entries match is unpredictable, so this has no branch.
-  for (uint32_t entry = 0; entry < indexes.size(); ++entry) {
+  for (const uint32_t entry : entries) {
     *next = entry;
     next += states[indexes[entry]] == EntryState::kUnmatched ? 0 : 1;
   }
@@ -90,16 +98,41 @@ std::vector<MatchedEntry> FragmentSearch::search_entries(Slice& slice, const Cac
     if (states[indexes[entry]] == EntryState::kUnknown) unknown_indexes.push_back(indexes[entry]);
   }
   if (!unknown_indexes.empty()) match_entries(slice, *fragments.dictionary, unknown_indexes, matches);
-  std::vector<MatchedEntry> entries;
+  std::vector<MatchedEntry> matched;
   for (const uint32_t entry : candidates) {
     const uint32_t index = indexes[entry];
-    if (states[index] == EntryState::kMatched) entries.push_back({entry, matches.tags[index], matches.masks[index]});
+    if (states[index] == EntryState::kMatched) matched.push_back({entry, matches.tags[index], matches.masks[index]});
   }
-  Buffer<uint32_t> tags;
-  return FragmentFilter::complete_entries(std::move(entries), [&] {
-    std::ranges::transform(indexes, tags.extend(indexes.size()), [&](uint32_t index) { return matches.tags[index]; });
-    return std::span<const uint32_t>(tags);
-  });
+  const auto add_unmatched_entries = [&](const FragmentFilter::TagSet& tags, std::vector<MatchedEntry>& output) {
+    for (const uint32_t entry : entries) {
+      const uint32_t index = indexes[entry];
+      if (states[index] == EntryState::kUnmatched && tags.contains(matches.tags[index]))
+        output.push_back({entry, matches.tags[index]});
+    }
+  };
+  return FragmentFilter::complete_entries(std::move(matched), add_unmatched_entries);
+}
+
+std::shared_ptr<const ServiceEntries> FragmentSearch::load_service_entries(Slice& slice, const ScannedPart& part,
+                                                                           const RollupEntry& entry,
+                                                                           const RollupCells& cells,
+                                                                           const CachedFragments& fragments) {
+  FragmentCache& cache = slice.context.caches->fragments;
+  std::shared_ptr<const ServiceEntries> entries = cache.find_service_entries(part.logged.id, entry);
+  if (!entries) {
+    const uint64_t build_cost_ns = kPostingByteCostNs * entry.section_sizes[kPostingSection];
+    if (fragment_bytes_ >= cache.get_max_query_fragment_bytes() ||
+        kUnindexedEntryCostNs * fragments.dictionary_indexes.size() * fragments.unindexed_search_count++ <
+            build_cost_ns) {
+      return nullptr;
+    }
+    fragments.unindexed_search_count = 0;
+    slice.add_cost(build_cost_ns);
+    entries = std::make_shared<const ServiceEntries>(fragments.directory, *load_postings(slice, part, entry), cells);
+    cache.insert_service_entries(part.logged.id, entry, entries);
+  }
+  fragment_bytes_ += entries->estimate_memory_bytes();
+  return entries;
 }
 
 std::shared_ptr<const ByteBuffer> FragmentSearch::load_postings(Slice& slice, const ScannedPart& part,
@@ -130,8 +163,13 @@ FragmentFilter::CellMatches FragmentSearch::count_cell_rows(Slice& slice, const 
       cached = cache.insert_fragments(part.logged.id, entry, *stored);
   }
   if (cached) fragment_bytes_ += cached->byte_count;
+  const bool is_selective = cached && services.size() == 1 && cells.services.size() >= kMinIndexedServiceCount;
+  const std::shared_ptr<const ServiceEntries> service_entries =
+      is_selective ? load_service_entries(slice, part, entry, cells, *cached) : nullptr;
   const std::vector<MatchedEntry> entries =
-      cached ? search_entries(slice, *cached) : filter_.search_entries(*stored, slice.context.is_cancelled);
+      service_entries ? search_entries(slice, *cached, service_entries->list_entries(services[0]))
+      : cached        ? search_entries(slice, *cached, std::views::iota(size_t{0}, cached->dictionary_indexes.size()))
+                      : filter_.search_entries(*stored, slice.context.is_cancelled);
   const std::shared_ptr<const ByteBuffer> postings =
       entries.empty() ? std::make_shared<ByteBuffer>() : load_postings(slice, part, entry);
   return filter_.count_cell_rows(entries, cached ? cached->directory : stored->get_directory(), *postings, cells,

@@ -35,7 +35,15 @@ class FragmentSearch {
 
   void match_entries(Slice& slice, FragmentDictionary& dictionary, std::span<const uint32_t> indexes,
                      DictionaryMatches& matches) const;
-  std::vector<FragmentFilter::MatchedEntry> search_entries(Slice& slice, const CachedFragments& fragments);
+  // `entries` is a range of indexes into those of the rollup.
+  template <class Entries>
+  std::vector<FragmentFilter::MatchedEntry> search_entries(Slice& slice, const CachedFragments& fragments,
+                                                           const Entries& entries);
+  // Returns null until searches of one service have spent about as much without them as they cost to build.
+  std::shared_ptr<const ServiceEntries> load_service_entries(Slice& slice, const ScannedPart& part,
+                                                             const columnar::RollupEntry& entry,
+                                                             const columnar::RollupCells& cells,
+                                                             const CachedFragments& fragments);
   std::shared_ptr<const columnar::ByteBuffer> load_postings(Slice& slice, const ScannedPart& part,
                                                             const columnar::RollupEntry& entry);
 

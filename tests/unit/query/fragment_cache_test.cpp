@@ -76,6 +76,16 @@ TEST_F(FragmentCacheTest, SearchesOfOneServiceFillIt) {
   EXPECT_EQ(check_count(shard, "{service=`service-201`} |= `timeout` != `absent`"), 0);
 }
 
+TEST_F(FragmentCacheTest, ASearchOfOneServiceSkipsTheTextOfTheOthers) {
+  TestShard shard({.count_cache_bytes = 0});
+  insert_parts(shard, 2);
+  check_count(shard, "{} |= `timeout`");
+  const Duration unindexed_cost = measure_cost(shard, "{service=`service-007`} |= `timeout`");
+  for (const std::string service : {"000", "001", "150", "298", "299"})
+    EXPECT_EQ(check_count(shard, "{service=`service-" + service + "`} |= `timeout` != `" + words[0] + "`"), 0);
+  EXPECT_LT(measure_cost(shard, "{service=`service-008`} |= `timeout`"), unindexed_cost / 2);
+}
+
 TEST_F(FragmentCacheTest, ASearchLargerThanTheCacheKeepsSomeHitsWithinTheCapacity) {
   constexpr uint64_t kCapacityBytes = 2 << 20;
   TestShard shard({.index_cache_bytes = kCapacityBytes, .count_cache_bytes = 0});
