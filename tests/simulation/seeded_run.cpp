@@ -467,6 +467,7 @@ class SeededRun {
     ReadRequirement requirement{.allows_stale = random_.draw_bool(0.25),
                                 .timeout = random_.draw_element<Duration>({0s, 100ms, 1s, 3s})};
     if (random_.draw_bool(0.3)) requirement.min_position = acknowledged_positions_[shard] + random_.draw_index(3);
+    if (random_.draw_bool(0.25)) requirement.urgency = ReadUrgency::kHedge;
     const NodeId node = draw_node();
     // A replica on a fork has another entry at the end of its log than the one that was acknowledged there.
     const auto status = cluster_.get_replica_status(node, shard);

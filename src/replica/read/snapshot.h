@@ -94,6 +94,15 @@ enum class ReadPurpose : uint8_t {
   kNotification,
 };
 
+// Affects only the timing and the cost of the freshness check. The values are part of the wire format.
+enum class ReadUrgency : uint8_t {
+  kNormal,
+  // The read may wait for another one, with which it shares its probe. See RequestPairing.
+  kDeferrable,
+  // Another replica is late with this read and may be the preferred peer, so the probe asks all peers at once.
+  kHedge,
+};
+
 // The replica cannot tell whether its log holds ReadRequirement::min_position_hash. No other refusal has this code.
 inline constexpr ErrorCode kUnknownPointCode = ErrorCode::kConflict;
 
@@ -110,6 +119,7 @@ struct ReadRequirement {
   bool is_probe = false;
   // Snapshot::unconfirmed_session, with min_position_hash.
   std::optional<WriterSession> min_position_session;
+  ReadUrgency urgency = ReadUrgency::kNormal;
 };
 
 }  // namespace wintrail

@@ -3,8 +3,9 @@
 namespace wintrail {
 namespace {
 
-// How long the first peer has before the other is asked too.
-constexpr Duration kProbeHedgeDelay = 10ms;
+// The other peer is asked too once a probe has taken this much longer than nine in ten do, and after 10 ms at most.
+constexpr Duration kProbeHedgeMargin = 1ms;
+constexpr Duration kMaxProbeLatency = 9ms;
 // A probe gets this long even if the read would not wait for missing parts at all.
 constexpr Duration kMinProbeTimeout = 1500ms;
 // With one, most queries of several shards would wait for a probe that started too early for them.
@@ -41,7 +42,8 @@ Status check_superseded_objects(const ShardCore& core, std::span<const VisiblePa
 
 }  // namespace
 
-SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(core.context.runtime) {
+SnapshotSource::SnapshotSource(ShardCore& core)
+    : core_(core), probe_latency_(kMaxProbeLatency), probes_changed_(core.context.runtime) {
   for (int index = 0; index < kMaxConcurrentProbeCount; ++index) tasks_.spawn_task(run_probes());
   tasks_.spawn_task(remember_points());
 }
@@ -50,6 +52,7 @@ Task<Result<std::shared_ptr<const Snapshot>>> SnapshotSource::acquire_snapshot(R
   const TimePoint start_time = core_.context.get_time();
   if (const Status status = check_readability(); !status) co_return status.get_error();
   if (!requirement.is_probe) core_.directory.record_query();
+  has_hedged_read_ |= requirement.urgency == ReadUrgency::kHedge && !requirement.allows_stale;
   const uint64_t generation = core_.log.get_generation();
   Position required_position = requirement.min_position;
   if (!requirement.allows_stale) {
@@ -295,14 +298,20 @@ ReplicaSet SnapshotSource::list_voting_peers() const {
 // Any two replicas include one that knows each acknowledged entry, so one answer is enough.
 Task<Status> SnapshotSource::probe_peers() {
   const ReplicaSet peers = list_voting_peers();
+  const TimePoint start_time = core_.context.get_time();
+  const Duration hedge_delay =
+      std::exchange(has_hedged_read_, false) ? 0s : probe_latency_.get_value() + kProbeHedgeMargin;
   TaskGroup<Status> calls(core_.context.runtime);
   Status failure = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no peer", core_.shard);
   for (auto next_peer = peers.begin(); next_peer != peers.end() || !calls.empty();) {
     if (next_peer != peers.end()) calls.spawn_task(probe_peer(*next_peer++));
-    const auto status = co_await calls.wait_for_result(
-        next_peer == peers.end() ? kNoDeadline : core_.context.get_time() + kProbeHedgeDelay);
+    const auto status =
+        co_await calls.wait_for_result(next_peer == peers.end() ? kNoDeadline : core_.context.get_time() + hedge_delay);
     if (!status) continue;
-    if (*status) co_return Ok{};
+    if (*status) {
+      probe_latency_.record_latency(core_.context.get_time() - start_time);
+      co_return Ok{};
+    }
     if (get_severity(status->get_error()) >= get_severity(failure.get_error())) failure = *status;
   }
   co_return failure;

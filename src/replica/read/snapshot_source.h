@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/latency_quantile.h"
 #include "replica/shard_core.h"
 
 namespace wintrail {
@@ -67,6 +68,10 @@ class SnapshotSource {
   uint64_t finished_probe_count_ = 0;
   Status probe_status_ = Ok{};
   NodeId preferred_peer_;
+  // Of the time until a probe's first successful reply.
+  LatencyQuantile probe_latency_;
+  // A read with ReadUrgency::kHedge waits for the next probe.
+  bool has_hedged_read_ = false;
   Signal probes_changed_;
   TaskScope tasks_;
 };
