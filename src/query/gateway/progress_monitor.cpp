@@ -13,15 +13,16 @@ constexpr Duration kLateProbePollInterval = 10ms;
 }  // namespace
 
 ProgressMonitor::Watch::Watch(ProgressMonitor& monitor, NodeId node, const ShardQueryRequest& request,
-                              Duration hedge_delay, Signal& changed)
+                              Duration hedge_delay, std::optional<EarlyProbe> early_probe, Signal& changed)
     : node_(monitor.nodes_.try_emplace(node, monitor.context_.runtime).first->second),
       request_id_(request.request_id),
       shard_(request.shard),
       hedge_delay_(hedge_delay),
+      early_probe_(early_probe),
       changed_(changed),
       probe_interval_(hedge_delay),
       progress_time_(monitor.context_.runtime.get_time()),
-      probe_time_(progress_time_ + hedge_delay) {
+      probe_time_(progress_time_ + (early_probe ? early_probe->delay : hedge_delay)) {
   node_.watches.emplace(request_id_, this);
   if (node_.prober.get_task_count() == 0) {
     node_.prober.spawn_task(monitor.run_probes(node, node_));
@@ -44,8 +45,17 @@ void ProgressMonitor::Watch::apply_progress(const RequestProgress& progress, Tim
   if (std::exchange(finished_slice_count_, progress.finished_slice_count) != progress.finished_slice_count) {
     progress_time_ = now;
   }
-  set_state(progress.is_scanning && now < progress_time_ + kStallTimeout ? State::kScanning : State::kSlow);
-  probe_interval_ = std::min(4 * probe_interval_, kMaxProbeInterval);
+  const bool is_early = !std::exchange(has_progress_reply_, true) && early_probe_;
+  if (is_early && !progress.is_scanning) {
+    probe_time_ += hedge_delay_ - early_probe_->delay;
+    return set_state(State::kLate);
+  }
+  if (!progress.is_scanning || now >= progress_time_ + kStallTimeout) {
+    set_state(State::kSlow);
+  } else {
+    set_state(early_probe_ && finished_slice_count_ == 0 ? State::kLate : State::kScanning);
+  }
+  if (!is_early) probe_interval_ = std::min(4 * probe_interval_, kMaxProbeInterval);
   probe_time_ = now + probe_interval_;
 }
 
@@ -72,15 +82,26 @@ Task<> ProgressMonitor::probe_node(NodeId node, NodeState& state) {
   Runtime& runtime = context_.runtime;
   std::vector<uint64_t> request_ids;
   Duration timeout = Duration::max();
+  Duration early_timeout = Duration::max();
   for (const auto& [request_id, watch] : state.watches) {
     if (watch->probe_time_ > runtime.get_time()) continue;
     request_ids.push_back(request_id);
     timeout = std::min(timeout, std::max(watch->hedge_delay_, watch->probe_interval_ / 2));
+    if (watch->early_probe_ && watch->state_ == State::kSent)
+      early_timeout = std::min(early_timeout, watch->early_probe_->timeout);
   }
   TaskGroup<Result<ShardProgressReply>> probe(runtime);
   probe.spawn_task(call_node(context_.network, node,
                              ShardProgressRequest{request_ids.front(), {request_ids.begin() + 1, request_ids.end()}}));
-  auto reply = co_await probe.wait_for_result(runtime.get_time() + timeout);
+  const TimePoint send_time = runtime.get_time();
+  auto reply = co_await probe.wait_for_result(send_time + std::min(early_timeout, timeout));
+  if (!reply && early_timeout < timeout) {
+    for (const auto& [request_id, watch] : state.watches) {
+      if (watch->early_probe_ && watch->state_ == State::kSent && watch->probe_time_ <= runtime.get_time())
+        watch->set_state(State::kLate);
+    }
+    reply = co_await probe.wait_for_result(send_time + timeout);
+  }
   if (!reply) context_.flow_control.health.record_missed_reply(node);
   while (!reply) {
     for (const auto& [request_id, watch] : state.watches) {

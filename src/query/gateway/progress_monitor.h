@@ -20,14 +20,23 @@ class ProgressMonitor {
   static constexpr Duration kMaxProbeInterval = 200ms;
   static constexpr Duration kStallTimeout = 2s;
 
-  enum class State : uint8_t { kSent, kScanning, kSlow };
+  // Only a watch with an EarlyProbe becomes kLate: its replica has missed the probe's short timeout, or has not
+  // finished a slice of the request. That may be a pause of a few milliseconds, and says nothing about the machine's
+  // health.
+  enum class State : uint8_t { kSent, kLate, kScanning, kSlow };
+
+  // A probe ahead of the hedge delay.
+  struct EarlyProbe {
+    Duration delay{};
+    Duration timeout{};
+  };
 
   // Monitors one request while it exists. Must not outlive the monitor or `changed`.
   class Watch {
    public:
     // The request is overdue after `hedge_delay`. From then on, `changed` is notified of each probe's outcome.
     Watch(ProgressMonitor& monitor, NodeId node, const ShardQueryRequest& request, Duration hedge_delay,
-          Signal& changed);
+          std::optional<EarlyProbe> early_probe, Signal& changed);
     Watch(const Watch&) = delete;
     Watch& operator=(const Watch&) = delete;
     ~Watch();
@@ -44,12 +53,14 @@ class ProgressMonitor {
     uint64_t request_id_;
     ShardId shard_;
     Duration hedge_delay_;
+    std::optional<EarlyProbe> early_probe_;
     Signal& changed_;
     State state_ = State::kSent;
     Duration probe_interval_;
     TimePoint progress_time_;
     TimePoint probe_time_;
     uint64_t finished_slice_count_ = 0;
+    bool has_progress_reply_ = false;
   };
 
   explicit ProgressMonitor(QueryContext& context) : context_(context) {}

@@ -13,6 +13,14 @@ namespace {
 constexpr Duration kMinHedgeDelay = 10ms;
 constexpr Duration kMinRelaxedHedgeDelay = 80ms;
 constexpr size_t kMaxUrgentShardCount = 32;
+// An early probe follows the two round trips of a cheap request by this much.
+constexpr Duration kEarlyProbeMargin = 3ms;
+// A request may wait 2 ms for a worker, and its first slice takes as long.
+constexpr Duration kMinEarlyProbeDelay = 6ms;
+// Its reply may take this much longer than nine round trips in ten.
+constexpr Duration kEarlyTimeoutMargin = 1ms;
+constexpr size_t kEarlyHedgeCost = 10;
+constexpr size_t kMaxEarlyHedgeBudget = 16 * kEarlyHedgeCost;
 constexpr Duration kSnapshotTimeout = 500ms;
 // Covers a restart's catch-up or a failover, after which every replica has refused for a good reason.
 constexpr Duration kRetryPeriod = 4s;
@@ -71,10 +79,22 @@ struct ShardClient::Attempt {
   TaskScope tasks;
 };
 
+ShardClient::ShardClient(QueryContext& context, ClusterMapSource get_map)
+    : context_(context), get_map_(std::move(get_map)), monitor_(context), queueing_delay_(kMinHedgeDelay) {}
+
 // A cheap query takes one round trip to the replica, and the replica's freshness check another.
 Duration ShardClient::get_hedge_delay(NodeId node, bool is_urgent) {
   return (is_urgent ? kMinHedgeDelay : kMinRelaxedHedgeDelay) +
          std::min(2 * context_.flow_control.health.get_expected_round_trip(node), ProgressMonitor::kMaxProbeInterval);
+}
+
+std::optional<ProgressMonitor::EarlyProbe> ShardClient::plan_early_probe(NodeId node) {
+  if (early_hedge_budget_ < kEarlyHedgeCost) return std::nullopt;
+  return ProgressMonitor::EarlyProbe{
+      .delay =
+          std::max(get_hedge_delay(node, /*is_urgent=*/true) - kMinHedgeDelay + kEarlyProbeMargin, kMinEarlyProbeDelay),
+      .timeout =
+          context_.flow_control.health.get_min_round_trip(node) + queueing_delay_.get_value() + kEarlyTimeoutMargin};
 }
 
 bool ShardClient::may_hedge_request(ShardId shard, NodeId node) {
@@ -103,6 +123,9 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   }
   const bool is_urgent =
       request.count_scans.empty() && !is_bulk_request(request) && shard_count <= kMaxUrgentShardCount;
+  // The rounds of a long response follow each other, so a wait would slow each of them.
+  if (!is_urgent && !is_bulk_request(request) && !is_continuation)
+    request.requirement.urgency = ReadUrgency::kDeferrable;
   const TimePoint retry_deadline =
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
   for (Duration backoff = kMinOverloadBackoff;;) {
@@ -153,7 +176,9 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
   // A scan also counts as slow once its replica has fallen behind the next one.
   const auto get_state = [&](const Attempt& attempt) {
     const ProgressMonitor::State state = attempt.watch->get_state();
-    if (state != ProgressMonitor::State::kScanning || attempt.node == replicas.back()) return state;
+    if (state == ProgressMonitor::State::kSent || state == ProgressMonitor::State::kSlow ||
+        attempt.node == replicas.back())
+      return state;
     const NodeId next_node = *std::next(std::ranges::find(replicas, attempt.node));
     const RankedReplicas ranked = health.rank_replicas(request.shard, ReplicaUse::kQuery, /*is_urgent=*/false);
     return std::ranges::find(ranked, next_node) < std::ranges::find(ranked, attempt.node)
@@ -171,6 +196,8 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
         unleased_reply = std::move(attempt->result);
         attempt->result = make_error(ErrorCode::kDataUnavailable, "the replica lacks the query's snapshot");
       }
+      if (*attempt->result && is_urgent && attempts.size() == 1 && !attempt->is_hedge)
+        early_hedge_budget_ = std::min(early_hedge_budget_ + 1, kMaxEarlyHedgeBudget);
       if (*attempt->result || is_final_error(attempt->result->get_error())) co_return std::move(attempt->result);
       const Error& error = attempt->result->get_error();
       errors.push_back(make_error(error.code, "{}: {}", map->nodes[attempt->node.value].name, error.message));
@@ -201,9 +228,16 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
     }
     // The transport reports a frozen node by itself, but not a replica that is stuck.
     const bool may_be_stuck = context_.runtime.get_time() >= start_time + ProgressMonitor::kStallTimeout;
+    const auto late_count = early_hedge_budget_ < kEarlyHedgeCost
+                                ? 0
+                                : std::ranges::count(attempts, ProgressMonitor::State::kLate, get_state);
     if (!untried.empty() &&
-        std::ranges::count(attempts, ProgressMonitor::State::kSlow, get_state) == std::ssize(attempts) &&
+        late_count + std::ranges::count(attempts, ProgressMonitor::State::kSlow, get_state) == std::ssize(attempts) &&
         (attempts.empty() || may_be_stuck || may_hedge_request(request.shard, untried.front()))) {
+      if (late_count > 0) early_hedge_budget_ -= kEarlyHedgeCost;
+      const bool is_first = untried.size() == replicas.size();
+      if (!is_first)
+        request.requirement.urgency = is_urgent && !attempts.empty() ? ReadUrgency::kHedge : ReadUrgency::kNormal;
       Attempt& attempt = attempts.emplace_back();
       context_.statistics.hedged_request_count += attempts.size() > 1 ? 1 : 0;
       attempt.is_hedge = attempts.size() > 1 || std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0;
@@ -212,8 +246,9 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       request.request_id = context_.runtime.draw_random();
       request.timeout = deadline - context_.runtime.get_time();
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
-      attempt.watch = std::make_unique<ProgressMonitor::Watch>(monitor_, attempt.node, request,
-                                                               get_hedge_delay(attempt.node, is_urgent), changed);
+      attempt.watch = std::make_unique<ProgressMonitor::Watch>(
+          monitor_, attempt.node, request, get_hedge_delay(attempt.node, is_urgent),
+          is_urgent && is_first ? plan_early_probe(attempt.node) : std::nullopt, changed);
       if (attempt.result) continue;
     }
     // A hedge or a failover starts late, and the error of the time limit would blame the query for that.
@@ -237,8 +272,10 @@ Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& requ
     attempt.result = Error{ErrorCode::kLimitExceeded, attempt.result->get_error().message};
   }
   if (*attempt.result) {
-    const Duration duration = context_.runtime.get_time() - start;
-    context_.flow_control.health.record_round_trip(attempt.node, duration - (*attempt.result)->service_time);
+    MachineHealth& health = context_.flow_control.health;
+    const Duration round_trip = context_.runtime.get_time() - start - (*attempt.result)->service_time;
+    health.record_round_trip(attempt.node, round_trip);
+    queueing_delay_.record_latency(round_trip - health.get_min_round_trip(attempt.node));
   }
   changed.notify_all();
 }

@@ -3,11 +3,13 @@
 // A request goes to the best replica of MachineHealth. When it takes longer than a cheap query should, the client asks
 // that replica for its progress. If the replica does not say, has no snapshot yet, has stalled or has lost its
 // rank, the request also goes to the next one. If it is scanning, the query is merely expensive, and is left alone.
+// Within a budget, an urgent request is hedged sooner, by the observed round trips. See journal/query-hedging.md.
 #pragma once
 
 #include <functional>
 #include <memory>
 
+#include "common/latency_quantile.h"
 #include "coordination/cluster_map.h"
 #include "flow_control/request_outcomes.h"
 #include "query/gateway/progress_monitor.h"
@@ -26,8 +28,7 @@ bool is_final_error(const Error& error);
 
 class ShardClient {
  public:
-  ShardClient(QueryContext& context, ClusterMapSource get_map)
-      : context_(context), get_map_(std::move(get_map)), monitor_(context) {}
+  ShardClient(QueryContext& context, ClusterMapSource get_map);
 
   // `request.timeout` is the query's remaining time. `options` must outlive the call. `shard_count` is that of the
   // query. A continuation outwaits an overload, because its failure would break off a response that has begun. With a
@@ -50,6 +51,8 @@ class ShardClient {
   struct Attempt;
 
   Duration get_hedge_delay(NodeId node, bool is_urgent);
+  // Returns std::nullopt if the budget has no early hedge.
+  std::optional<ProgressMonitor::EarlyProbe> plan_early_probe(NodeId node);
   // False in a general overload, which a hedge at `node` would only multiply.
   bool may_hedge_request(ShardId shard, NodeId node);
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
@@ -66,6 +69,10 @@ class ShardClient {
   ProgressMonitor monitor_;
   RequestOutcomes outcomes_;
   size_t hedge_count_ = 0;  // In progress.
+  // Of the time by which a round trip exceeds its machine's shortest one.
+  LatencyQuantile queueing_delay_;
+  // Each urgent request that is answered without a hedge adds 1, and a hedge of a kLate request takes kEarlyHedgeCost.
+  size_t early_hedge_budget_ = 0;
   TaskScope tasks_;
 };
 
