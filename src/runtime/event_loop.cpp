@@ -33,6 +33,8 @@ constexpr int kMinWakeUpsBeforeTimer = 4;
 constexpr int kSleepSampleCount = 16;
 // With fewer, a loop that uses half a core leaves none idle: decoding and sealing take several times its CPU time.
 constexpr size_t kMinOffloadCoreCount = 4;
+// See Runtime::set_query_results_deferred. It covers the longest delay before a freshness probe is hedged.
+constexpr Duration kMaxResultDelay = 10ms;
 
 void raise_open_file_limit() {
   rlimit limit{};
@@ -142,13 +144,15 @@ struct EventLoop::State {
     }
     const std::lock_guard lock(delivered_mutex);
     is_sleep_short = deadline - now <= kMaxWakeDelay;
+    defers_results = are_query_results_deferred && deadline - now <= kMaxResultDelay;
     return is_sleeping = delivered.empty();
   }
 
   // Thread-safe. The results of consecutive items share one wake-up, and their replies one packet.
   void deliver_to_loop(WorkItem item, bool has_next_item) {
     std::unique_lock lock(delivered_mutex);
-    const bool is_awaited = delivered.emplace_back(std::move(item)).on_done != nullptr;
+    const bool is_awaited = item.on_done != nullptr && !(item.is_deferrable && defers_results);
+    delivered.push_back(std::move(item));
     if (!is_awaited || (has_next_item && is_sleep_short) || !std::exchange(is_sleeping, false)) return;
     lock.unlock();  // The loop needs the mutex first.
     wake_loop();
@@ -179,6 +183,7 @@ struct EventLoop::State {
   TimePoint wake_up_time = std::chrono::steady_clock::now();
   Duration awake_debt{};  // At wake_up_time.
   Duration mean_sleep_time{};
+  bool are_query_results_deferred = false;
 
   std::vector<Callback> posted;
   std::vector<Callback> after_turn;
@@ -190,6 +195,7 @@ struct EventLoop::State {
   std::vector<WorkItem> delivered;
   bool is_sleeping = false;
   bool is_sleep_short = false;
+  bool defers_results = false;  // During this sleep.
   WorkerPool workers;
 };
 
@@ -272,8 +278,10 @@ Duration EventLoop::get_busy_time() const { return get_time() - state_->wake_up_
 bool EventLoop::should_offload_transfers() { return state_->core_count >= kMinOffloadCoreCount && !has_spare_time(); }
 
 WorkId EventLoop::submit_work(WorkTag tag, Callback work, Callback on_done) {
-  return state_->workers.submit_item(tag, {std::move(work), std::move(on_done)});
+  return state_->workers.submit_item(tag, {std::move(work), std::move(on_done), tag.work_class == WorkClass::kQuery});
 }
+
+void EventLoop::set_query_results_deferred(bool is_deferred) { state_->are_query_results_deferred = is_deferred; }
 
 bool EventLoop::cancel_work(WorkId work) { return state_->workers.cancel_item(work); }
 

@@ -76,6 +76,7 @@ class EventLoop final : public Runtime {
   // that.
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override;
+  void set_query_results_deferred(bool is_deferred) override;
   bool has_spare_time() override;
   Duration get_busy_time() const override;
   Duration get_thread_cpu_time() const override;

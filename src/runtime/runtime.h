@@ -79,6 +79,8 @@ class Runtime {
   virtual WorkId submit_work(WorkTag tag, Callback work, Callback on_done) = 0;
   // Destroys both callbacks without running them, or returns false if the work has started.
   virtual bool cancel_work(WorkId work) = 0;
+  // While set, a finished WorkClass::kQuery item does not wake an event loop that has a timer due within about 10 ms.
+  virtual void set_query_results_deferred(bool /*is_deferred*/) {}
   // True while the event loop's thread sleeps for half of the time. Short jobs then run on it, which saves two thread
   // switches and the cache misses; otherwise they belong on workers.
   virtual bool has_spare_time() { return true; }

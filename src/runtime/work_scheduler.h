@@ -33,6 +33,7 @@ int get_cpu_weight(WorkPriority priority, size_t machine_node_count = 1);
 struct WorkItem {
   Callback work;
   Callback on_done;
+  bool is_deferrable = false;  // See Runtime::set_query_results_deferred.
 };
 
 struct StartedWork {
