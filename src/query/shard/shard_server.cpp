@@ -187,6 +187,19 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
                                        [this](NodeId, auto request) { return serve_lease(std::move(request)); });
 }
 
+// A result is of no use before the probe's reply, which wakes the event loop anyway.
+auto ShardServer::count_scan(size_t& count) {
+  const auto update_runtime = [this] {
+    context_.runtime.set_query_results_deferred(unverified_scan_count_ > 0 && awaited_scan_count_ == 0);
+  };
+  ++count;
+  update_runtime();
+  return absl::Cleanup([&count, update_runtime] {
+    --count;
+    update_runtime();
+  });
+}
+
 Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request) {
   if (running_requests_.size() >= kMaxRunningRequestCount) {
     co_return make_error(ErrorCode::kOverloaded, "the node is running {} shard queries", running_requests_.size());
@@ -200,6 +213,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     if (is_first_copy) running_requests_.erase(id);
   };
   ++context_.statistics.shard_query_count;
+  co_await pairing_.wait_for_next_request(request.shard, request.requirement);
 
   for (bool may_restart = true;; may_restart = false) {
     // The freshness check takes a round trip, and nearly always confirms the present snapshot. So its scan starts now.
@@ -209,7 +223,9 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     std::optional<TaskGroup<Result<ShardQueryReply>>> scan(context_.runtime);
     if (present && request.lease_id == 0 && (*present)->position >= request.requirement.min_position)
       scan->spawn_task(scan_snapshot(*present, request, progress, deadline, may_restart));
+    auto unverified_scan = count_scan(unverified_scan_count_);
     auto snapshot = *co_await freshness_check.wait_for_result();
+    std::move(unverified_scan).Invoke();
     // A snapshot has the deletions of the whole log, even if a missing part holds its position back.
     while (snapshot && find_tenant_mask_position(**snapshot, request.tenant) > (*snapshot)->position) {
       const auto later = co_await source_.acquire_snapshot(
@@ -225,6 +241,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     progress.is_scanning = true;
     if (scan->empty() || *snapshot != *present)
       scan.emplace(context_.runtime).spawn_task(scan_snapshot(*snapshot, request, progress, deadline, may_restart));
+    const auto awaited_scan = count_scan(awaited_scan_count_);
     Result<ShardQueryReply> reply = *co_await scan->wait_for_result();
     if (reply) reply->service_time = context_.runtime.get_time() - start;
     if (reply || reply.get_error().code != kRestartCode) co_return reply;
@@ -262,6 +279,7 @@ Task<Result<NodeQueryReply>> ShardServer::serve_node_query(NodeQueryRequest requ
     }
   }
   if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
+  const auto awaited_scan = count_scan(awaited_scan_count_);
   while (scans->has_more_steps()) {
     const Status status = co_await entry.run_slice(std::bind_front(&ExecutionList::run_slice, scans));
     if (!status) co_return status.get_error();

@@ -13,6 +13,7 @@
 #include "query/shard/leased_snapshots.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/reply_cache.h"
+#include "query/shard/request_pairing.h"
 #include "query/shard/scan_job.h"
 #include "runtime/async.h"
 
@@ -100,6 +101,8 @@ class ShardServer {
   // Yields kRestartCode, or the error of the time limit.
   Task<Error> wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline);
   static Task<SliceOutcome> run_slice(std::shared_ptr<Execution> execution, QueryQueue::Entry& entry, bool is_alone);
+  // Calls Runtime::set_query_results_deferred after a change of `count`, and returns a guard that undoes both.
+  auto count_scan(size_t& count);
   Task<> close_idle_parts();
   Task<bool> has_replica(ShardId shard);
 
@@ -108,7 +111,11 @@ class ShardServer {
   std::shared_ptr<ScanCaches> caches_;
   ReplyCache replies_{context_.options.count_cache_bytes / 8};
   QueryQueue queue_;
+  RequestPairing pairing_{context_.runtime};
   LeasedSnapshots leases_{context_.runtime, [this](ShardId shard) { return has_replica(shard); }};
+  // The requests that scan during their freshness check, and those that wait only for their scan.
+  size_t unverified_scan_count_ = 0;
+  size_t awaited_scan_count_ = 0;
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const RunningRequest*> running_requests_;
   absl::flat_hash_map<BatchKey, std::shared_ptr<Leader>> leaders_;  // By make_repetition_key.
