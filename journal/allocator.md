@@ -118,6 +118,10 @@ one run then gave peaks of 94 and 50 MiB at 10x. With minimal caches its live me
 On separate machines, storage nodes used just about a tenth of a core, and faults of huge pages were 4.8% of the cluster's profile.
 A quiet node now keeps 64 MiB of free pages for each CPU-second of the last 30 s. The gain was not measured.
 
+That was too little for the writer of one shard. At 33,000 lines/s it uses about 2 s in an interval without a merge, and has over 100 MB free from the last one.
+In 260 s, its resident size once fell from 195 to 86 MB, and was back at 181 MB after the next merge. On a busy host, the first touches of a merge's huge pages took 1.1 to 1.4 s,
+about as much as the merge. Each saving of CPU time would have made such purges more frequent, so a node now keeps 256 MiB for each CPU-second, up to the same 512 MiB.
+
 ## Trimming thread caches
 
 jemalloc trims a thread's cache after every 64 KiB that the thread allocates, so each large buffer evicted small objects. With

@@ -19,10 +19,9 @@ constexpr Duration kCheckInterval = 200ms;
 constexpr Duration kIdleCheckInterval = 1s;
 constexpr uint64_t kMinFastGrowthBytes = uint64_t{8} << 20;
 constexpr Duration kPurgeInterval = 30s;
-// A node that used more CPU time than this in the interval would fault the purged pages in again at once.
-constexpr std::clock_t kMaxQuietClockTicks = 3 * CLOCKS_PER_SEC;
-// Below that it keeps this much for each CPU-second, because a light but steady load reuses its pages too.
-constexpr uint64_t kKeptBytesPerCpuSecond = uint64_t{64} << 20;
+// For each CPU-second of the interval. A light but steady load reuses its pages too: the writer of one shard may use
+// under a second between two merges, and would then fault in 100 MB for the next. See journal/allocator.md.
+constexpr uint64_t kKeptBytesPerCpuSecond = uint64_t{256} << 20;
 // Above what steady ingest reuses. Buffers of ever different sizes are not reused, and would pile up for gigabytes.
 constexpr uint64_t kMaxFreeBytes = uint64_t{512} << 20;
 
@@ -66,9 +65,8 @@ Task<> release_free_memory(Runtime& runtime, Duration phase) {
     if (runtime.get_time() >= purge_time) {
       purge_time = runtime.get_time() + kPurgeInterval;
       const std::clock_t previous_ticks = std::exchange(clock_ticks, std::clock());
-      if (const std::clock_t used_ticks = clock_ticks - previous_ticks; used_ticks <= kMaxQuietClockTicks) {
-        max_free_bytes = kKeptBytesPerCpuSecond * used_ticks / CLOCKS_PER_SEC;
-      }
+      max_free_bytes =
+          std::min(kMaxFreeBytes, kKeptBytesPerCpuSecond * (clock_ticks - previous_ticks) / CLOCKS_PER_SEC);
     }
     // jemalloc's statistics take its locks, so a small node does not read them, and the event loop never does.
     if (resident_bytes <= max_free_bytes) continue;
