@@ -103,6 +103,7 @@ DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int
   DecodeContext& context = buffers->context;
   RowSink& sink = context.sink;
   sink.start_batch(router, request, arrival_time_ns, kMaxRowExpansion * max_body_bytes);
+  sink.reserve_bytes(body.size());
   context.cursor.reset_non_finite_numbers(/*are_accepted=*/true);
   context.has_repaired = context.has_json_as_text = context.has_nested_service = false;
   decode_body(body, request, context);

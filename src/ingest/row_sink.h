@@ -44,6 +44,7 @@ class RowSink {
  public:
   void start_batch(const ShardRouter& router, const InsertRequest& request, int64_t arrival_time_ns,
                    uint64_t max_encoded_bytes);
+  void reserve_bytes(size_t byte_count) { builder_.reserve_bytes(byte_count); }
   int64_t get_arrival_time_ns() const { return arrival_time_ns_; }
 
   // Sets row.timestamp_ns to `own_timestamp_ns`, or else to the arrival time plus a nanosecond for each earlier row

@@ -12,8 +12,9 @@ using namespace columnar;
 
 namespace {
 
-// A larger batch hands over its buffer instead of being copied.
-constexpr size_t kMaxCopiedBytes = 256 << 10;
+// A larger batch hands over its buffer instead of being copied. The new buffer is not in the cache, but its misses
+// overlap with parsing, which those of a copy do not.
+constexpr size_t kMaxCopiedBytes = 32 << 10;
 
 constexpr size_t kMaxRowBytes = kMaxTextBytes / 2;
 
@@ -139,8 +140,7 @@ struct RowBatchBuilder::State {
       throw_failure(ErrorCode::kTooLarge, "a row exceeds the limit of {} bytes", kMaxRowBytes);
     }
     char* const start = bytes.reserve_tail(max_row_bytes);
-    // The buffer is larger than the first-level cache.
-    for (size_t offset = 256; offset < 448; offset += 64) __builtin_prefetch(start + offset, 1);
+    for (size_t offset = 768; offset < 1152; offset += 64) __builtin_prefetch(start + offset, 1);
     return copy_to_padded(store_varint(start, level.size()), level) + sizeof(uint32_t);
   }
 
@@ -239,6 +239,8 @@ RowBatchBuilder& RowBatchBuilder::operator=(RowBatchBuilder&& other) noexcept {
   return *state_;
 }
 
+void RowBatchBuilder::reserve_bytes(size_t byte_count) { prepare_state().bytes.reserve_tail(byte_count); }
+
 void RowBatchBuilder::add_row(const Row& row) {
   run_kernel<&State::add_whole_row>(&prepare_state(), row);
   count_row();
@@ -304,8 +306,8 @@ std::vector<RowSelection> RowBatchBuilder::finish_groups(std::span<const uint32_
 
 SharedBytes RowBatchBuilder::take_bytes() {
   ByteBuffer& bytes = state_->bytes;
-  SharedBytes result =
-      bytes.size() > kMaxCopiedBytes ? share_bytes(std::move(bytes)) : SharedBytes(std::string(bytes.get_view()));
+  const bool is_handed_over = bytes.size() > kMaxCopiedBytes && bytes.get_spare_capacity() <= 2 * bytes.size();
+  SharedBytes result = is_handed_over ? share_bytes(std::move(bytes)) : SharedBytes(std::string(bytes.get_view()));
   state_->bytes.clear();
   state_->row_entries.clear();
   state_->services.clear_texts();

@@ -48,6 +48,8 @@ class RowBatchBuilder {
   RowBatchBuilder& operator=(RowBatchBuilder&&) noexcept;
   ~RowBatchBuilder();
 
+  // Spares the moves of a growing buffer.
+  void reserve_bytes(size_t byte_count);
   // Copies `row`.
   void add_row(const Row& row);
   // The rows that follow one encode_fields must all have one service.
