@@ -2,5 +2,102 @@
 
 ## Problem
 
-LZ4 took 540 ns for each line of a cluster with three sites to compress the rows between them, and 89 ns to decompress them. That was a fifth of all ingest CPU.
-It needs 2 ns a byte on rows: it hashes each byte of every id, and mispredicts about two branches for each short match.
+In a cluster of three sites, LZ4 took 540 ns a line to compress the rows between them, and 89 ns to decompress them. That was a fifth of all ingest CPU. A seal spent another 134 ns in it.
+LZ4 needs 2 ns a byte on rows: it hashes each byte of every id, and its matches are so short that their branches dominate. [The codecs that were tried before](traffic-between-sites.md) were either slower, or left a quarter more bytes.
+
+## Design
+
+`row_compressor.h` has the format. Each step is a loop over a list, whose iterations hardly depend on each other:
+
+1. Vector compares list the *anchors*: the starts of words and of a record's lengths.
+2. Each anchor swaps its entry in one hash table. The entry holds more bits of the hash, so the difference of the two entries says whether the key has occurred, without a load of that text.
+3. A vector compare drops the anchors that failed, and those that continue the match of the one before. In a simulation, 14 of a row's 46 remained.
+4. One comparison of 64 bytes measures each of those, and a conditional move keeps it if it extends the matched text.
+5. Matches become tokens of a fixed size, so the decoder copies two windows for each.
+
+That leaves more literals than LZ4 does. Packing their hex digits, and dropping the bytes of the row table that repeat those of four entries before, recovers more than the difference.
+
+## Options
+
+A simulation counted the bytes of each variant, on batches of 256 KiB from 1,000 services. Cells are ratios to LZ4, with both kinds of packing. The real logs are those of nginx, PostgreSQL and etcd.
+
+| Match finder | `incident` | `standard` | `container` | `nested` | `stack-trace` | Real |
+|---|--:|--:|--:|--:|--:|--:|
+| Four lanes with a table each, as in `compress_words`; keys of 8 bytes | 1.05 | 1.00 | 0.99 | 1.23 | 1.19 | 1.19 |
+| One table with every anchor, keys of 6 bytes | 0.93 | 0.90 | 0.85 | 1.34 | 1.05 | 1.10 |
+| Keys of 8 bytes | 0.91 | 0.89 | 0.85 | 1.13 | 0.89 | 1.07 |
+| **Keys of 12 bytes** | 0.93 | 0.90 | 0.84 | 0.97 | 0.83 | 1.02 |
+| Keys of 16 bytes | 1.05 | 0.98 | 0.94 | 1.11 | 0.77 | 1.03 |
+
+We had expected short keys to compress best. They replace the entry of a long earlier match with that of a short recent one, which costs most in the shapes of wide events.
+With keys of 12 bytes, an `incident` row took 168 B without packing, 146 with hex digits packed, and 137 with the table's bytes dropped too.
+
+The next variants were timed, one run each.
+
+| Change, `incident` and real logs | Bytes a row | Compression, ns | Verdict |
+|---|---|---|---|
+| None | 140.8, 48.1 | 192, 104 | |
+| No anchors in windows with 16 zeros, where a match misaligns the table | 137.9, 44.1 | 188, 96 | Kept |
+| Also none at four hex digits or words of one byte; keys of 11 bytes | 138.1, 44.5 | 174, 91 | Kept |
+| None at any digit | 138.4, 57.9 | 167, 112 | Dropped |
+| None within two bytes of another | 140.5, 44.2 | 181, 90 | Dropped; `nested` grew by 6% |
+| A table of 2¹² entries instead of 2¹⁴ | 145.9, 44.8 | 180, 91 | Dropped |
+
+The first version had no anchor in a run of one byte or in Japanese, and cut each match to its distance. Text with a short period hardly shrank.
+
+## Between sites
+
+Both codecs ran in one process on a busy Xeon (Emerald Rapids), with AVX-512. `payload_benchmark` measures the same. Without AVX-512, an earlier version took 1.15 to 1.4 times as long to compress.
+
+| A row | Plain, B | LZ4: B; ns to compress; to decompress | The row codec |
+|---|--:|---|---|
+| `incident` | 317 | 147; 638; 107 | 138; 185; 49 |
+| `standard` | 167 | 79; 359; 56 | 71; 89; 26 |
+| `container` | 290 | 153; 592; 91 | 129; 163; 41 |
+| `nested` | 1,831 | 778; 3,605; 624 | 737; 1,196; 276 |
+| `stack-trace` | 2,957 | 752; 4,070; 957 | 624; 2,459; 426 |
+| Real logs | 170 | 43.5; 257; 54 | 44.5; 91; 21 |
+
+A segment of 128 KiB or more is also no longer copied before it is compressed, which took 21 ns a line.
+
+## In inserted parts
+
+The dictionaries of a granule have 15 to 50 KB, and no duplicate entries. Cells are as above, for each line of the part.
+
+| Dictionary | LZ4 | The row codec | Verdict |
+|---|---|---|---|
+| Records of `incident` | 13.1; 74; 15 | 13.1; 36; 9 | Kept |
+| Records of `container` | 28.9; 125; 29 | 26.7; 77; 16 | Kept |
+| Lines of `stack-trace` | 308; 1,812; 536 | 247; 1,297; 279 | Kept from 128 KiB on, where `compress_words` was used |
+| Lines of `incident` | 7.5; 45; 13 | 9.7; 26; 9 | Dropped. An inserted byte costs 4 ns, and crosses two sites. |
+| Templates of `incident` | 6.6; 50; 16 | 8.2; 38; 7 | Dropped. Keys of 6 to 9 bytes still left 16% more than LZ4. |
+| Templates of `json` | 2.2; 16; 7 | 2.9; 35; 5 | Dropped. Each placeholder is an anchor. |
+
+In `part_benchmark`, with both builds on one processor, a seal of `incident` lines fell from 616 to 580 ns and the first merge from 822 to 813, with the same bytes. Reading one row of an inserted granule took 36.8 µs in both:
+LZ4 stops after the records that a reader needs, and the row codec decodes all of them in that time. Merges write the same bytes as before.
+
+## Why an older node never meets it
+
+A node sends LZ4 until its cluster map has format version 5. From then on it has no connection with a node that lacks protocol version 5. A writer uses the codec in a part only with such a map, too, and no node of release 0.4.0 runs in that cluster.
+The decoder checks every length and distance, and a block must fill its output exactly, so a damaged one exposes no uninitialised byte.
+
+## The other changes
+
+| Change | Gain by itself |
+|---|---|
+| A decoded batch of over 32 KiB keeps the buffer that it was written to, instead of being copied. The cache misses of a fresh buffer overlap with parsing. | Decoding 415 to 391 ns a line |
+| [A lightly loaded node keeps more free pages](allocator.md#lightly-loaded-nodes) | One purge and refault of 100 MB less in 260 s, on the writer of one shard |
+
+## What stands in the way
+
+The profiles of decoding, sealing and merging are flat. By source line, nothing in the JSON scanner, the tokenizer or the copies of rows exceeds 13 ns a line, of 1,880 for the four stages in `part_benchmark`. These were measured and left:
+
+| Candidate | Time, ns a line | Why it stays |
+|---|--:|---|
+| zstd on the value lists of column pages, in both merges | 30 | It saves 2.3 B, and the row codec only 0.8. |
+| zstd on lines and templates | 90 | The row codec would take 31, and leave 6.9 B instead of 3.7. |
+| zstd on the fragments of rollups | 23 | The row codec would take 4, and leave 0.5 B more. |
+| LZ4 on packed hex values, which finds nothing in generated lines | 10 | Real trace ids repeat within a granule. |
+| Rollups decode the field columns that the merge has just encoded | About 40 of their 173 | Not built. It needs a second source of columns beside `ColumnReader`. |
+| Second merges repack the first and the last granule of each busy service | 60 to 100, by calculation | [Cutting granules at the edges](cost-of-an-incident-line.md#the-second-merge-copies-granules) costs bytes, and granules for every query. |
+| Event markers | 5 in `add_marker`, once for each request, and one more field | |

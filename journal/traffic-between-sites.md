@@ -46,3 +46,5 @@ at 2 cents a GB, its 0.4 cores for each million lines a second save $8 an hour.
 
 The row table (20 B a row) and hex values (19 B) hardly shrink under LZ4. Differences of timestamps and packed digits would save an estimated 20 B a
 row, or 13 B between sites, but need a second layout of row batches. A second merge could send only the granules that it does not copy.
+
+[A codec of our own](row-compression.md) has since replaced LZ4.

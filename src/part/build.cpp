@@ -358,8 +358,9 @@ uint64_t derive_salt(const BlockRows& block, int64_t insert_time_ns) {
 }  // namespace
 }  // namespace columnar
 
-BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
-  BlockRows block;
+BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns,
+                     bool may_use_row_codec) {
+  BlockRows block{.may_use_row_codec = may_use_row_codec};
   for (const KeyedRows& batch : batches) {
     block.batches.push_back(batch.rows);
     block.add_piece(batch.key, batch.omission_keys);
@@ -369,7 +370,9 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
 
 BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
   using namespace columnar;
-  PartWriter writer(nullptr, derive_salt(block, insert_time_ns), kBuildOptions);
+  PartWriter::Options options = kBuildOptions;
+  options.may_use_row_codec = block.may_use_row_codec;
+  PartWriter writer(nullptr, derive_salt(block, insert_time_ns), options);
   writer.reserve_bytes(count_bytes(block.batches) / 4);
   BlockShapes shapes(writer.get_encoder().get_fields());
   const SortedRows rows(block, shapes);

@@ -104,6 +104,8 @@ struct BlockRows {
   std::vector<SharedBytes> batches;
   std::vector<Piece> pieces;
   std::vector<BatchKey> keys;  // The key of each piece, followed by its omission keys.
+  // Lets the part have text that compress_rows wrote, which release 0.4.0 cannot read.
+  bool may_use_row_codec = false;
 };
 
 // Encodes one block. Rows with equal service and timestamp keep their input order.
@@ -111,7 +113,7 @@ struct BlockRows {
 BuiltPart build_part(const BlockRows& block, int64_t insert_time_ns, std::optional<int64_t> window_end_ns);
 // The same for pieces that are whole batches.
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
-                     std::optional<int64_t> window_end_ns = std::nullopt);
+                     std::optional<int64_t> window_end_ns = std::nullopt, bool may_use_row_codec = false);
 
 struct MergeOptions {
   // Empty, or for each source null or the rows to leave out. Nothing of them reaches the result, but their batch keys

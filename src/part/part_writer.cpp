@@ -41,7 +41,8 @@ void PartWriter::end_granule() {
   const bool is_copyable = is_granule_copyable();
   const bool holds_bytes = rollups_ && rollups_->needs_bytes(encoder_.get_weight());
   if (holds_bytes) output_.hold_sections();
-  const Granule& granule = encoder_.write_granule(output_, is_copyable ? Effort::kHigh : options_.effort);
+  const Granule& granule =
+      encoder_.write_granule(output_, is_copyable ? Effort::kHigh : options_.effort, options_.may_use_row_codec);
   if (rollups_)
     rollups_->add_granule(granule, output_.get_salt(), holds_bytes ? output_.release_sections() : "",
                           &encoder_.get_messages());

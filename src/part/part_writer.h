@@ -24,6 +24,7 @@ class PartWriter {
     Effort effort;
     // A granule ends at the first change of service after it has this many rows.
     size_t min_granule_rows;
+    bool may_use_row_codec = false;  // See BlockRows.
   };
 
   // Without `output`, take_bytes returns the file after finish.

@@ -40,7 +40,7 @@ BuiltPart build_block(const Rows& rows, size_t batch_row_count, int64_t insert_t
     batches.push_back({{static_cast<uint32_t>(insert_time_ns), 0, static_cast<uint32_t>(batches.size())},
                        encode_batch(std::span(rows).subspan(first, std::min(batch_row_count, rows.size() - first)))});
   }
-  return build_part(batches, insert_time_ns);
+  return build_part(batches, insert_time_ns, std::nullopt, /*may_use_row_codec=*/batches.size() % 2 == 1);
 }
 
 BuiltPart merge_in_memory(std::span<const BuiltPart> sources, const MergeOptions& options) {

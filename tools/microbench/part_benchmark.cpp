@@ -141,7 +141,8 @@ class ShardBenchmark {
   void seal_block() {
     next_sender_ = 0;
     BuiltPart part;
-    stages_[0].cpu_ns += measure_cpu_ns([&] { part = build_part(pieces_, 0); });
+    stages_[0].cpu_ns +=
+        measure_cpu_ns([&] { part = build_part(pieces_, 0, std::nullopt, /*may_use_row_codec=*/true); });
     pieces_.clear();
     if (part.summary.row_count >= inserted_part_.summary.row_count) inserted_part_ = part;
     add_part(0, std::move(part));

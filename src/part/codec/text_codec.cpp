@@ -10,17 +10,20 @@
 #include "common/result.h"
 #include "part/codec/digit_packing.h"
 #include "part/codec/integer_codec.h"
+#include "part/codec/row_compressor.h"
 #include "part/codec/word_compressor.h"
 
 namespace wintrail::columnar {
 namespace {
 
 // The values are part of the format.
-enum class Compression : uint8_t { kNone, kLz4, kZstd };
+enum class Compression : uint8_t { kNone, kLz4, kZstd, kRows };
 
 constexpr size_t kMinCompressedBytes = 96;
 // Below this size zstd's entropy tables cost more time than they save bytes.
 constexpr size_t kMinZstdBytes = 768;
+// Below this size LZ4 is as fast as compress_rows, and finds more.
+constexpr size_t kMinRowCodecBytes = 4096;
 
 // Contexts are pooled rather than thread-local, so that memory follows the concurrency and not the thread count.
 template <class Context, Context* (*Create)(), size_t (*Free)(Context*)>
@@ -77,6 +80,7 @@ size_t compress_bytes(std::string_view bytes, Effort effort, std::span<char> out
 }
 
 size_t decompress_bytes(std::string_view input, Compression compression, ByteBuffer& output) {
+  if (compression == Compression::kRows) return decompress_rows(input, output), output.size();
   if (compression == Compression::kLz4) {
     return LZ4_decompress_safe(input.data(), output.data(), input.size(), output.size());
   }
@@ -125,6 +129,15 @@ bool try_write_compressed(ByteBuffer& output, std::string_view bytes, Effort eff
   return true;
 }
 
+bool try_write_compressed_rows(ByteBuffer& output, std::string_view bytes) {
+  ByteBuffer compressed;
+  compress_rows(bytes, compressed);
+  if (compressed.size() >= bytes.size() - (bytes.size() / 16)) return false;
+  write_fixed(output, Compression::kRows);
+  write_text(output, compressed.get_view());
+  return true;
+}
+
 // Uses only the spare capacity of `output`.
 bool has_repetitions(ByteBuffer& output, std::string_view bytes) {
   const size_t initial_size = output.size();
@@ -139,7 +152,9 @@ void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, Alph
     throw_failure(ErrorCode::kTooLarge, "a column of {} bytes exceeds the limit of {}", bytes.size(), kMaxTextBytes);
   }
   write_varint(output, bytes.size());
-  const bool uses_zstd = effort != Effort::kLow && bytes.size() >= kMinZstdBytes;
+  if (effort == Effort::kLowest && bytes.size() >= kMinRowCodecBytes && try_write_compressed_rows(output, bytes))
+    return;
+  const bool uses_zstd = effort > Effort::kLow && bytes.size() >= kMinZstdBytes;
   if (alphabet == Alphabet::kNumeric || (uses_zstd && alphabet == Alphabet::kHex && !has_repetitions(output, bytes)) ||
       !try_write_compressed(output, bytes, uses_zstd ? effort : Effort::kLow)) {
     write_fixed(output, Compression::kNone);
@@ -150,7 +165,7 @@ void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, Alph
 // Sets `bytes` to at least the first `min_size`, or to all.
 void read_leading_bytes(ByteReader& input, size_t min_size, ByteBuffer& bytes) {
   const size_t size = input.read_bounded_varint(kMaxTextBytes);
-  const auto compression = static_cast<Compression>(input.read_bounded_varint(uint8_t(Compression::kZstd)));
+  const auto compression = static_cast<Compression>(input.read_bounded_varint(uint8_t(Compression::kRows)));
   bytes.clear();
   if (compression == Compression::kNone) return bytes.append(input.read_bytes(size));
   const std::string_view compressed = input.read_text();
@@ -174,6 +189,8 @@ void write_compressed_words(ByteBuffer& output, std::string_view text, Effort ef
   // Each lane of compress_words learns the words anew, and its list of matches can be larger than the text.
   constexpr size_t kMinTextBytes = 128 << 10;
   constexpr size_t kMaxWordTextBytes = 4 << 20;
+  // Short texts of words have few of the long matches that compress_rows needs.
+  if (effort == Effort::kLowest && text.size() < kMinTextBytes) effort = Effort::kLow;
   if (effort == Effort::kLow && text.size() >= kMinTextBytes && text.size() <= kMaxWordTextBytes) {
     ByteBuffer compressed;
     compress_words(text, compressed);

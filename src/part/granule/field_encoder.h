@@ -71,8 +71,8 @@ class FieldEncoder {
   }
 
   // Both call `end_section` after each section, and throw Failure(kCorrupt) for a malformed record or hex value.
-  // The first has low effort, and writes no column table.
-  void write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
+  // The first has low effort, but for the text of the records, and writes no column table.
+  void write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort record_effort,
                       const std::function<void()>& end_section);
   void write_table_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                             const std::function<void()>& end_section);
@@ -96,7 +96,7 @@ class FieldEncoder {
   void add_shape(std::span<const uint32_t> key_ids);
   std::span<const uint32_t> translate_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map);
   WINTRAIL_KERNEL void intern_source_keys(const KeyList& source, std::span<const uint32_t> keys, SourceMap& map);
-  RecordLayout write_whole_records(ByteBuffer& output) const;
+  RecordLayout write_whole_records(ByteBuffer& output, Effort text_effort) const;
   void write_hex_values(ByteBuffer& output, Effort effort) const;
   // `key_columns` has the column of each key, and `kinds` the kind of each column.
   void transpose_records(std::span<const uint32_t> key_columns, std::span<const uint32_t> kinds);

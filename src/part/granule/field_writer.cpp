@@ -8,7 +8,7 @@
 namespace wintrail::columnar {
 
 // Also checks the records, because a malformed row batch must not give a part that no merge can read.
-RecordLayout FieldEncoder::write_whole_records(ByteBuffer& output) const {
+RecordLayout FieldEncoder::write_whole_records(ByteBuffer& output, Effort text_effort) const {
   const StringList& records = records_.get_dictionary().get_strings();
   const Buffer<uint32_t> value_counts(records.size());
   std::ranges::transform(records_.get_dictionary().get_tags(), value_counts.begin(),
@@ -26,7 +26,8 @@ RecordLayout FieldEncoder::write_whole_records(ByteBuffer& output) const {
     for (size_t count = value_counts[index]; count > 0; --count) read_record_value(record);
     check_format(record.empty(), "a record has more values than its shape");
   }
-  write_strings(output, records, Effort::kLow);
+  write_lengths(output, records, Effort::kLow);
+  write_compressed(output, records.bytes.get_view(), text_effort);
   return RecordLayout::kCompressed;
 }
 
@@ -80,14 +81,14 @@ void FieldEncoder::transpose_records(std::span<const uint32_t> key_columns, std:
   columns_.intern_values(bytes, kinds, false);
 }
 
-void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
+void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort record_effort,
                                   const std::function<void()>& end_section) {
   key_table_.write_keys(output, key_ids_, Effort::kLow);
   indexed_shapes_.write_shapes(output, Effort::kLow);
   write_dictionary_indexes(output, records_.get_indexes(), run_sizes, Effort::kLow);
   write_dictionary_indexes(output, records_.get_dictionary().get_tags(), {}, Effort::kLow);
   ByteBuffer whole_records;
-  write_fixed(output, write_whole_records(whole_records));
+  write_fixed(output, write_whole_records(whole_records, record_effort));
   end_section();
   write_hex_values(output, Effort::kLow);
   end_section();

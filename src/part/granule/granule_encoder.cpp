@@ -78,7 +78,8 @@ void GranuleEncoder::write_block_indexes(ByteBuffer& output, Effort effort) {
   write_integers(output, steps, effort);
 }
 
-const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effort) {
+const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effort, bool may_use_row_codec) {
+  const Effort dictionary_effort = effort == Effort::kLow && may_use_row_codec ? Effort::kLowest : effort;
   describe_runs();
   granule_.traits.has_empty_message = messages_.measure_messages(runs_);
   fields_.describe_keys(granule_.traits);
@@ -97,14 +98,14 @@ const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effor
   end_section();
   write_block_indexes(buffer, effort);
   end_section();
-  messages_.write_templates(buffer, run_sizes_, effort);
+  messages_.write_templates(buffer, run_sizes_, effort, dictionary_effort);
   end_section();
   messages_.write_variables(buffer, effort);
   end_section();
   if (location_.has_field_table) {
     fields_.write_table_sections(buffer, run_sizes_, end_section);
   } else {
-    fields_.write_sections(buffer, run_sizes_, end_section);
+    fields_.write_sections(buffer, run_sizes_, dictionary_effort, end_section);
   }
   location_.message_table_section = section_sizes_.size();
   if (has_message_table) messages_.write_table_sections(buffer, run_sizes_, end_section);

@@ -47,8 +47,8 @@ class GranuleEncoder {
   MessageEncoder& get_messages() { return messages_; }
   FieldEncoder& get_fields() { return fields_; }
 
-  // Writes the sections, and returns a description that is valid until clear.
-  const Granule& write_granule(SectionWriter& output, Effort effort);
+  // Writes the sections, and returns a description that is valid until clear. See BlockRows for the last argument.
+  const Granule& write_granule(SectionWriter& output, Effort effort, bool may_use_row_codec);
   IdBounds collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
   // False only if no message or value that was written has a Unicode escape. Copied rows do not count.

@@ -79,7 +79,8 @@ bool MessageEncoder::prepare_table() {
   return has_table_ = table_.prepare_table(templates, templates_.get_indexes(), template_lines);
 }
 
-void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
+void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
+                                     Effort line_effort) const {
   // Every search decompresses the templates. While they are few, zstd would save less than a byte for each row.
   constexpr size_t kMinZstdBytesPerRow = 32;
   const StringList& templates = templates_.get_dictionary().get_strings();
@@ -95,7 +96,7 @@ void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_
   };
   write_lengths(output, stored, template_effort);
   write_compressed(output, stored.bytes.get_view(), select_text_effort(template_effort));
-  lines_.write_dictionary(output, effort, select_text_effort(effort));
+  lines_.write_dictionary(output, effort, select_text_effort(line_effort));
   if (!has_table_) write_dictionary_indexes(output, templates_.get_indexes(), run_sizes, effort);
   lines_.write_indexes(output, templates_.size());
 }

@@ -99,7 +99,8 @@ class MessageEncoder {
 
   // Returns whether the granule gets a message table, which write_table_sections must then write last.
   bool prepare_table();
-  void write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const;
+  void write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
+                       Effort line_effort) const;
   void write_variables(ByteBuffer& output, Effort effort);
   void write_table_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                             const std::function<void()>& end_section) {

@@ -436,14 +436,16 @@ Task<Result<Proposal>> Inserter::build_proposal(const Pieces& pieces) {
   for (const Piece& piece : pieces) {
     if (!piece.is_repeated) usages.push_back(piece.usage);
   }
-  auto proposal = co_await run_work(
-      runtime, WorkClass::kSeal,
-      [block = make_block_rows(pieces), usages = std::move(usages), time = core_.log.get_time_bounds()] {
-        BuiltPart built = build_part(block, time.max_time_ns, time.min_time_ns);
-        return Proposal{.part = {.summary = built.summary},
-                        .bytes = std::move(built.bytes),
-                        .received = count_received(block, usages)};
-      });
+  BlockRows rows = make_block_rows(pieces);
+  rows.may_use_row_codec = core_.context.directory.get_map()->has_newest_format();
+  auto proposal =
+      co_await run_work(runtime, WorkClass::kSeal,
+                        [block = std::move(rows), usages = std::move(usages), time = core_.log.get_time_bounds()] {
+                          BuiltPart built = build_part(block, time.max_time_ns, time.min_time_ns);
+                          return Proposal{.part = {.summary = built.summary},
+                                          .bytes = std::move(built.bytes),
+                                          .received = count_received(block, usages)};
+                        });
   if (!proposal) co_return proposal;
   proposal->part.id = PartId(runtime.draw_random());
   co_return proposal;

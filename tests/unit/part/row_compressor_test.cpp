@@ -7,7 +7,10 @@
 
 #include "common/result.h"
 #include "part/codec/simd.h"
+#include "part/part.h"
+#include "part/reader.h"
 #include "part/row_batch.h"
+#include "support/string_file.h"
 #include "unit/part/random_rows.h"
 
 namespace wintrail::columnar {
@@ -145,6 +148,31 @@ TEST(RowCompressor, WritesNoMoreThanLz4ForARowBatch) {
   std::string output(LZ4_compressBound(batch.size()), 0);
   EXPECT_LE(compress_text(batch.get_view()).size(),
             LZ4_compress_default(batch.data(), output.data(), batch.size(), output.size()));
+}
+
+TEST(RowCompressor, ShrinksTheRecordsOfAnInsertedPartOnlyIfItMayBeUsed) {
+  SeededRandom random(5);
+  RowBatchBuilder builder;
+  std::vector<std::string> digests;
+  for (int64_t row = 0; row < 400; ++row) {
+    const std::string& digest = digests.emplace_back(draw_bytes(random, 64, "0123456789abcdef"));
+    const std::array fields = {Field{"image", "registry.example/shop/checkout", FieldType::kString},
+                               Field{"digest", digest, FieldType::kString}};
+    builder.add_row({row, "checkout", "info", "pulled", fields});
+  }
+  const KeyedRows batch{.rows = builder.finish()};
+  const BuiltPart previous = build_part({&batch, 1}, 0);
+  const BuiltPart current = build_part({&batch, 1}, 0, std::nullopt, /*may_use_row_codec=*/true);
+  // LZ4 does not pack the digits.
+  EXPECT_LT(current.bytes.size(), previous.bytes.size() - (16 * digests.size()));
+
+  PartCache cache(1 << 20);
+  const PartReader reader(cache, PartId(1), make_part_input(current.bytes));
+  const std::vector<GranuleMatch> matches = reader.find_granules({});
+  ASSERT_EQ(matches.size(), 1);
+  GranuleReader granule;
+  granule.open_granule(reader, matches[0].granule);
+  for (uint32_t row = 0; row < digests.size(); ++row) EXPECT_EQ(granule.read_row(row).fields[1].value, digests[row]);
 }
 
 }  // namespace
