@@ -26,6 +26,19 @@ class MergeThroughput : public Scenario {
     return max_part_count;
   }
 
+  // Leaves C down and behind the trimmed log of a shard with one part.
+  void lose_large_part() {
+    options.replica.log_retention_entries = 10;
+    start_cluster();
+    cluster->kill_node(kNodeC);
+    insert_pieces(kNodeA, 100, 2000);
+    wait_until([&] { return get_status(kNodeA).target_part_count == 1; });
+  }
+
+  uint64_t count_cloned_bytes() const {
+    return count_sent_bytes(kNodeA, TransferPurpose::kClone) + count_sent_bytes(kNodeB, TransferPurpose::kClone);
+  }
+
   uint64_t count_sent_bytes(NodeId node, TransferPurpose purpose) const {
     return get_statistics(node).sent_bytes[static_cast<size_t>(purpose)];
   }
@@ -64,6 +77,28 @@ TEST_F(MergeThroughput, RebuildRunsAtTheSendBudgetBesideInsertsAndTheirMerges) {
   expect_convergence();
 }
 
+TEST_F(MergeThroughput, MergeResultsDoNotQueueBehindTheChunksOfACatchUp) {
+  options.shard_count = 40;
+  options.replica.send_bytes_per_second = kSendBytesPerSecond;
+  options.replica.fetch_chunk_bytes = 100;
+  start_cluster();
+  cluster->kill_node(kNodeC);
+  for (ShardId shard(1); shard.value < options.shard_count; shard = shard + 1) {
+    for (int index = 0; index < 3; ++index) {
+      TestPiece piece = cluster->make_piece(shard);
+      piece.message_bytes = 2000;
+      insert_piece(kNodeA, piece);
+    }
+  }
+  wait_until([&] { return get_status(kNodeA, ShardId(options.shard_count - 1)).target_part_count == 1; });
+  cluster->start_node(kNodeC);
+  cluster->run_for(2s);
+  cluster->kill_node(kNodeB);
+  cluster->run_for(2s);
+  EXPECT_LE(measure_max_part_count(10s), 3 * kFanIn);
+  ASSERT_GT(get_status(kNodeC, ShardId(1)).pending_part_count, 0);
+}
+
 TEST_F(MergeThroughput, MissedMergeResultsAreSentWithinTheSendBudget) {
   options.replica.send_bytes_per_second = kSendBytesPerSecond;
   start_cluster();
@@ -76,6 +111,37 @@ TEST_F(MergeThroughput, MissedMergeResultsAreSentWithinTheSendBudget) {
   EXPECT_GT(merged_bytes, 0);
   EXPECT_LE(merged_bytes, 2 * 5 * kSendBytesPerSecond);
   expect_convergence();
+}
+
+TEST_F(MergeThroughput, RebuildOfOnePartRunsAtTheSendBudgetBetweenSites) {
+  constexpr uint64_t kChunkBytes = 1000;
+  // The ratio of the defaults.
+  options.replica.fetch_chunk_bytes = kChunkBytes;
+  options.replica.send_bytes_per_second = 100 * kChunkBytes;
+  lose_large_part();
+  cluster->get_network().set_conditions({.min_delay = 15ms, .max_delay = 15ms});
+  cluster->start_node(kNodeC);
+  wait_until([&] { return count_cloned_bytes() > 0; });
+  cluster->run_for(3s);
+  ASSERT_EQ(get_status(kNodeC).state, ReplicaState::kLost);
+  EXPECT_NEAR(count_cloned_bytes(), 300 * kChunkBytes, 20 * kChunkBytes);
+  expect_convergence();
+  EXPECT_EQ(count_cloned_bytes(), get_status(kNodeA).target_byte_count);
+}
+
+TEST_F(MergeThroughput, SlowLinkCarriesOneChunkAtATime) {
+  options.replica.fetch_chunk_bytes = 50'000;
+  lose_large_part();
+  // A second chunk in the link's queue would exceed its timeout.
+  TimePoint link_free_time;
+  cluster->intercept_messages([&](const NetworkMessage& message) -> Duration {
+    if (message.type != MessageType::kFetchPart || !message.is_reply) return 0s;
+    link_free_time = std::max(link_free_time, cluster->get_time()) + 2500ms;
+    return link_free_time - cluster->get_time();
+  });
+  cluster->start_node(kNodeC);
+  expect_convergence();
+  EXPECT_EQ(count_cloned_bytes(), get_status(kNodeA).target_byte_count);
 }
 
 TEST_F(MergeThroughput, ShardMergesOnSeveralCores) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/parts/chunk_reader.h"
 #include "replica/parts/part_merge.h"
 #include "replica/tier/object_work.h"
 #include "shard_state/deletion_fold.h"
@@ -16,8 +17,6 @@ constexpr size_t kMaxBackgroundFetches = 4;
 constexpr uint64_t kUrgentBlockCount = 16;
 constexpr size_t kMaxUrgentFetches = 2;
 constexpr Duration kRetryDelay = 500ms;
-// The progress deadline: a chunk takes a fraction of a second at the sender's budget.
-constexpr Duration kChunkTimeout = 4s;
 // A proposer repeats its request every second, so after this long it has stopped.
 constexpr Duration kStageRequestTimeout = 5s;
 // After this long without a log entry, the shard has no inserts for a transfer to yield to.
@@ -296,19 +295,17 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
   ReplicaSet used_sources;
   const TimePoint start_time = context.get_time();
   for (const NodeId source : list_sources(transfer)) {
+    FetchPartRequest request{
+        .shard = core_.shard, .part = part, .purpose = purpose, .is_staging = transfer.stage.has_value()};
+    ChunkReader reader(core_, source, request, [&] { return is_needed(part); });
     while (true) {
-      co_await pace_pull(part, start_time);
-      Semaphore::Permit permit;
-      const bool is_staging = transfer.stage.has_value();
-      if (purpose != TransferPurpose::kCatchUp)
-        permit = co_await (is_staging ? context.staging_chunk_permits : context.chunk_permits).acquire_permit();
-      if (!is_needed(part)) co_return make_error(ErrorCode::kCancelled, "the part is no longer needed");
-      FetchPartRequest request{core_.shard, core_.log.make_request_exchange(source), part,
-                               transfer.writer ? transfer.writer->get_byte_count() : 0, purpose};
-      request.is_staging = is_staging;
-      const CallOptions options{.timeout = kChunkTimeout, .is_bulk = purpose != TransferPurpose::kCatchUp};
-      auto reply = co_await call_node(context.network, source, request, options);
+      const TimePoint due_time = get_pull_time(part, start_time);
+      const bool is_paced = due_time > context.get_time();
+      if (is_paced) co_await sleep_until(context.runtime, due_time);
+      const auto [reply, permit] =
+          co_await reader.read_chunk(transfer.writer ? transfer.writer->get_byte_count() : 0, !is_paced);
       if (!reply) {
+        if (reply.get_error().code == ErrorCode::kCancelled && !is_needed(part)) co_return reply.get_error();
         if (reply.get_error().code == ErrorCode::kOverloaded) error = reply.get_error();
         if (reply.get_error().code == ErrorCode::kTimeout) context.fetch_timeout_times[source] = context.get_time();
         break;
@@ -327,6 +324,7 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
       if (stored && transfer.writer) continue;
       // Only a wrong checksum says anything about the source.
       if (stored || stored.get_error().code != ErrorCode::kCorrupt) co_return stored;
+      request.log = core_.log.make_request_exchange(source);
       request.is_suspect = true;
       for (const NodeId suspect : std::exchange(used_sources, {})) {
         (void)co_await call_node(context.network, suspect, request);
@@ -337,18 +335,18 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
   co_return error;
 }
 
-Task<> PartFetcher::pace_pull(const LoggedPart& part, TimePoint start_time) {
+TimePoint PartFetcher::get_pull_time(const LoggedPart& part, TimePoint start_time) const {
   const Transfer& transfer = transfers_.at(part.id);
   const TimePoint now = core_.context.get_time();
   if (!transfer.stage || !transfer.writer || transfer.logged_generation || core_.parts.is_missing(part) ||
       now > core_.log.get_last_entry_time() + kInsertSilence) {
-    co_return;
+    return now;
   }
   const double progress = static_cast<double>(transfer.writer->get_byte_count()) / part.summary.byte_count;
   const Duration transfer_time = select_transfer_time(part, core_.log.get_state().blocks.last);
   const TimePoint due_time = start_time + std::chrono::duration_cast<Duration>(transfer_time * progress);
   // The limit lets a resumed transfer go on, and the conditions above be checked again.
-  if (due_time > now) co_await sleep_until(core_.context.runtime, std::min(due_time, now + kRetryDelay / 4));
+  return std::min(due_time, now + kRetryDelay / 4);
 }
 
 // Leaves the transfer without a writer if the part is now installed, or on an error.

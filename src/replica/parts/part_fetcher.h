@@ -73,7 +73,8 @@ class PartFetcher {
   Task<Status> download_part(LoggedPart part, TransferPurpose purpose, std::vector<LoggedPart>& smaller_parts);
   Task<Status> store_chunk(LoggedPart part, SharedBytes bytes, TransferPurpose purpose);
   // Spreads the copy of a merge result that is not logged yet over select_transfer_time, from `start_time` on.
-  Task<> pace_pull(const LoggedPart& part, TimePoint start_time);
+  // Returns when the next chunk is due.
+  TimePoint get_pull_time(const LoggedPart& part, TimePoint start_time) const;
   Task<> run_pull(LoggedPart part);
   ReplicaSet list_sources(const Transfer& transfer);
   bool is_needed(const LoggedPart& part) const;
