@@ -13,7 +13,9 @@ namespace wintrail {
 namespace columnar {
 namespace {
 
-constexpr PartWriter::Options kMergeOptions{Effort::kHigh, 4096};
+PartWriter::Options make_writer_options(const MergeOptions& options) {
+  return {.effort = Effort::kHigh, .min_granule_rows = 4096, .format_version = options.format_version};
+}
 
 constexpr int64_t kKeyWindowNs = kKeyWindowTime.count();
 
@@ -105,7 +107,7 @@ class Merger {
          const MergeOptions& options)
       : parts_(open_sources(files, options)),
         block_count_(parts_.back().block_index_offset + parts_.back().footer.block_count),
-        writer_(&output, derive_salt(parts_), kMergeOptions),
+        writer_(&output, derive_salt(parts_), make_writer_options(options)),
         is_cancelled_(is_cancelled) {
     if (options.format_version == kPartFormatVersion) return;
     std::vector<RollupBuilder::Source> sources;
@@ -122,11 +124,10 @@ class Merger {
         segments.push_back({source, index++, entry});
     }
     for (const MergedSegment& segment : plan_merged_segments(segments, kMaxSegmentCount)) merge_segment(segment);
-    for (const SourcePart& part : parts_) {
-      check_cancellation();
-      for (const IdSegment& segment : part.footer.id_segments)
-        writer_.get_id_index().copy_segment(part.file, segment, part.granule_map);
-    }
+    std::vector<IdSource> id_sources;
+    id_sources.reserve(parts_.size());
+    for (const SourcePart& part : parts_) id_sources.push_back({part.file, part.footer, part.granule_map});
+    writer_.get_id_index().copy_entries(id_sources, [this] { check_cancellation(); });
     const int64_t key_window_end_ns = parts_.back().footer.key_window_end_ns;
     copy_batch_keys(key_window_end_ns);
     return writer_.finish(block_count_, key_window_end_ns, collect_tie_gaps());

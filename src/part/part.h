@@ -22,8 +22,12 @@ namespace wintrail {
 
 // The format of inserted parts, and the greatest that release 0.3.0 reads.
 inline constexpr uint32_t kPartFormatVersion = 2;
-// The greatest that this program reads. Only merges write it, and it adds rollups.
-inline constexpr uint32_t kMaxPartFormatVersion = 3;
+// It adds rollups, and is the greatest that release 0.4.0 reads. Only merges write it and later ones.
+inline constexpr uint32_t kRollupFormatVersion = 3;
+// It has longer id hashes and larger id segments.
+inline constexpr uint32_t kLongIdHashFormatVersion = 4;
+// The greatest that this program reads.
+inline constexpr uint32_t kMaxPartFormatVersion = kLongIdHashFormatVersion;
 
 // Rows whose timestamps lie far from those of most rows are stored apart, so that a late batch or a wrong clock widens
 // no other time range. Each such set of rows, and the ordinary rows, is a segment. Their ranges may overlap.

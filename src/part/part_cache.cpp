@@ -1,6 +1,6 @@
 #include "part/part_cache.h"
 
-#include "part/file/id_filter.h"
+#include "part/file/cached_id_index.h"
 
 namespace wintrail {
 namespace {
@@ -21,8 +21,8 @@ uint64_t PartCache::get_used_bytes() const {
   return state_->used_bytes;
 }
 
-std::shared_ptr<const columnar::IdFilter> PartCache::find_id_filter(PartId id) const {
-  return std::static_pointer_cast<const columnar::IdFilter>(state_->find_value({id, State::kIdFilterSlot}));
+std::shared_ptr<const columnar::CachedIdIndex> PartCache::find_id_index(PartId id) const {
+  return std::static_pointer_cast<const columnar::CachedIdIndex>(state_->find_value({id, State::kIdIndexSlot}));
 }
 
 std::shared_ptr<const void> PartCache::State::find_value(Key key) {

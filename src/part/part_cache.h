@@ -19,7 +19,7 @@ struct PartCache::State {
   static constexpr uint32_t kTimeHistogramSlot = UINT32_MAX - 1;
   static constexpr uint32_t kTieGapsSlot = UINT32_MAX - 2;
   static constexpr uint32_t kRollupDirectorySlot = UINT32_MAX - 3;
-  static constexpr uint32_t kIdFilterSlot = UINT32_MAX - 4;
+  static constexpr uint32_t kIdIndexSlot = UINT32_MAX - 4;
 
   // Returns null if absent.
   std::shared_ptr<const void> find_value(Key key);

@@ -8,14 +8,13 @@ PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& optio
     : options_(options),
       output_(output, salt),
       index_(output_, options.effort),
-      id_index_(output_, options.effort),
+      id_index_(output_, options.effort, options.format_version),
       batch_keys_(output_) {
-  summary_.format_version = kPartFormatVersion;
+  summary_.format_version = footer_.format_version = options.format_version;
 }
 
 void PartWriter::add_rollups(std::span<const RollupBuilder::Source> sources, uint64_t min_source_row_count,
                              std::function<void()> check_cancellation) {
-  summary_.format_version = footer_.format_version = kMaxPartFormatVersion;
   rollups_ = std::make_unique<RollupBuilder>(output_, sources, min_source_row_count, std::move(check_cancellation));
 }
 

@@ -25,12 +25,14 @@ class PartWriter {
     // A granule ends at the first change of service after it has this many rows.
     size_t min_granule_rows;
     bool may_use_row_codec = false;  // See BlockRows.
+    // A later one requires add_rollups.
+    uint32_t format_version = kPartFormatVersion;
   };
 
   // Without `output`, take_bytes returns the file after finish.
   PartWriter(WritableFile* output, uint64_t salt, const Options& options);
 
-  // Makes it a part of kMaxPartFormatVersion. Must precede the first row. See RollupBuilder for the arguments.
+  // Must precede the first row. See RollupBuilder for the arguments.
   void add_rollups(std::span<const RollupBuilder::Source> sources, uint64_t min_source_row_count,
                    std::function<void()> check_cancellation);
 

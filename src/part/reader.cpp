@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "common/result.h"
-#include "part/file/id_filter.h"
+#include "part/file/cached_id_index.h"
 #include "part/file/id_index.h"
 #include "part/file/tie_gap_section.h"
 #include "part/file/time_histogram.h"
@@ -105,19 +105,32 @@ struct PartReader::State {
   }
 
   const Footer& load_footer() {
+    if (has_footer) return *footer;
     const std::scoped_lock lock(footer_mutex);
-    if (footer) return *footer;
+    if (has_footer) return *footer;
     footer = load_value(PartCache::State::kFooterSlot, [this] { return read_footer(file); });
     are_ids_decisive = footer->format_version > 1 && std::ranges::none_of(footer->index_pages, may_have_shared_granule);
+    id_copy_cost = CachedIdIndex::estimate_lookup_cost(*footer);
+    has_footer = true;
     return *footer;
   }
 
-  // Follows load_footer. Returns null unless the lookups since the last filter have paid for one.
-  std::shared_ptr<const IdFilter> load_id_filter() {
-    const std::optional<uint32_t> cost = IdFilter::estimate_lookup_cost(*footer);
-    if (!cost || ++unfiltered_lookup_count <= *cost) return nullptr;
-    unfiltered_lookup_count = 0;
-    return load_value(PartCache::State::kIdFilterSlot, [this] { return IdFilter(file, *footer); });
+  // Follows load_footer.
+  IdPresence probe_id_tokens(std::span<const std::string> tokens, bool waits) {
+    // A reader closes after a few idle seconds, so this many probes predict that most id pages will be needed.
+    constexpr uint64_t kMinReadaheadProbeCount = 24;
+    // A request to the disk costs much more CPU time than each of its further pages.
+    constexpr uint64_t kReadaheadBytes = 64 << 10;
+    const uint64_t earlier_count = probe_count++;
+    // The index is copied once the probes since the last copy have paid for one.
+    if (id_copy_cost && earlier_count >= *id_copy_cost) {
+      std::optional<CachedIdIndex> index = CachedIdIndex::read_index(file, *footer, waits);
+      if (!index) return IdPresence::kPending;
+      probe_count = 0;
+      const auto cached = load_value(PartCache::State::kIdIndexSlot, [&] { return std::move(*index); });
+      return cached->may_have_id_tokens(tokens) ? IdPresence::kPossible : IdPresence::kAbsent;
+    }
+    return probe_id_index(file, *footer, tokens, waits, earlier_count >= kMinReadaheadProbeCount ? kReadaheadBytes : 0);
   }
 
   std::shared_ptr<const IndexPage> load_index_page(const IndexPageEntry& entry, auto on_miss) const {
@@ -190,10 +203,13 @@ struct PartReader::State {
   std::unique_ptr<PartInput> input;
   const PartInput& file;
   std::mutex footer_mutex;
+  // Once it is set, the footer and what load_footer derives from it are read without the mutex.
+  std::atomic<bool> has_footer = false;
   std::shared_ptr<const Footer> footer;
   // The id index has every token, and no granule passes without it.
   bool are_ids_decisive = false;
-  std::atomic<uint32_t> unfiltered_lookup_count = 0;
+  std::optional<uint32_t> id_copy_cost;
+  std::atomic<uint64_t> probe_count = 0;
 };
 
 PartReader::PartReader(PartCache& cache, PartId id, std::unique_ptr<PartInput> input)
@@ -216,26 +232,28 @@ std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter)
   return matches;
 }
 
-bool PartReader::may_have_id_tokens(std::span<const std::string> tokens) const {
-  const Footer& footer = state_->load_footer();
-  if (!state_->are_ids_decisive || tokens.empty()) return true;
-  if (const std::shared_ptr<const IdFilter> filter = state_->load_id_filter())
-    return filter->may_have_id_tokens(tokens);
-  const std::vector<std::string_view> views(tokens.begin(), tokens.end());
-  return !find_indexed_granules(state_->file, footer, {.id_tokens = views}, {0, footer.granule_count})->empty();
+IdPresence PartReader::probe_id_tokens(std::span<const std::string> tokens, ProbeWait wait) const {
+  if (wait == ProbeWait::kNothing && prefetch_footer()) return IdPresence::kPending;
+  state_->load_footer();
+  if (!state_->are_ids_decisive || tokens.empty()) return IdPresence::kPossible;
+  return state_->probe_id_tokens(tokens, wait == ProbeWait::kIdPages);
 }
 
-bool PartReader::may_have_id_substring(const IdSubstring& substring) const {
-  return !substring.is_indexed(decode_id_bounds(state_->load_footer().trait_bits)) ||
-         may_have_id_tokens({&substring.token, 1});
+IdPresence PartReader::probe_id_substring(const IdSubstring& substring, ProbeWait wait) const {
+  if (wait == ProbeWait::kNothing && prefetch_footer()) return IdPresence::kPending;
+  if (!substring.is_indexed(decode_id_bounds(state_->load_footer().trait_bits))) return IdPresence::kPossible;
+  return probe_id_tokens({&substring.token, 1}, std::max(wait, ProbeWait::kFooter));
 }
 
 bool PartReader::prefetch_footer() const {
   constexpr uint64_t kUsualFooterBytes = 8 << 10;
-  if (const std::scoped_lock lock(state_->footer_mutex); state_->footer) return false;
+  // The footer has the size of each id page.
+  constexpr uint64_t kFileBytesPerFooterByte = 4096;
+  if (state_->has_footer) return false;
   if (state_->cache.find_value({state_->id, PartCache::State::kFooterSlot})) return false;
-  const uint64_t byte_count = std::min(state_->file.get_size(), kUsualFooterBytes);
-  state_->file.prefetch_bytes(state_->file.get_size() - byte_count, byte_count);
+  const uint64_t size = state_->file.get_size();
+  const uint64_t byte_count = std::min(size, kUsualFooterBytes + (size / kFileBytesPerFooterByte));
+  state_->file.prefetch_bytes(size - byte_count, byte_count);
   return true;
 }
 

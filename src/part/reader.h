@@ -61,7 +61,7 @@ inline constexpr RowTraits kVersionOneTraits{.has_detected_level_key = true};
 
 struct GranuleLocation;
 namespace columnar {
-class IdFilter;
+class CachedIdIndex;
 class GranuleDecoder;
 struct RollupDirectory;
 }  // namespace columnar
@@ -138,8 +138,8 @@ class PartCache {
   ~PartCache();
 
   uint64_t get_used_bytes() const;
-  // Returns null unless PartReader::may_have_id_tokens has built the part's filter. It outlives that reader.
-  std::shared_ptr<const columnar::IdFilter> find_id_filter(PartId id) const;
+  // Returns null unless PartReader::probe_id_tokens has copied the part's id index. It outlives that reader.
+  std::shared_ptr<const columnar::CachedIdIndex> find_id_index(PartId id) const;
 
   // See part_cache.h.
   struct State;
@@ -149,6 +149,13 @@ class PartCache {
   friend class PartReader;
   std::unique_ptr<State> state_;
 };
+
+// In ascending order, so the presence of any of several ids is the greatest.
+enum class IdPresence : uint8_t { kAbsent, kPending, kPossible };
+
+// What a probe may wait for. It starts any other read from the disk and gives kPending, so that the reads of many parts
+// overlap. Each value includes the previous.
+enum class ProbeWait : uint8_t { kNothing, kFooter, kIdPages };
 
 // Thread-safe, and cheap to construct. It opens the file when the cache cannot answer, and holds the file and its
 // footer until it is destroyed.
@@ -161,10 +168,10 @@ class PartReader {
   // Returns, in row order, every granule that may hold a row that passes `filter`. Decodes only the index pages that
   // cover the service, the time range and the granules with the tokens.
   std::vector<GranuleMatch> find_granules(const GranuleFilter& filter) const;
-  // False only if find_granules finds nothing with these GranuleFilter::id_tokens, or this id_substring, for any
-  // tenant. It is far cheaper. Try PartCache::find_id_filter first, which is cheaper still.
-  bool may_have_id_tokens(std::span<const std::string> tokens) const;
-  bool may_have_id_substring(const IdSubstring& substring) const;
+  // kAbsent only if find_granules finds nothing with these GranuleFilter::id_tokens, or this id_substring, for any
+  // tenant. It is far cheaper. Try PartCache::find_id_index first, which is cheaper still.
+  IdPresence probe_id_tokens(std::span<const std::string> tokens, ProbeWait wait) const;
+  IdPresence probe_id_substring(const IdSubstring& substring, ProbeWait wait) const;
   // These two start reading from the disk what find_granules will need, so that the waits for many parts overlap. The
   // first returns false if the footer has been read before. The second waits for the footer, and is for small parts.
   bool prefetch_footer() const;

@@ -18,6 +18,10 @@ namespace {
 constexpr uint64_t kMinExtentBytes = uint64_t{32} << 10;
 // A segment with few pages would make every bucket large. It then takes a request of its own instead.
 constexpr uint64_t kMaxMeanBucketBytes = uint64_t{128} << 10;
+// Each bucket has entries in the stub.
+constexpr uint64_t kMaxUsualBucketCount = 8192;
+// Without a table, a lookup fetches up to kMaxExtentBytes, and fewer lookups share an extent of a larger segment.
+constexpr size_t kMaxUntabledPageCount = 4096;
 
 void check_cancellation(const std::atomic<bool>& is_cancelled) {
   if (is_cancelled) throw_failure(ErrorCode::kCancelled, "the upload was cancelled");
@@ -102,9 +106,9 @@ std::vector<FileRange> divide_into_extents(uint64_t file_size, std::span<const F
 
 // Returns nothing if a table would save no request, or would have too large a bucket.
 std::vector<uint32_t> compute_id_bounds(std::span<const IdSegment> segments) {
-  if (segments.size() < 2) return {};
+  if (segments.empty() || (segments.size() == 1 && segments[0].page_bounds.size() <= kMaxUntabledPageCount)) return {};
   uint64_t byte_count = 0;
-  uint64_t bucket_count = UINT64_MAX;
+  uint64_t bucket_count = kMaxUsualBucketCount;
   for (const IdSegment& segment : segments) {
     byte_count += segment.page_bounds.back();
     bucket_count = std::min<uint64_t>(bucket_count, segment.page_bounds.size());

@@ -100,8 +100,9 @@ void read_part(const SharedBytes& bytes) {
     part.read_granule_rows(*match.granule);
   });
   part.reader.find_granules({.service = "b", .id_tokens = find_id_tokens("9e3779b97f4a7c15")});
-  // Repeated lookups build the part's IdFilter.
-  for (int index = 0; index < 8; ++index) part.reader.may_have_id_tokens(std::array{std::string("9e3779b97f4a7c15")});
+  // Repeated lookups copy the part's id index.
+  for (int index = 0; index < 8; ++index)
+    part.reader.probe_id_tokens(std::array{std::string("9e3779b97f4a7c15")}, ProbeWait::kFooter);
   const RequiredField field{compute_name_code("host"), "host-1"};
   part.reader.find_granules({.required_fields = {&field, 1}});
   part.reader.load_time_histogram();

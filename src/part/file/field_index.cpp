@@ -34,7 +34,8 @@ uint32_t hash_field_value(NameCode name, std::string_view value) {
 }
 
 uint32_t hash_field_key(NameCode name, bool has_indexed_values) {
-  return (hash_field_value(name, "\xff") & ~1U) | (has_indexed_values ? 1 : 0);
+  constexpr uint32_t kFlag = 1U << kExtraIdHashBits;
+  return (hash_field_value(name, "\xff") & ~kFlag) | (has_indexed_values ? kFlag : 0);
 }
 
 void collect_field_hashes(const TableKeys& keys, const TableColumns& columns,

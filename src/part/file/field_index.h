@@ -10,7 +10,7 @@
 
 namespace wintrail::columnar {
 
-// Part of the format. The two hashes of a key are adjacent, so one page has both.
+// Part of the format. The two hashes of a key differ in one low bit, so one page has both.
 uint32_t hash_field_key(NameCode name, bool has_indexed_values);
 uint32_t hash_field_value(NameCode name, std::string_view value);
 

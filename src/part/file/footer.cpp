@@ -124,6 +124,10 @@ Footer read_footer(const PartInput& file) {
   return footer;
 }
 
+size_t estimate_memory_bytes(const IdSegment& segment) {
+  return sizeof segment + (sizeof(uint32_t) * (segment.granules.capacity() + segment.page_bounds.capacity()));
+}
+
 size_t estimate_memory_bytes(const Footer& footer) {
   size_t byte_count = sizeof footer + (footer.segments.capacity() * sizeof(SegmentEntry)) +
                       (footer.unindexed_granules.capacity() * sizeof(uint32_t)) +
@@ -132,9 +136,7 @@ size_t estimate_memory_bytes(const Footer& footer) {
   for (const IndexPageEntry& page : footer.index_pages) {
     byte_count += page.first_service_prefix.capacity() + page.last_service_prefix.capacity();
   }
-  for (const IdSegment& segment : footer.id_segments) {
-    byte_count += sizeof segment + (sizeof(uint32_t) * (segment.granules.capacity() + segment.page_bounds.capacity()));
-  }
+  for (const IdSegment& segment : footer.id_segments) byte_count += estimate_memory_bytes(segment);
   return byte_count;
 }
 

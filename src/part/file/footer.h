@@ -86,6 +86,7 @@ void write_footer(SectionWriter& output, const Footer& footer);
 // Throws Failure(kUnsupported) for an intact part of another version.
 Footer read_footer(const PartInput& file);
 
+size_t estimate_memory_bytes(const IdSegment& segment);
 size_t estimate_memory_bytes(const Footer& footer);
 
 }  // namespace wintrail::columnar

@@ -3,7 +3,6 @@
 #include "part/codec/integer_codec.h"
 #include "part/codec/packed_array.h"
 #include "part/codec/radix_sort.h"
-#include "part/granule/id_hash.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -11,6 +10,12 @@ namespace {
 constexpr unsigned kFullPageBits = 10;
 constexpr unsigned kListsFlag = 64;
 constexpr unsigned kDroppedBitsUnit = 128;
+// A run ends at the entry limit of format version 3, so a segment with runs has at least one page for each bucket.
+constexpr size_t kMaxRunEntryCount = size_t{1} << 22;
+constexpr size_t kBucketCount = kMaxRunEntryCount >> kFullPageBits;
+constexpr unsigned kBucketShift = kIdHashBits - std::countr_zero(kBucketCount);
+// In a run's key, below the rest of the hash.
+constexpr unsigned kRunGranuleBits = 32 - kBucketShift;
 constexpr unsigned kVersionOneHashBits = 24;
 constexpr unsigned kVersionOneHashShift = kIdHashBits - kVersionOneHashBits;
 
@@ -37,9 +42,10 @@ struct KeyLayout {
   }
 
   uint64_t get_key_limit() const { return uint64_t{granule_count} << (page_shift - dropped_bits); }
-  // The lowest bit stays, because hash_field_key has a flag there.
+  // Beyond the extra bits, the lowest bit stays, because hash_field_key has a flag there.
   uint32_t compute_first_key(uint32_t hash) const {
-    return ((((hash & ((1U << page_shift) - 1)) >> dropped_bits) & ~1U) | (hash & 1)) * granule_count;
+    const uint32_t lowest_bit = (hash >> std::min(dropped_bits, kExtraIdHashBits)) & 1;
+    return ((((hash & ((1U << page_shift) - 1)) >> dropped_bits) & ~1U) | lowest_bit) * granule_count;
   }
   size_t count_slots(unsigned low_bits) const { return ((get_key_limit() - 1) >> low_bits) + 1; }
   size_t count_slot_bytes(size_t entry_count, unsigned low_bits) const {
@@ -51,26 +57,50 @@ struct KeyLayout {
   uint32_t granule_count;
 };
 
-// Sets `keys`, whose order within a page is that of `unsorted`, and returns the end of each page.
-WINTRAIL_KERNEL Buffer<uint32_t> divide_into_pages(const IdEntries& unsorted, KeyLayout layout,
+// Sets `keys`, whose order within a page is that of `unsorted`, and returns the end of each page. The entries must
+// belong to `page_count` consecutive pages, of which the first is a multiple of that.
+WINTRAIL_KERNEL Buffer<uint32_t> divide_into_pages(const IdEntries& unsorted, KeyLayout layout, size_t page_count,
                                                    uint32_t* __restrict keys) {
-  Buffer<uint32_t> offsets(size_t{1} << (kIdHashBits - layout.page_shift), 0);
+  Buffer<uint32_t> offsets(page_count, 0);
   uint32_t* __restrict const cursors = offsets.data();
 #pragma unroll 4
-  for (const uint32_t hash : unsorted.hashes) ++cursors[hash >> layout.page_shift];
+  for (const uint32_t hash : unsorted.hashes) ++cursors[(hash >> layout.page_shift) & (page_count - 1)];
   convert_counts_to_offsets(offsets);
 #pragma unroll 4
   for (const uint16_t* granule_index = unsorted.granule_indexes.data(); const uint32_t hash : unsorted.hashes) {
-    uint32_t* const key = &keys[cursors[hash >> layout.page_shift]++];
+    uint32_t* const key = &keys[cursors[(hash >> layout.page_shift) & (page_count - 1)]++];
     *key = layout.compute_first_key(hash) + *granule_index++;
     prefetch_next_line(key);
   }
   return offsets;
 }
 
+WINTRAIL_KERNEL void append_run_entries(std::span<const uint32_t> keys, uint32_t bucket, IdEntries& entries) {
+  uint32_t* __restrict const hashes = entries.hashes.extend(keys.size());
+  uint16_t* __restrict const granule_indexes = entries.granule_indexes.extend(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    hashes[index] = (bucket << kBucketShift) | (keys[index] >> kRunGranuleBits);
+    granule_indexes[index] = keys[index] & make_low_mask(kRunGranuleBits);
+  }
+}
+
 class PageWriter {
  public:
-  PageWriter(KeyLayout layout, Effort effort) : layout_(layout), effort_(effort) {}
+  PageWriter(KeyLayout layout, Effort effort, uint32_t format_version)
+      : layout_(layout),
+        effort_(effort),
+        stored_dropped_bits_(layout.dropped_bits - get_min_dropped_bits(format_version)) {}
+
+  // See divide_into_pages.
+  void write_pages(SectionWriter& output, const IdEntries& unsorted, size_t page_count, IdSegment& segment) {
+    keys_.resize(unsorted.size());
+    for (uint32_t start = 0;
+         const uint32_t end : run_kernel<divide_into_pages>(unsorted, layout_, page_count, keys_.data())) {
+      run_kernel<&PageWriter::write_page>(this, output.get_buffer(), keys_.get_span(start, end - start));
+      segment.page_bounds.push_back(output.end_section().byte_count);
+      start = end;
+    }
+  }
 
   WINTRAIL_KERNEL void write_page(ByteBuffer& output, std::span<const uint32_t> unsorted) {
     const unsigned low_bits = std::bit_width((layout_.get_key_limit() / (unsorted.size() + 1)) | 1) - 1;
@@ -83,7 +113,7 @@ class PageWriter {
 
     write_varint(output, keys.size());
     write_varint(output,
-                 low_bits + (list_hashes_.empty() ? 0 : kListsFlag) + (layout_.dropped_bits * kDroppedBitsUnit));
+                 low_bits + (list_hashes_.empty() ? 0 : kListsFlag) + (stored_dropped_bits_ * kDroppedBitsUnit));
     write_slots(output, low_bits);
     write_low_bits(output, keys, low_bits);
     if (list_hashes_.empty()) return;
@@ -149,6 +179,8 @@ class PageWriter {
 
   KeyLayout layout_;
   Effort effort_;
+  unsigned stored_dropped_bits_;
+  Buffer<uint32_t> keys_;
   Buffer<uint32_t> list_hashes_;
   Buffer<uint32_t> list_sizes_;
   Buffer<uint32_t> list_gaps_;
@@ -157,27 +189,14 @@ class PageWriter {
   ByteBuffer marks_;
 };
 
-void write_pages(SectionWriter& output, const IdEntries& unsorted, Effort effort, unsigned dropped_bits,
-                 IdSegment& segment) {
-  const size_t page_count = std::max(std::bit_ceil((unsorted.size() >> kFullPageBits) + 1),
-                                     std::bit_ceil(segment.granules.size()) >> (32 - kIdHashBits));
-  const KeyLayout layout(page_count, segment.granules.size(), dropped_bits);
-  const Buffer<uint32_t> keys(unsorted.size());
-  PageWriter writer(layout, effort);
-  for (uint32_t start = 0; const uint32_t end : run_kernel<divide_into_pages>(unsorted, layout, keys.data())) {
-    run_kernel<&PageWriter::write_page>(&writer, output.get_buffer(), keys.get_span(start, end - start));
-    segment.page_bounds.push_back(output.end_section().byte_count);
-    start = end;
-  }
-}
-
 class PageView {
  public:
-  PageView(ByteReader input, const IdSegment& segment)
+  PageView(ByteReader input, const IdSegment& segment, uint32_t format_version)
       : entry_count_(input.read_bounded_varint(8 * input.get_remaining_bytes().size())),
         header_(input.read_bounded_varint(UINT32_MAX)),
         low_bits_(header_ % kListsFlag),
-        layout_(segment.page_bounds.size(), segment.granules.size(), header_ / kDroppedBitsUnit) {
+        layout_(segment.page_bounds.size(), segment.granules.size(),
+                (header_ / kDroppedBitsUnit) + get_min_dropped_bits(format_version)) {
     check_format(low_bits_ <= 32, "an id page has too many low bits");
     slot_bytes_ = input.read_bytes(layout_.count_slot_bytes(entry_count_, low_bits_));
     low_bytes_ = input.read_bytes(((entry_count_ * low_bits_) + 7) / 8);
@@ -250,73 +269,131 @@ class PageView {
   ByteReader gap_input_;
 };
 
-WINTRAIL_KERNEL void find_page_hash(const PageView& page, uint32_t hash, std::vector<uint16_t>& indexes) {
+WINTRAIL_KERNEL void find_page_hash(const PageView& page, uint32_t hash, const IdSegment& segment, GranuleRange range,
+                                    std::vector<uint16_t>& indexes) {
   const KeyLayout layout = page.get_layout();
   const uint64_t first_key = layout.compute_first_key(hash);
-  page.visit_keys(first_key, first_key + layout.granule_count, [&](uint32_t index) { indexes.push_back(index); });
+  page.visit_keys(first_key, first_key + layout.granule_count, [&](uint32_t index) __attribute__((always_inline)) {
+    if (range.contains(segment.granules[index])) indexes.push_back(index);
+  });
+}
+
+WINTRAIL_KERNEL bool contains_hash(const PageView& page, uint32_t hash) {
+  const KeyLayout layout = page.get_layout();
+  const uint64_t first_key = layout.compute_first_key(hash);
+  bool is_found = false;
+  page.visit_keys(first_key, first_key + layout.granule_count, [&](uint32_t /*index*/) { is_found = true; });
+  return is_found;
 }
 
 WINTRAIL_KERNEL void list_page_entries(const PageView& page, uint32_t page_index, IdEntries& entries) {
   const KeyLayout layout = page.get_layout();
-  check_format(layout.dropped_bits == 0, "a copyable granule has shortened id hashes");
+  check_format(layout.dropped_bits <= kExtraIdHashBits, "a copyable granule has shortened id hashes");
   const uint32_t first_hash = page_index << layout.page_shift;
   page.visit_keys(0, layout.get_key_limit(), [&](uint32_t key) __attribute__((always_inline)) {
-    entries.hashes.push_back(first_hash + (key / layout.granule_count));
+    entries.hashes.push_back(first_hash + ((key / layout.granule_count) << layout.dropped_bits));
     entries.granule_indexes.push_back(key % layout.granule_count);
-  });
-}
-
-WINTRAIL_KERNEL void mark_hashes(const PageView& page, uint32_t page_index, unsigned shift, uint64_t* words) {
-  const KeyLayout layout = page.get_layout();
-  const uint32_t first_hash = page_index << layout.page_shift;
-  // The lowest stored bit is not the one at its position; see compute_first_key.
-  const uint32_t unknown_bits = make_low_mask(layout.dropped_bits + 1);
-  page.visit_keys(0, layout.get_key_limit(), [&](uint32_t key) __attribute__((always_inline)) {
-    const uint32_t hash = first_hash + ((key / layout.granule_count) << layout.dropped_bits);
-    for (uint32_t bit = (hash & ~unknown_bits) >> shift; bit <= (hash | unknown_bits) >> shift; ++bit)
-      words[bit / 64] |= uint64_t{1} << (bit % 64);
   });
 }
 
 }  // namespace
 
-void write_id_segment(SectionWriter& output, const IdEntries& entries, Effort effort, unsigned dropped_bits,
-                      IdSegment& segment) {
+IdEntries& IdSegmentWriter::reserve_entries(size_t count) {
+  if (format_version_ >= kLongIdHashFormatVersion && entries_.size() + count > kMaxRunEntryCount) end_run();
+  return entries_;
+}
+
+void IdSegmentWriter::end_run() {
+  Run& run = runs_.emplace_back(Buffer<uint32_t>(entries_.size()));
+  const KeyLayout layout(kBucketCount, size_t{1} << kRunGranuleBits, 0);
+  run.bucket_ends = run_kernel<divide_into_pages>(entries_, layout, kBucketCount, run.keys.data());
+  run_entry_count_ += entries_.size();
+  entries_.hashes.clear();
+  entries_.granule_indexes.clear();
+}
+
+void IdSegmentWriter::write_segment(SectionWriter& output, unsigned dropped_bits, IdSegment& segment) {
   segment.offset = output.get_offset();
-  write_pages(output, entries, effort, dropped_bits, segment);
+  // A key must fit in 32 bits.
+  const size_t min_page_count =
+      std::bit_ceil(segment.granules.size()) >> (32 - kIdHashBits + get_min_dropped_bits(format_version_));
+  const size_t page_count = std::max(
+      {std::bit_ceil((get_entry_count() >> kFullPageBits) + 1), min_page_count, runs_.empty() ? 1 : kBucketCount});
+  PageWriter writer({page_count, segment.granules.size(), dropped_bits}, effort_, format_version_);
+  if (runs_.empty()) {
+    writer.write_pages(output, entries_, page_count, segment);
+  } else {
+    end_run();
+    for (uint32_t bucket = 0; bucket < kBucketCount; ++bucket) {
+      entries_.hashes.clear();
+      entries_.granule_indexes.clear();
+      for (const Run& run : runs_) {
+        const uint32_t start = bucket == 0 ? 0 : run.bucket_ends[bucket - 1];
+        run_kernel<append_run_entries>(run.keys.get_span(start, run.bucket_ends[bucket] - start), bucket, entries_);
+      }
+      writer.write_pages(output, entries_, page_count / kBucketCount, segment);
+    }
+  }
+  entries_.hashes.clear();
+  entries_.granule_indexes.clear();
+  runs_.clear();
+  run_entry_count_ = 0;
+}
+
+bool has_page_hash(ByteReader payload, const IdSegment& segment, uint32_t format_version, uint32_t hash) {
+  return run_kernel<contains_hash>(PageView(payload, segment, format_version), hash);
 }
 
 // Also sets keys_ in format version 1.
 ByteReader IdSegmentReader::load_page(const IdSegment& segment, size_t page) {
   if (loaded_page_ == std::pair(&segment, page)) return loaded_input_;
-  const uint32_t start = page == 0 ? 0 : segment.page_bounds[page - 1];
-  loaded_input_ = read_section(file_, {segment.offset + start, segment.page_bounds[page] - start}, buffer_);
+  loaded_input_ = read_section(file_, locate_id_page(segment, page), buffer_);
   if (format_version_ == 1) read_version_one_page(loaded_input_, keys_);
   loaded_page_ = {&segment, page};
   return loaded_input_;
 }
 
-std::vector<uint16_t> IdSegmentReader::find_hash(const IdSegment& segment, uint32_t hash) {
+bool IdSegmentReader::try_load_page(const IdSegment& segment, uint32_t hash, uint64_t readahead_bytes) {
+  const size_t page = select_id_page(segment, hash);
+  const FileRange range = locate_id_page(segment, page);
+  check_range(file_, range);
+  loaded_page_ = {};
+  buffer_.resize(range.byte_count);
+  if (!file_.read_cached_bytes(range.offset, buffer_)) {
+    // Aligned ranges do not overlap.
+    const uint64_t start = range.offset - (range.offset % std::max<uint64_t>(readahead_bytes, 1));
+    file_.prefetch_bytes(start, std::max(readahead_bytes, range.offset + range.byte_count - start));
+    return false;
+  }
+  loaded_input_ = verify_section(file_, range.offset, buffer_.get_view());
+  loaded_page_ = {&segment, page};
+  return true;
+}
+
+bool IdSegmentReader::has_hash(const IdSegment& segment, uint32_t hash) {
+  return has_page_hash(load_page(segment, select_id_page(segment, hash)), segment, format_version_, hash);
+}
+
+unsigned IdSegmentReader::read_dropped_bits(const IdSegment& segment) {
+  return PageView(load_page(segment, 0), segment, format_version_).get_layout().dropped_bits;
+}
+
+std::vector<uint16_t> IdSegmentReader::find_hash(const IdSegment& segment, uint32_t hash, GranuleRange range) {
   std::vector<uint16_t> indexes;
   if (format_version_ == 1) {
     load_page(segment, select_version_one_page(hash >> kVersionOneHashShift, segment.page_bounds.size()));
     const uint32_t first_key = (hash >> kVersionOneHashShift) * segment.granules.size();
     for (const uint32_t* key = std::ranges::lower_bound(keys_, first_key);
          key != keys_.end() && *key - first_key < segment.granules.size(); ++key) {
-      indexes.push_back(*key - first_key);
+      if (range.contains(segment.granules[*key - first_key])) indexes.push_back(*key - first_key);
     }
   } else {
-    const size_t page = (uint64_t{hash} * segment.page_bounds.size()) >> kIdHashBits;
-    run_kernel<find_page_hash>(PageView(load_page(segment, page), segment), hash, indexes);
+    const PageView page(load_page(segment, select_id_page(segment, hash)), segment, format_version_);
+    run_kernel<find_page_hash>(page, hash, segment, range, indexes);
   }
-  std::ranges::sort(indexes);
+  if (!std::ranges::is_sorted(indexes)) std::ranges::sort(indexes);
   indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
   return indexes;
-}
-
-void IdSegmentReader::mark_page_hashes(const IdSegment& segment, size_t page, unsigned shift,
-                                       std::span<uint64_t> words) {
-  run_kernel<mark_hashes>(PageView(load_page(segment, page), segment), page, shift, words.data());
 }
 
 void IdSegmentReader::read_page(const IdSegment& segment, size_t page, IdEntries& entries) {
@@ -329,7 +406,7 @@ void IdSegmentReader::read_page(const IdSegment& segment, size_t page, IdEntries
       entries.granule_indexes.push_back(key % granule_count);
     }
   } else {
-    run_kernel<list_page_entries>(PageView(input, segment), page, entries);
+    run_kernel<list_page_entries>(PageView(input, segment, format_version_), page, entries);
   }
 }
 

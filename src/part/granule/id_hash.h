@@ -10,7 +10,9 @@
 namespace wintrail::columnar {
 
 // A lookup passes one wrong granule for this power of two of entries. Format version 1 stores only the top 24 bits.
-inline constexpr unsigned kIdHashBits = 27;
+inline constexpr unsigned kIdHashBits = 30;
+// The low bits that format versions 2 and 3 do not store.
+inline constexpr unsigned kExtraIdHashBits = 3;
 
 // Part of the format.
 uint32_t hash_id_token(std::string_view token);

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <unordered_set>
 
-#include "part/file/id_filter.h"
+#include "part/file/cached_id_index.h"
 #include "part/service_key.h"
 #include "query/shard/address_filter.h"
 #include "query/shard/regex_filter.h"
@@ -24,7 +24,7 @@ constexpr size_t kMinAutomatonRowCount = 4;
 constexpr int kMinDenseCandidateCount = 56;
 // Rough costs, which only decide where slices end.
 constexpr uint64_t kLookupCostNs = 3000;
-constexpr uint64_t kIdFilterCostNs = 300;
+constexpr uint64_t kCachedIdIndexCostNs = 500;
 constexpr uint64_t kRunCostNs = 20;
 constexpr uint64_t kSearchRowCostNs = 10;
 constexpr uint64_t kStageCostNs = 150;
@@ -142,21 +142,31 @@ bool GranuleScanner::searches_ids(const ScanPlan& plan) {
          std::ranges::none_of(plan.message_filters, &MessagePredicate::searches_service_and_level);
 }
 
-bool GranuleScanner::is_ruled_out_by_ids(const VisiblePart& visible) {
+IdPresence GranuleScanner::probe_ids(const VisiblePart& visible, ProbeWait wait) {
   // The index of a tiered part is in its object, and the query may need only the stub.
   if (visible.part.is_remote() || (!plan_.id_token_sets.empty() && may_index_miss_id(plan_, visible.part.summary)))
-    return false;
+    return IdPresence::kPossible;
   slice_.current_part = visible.part.id;
-  const auto is_ruled_out = [this](const auto& ids, uint64_t lookup_cost_ns) {
-    slice_.add_cost(lookup_cost_ns * std::max(plan_.id_token_sets.size(), plan_.id_substrings.size()));
-    if (plan_.id_token_sets.empty())
-      return std::ranges::none_of(plan_.id_substrings, [&](auto& text) { return ids.may_have_id_substring(text); });
-    return std::ranges::none_of(plan_.id_token_sets, [&](auto& tokens) { return ids.may_have_id_tokens(tokens); });
-  };
   ScanCaches& caches = *slice_.context.caches;
-  const auto filter = caches.indexes.find_id_filter(visible.part.id);
-  return filter ? is_ruled_out(*filter, kIdFilterCostNs)
-                : is_ruled_out(*caches.open_parts.open_part(visible), kLookupCostNs);
+  const auto index = caches.indexes.find_id_index(visible.part.id);
+  const auto reader = index ? nullptr : caches.open_parts.open_part(visible);
+  const auto convert_presence = [](bool is_possible) {
+    return is_possible ? IdPresence::kPossible : IdPresence::kAbsent;
+  };
+  const bool has_tokens = !plan_.id_token_sets.empty();
+  const size_t id_count = has_tokens ? plan_.id_token_sets.size() : plan_.id_substrings.size();
+  slice_.add_cost((index ? kCachedIdIndexCostNs : kLookupCostNs) * id_count);
+  IdPresence presence = IdPresence::kAbsent;
+  for (size_t id = 0; id < id_count && presence != IdPresence::kPossible; ++id) {
+    if (index) {
+      presence = convert_presence(has_tokens ? index->may_have_id_tokens(plan_.id_token_sets[id])
+                                             : index->may_have_id_substring(plan_.id_substrings[id]));
+    } else {
+      presence = std::max(presence, has_tokens ? reader->probe_id_tokens(plan_.id_token_sets[id], wait)
+                                               : reader->probe_id_substring(plan_.id_substrings[id], wait));
+    }
+  }
+  return presence;
 }
 
 std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedPart& part, TimeRange time_range,

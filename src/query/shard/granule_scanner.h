@@ -22,7 +22,10 @@ class GranuleScanner {
   OpenGranule& get_granule() { return granule_; }
   // True if the query needs an id in any service. is_ruled_out_by_ids is then worth calling before a part is searched.
   static bool searches_ids(const ScanPlan& plan);
-  bool is_ruled_out_by_ids(const VisiblePart& visible);
+  bool is_ruled_out_by_ids(const VisiblePart& visible) {
+    return probe_ids(visible, ProbeWait::kIdPages) == IdPresence::kAbsent;
+  }
+  IdPresence probe_ids(const VisiblePart& visible, ProbeWait wait);
   // Returns the granules of `part` that may hold a match, with only the runs of the tenant. No run is returned twice.
   std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, TimeRange time_range,
                                                     std::optional<uint32_t> segment_index = std::nullopt);

@@ -14,7 +14,8 @@ namespace {
 // A search that has read this many granules without a match consults rollups. One costs more than most searches do.
 constexpr uint64_t kMinFailedGranuleCount = 8;
 constexpr size_t kMaxGroupGranuleCount = 32;
-constexpr uint32_t kMaxCheckedPartCount = 16;
+// The reads of so many parts from the disk overlap.
+constexpr uint32_t kMaxCheckedPartCount = 64;
 
 // Returns how many of `matches`, from the first, are consecutive granules that hold only one service.
 size_t count_group_granules(std::span<const GranuleMatch> matches) {
@@ -121,17 +122,25 @@ void LineSearch::add_part(const VisiblePart& visible, Scope scope) {
 
 void LineSearch::push_unchecked_parts(RowRange indexes) {
   Rank rank{INT64_MAX, UINT64_MAX, UINT64_MAX};
-  for (const auto& [visible, scope] : std::span(unchecked_parts_).subspan(indexes.first, indexes.size()))
+  for (const auto& [visible, scope, wait] : std::span(unchecked_parts_).subspan(indexes.first, indexes.size()))
     rank = std::min(rank, get_best_rank(visible->part.summary, visible->part, scope.time_range));
   push_candidate({.kind = Candidate::Kind::kParts, .best_rank = rank, .remaining_rows = indexes});
 }
 
+// A part whose probe is pending moves to the end of `indexes`, which no other step uses.
 void LineSearch::check_parts(RowRange indexes, GranuleScanner& scanner) {
   do {
-    const auto& [visible, scope] = unchecked_parts_[indexes.first++];
-    if (scanner.is_ruled_out_by_ids(*visible)) continue;
+    UncheckedPart& part = unchecked_parts_[indexes.first];
+    const IdPresence presence = scanner.probe_ids(*part.visible, part.wait);
+    if (presence == IdPresence::kPending) {
+      part.wait = part.wait == ProbeWait::kNothing ? ProbeWait::kFooter : ProbeWait::kIdPages;
+      std::rotate(&part, &part + 1, &part + indexes.size());
+      continue;
+    }
+    ++indexes.first;
+    if (presence == IdPresence::kAbsent) continue;
     const std::scoped_lock lock(mutex_);
-    push_segments(*visible, scope);
+    push_segments(*part.visible, part.scope);
   } while (indexes.size() > 0 && !scanner.get_granule().get_slice().is_over());
   if (indexes.size() == 0) return;
   const std::scoped_lock lock(mutex_);

@@ -87,6 +87,7 @@ class LineSearch {
   struct UncheckedPart {
     const VisiblePart* visible = nullptr;
     Scope scope;
+    ProbeWait wait = ProbeWait::kNothing;
   };
 
   struct Hit {

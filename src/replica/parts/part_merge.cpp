@@ -30,6 +30,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
   if (const Status status = core.masks.attach_current_masks(sources); !status) co_return status.get_error();
   MergeSize size;
   MergeOptions options;
+  if (!core.context.directory.get_map()->has_newest_format()) options.format_version = kRollupFormatVersion;
   if (expected) options.format_version = std::min(expected->format_version, kMaxPartFormatVersion);
   for (const VisiblePart& source : sources) {
     size.add_source(source.part.summary);

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <set>
 
-#include "part/file/id_filter.h"
+#include "part/file/cached_id_index.h"
 #include "part/granule/id_hash.h"
 #include "support/string_file.h"
 #include "unit/part/random_rows.h"
@@ -22,11 +22,12 @@ struct IndexFile {
   Footer footer;
 };
 
-IndexFile write_index(const std::function<void(IdIndexWriter&)>& add_entries) {
+IndexFile write_index(uint32_t format_version, const std::function<void(IdIndexWriter&)>& add_entries) {
   SectionWriter output(nullptr, 0);
-  IdIndexWriter writer(output, Effort::kHigh);
+  IdIndexWriter writer(output, Effort::kHigh, format_version);
   add_entries(writer);
   Footer footer;
+  footer.format_version = format_version;
   footer.id_segments = writer.finish();
   for (IdSegment& segment : footer.id_segments)
     std::partial_sum(segment.page_bounds.begin(), segment.page_bounds.end(), segment.page_bounds.begin());
@@ -43,17 +44,24 @@ void check_index(const IndexFile& file, const TokenGranules& expected) {
         find_indexed_granules(*file.input, file.footer, {.id_tokens = tokens}, {0, UINT32_MAX})
             .value_or(std::vector<uint32_t>());
     ASSERT_TRUE(std::ranges::includes(granules, expected_granules)) << token;
+    ASSERT_EQ(probe_id_index(*file.input, file.footer, {&token, 1}, /*waits=*/false, 0),
+              granules.empty() ? IdPresence::kAbsent : IdPresence::kPossible);
     false_positive_count += static_cast<size_t>(granules.size() > expected_granules.size());
   }
   EXPECT_LE(false_positive_count, 2 + (expected.size() / 50));
-  if (!IdFilter::estimate_lookup_cost(file.footer)) return;
-  const IdFilter filter(*file.input, file.footer);
+  if (!CachedIdIndex::estimate_lookup_cost(file.footer)) return;
+  const std::optional<CachedIdIndex> index = CachedIdIndex::read_index(*file.input, file.footer, /*waits=*/true);
+  if (!index) FAIL();
   for (const auto& [token, expected_granules] : expected)
-    ASSERT_TRUE(expected_granules.empty() || filter.may_contain_hash(hash_id_token(token))) << token;
+    ASSERT_TRUE(expected_granules.empty() || index->has_hash(hash_id_token(token))) << token;
   size_t passed_count = 0;
-  for (int index = 0; index < 1000; ++index)
-    passed_count += filter.may_contain_hash(hash_id_token(fmt::format("absent_{:06}", index))) ? 1 : 0;
-  EXPECT_LT(passed_count, 100);
+  for (int number = 0; number < 1000; ++number)
+    passed_count += index->has_hash(hash_id_token(fmt::format("absent_{:06}", number))) ? 1 : 0;
+  EXPECT_LT(passed_count, 30);
+}
+
+IndexFile copy_indexes(uint32_t format_version, std::span<const IdSource> sources) {
+  return write_index(format_version, [&](IdIndexWriter& writer) { writer.copy_entries(sources, [] {}); });
 }
 
 TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
@@ -66,7 +74,7 @@ TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
     const auto copyable_probability = random.draw_element<double>({0, 0.3, 1, 1});
     std::vector<bool> is_copyable(granule_count);
     TokenGranules expected;
-    const IndexFile source = write_index([&](IdIndexWriter& writer) {
+    const IndexFile source = write_index(kRollupFormatVersion + (seed % 2), [&](IdIndexWriter& writer) {
       for (uint32_t granule = 0; granule < granule_count; ++granule) {
         std::vector<uint32_t> hashes(random.draw_integer(1, max_token_count));
         for (uint32_t& hash : hashes) {
@@ -88,11 +96,71 @@ TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
         if (granule_map[granule] != kDroppedGranule) granules.insert(granule_map[granule]);
       }
     }
-    const IndexFile copy = write_index([&](IdIndexWriter& writer) {
-      for (const IdSegment& segment : source.footer.id_segments)
-        writer.copy_segment(*source.input, segment, granule_map);
-    });
-    check_index(copy, expected);
+    for (const uint32_t format_version : {kRollupFormatVersion, kLongIdHashFormatVersion})
+      check_index(copy_indexes(format_version, std::array{IdSource{*source.input, source.footer, granule_map}}),
+                  expected);
+  }
+}
+
+// Each granule has `token_count` tokens of its own, and one that all have.
+IndexFile write_distinct_tokens(uint32_t format_version, GranuleRange granules, size_t token_count,
+                                TokenGranules& samples) {
+  SeededRandom random(granules.first);
+  return write_index(format_version, [&](IdIndexWriter& writer) {
+    std::vector<uint32_t> hashes(token_count + 1);
+    for (uint32_t granule = granules.first; granule < granules.end; ++granule) {
+      for (uint32_t& hash : hashes) hash = random.draw_bits() >> (64 - kIdHashBits);
+      for (size_t index = 0;
+           const std::string& token : {fmt::format("token_{:06}", granule), std::string("common_1")}) {
+        hashes[index++] = hash_id_token(token);
+        samples[token].insert(granule);
+      }
+      writer.add_granule(granule, hashes, true);
+    }
+  });
+}
+
+TEST(IdIndex, LargePartHasOneSegmentAndPassesFewWrongGranules) {
+  constexpr uint32_t kGranuleCount = 4500;
+  TokenGranules expected;
+  const IndexFile file = write_distinct_tokens(kLongIdHashFormatVersion, {0, kGranuleCount}, 2000, expected);
+  std::vector<uint32_t> granule_map(kGranuleCount);
+  std::iota(granule_map.begin(), granule_map.end(), 0);
+  const IndexFile copy =
+      copy_indexes(kLongIdHashFormatVersion, std::array{IdSource{*file.input, file.footer, granule_map}});
+  // Of the 9M entries, 27-bit hashes would let 6% of the tokens pass a wrong granule. check_index allows 2%.
+  for (const IndexFile* index : {&file, &copy}) {
+    EXPECT_EQ(index->footer.id_segments.size(), 1);
+    check_index(*index, expected);
+  }
+}
+
+TEST(IdIndex, SegmentEndsAtItsGranuleLimit) {
+  TokenGranules expected;
+  const IndexFile file = write_distinct_tokens(kLongIdHashFormatVersion, {0, 16'385}, 260, expected);
+  EXPECT_EQ(file.footer.id_segments.size(), 2);
+  check_index(file, expected);
+}
+
+TEST(IdIndex, MovedEntriesOfOlderFormatsKeepASegmentOfTheirOwn) {
+  TokenGranules expected;
+  std::vector<uint32_t> granule_map(40);
+  std::iota(granule_map.begin(), granule_map.end(), 0);
+  std::vector<IndexFile> files;
+  for (uint32_t first = 0; const uint32_t format_version : {2, 4, 3, 4}) {
+    files.push_back(write_distinct_tokens(format_version, {first, first + 10}, 100, expected));
+    first += 10;
+  }
+  // The second round reads a part that has both kinds of segment.
+  for (int round = 0; round < 2; ++round) {
+    std::vector<IdSource> sources;
+    sources.reserve(files.size());
+    for (const IndexFile& file : files) sources.push_back({*file.input, file.footer, granule_map});
+    IndexFile merged = copy_indexes(kLongIdHashFormatVersion, sources);
+    EXPECT_EQ(merged.footer.id_segments.size(), 2);
+    check_index(merged, expected);
+    files.clear();
+    files.push_back(std::move(merged));
   }
 }
 
@@ -127,7 +195,7 @@ TEST(IdIndex, StoresARecurringTokenInAFewBitsForEachGranule) {
   SeededRandom random(1);
   TokenGranules expected;
   size_t entry_count = 0;
-  const IndexFile file = write_index([&](IdIndexWriter& writer) {
+  const IndexFile file = write_index(kPartFormatVersion, [&](IdIndexWriter& writer) {
     for (uint32_t granule = 0; granule < kGranuleCount; ++granule) {
       std::vector<uint32_t> hashes;
       for (size_t index = 0; index < kTokenCount; ++index) {

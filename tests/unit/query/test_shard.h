@@ -11,6 +11,8 @@ namespace wintrail {
 
 class TestShard {
  public:
+  using FileWrapper =
+      std::function<std::unique_ptr<ReadableFile>(const std::string& path, std::unique_ptr<ReadableFile>)>;
   // The count, or the samples, of each series key and bucket. Those of kDistribution are sorted by value.
   using Cells = std::map<std::pair<std::string, uint64_t>, std::vector<double>>;
 
@@ -29,6 +31,8 @@ class TestShard {
   void drop_first_part();
   void change_history() { ++snapshot_.history_id; }
   ScanCaches& get_caches() { return *caches_; }
+  // Applies to the files that are opened from now on.
+  void set_file_wrapper(FileWrapper wrap_file) { file_system_.wrap_file = std::move(wrap_file); }
   size_t get_part_count() const { return snapshot_.parts.size(); }
 
   LogScanResult run_scan(const LogScan& scan, const std::string& tenant = {});
@@ -54,11 +58,20 @@ class TestShard {
   uint64_t decoded_row_count = 0;
 
  private:
+  struct WrappingFileSystem : MemoryFileSystem {
+    std::unique_ptr<ReadableFile> open_file(const std::string& path) override {
+      std::unique_ptr<ReadableFile> file = MemoryFileSystem::open_file(path);
+      return wrap_file ? wrap_file(path, std::move(file)) : std::move(file);
+    }
+
+    FileWrapper wrap_file;
+  };
+
   SharedBytes run_job(const std::function<std::unique_ptr<ScanJob>(Slice&)>& make_job, const std::string& tenant);
 
   QueryOptions options_;
   SimulatedRuntime runtime_{1};
-  MemoryFileSystem file_system_;
+  WrappingFileSystem file_system_;
   TestTier tier_;
   std::shared_ptr<ScanCaches> caches_ = std::make_shared<ScanCaches>(options_, file_system_);
   Snapshot snapshot_{.blocks = {BlockNumber(1), BlockNumber(0)}};
