@@ -153,8 +153,10 @@ TEST_F(DamagedStore, LoneReplicaNoticesARestoreThatWasShorterThanTheLease) {
   EXPECT_TRUE(cluster->run_call(cluster->read_shard(kNodeC, {}, {.timeout = 5s})));
   // C keeps its lease, and its polls no longer see the store before the read does.
   cluster->intercept_transactions([](NodeId node, const Transaction& transaction) {
-    const bool is_poll =
-        transaction.max_delay > 0s || (!transaction.reads.empty() && transaction.reads.front().begin == kHeartbeatKey);
+    const std::vector<KeyRange>& reads = transaction.reads;
+    const bool is_map_poll = reads.size() == 2 && reads[0].begin == ClusterDirectory::kVersionKey;
+    const bool is_poll = transaction.max_delay > 0s || (is_map_poll && reads[1].begin == kHeartbeatKey) ||
+                         (!reads.empty() && reads[0].begin == kHeartbeatKey);
     return TransactionDelays{.request = node == kNodeC && is_poll ? 5s : 0s};
   });
   const TestPiece piece = cluster->make_piece();
