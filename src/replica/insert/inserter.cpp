@@ -212,7 +212,10 @@ Task<> Inserter::seal_buffers() {
       const ClusterMap& map = *context.directory.get_map();
       context.early_seals.take_token(now, std::min(map.nodes.size(), map.shards.size()));
     }
-    append_delay_ = seal_policy_.is_regular_seal_due(now) ? kRegularAppendDelay : 0s;
+    // A node that writes only this shard has no append to wait for.
+    const uint64_t part_count = context.statistics.sealed_part_count;
+    const bool has_other_shards = part_count > std::exchange(node_part_count_, part_count) + 1;
+    append_delay_ = has_other_shards && seal_policy_.is_regular_seal_due(now) ? kRegularAppendDelay : 0s;
     seal_policy_.record_seal(now);
     co_await commit_buffer();
     unmerged_part_count_ = count_unmerged_parts();

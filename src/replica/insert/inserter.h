@@ -147,6 +147,7 @@ class Inserter {
   std::optional<TimePoint> follow_start_time_;
   // How long the current seal's entry may wait to share a request to the store.
   Duration append_delay_{};
+  uint64_t node_part_count_ = 0;  // The parts that the whole node had sealed before this shard's last seal.
   // An entry for the pieces that are being committed was sent, and another took its position.
   bool has_lost_conflict_ = false;
   // For the pieces that are being committed.
