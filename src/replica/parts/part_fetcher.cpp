@@ -346,7 +346,7 @@ TimePoint PartFetcher::get_pull_time(const LoggedPart& part, TimePoint start_tim
   const Duration transfer_time = select_transfer_time(part, core_.log.get_state().blocks.last);
   const TimePoint due_time = start_time + std::chrono::duration_cast<Duration>(transfer_time * progress);
   // The limit lets a resumed transfer go on, and the conditions above be checked again.
-  return std::min(due_time, now + kRetryDelay / 4);
+  return std::min(due_time, now + kRetryDelay / 2);
 }
 
 // Leaves the transfer without a writer if the part is now installed, or on an error.

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kPinTime = 10s;
 // Shorter than the receiver's timeout, so that budget is not spent on a reply that nobody waits for.
 constexpr Duration kBudgetTimeout = 2s;
+// Each chunk of a merge result wakes both nodes several times. This makes it as large as a busy shard's inserted part.
+constexpr uint64_t kStagingChunkFactor = 2;
 
 }  // namespace
 
@@ -32,7 +34,8 @@ Task<Result<FetchPartReply>> PartSender::serve_fetch(NodeId sender, FetchPartReq
     co_return reply;
   }
 
-  const uint64_t chunk_bytes = request.is_staging ? context.options.fetch_chunk_bytes : context.get_max_chunk_bytes();
+  const uint64_t chunk_bytes =
+      request.is_staging ? kStagingChunkFactor * context.options.fetch_chunk_bytes : context.get_max_chunk_bytes();
   const uint64_t byte_count = std::min(part.summary.byte_count - request.offset, chunk_bytes);
   if (byte_count < part.summary.byte_count) pins_[part.id] = {file, context.get_time() + kPinTime};
   if (!request.is_staging &&
