@@ -218,6 +218,9 @@ class DirectFile final : public WritableFile {
   explicit DirectFile(OpenFile file) : file_(std::move(file)) {}
 
   void append_bytes(std::string_view bytes) override {
+    const bool is_aligned = (reinterpret_cast<uintptr_t>(bytes.data()) | written_size_) % kBlockBytes == 0;
+    if (is_aligned && buffered_size_ == 0 && bytes.size() >= kMinDirectWriteBytes)
+      write_prefix(bytes, bytes.size() - (bytes.size() % kBlockBytes), /*is_direct=*/true);
     while (!bytes.empty()) {
       const size_t buffer_offset = written_size_ % kBlockBytes + buffered_size_;
       const size_t count = std::min(bytes.size(), kDirectBufferBytes - buffer_offset);

@@ -1,5 +1,6 @@
 #include "rpc/peer_frame.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "common/checksum.h"
@@ -13,6 +14,7 @@ struct FrameHeader {
   MessageType type;
   uint16_t reply_delay_ms;
   uint64_t call_id;
+  // On a connection without checksums: the offset in the payload that the receiver aligns.
   uint64_t payload_checksum;
   // Separate, so that a corrupt size is noticed before it is allocated or waited for.
   uint64_t header_checksum;
@@ -20,6 +22,9 @@ struct FrameHeader {
 static_assert(sizeof(FrameHeader) == kFrameHeaderBytes && std::endian::native == std::endian::little);
 
 constexpr size_t kMaxPrefetchedBytes = 32 << 10;
+// A part that starts at a multiple of the block size is written to the disk without a copy.
+constexpr size_t kSegmentAlignment = 4096;
+constexpr size_t kMinAlignedPayloadBytes = 256 << 10;
 
 uint64_t compute_header_checksum(const FrameHeader& header) {
   return compute_checksum({reinterpret_cast<const char*>(&header), offsetof(FrameHeader, header_checksum)});
@@ -38,6 +43,14 @@ uint64_t compute_payload_checksum(const ByteSegments& payload) {
   return checksum.get_value();
 }
 
+uint64_t find_largest_segment_offset(const ByteSegments& payload) {
+  uint64_t offset = 0;
+  for (const SharedBytes& segment :
+       std::span(payload.begin(), std::ranges::max_element(payload, {}, &SharedBytes::size)))
+    offset += segment.size();
+  return offset;
+}
+
 size_t move_prefix(std::string_view& input, std::span<char> output) {
   const size_t count = input.copy(output.data(), output.size());
   input.remove_prefix(count);
@@ -47,12 +60,13 @@ size_t move_prefix(std::string_view& input, std::span<char> output) {
 }  // namespace
 
 EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& payload, bool omits_checksum) {
-  FrameHeader header{.payload_size = static_cast<uint32_t>(count_bytes(payload)),
-                     .kind = frame.kind,
-                     .type = frame.type,
-                     .reply_delay_ms = frame.reply_delay.count(),
-                     .call_id = frame.call_id,
-                     .payload_checksum = omits_checksum ? 0 : compute_payload_checksum(payload)};
+  FrameHeader header{
+      .payload_size = static_cast<uint32_t>(count_bytes(payload)),
+      .kind = frame.kind,
+      .type = frame.type,
+      .reply_delay_ms = frame.reply_delay.count(),
+      .call_id = frame.call_id,
+      .payload_checksum = omits_checksum ? find_largest_segment_offset(payload) : compute_payload_checksum(payload)};
   header.header_checksum = compute_header_checksum(header);
   return std::bit_cast<EncodedFrameHeader>(header);
 }
@@ -98,8 +112,11 @@ void FrameParser::start_payload() {
                   max_payload_bytes_);
   }
   if (header.payload_size == 0) return;
-  auto buffer = std::make_shared_for_overwrite<char[]>(header.payload_size + kPayloadPadding);
-  missing_payload_ = {buffer.get(), header.payload_size};
+  const size_t alignment =
+      !verifies_payloads_ && header.payload_size >= kMinAlignedPayloadBytes ? kSegmentAlignment : 1;
+  auto buffer = std::make_shared_for_overwrite<char[]>(alignment - 1 + header.payload_size + kPayloadPadding);
+  const size_t start = (0 - (reinterpret_cast<uintptr_t>(buffer.get()) + header.payload_checksum)) % alignment;
+  missing_payload_ = {buffer.get() + start, header.payload_size};
   payload_ = {std::move(buffer), {missing_payload_.data(), missing_payload_.size()}};
 }
 

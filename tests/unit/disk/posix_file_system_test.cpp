@@ -32,6 +32,22 @@ TEST_F(PosixFileSystemTest, RandomAppendsAndSyncsKeepTheExactContents) {
   }
 }
 
+// Such appends bypass the buffer, unless it holds earlier bytes or the file ends within a block.
+TEST_F(PosixFileSystemTest, AppendsFromAlignedMemoryKeepTheExactContents) {
+  const std::string buffer = make_random_bytes(size_t{4} << 20);
+  const std::string_view source =
+      std::string_view(buffer).substr((0 - reinterpret_cast<uintptr_t>(buffer.data())) % 4096);
+  auto file = files->create_file(path, WriteMode::kBulk);
+  std::string expected;
+  for (const size_t size : {1 << 20, 3 << 20, 4096, 1 << 20, 0, (1 << 20) + 100, 1 << 20, 0, 1 << 20, 0}) {
+    file->append_bytes(source.substr(0, size));
+    expected += source.substr(0, size);
+    if (size > 0) continue;
+    file->sync_data();
+    ASSERT_TRUE(read_whole_file(*files, path) == expected) << expected.size();
+  }
+}
+
 TEST_F(PosixFileSystemTest, BulkReadsReturnTheBytesOfAnyRangeAndFailPastTheEnd) {
   std::mt19937_64 engine(7);
   for (const size_t file_size : {size_t{100}, size_t{1} << 20, (size_t{3} << 20) + 5}) {

@@ -164,6 +164,20 @@ TEST_P(TcpNetworkTest, SendsMoreSegmentsThanOneWriteTakes) {
   }
 }
 
+TEST_P(TcpNetworkTest, AlignsTheLargestSegmentWithinTls) {
+  start_nodes();
+  const SharedBytes part(make_random_bytes(300'000));
+  for (const size_t offset : {0, 1, 321, 70'000}) {
+    server->set_handler(kEcho, [&](NodeId sender, SharedBytes request) {
+      EXPECT_TRUE(!options.tls || reinterpret_cast<uintptr_t>(request.data() + offset) % 4096 == 0) << offset;
+      return echo_request(sender, request);
+    });
+    const ByteSegments segments{SharedBytes(std::string(offset, 'a')), part, SharedBytes("end")};
+    const auto reply = loop.run_task(client->send_segments(kServer, kEcho, segments, {kTestTimeout}));
+    ASSERT_TRUE(reply->get_view() == join_segments(segments).get_view());
+  }
+}
+
 TEST_P(TcpNetworkTest, EchoesLargePayloadsAtEachProtocolVersion) {
   for (uint32_t version = kOldestPeerProtocolVersion; version <= kPeerProtocolVersion; ++version) {
     options.get_required_version = [version] { return version; };
