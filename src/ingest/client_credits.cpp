@@ -11,6 +11,11 @@ constexpr std::array<uint64_t, 3> kMaxClassBytes = {256 << 10, 4 << 20, UINT64_M
 constexpr uint64_t kFreeBytes = 512 << 10;
 // So that a few greedy flows cannot spend their class's account.
 constexpr uint64_t kFreeRequestsPerClass = 4;
+// Earned credit follows a jump of the load only within seconds if transfers take nearly kTargetDelay, as they do on new
+// connections. An advance has this much for each free request, and decays like earned credit. A lasting overload gets
+// only one, because it exhausts the account more often than this.
+constexpr double kAdvanceBytes = 4 << 20;
+constexpr Duration kAdvanceInterval = 10s;
 constexpr size_t kMinRetainedAccountCount = 1024;
 
 }  // namespace
@@ -34,6 +39,11 @@ bool ClientCredits::Account::has_credit(TimePoint now, uint64_t free_request_cou
          static_cast<double>(held_bytes - free_bytes) < taken_bytes.get_value(now) / 2;
 }
 
+void ClientCredits::Account::grant_advance(TimePoint now, uint64_t free_request_count) {
+  if (has_credit(now, free_request_count) || now < std::exchange(exhaustion_time, now) + kAdvanceInterval) return;
+  taken_bytes.add_term(now, 2 * kAdvanceBytes * static_cast<double>(free_request_count));
+}
+
 size_t ClientCredits::select_size_class(uint64_t byte_count) {
   return std::ranges::lower_bound(kMaxClassBytes, byte_count) - kMaxClassBytes.begin();
 }
@@ -52,10 +62,15 @@ bool ClientCredits::has_credit(Flow flow, uint64_t byte_count) {
 ClientCredits::Credit ClientCredits::try_acquire_credit(Flow flow, uint64_t byte_count) {
   if (!has_credit(flow, byte_count)) return {};
   if (flow_accounts_.size() > max_account_count_) erase_idle_accounts();
-  for (Account* account : {&flow_accounts_[flow.get_hash()], &size_classes_[select_size_class(byte_count)].account}) {
+  Account& flow_account = flow_accounts_[flow.get_hash()];
+  Account& class_account = size_classes_[select_size_class(byte_count)].account;
+  for (Account* account : {&flow_account, &class_account}) {
     account->held_bytes += byte_count;
     ++account->request_count;
   }
+  class_account.grant_advance(runtime_.get_time(), kFreeRequestsPerClass);
+  // Every new connection starts in such a flow. A single service gets no advance, because it may be a storm.
+  if (flow.service_hash <= kMaxUnknownServiceHash) flow_account.grant_advance(runtime_.get_time(), 1);
   return {this, Releaser{flow, byte_count}};
 }
 

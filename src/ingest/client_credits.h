@@ -28,6 +28,8 @@ class ClientCredits {
   using Credit = std::unique_ptr<ClientCredits, Releaser>;
 
   static constexpr Duration kTargetDelay = 250ms;
+  // The flows up to this Flow::service_hash hold the senders whose services are not known yet, by their size.
+  static constexpr uint64_t kMaxUnknownServiceHash = 64;
 
   explicit ClientCredits(Runtime& runtime, Duration part_interval = kDefaultPartInterval);
 
@@ -50,10 +52,13 @@ class ClientCredits {
   struct Account {
     // Up to `free_request_count` requests, and as many times kFreeBytes, need no earned credit.
     bool has_credit(TimePoint now, uint64_t free_request_count) const;
+    // Has an effect only if the account has just run out of credit for the first time in a while.
+    void grant_advance(TimePoint now, uint64_t free_request_count);
 
     uint64_t held_bytes = 0;
     uint64_t request_count = 0;
     DecayingSum taken_bytes{2 * kTargetDelay};
+    TimePoint exhaustion_time = TimePoint::min();
   };
   struct SizeClass {
     Account account;

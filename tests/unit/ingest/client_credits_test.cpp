@@ -29,7 +29,7 @@ class Credits : public testing::Test {
     }
     queue_end_time = std::max(queue_end_time, runtime.get_time()) + 1ms;
     max_queue_delay = std::max(max_queue_delay, queue_end_time - runtime.get_time());
-    co_await sleep_until(runtime, queue_end_time + 20ms);
+    co_await sleep_until(runtime, queue_end_time + transit_time);
     credits.redeem_credit(std::move(credit));
     ++counts.taken_count;
     counts.max_latency = std::max(counts.max_latency, runtime.get_time() - start_time);
@@ -41,7 +41,8 @@ class Credits : public testing::Test {
     max_queue_delay = {};
     for (int step = 0; step < duration / 10ms; ++step) {
       for (int index = 0; index < requests_per_second / 100; ++index) {
-        senders.spawn_task(send_request({tenant_hash, 100 + (runtime.draw_random() % service_count)}, storm));
+        senders.spawn_task(
+            send_request({tenant_hash, first_service_hash + (runtime.draw_random() % service_count)}, storm));
       }
       if (step % 10 == 0) senders.spawn_task(send_request(kQuietFlow, quiet));
       runtime.run_for(10ms);
@@ -51,7 +52,9 @@ class Credits : public testing::Test {
   SimulatedRuntime runtime;
   ClientCredits credits{runtime};
   TimePoint queue_end_time;
+  Duration transit_time = 20ms;
   Duration max_queue_delay{};
+  uint64_t first_service_hash = 100;
   Counts storm;
   Counts quiet;
   TaskScope senders;
@@ -62,6 +65,20 @@ TEST_F(Credits, RefusesNothingBelowCapacity) {
   EXPECT_EQ(storm.refused_count, 0);
   run_load(900, 5s);
   EXPECT_LT(storm.max_latency, 40ms);
+}
+
+TEST_F(Credits, LoadOfManyServicesThatBeginsAtOnceDoesNotWait) {
+  transit_time = 150ms;
+  run_load(700, 3s, 0, 1000);
+  EXPECT_LT(storm.max_latency, 200ms);
+}
+
+TEST_F(Credits, NewConnectionsThatBeginAtOnceWaitOnlyBriefly) {
+  transit_time = 150ms;
+  first_service_hash = 17;
+  run_load(700, 3s);
+  EXPECT_EQ(storm.refused_count, 0);
+  EXPECT_LT(storm.max_latency, 1s);
 }
 
 TEST_F(Credits, KeepsGoodputAtCapacitySparesAQuietFlowAndRecovers) {
