@@ -139,6 +139,7 @@ The [manual](../README.md#documentation) describes the present.
 ## Overload and slow machines
 
 - [Byte credits](byte-credits.md)
+- [Telling a full link from a late one](full-links.md)
 - [A flood of queries at the gateway](query-credits.md)
 - [One scheduler for a node's CPU](cpu-scheduler.md)
 - [One health score](machine-health.md)

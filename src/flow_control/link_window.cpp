@@ -1,15 +1,13 @@
 #include "flow_control/link_window.h"
 
+#include <span>
+
 namespace wintrail {
 namespace {
 
 constexpr uint64_t kMinWindowBytes = 128 << 10;
-constexpr uint64_t kMaxWindowBytes = 16 << 20;
-// A pause of either process makes round trips late too, but only a queue keeps all of them late for this long.
-constexpr Duration kShrinkInterval = 100ms;
-constexpr Duration kExternalDelayInterval = 1s;
-// An external delay varies, so it is forgotten over about this many shorter round trips, not at the first.
-constexpr int kExternalDelaySampleCount = 64;
+constexpr uint64_t kMaxWindowBytes = 64 << 20;
+constexpr Duration kPingTimeout = 100ms;
 // Bounds the CPU time of pings on a fast link.
 constexpr Duration kMinPingInterval = 4ms;
 constexpr Duration kCongestionTime = 2s;
@@ -22,10 +20,13 @@ Duration get_queueing_delay(Duration round_trip, Duration min_round_trip) {
 
 }  // namespace
 
-LinkWindow::LinkWindow(Runtime& runtime, Network& network, MachineHealth& health)
-    : runtime_(runtime), network_(network), health_(health), window_bytes_(kMaxChunkBytes), queue_(runtime, [this] {
-        return has_capacity();
-      }) {
+LinkWindow::LinkWindow(Runtime& runtime, Network& network, MachineHealth& health, LinkByteSource count_link_bytes)
+    : runtime_(runtime),
+      network_(network),
+      health_(health),
+      window_bytes_(kMaxChunkBytes),
+      meter_(std::move(count_link_bytes)),
+      queue_(runtime, [this] { return has_capacity(); }) {
   network.set_handler(MessageType::kPing, [](NodeId /*sender*/, SharedBytes /*request*/) -> Task<Result<ByteSegments>> {
     co_return ByteSegments();
   });
@@ -54,36 +55,32 @@ Task<LinkWindow::Credit> LinkWindow::acquire_credit(Flow flow, uint64_t byte_cou
 }
 
 void LinkWindow::record_round_trip(uint64_t byte_count, Duration round_trip, Duration min_round_trip) {
-  const Duration delay = get_queueing_delay(round_trip, min_round_trip);
-  if (delay < external_delay_) external_delay_ -= (external_delay_ - delay) / kExternalDelaySampleCount;
-  adjust_window(byte_count, delay > kTargetDelay + (2 * external_delay_));
-  if (late_start_time_ && runtime_.get_time() >= *late_start_time_ + kExternalDelayInterval) external_delay_ = delay;
-}
-
-void LinkWindow::adjust_window(uint64_t byte_count, bool is_late) {
   const TimePoint now = runtime_.get_time();
-  if (!is_late) {
-    late_start_time_.reset();
-    if (2 * used_bytes_ + 1 >= window_bytes_) {
-      window_bytes_ = std::min(window_bytes_ + (std::min(byte_count, window_bytes_) / 4), kMaxWindowBytes);
-    }
-  } else if (!late_start_time_) {
-    late_start_time_ = now;
-  } else if (now >= *late_start_time_ + kShrinkInterval) {
+  const auto grow_window = [this](uint64_t added_bytes) {
+    if (2 * used_bytes_ + 1 >= window_bytes_) window_bytes_ = std::min(window_bytes_ + added_bytes, kMaxWindowBytes);
+  };
+  if (get_queueing_delay(round_trip, min_round_trip) <= kTargetDelay) {
+    meter_.record_prompt_round_trip();
+    grow_window(std::min(byte_count, window_bytes_) / 4);
+    return;
+  }
+  const std::optional<LinkMeter::Sample> sample = meter_.record_late_round_trip(now, !queue_.empty());
+  if (!sample) return;
+  late_end_time_ = now + kCongestionTime;
+  if (sample->state == LinkMeter::State::kFull) {
     congestion_end_time_ = now + kCongestionTime;
-    if (window_bytes_ == kMinWindowBytes) return;
     window_bytes_ = std::max(std::min(window_bytes_, used_bytes_) / 2, kMinWindowBytes);
-    late_start_time_ = now;
+  } else if (sample->state == LinkMeter::State::kHasRoom) {
+    // The link has carried its peak rate before, so a window that was shrunk by mistake returns to that in one step.
+    const double unused_bytes =
+        (sample->peak_bytes_per_second - sample->bytes_per_second) * convert_to_seconds(round_trip);
+    grow_window(std::max(window_bytes_, static_cast<uint64_t>(unused_bytes)));
   }
 }
 
 Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, UntimedOptions options) {
-  const bool is_guaranteed = options.is_guaranteed;
-  if (options.position == QueuePosition::kBehindFront && !has_capacity()) last_upload_time_ = runtime_.get_time();
-  if (!has_capacity() && late_start_time_) upload_rate_.record_throttling(runtime_.get_time());
-  if (!has_capacity() && is_guaranteed) co_return true;
   for (const TimePoint deadline = runtime_.get_time() + options.timeout; byte_count > 0;) {
-    const uint64_t step_bytes = is_guaranteed ? byte_count : std::min(byte_count, get_chunk_bytes());
+    const uint64_t step_bytes = std::min(byte_count, get_chunk_bytes());
     size_t& started_count = started_waiter_counts_.at(options.size_class);
     bool is_counted = options.position == QueuePosition::kFront;
     started_count += is_counted ? 1 : 0;
@@ -100,7 +97,7 @@ Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, U
     });
     if (!credit) co_return false;
     if (options.position == QueuePosition::kBehindFront) options.position = QueuePosition::kFront;
-    untimed_credits_.push_back(std::move(credit));
+    untimed_credits_.push_back({std::move(credit), options.upload_id});
     if (pinger_.get_task_count() == 0) pinger_.spawn_task(release_untimed_credits());
     byte_count -= step_bytes;
   }
@@ -112,26 +109,29 @@ Task<bool> LinkWindow::wait_for_discard_credit(uint64_t byte_count, bool has_sta
                                  {has_started ? QueuePosition::kFront : QueuePosition::kBehindFront, timeout});
 }
 
+void LinkWindow::record_upload_arrival(uint64_t upload_id) {
+  if (upload_id == 0) return;
+  for (UntimedCredit& untimed : untimed_credits_) {
+    if (untimed.upload_id == upload_id) untimed.credit.reset();
+  }
+}
+
 Task<> LinkWindow::release_untimed_credits() {
   while (!untimed_credits_.empty()) {
     const TimePoint start_time = runtime_.get_time();
-    std::vector<Credit> credits = std::exchange(untimed_credits_, {});
+    const auto credit_count = std::ssize(untimed_credits_);
     if (const std::optional<NodeId> peer = health_.select_remote_node()) {
       // The error of a node without a handler is as good a reply, and a timeout is a late one.
-      (void)co_await network_.send_request(*peer, MessageType::kPing, {}, {.timeout = kShrinkInterval});
+      const auto reply = co_await network_.send_request(*peer, MessageType::kPing, {}, {.timeout = kPingTimeout});
+      const Duration round_trip = runtime_.get_time() - start_time;
+      if (reply) health_.record_min_round_trip(*peer, round_trip);
       uint64_t byte_count = 0;
-      for (const Credit& credit : credits) byte_count += credit.get_deleter().byte_count;
-      const TimePoint now = runtime_.get_time();
-      const Duration min_round_trip = health_.get_min_round_trip(*peer);
-      // No delay counts as external while uploads wait to start. Clients that connect at once cause one, and uploads
-      // would sustain it.
-      if (now < last_upload_time_ + kCongestionTime) {
-        adjust_window(byte_count, get_queueing_delay(now - start_time, min_round_trip) > kTargetDelay);
-      } else {
-        record_round_trip(byte_count, now - start_time, min_round_trip);
+      for (const UntimedCredit& untimed : std::span(untimed_credits_).first(credit_count)) {
+        byte_count += untimed.credit.get_deleter().byte_count;
       }
+      record_round_trip(byte_count, round_trip, health_.get_min_round_trip(*peer));
     }
-    credits.clear();
+    untimed_credits_.erase(untimed_credits_.begin(), untimed_credits_.begin() + credit_count);
     co_await sleep_until(runtime_, start_time + kMinPingInterval);
   }
 }

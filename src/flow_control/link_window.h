@@ -1,12 +1,12 @@
 // The byte credits of this node's link, for the transfers whose pace it can set: rows that it reads from
 // gateways, large uploads and large query results. For the event loop thread.
 //
-// Credit is held for one round trip, and the window shrinks while every round trip is late. That keeps the link's
-// queue, which all other messages share, near kTargetDelay. See journal/byte-credits.md.
+// Credit is held for one round trip, and the window shrinks while every round trip is late and the link is full. That
+// keeps the link's queue, which all other messages share, near kTargetDelay. See journal/byte-credits.md.
 #pragma once
 
 #include "flow_control/fair_queue.h"
-#include "flow_control/guaranteed_rate.h"
+#include "flow_control/link_meter.h"
 #include "flow_control/machine_health.h"
 
 namespace wintrail {
@@ -15,7 +15,8 @@ struct UntimedOptions {
   QueuePosition position = QueuePosition::kBack;
   // A client that sees no progress for much longer times out.
   Duration timeout = 10s;
-  bool is_guaranteed = false;
+  // Not 0 for an upload, whose credit record_upload_arrival can then release.
+  uint64_t upload_id = 0;
   // For an upload: the bit width of its size. No upload starts (kBehindFront) while a started one (kFront) of its class
   // waits, so few are in progress and each ends soon.
   size_t size_class = 0;
@@ -35,7 +36,7 @@ class LinkWindow {
   // A larger reply would hold up the other messages of its connection. It is also the initial window.
   static constexpr uint64_t kMaxChunkBytes = 1 << 20;
 
-  LinkWindow(Runtime& runtime, Network& network, MachineHealth& health);
+  LinkWindow(Runtime& runtime, Network& network, MachineHealth& health, LinkByteSource count_link_bytes);
 
   // The most that one call should read, so that several transfers fit in the window.
   uint64_t get_chunk_bytes() const;
@@ -51,16 +52,22 @@ class LinkWindow {
   // For the rest of a refused body, which many clients send before they read the refusal. All of those are one flow.
   Task<bool> wait_for_discard_credit(uint64_t byte_count, bool has_started,
                                      Duration timeout = UntimedOptions().timeout);
-  // Returns true if an upload is within the GuaranteedRate. None of its steps then waits.
-  bool take_upload_guarantee(uint64_t byte_count) { return upload_rate_.take_bytes(runtime_.get_time(), byte_count); }
+  // The upload's bytes have left the link, so their credit need not wait for the ping.
+  void record_upload_arrival(uint64_t upload_id);
 
-  // True for a while after every round trip was late.
+  // True for a while after the link was full.
   bool is_congested() const { return runtime_.get_time() < congestion_end_time_; }
+  // True for a while after every round trip was late, whatever the cause.
+  bool is_late() const { return runtime_.get_time() < late_end_time_; }
   uint64_t get_window_bytes() const { return window_bytes_; }
 
  private:
+  struct UntimedCredit {
+    Credit credit;
+    uint64_t upload_id = 0;
+  };
+
   Credit take_credit(uint64_t byte_count);
-  void adjust_window(uint64_t byte_count, bool is_late);
   Task<> release_untimed_credits();
 
   Runtime& runtime_;
@@ -68,17 +75,13 @@ class LinkWindow {
   MachineHealth& health_;
   uint64_t window_bytes_;
   uint64_t used_bytes_ = 0;
-  // Every round trip since then has been late, and the window has not shrunk.
-  std::optional<TimePoint> late_start_time_;
+  LinkMeter meter_;
   TimePoint congestion_end_time_;
-  // When an upload last had to wait for its start.
-  TimePoint last_upload_time_ = TimePoint::min();
-  // Delay that the smallest window did not remove, so these transfers are not its cause.
-  Duration external_delay_{};
-  GuaranteedRate upload_rate_;
+  TimePoint late_end_time_;
   std::array<size_t, 65> started_waiter_counts_{};  // By UntimedOptions::size_class.
   FairQueue queue_;
-  std::vector<Credit> untimed_credits_;
+  // In the order of their grants.
+  std::vector<UntimedCredit> untimed_credits_;
   TaskScope pinger_;
 };
 

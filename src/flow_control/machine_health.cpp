@@ -30,9 +30,14 @@ bool is_outlier(Duration latency, Duration& median, Duration margin) {
 void MachineHealth::record_round_trip(NodeId node, Duration round_trip) {
   Machine& machine = get_machine(node);
   round_trip = std::max<Duration>(round_trip, 0s);
-  machine.min_round_trip = std::min(round_trip, machine.min_round_trip.value_or(round_trip));
+  record_min_round_trip(node, round_trip);
   // A distant machine is not a slow one.
   record_sample(machine, is_outlier(round_trip - *machine.min_round_trip, median_queueing_delay_, kRoundTripMargin));
+}
+
+void MachineHealth::record_min_round_trip(NodeId node, Duration round_trip) {
+  Machine& machine = get_machine(node);
+  machine.min_round_trip = std::min(round_trip, machine.min_round_trip.value_or(round_trip));
 }
 
 void MachineHealth::record_commit_time(NodeId node, Duration commit_time) {

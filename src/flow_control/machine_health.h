@@ -33,6 +33,8 @@ class MachineHealth {
 
   // A call's duration minus the time in its handler.
   void record_round_trip(NodeId node, Duration round_trip);
+  // Only updates get_min_round_trip, which no other call measures for a gateway-only node.
+  void record_min_round_trip(NodeId node, Duration round_trip);
   // What a writer took to build and stage a part. The store's time is left out, because all machines share it.
   void record_commit_time(NodeId node, Duration commit_time);
   // The node has not answered in time a request that needs no work.

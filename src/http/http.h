@@ -73,6 +73,8 @@ struct BodyProgress {
   std::optional<size_t> declared_bytes;  // Absent for a chunked body.
   size_t received_bytes = 0;
   size_t next_bytes = 0;  // At most kBodyStepBytes.
+  // Returns about how many further bytes have arrived and wait to be read. May be empty.
+  std::function<size_t()> count_unread_bytes;
 };
 
 // The server side of a WebSocket.

@@ -79,7 +79,8 @@ Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline, 
     const size_t step_bytes = std::min(kBodyStepBytes, declared_bytes.value_or(SIZE_MAX) - offset);
     if (before_step) {
       const TimePoint start = stream_->get_loop().get_time();
-      co_await before_step({declared_bytes, offset, step_bytes});
+      const auto count_unread_bytes = [this] { return unparsed_.size() + stream_->count_unread_bytes(); };
+      co_await before_step({declared_bytes, offset, step_bytes, count_unread_bytes});
       deadline.time += stream_->get_loop().get_time() - start;
     }
     if (declared_bytes) {

@@ -30,6 +30,13 @@ Flow select_flow(const InsertRequest& request, uint64_t byte_count) {
   return {hash_tenant(request.tenant), service_hash + std::bit_width(byte_count)};
 }
 
+// The kernel accepts bytes without credit. If it holds most of what remains of a body, a pause or a refusal would waste
+// more of the link than it saves.
+bool has_mostly_arrived(const BodyProgress& progress) {
+  return progress.declared_bytes && progress.count_unread_bytes &&
+         2 * progress.count_unread_bytes() >= *progress.declared_bytes - progress.received_bytes;
+}
+
 Error make_credit_error() {
   return {ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
 }
@@ -52,6 +59,7 @@ Admission::Admission(NodeEnvironment environment, const IngestOptions& options, 
 
 // A paused upload holds no credit, because its client may be slow. So it polls instead of queueing.
 Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
+  link_.record_upload_arrival(request.upload_id);
   const uint64_t upload_bytes = progress.declared_bytes.value_or(progress.received_bytes);
   const uint64_t byte_count = upload_bytes + kRequestOverheadBytes;
   const Flow flow = select_flow(request, byte_count);
@@ -71,17 +79,16 @@ Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgr
   }
   const bool is_first_step = progress.received_bytes == 0;
   if (upload_bytes > kBodyStepBytes && (has_credit || !is_first_step)) {
-    // A body with one throttled step is as late as one with many, so the guarantee covers all of it if it can.
-    if (!request.is_upload_guaranteed || !progress.declared_bytes) {
-      request.is_upload_guaranteed = link_.take_upload_guarantee(progress.declared_bytes.value_or(progress.next_bytes));
-    }
+    if (request.upload_id == 0) request.upload_id = ++last_upload_id_;
     // Uploads that have started go first, or they would all finish late. The newest of the others follows, because
     // its client is the least likely to time out.
     UntimedOptions options{.position = is_first_step ? QueuePosition::kBehindFront : QueuePosition::kFront,
-                           .is_guaranteed = *request.is_upload_guaranteed,
+                           .upload_id = request.upload_id,
                            .size_class = static_cast<size_t>(std::bit_width(upload_bytes))};
     if (is_first_step) options.timeout = deadline - runtime_.get_time();
-    has_credit = co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, options);
+    has_credit = (!link_.has_capacity() && has_mostly_arrived(progress)) ||
+                 co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, options) ||
+                 has_mostly_arrived(progress);
   }
   request.credit_wait_time += runtime_.get_time() - start_time;
   if (has_credit || !is_first_step) co_return Ok{};
@@ -89,6 +96,7 @@ Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgr
 }
 
 Task<Result<Admission::Ticket>> Admission::admit_request(const InsertRequest& request) {
+  link_.record_upload_arrival(request.upload_id);
   Ticket ticket{.body_bytes = std::min(estimate_body_bytes(request), max_request_bytes_)};
   const uint64_t byte_count = ticket.body_bytes + kRequestOverheadBytes;
   ticket.flow = select_flow(request, byte_count);

@@ -67,6 +67,7 @@ class Admission {
   FairBudget row_budget_;
   ClientCredits credits_;
   uint64_t delayed_request_count_ = 0;
+  uint64_t last_upload_id_ = 0;
 };
 
 }  // namespace wintrail

@@ -81,8 +81,8 @@ struct InsertRequest {
   TimePoint connection_start_time = kNoDeadline;
   // How long the upload has waited for credit.
   Duration credit_wait_time{};
-  // Set once the gateway has decided whether the upload is within its GuaranteedRate.
-  std::optional<bool> is_upload_guaranteed;
+  // See UntimedOptions::upload_id.
+  uint64_t upload_id = 0;
   uint64_t quarantine_run_id = 0;  // With kRecoveredRows; see ShardBatch.
 };
 

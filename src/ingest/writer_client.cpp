@@ -350,7 +350,7 @@ void WriterClient::hand_over_overdue_writers() {
   const TimePoint due_start_time = now - part_interval_;
   // Machines seal in turn, so a common cause makes them late in turn too.
   std::erase_if(late_times_, [&](const auto& entry) { return entry.second < due_start_time - kOverdueDelay; });
-  const bool is_this_node_late = environment_.flow_control.link.is_congested() || health.is_this_node_late();
+  const bool is_this_node_late = environment_.flow_control.link.is_late() || health.is_this_node_late();
   std::optional<NodeId> overdue_writer;
   // A machine that is known to be slow needs no further evidence, even while the store makes all writers late.
   std::optional<NodeId> demoted_writer;

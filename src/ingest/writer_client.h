@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "flow_control/guaranteed_rate.h"
 #include "flow_control/node_environment.h"
 #include "flow_control/request_outcomes.h"
 #include "ingest/outgoing_batch.h"

@@ -3,6 +3,7 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -181,6 +182,12 @@ std::pair<uint64_t, uint64_t> Stream::count_transferred_bytes() const {
   socklen_t length = sizeof info;
   getsockopt(socket_.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &length);
   return {info.tcpi_bytes_acked, info.tcpi_bytes_received};
+}
+
+size_t Stream::count_unread_bytes() const {
+  int byte_count = 0;
+  ioctl(socket_.get_descriptor(), FIONREAD, &byte_count);
+  return byte_count;
 }
 
 void Stream::reset_on_close(bool is_enabled) const {

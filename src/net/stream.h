@@ -67,6 +67,8 @@ class Stream {
   void reset_on_close(bool is_enabled = true) const;
   // Returns the totals that the other side has acknowledged, and that this side's kernel has received.
   std::pair<uint64_t, uint64_t> count_transferred_bytes() const;
+  // The received bytes that the kernel holds, including the overhead of TLS.
+  size_t count_unread_bytes() const;
   // Unlike the end of input, true only if the other side cannot receive either. That takes a write to find out.
   bool is_reset() const;
   // The time since the kernel last received data, whenever this process read it.

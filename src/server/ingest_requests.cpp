@@ -106,7 +106,9 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
     insert.creates_document = document->is_create;
   }
   if (request.body_credit) {
-    insert.credit_wait_time = std::static_pointer_cast<InsertRequest>(request.body_credit)->credit_wait_time;
+    const auto upload = std::static_pointer_cast<InsertRequest>(request.body_credit);
+    insert.credit_wait_time = upload->credit_wait_time;
+    insert.upload_id = upload->upload_id;
   }
   insert.body = std::move(request.body);
   return insert;

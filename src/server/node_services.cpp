@@ -68,7 +68,8 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
                            KeyValueStore& store, HttpClient& store_client, ClusterDirectory& directory)
     : options_(options),
       network_(make_network(options, node, loop, directory, [this] { return list_expected_peers(); })),
-      flow_control_(node, loop, *network_, [&directory] { return directory.get_map(); }),
+      flow_control_(
+          node, loop, *network_, [&directory] { return directory.get_map(); }, read_interface_counts),
       environment_{node, loop, file_system, *network_, store, directory, flow_control_},
       replicas_(environment_, options.replica, options.data_directory, create_node_recovery),
       gateway_(environment_, options.ingest),

@@ -8,6 +8,12 @@ endforeach()
 # A third of the cluster reaches a fifth more goodput, which would hide a miss.
 add_test(NAME load_simulation_new-agents-full-size COMMAND wintrail-load-simulator new-agents)
 add_test(NAME load_simulation_slow-gateway COMMAND wintrail-load-simulator slow-gateway --shrink 2 --dedicated-gateways)
+add_test(NAME load_simulation_slow-gateway-link
+         COMMAND wintrail-load-simulator slow-gateway-link --shrink 2 --dedicated-gateways)
+foreach(scenario late-cold-start late-gateway-loss)
+  add_test(NAME load_simulation_${scenario}
+           COMMAND wintrail-load-simulator ${scenario} --shrink 5 --dedicated-gateways --gateways 10 --agents 100)
+endforeach()
 add_test(NAME load_simulation_slow-writers
          COMMAND wintrail-load-simulator slow-writers --shrink 5 --queries 5 --dedicated-gateways)
 # With groups of one shard, a third of the storm still exceeds the link of its writer.
@@ -32,7 +38,3 @@ set_tests_properties(load_simulation_known_bug_saturated-links PROPERTIES PASS_R
 add_test(NAME load_simulation_known_bug_small-gateways
          COMMAND wintrail-load-simulator small-gateways --shrink 5 --dedicated-gateways --reconnect)
 set_tests_properties(load_simulation_known_bug_small-gateways PROPERTIES PASS_REGULAR_EXPRESSION "continued[^\n]*FAILED")
-add_test(NAME load_simulation_known_bug_slow-gateway-link
-         COMMAND wintrail-load-simulator slow-gateway-link --shrink 2 --dedicated-gateways)
-set_tests_properties(load_simulation_known_bug_slow-gateway-link
-                     PROPERTIES PASS_REGULAR_EXPRESSION "continued[^\n]*FAILED")

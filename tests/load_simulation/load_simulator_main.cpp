@@ -185,15 +185,50 @@ void run_slow_gateway(LoadScenario& scenario) {
   scenario.run_phase("after", 2s, kNormalLimits);
 }
 
-// Uploads begin while one gateway's packets are late, so that its link admits few of them. Its event loop stays prompt.
+// Uploads begin while one gateway's packets are late. Its link has room, and its event loop stays prompt.
 void run_slow_gateway_link(LoadScenario& scenario) {
   scenario.get_cluster().get_gateway(0).runtime.get_machine().added_link_delay = 60ms;
   scenario.start_clients({.client_count = scenario.get_options().agent_count / 8,
                           .batch_bytes = 4 * LoadScenario::kAgentBatchBytes,
                           .is_ordinary = true});
-  // An upload that already waits is refused after 3.5 s, and repeated a second later.
-  scenario.run_phase("late packets", 6s, {.insert_maximum = 6s});
+  scenario.run_phase("late packets", 6s, {.insert_maximum = 2500ms});
   scenario.run_phase("  continued", kOverloadTime, {.insert_p99 = 1200ms, .insert_maximum = 2500ms});
+}
+
+// The packets of every gateway wait for 30 to 90 ms, whatever the load.
+Task<> vary_gateway_delays(ModeledCluster& cluster) {
+  SeededRandom random(cluster.get_clock().draw_random());
+  for (;; co_await sleep_for(cluster.get_clock(), 20ms)) {
+    for (size_t index = 0; index < cluster.get_options().gateway_count; ++index) {
+      cluster.get_gateway(index).runtime.get_machine().added_link_delay = random.draw_duration(30ms, 90ms);
+    }
+  }
+}
+
+// Adds this rate to every gateway, in batches of 500 kB on new connections.
+void start_uploads(LoadScenario& scenario, uint32_t megabytes_per_second) {
+  scenario.start_clients({.client_count = 2 * megabytes_per_second * scenario.get_options().cluster.gateway_count,
+                          .batch_bytes = 4 * LoadScenario::kAgentBatchBytes,
+                          .is_ordinary = true});
+}
+
+// The main job's load begins on idle gateways whose packets are late.
+void run_late_cold_start(LoadScenario& scenario) {
+  TaskScope delays;
+  delays.spawn_task(vary_gateway_delays(scenario.get_cluster()));
+  start_uploads(scenario, 77);
+  scenario.run_phase("cold start", 5s, {.insert_maximum = 2500ms});
+}
+
+// The packets become late under the main job's load. Then each gateway takes over the clients of half a dead one.
+void run_late_gateway_loss(LoadScenario& scenario) {
+  start_uploads(scenario, 77);
+  scenario.run_phase("steady", 3s, {.insert_maximum = 2500ms});
+  TaskScope delays;
+  delays.spawn_task(vary_gateway_delays(scenario.get_cluster()));
+  scenario.run_phase("late packets", 4s, {.insert_maximum = 2500ms});
+  start_uploads(scenario, 38);
+  scenario.run_phase("50% more load", 5s, {.insert_maximum = 2500ms});
 }
 
 // Stamps log messages with the seconds of the --timeline.
@@ -225,6 +260,8 @@ int run_load_simulator(int argument_count, char** arguments) {
       {"slow-store", run_slow_store},
       {"slow-gateway", run_slow_gateway},
       {"slow-gateway-link", run_slow_gateway_link},
+      {"late-cold-start", run_late_cold_start},
+      {"late-gateway-loss", run_late_gateway_loss},
       {"bad-machines", run_bad_machines},
       {"slow-network", run_slow_network},
       {"burst-and-storm", run_burst_and_storm},

@@ -61,7 +61,9 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
 }
 
 void ModeledCluster::start_services(NodeId id, ModeledNode& node) {
-  node.flow_control.emplace(id, node.runtime, *node.network, [&node] { return node.directory->get_map(); });
+  node.flow_control.emplace(
+      id, node.runtime, *node.network, [&node] { return node.directory->get_map(); },
+      [this, &node] { return node.runtime.get_machine().count_link_bytes(clock_.get_time()); });
   const NodeEnvironment environment{id,          node.runtime,    node.disk,         *node.network,
                                     *node.store, *node.directory, *node.flow_control};
   node.replicas.emplace(

@@ -33,6 +33,8 @@ Task<> ModeledConnection::transmit_bytes(uint64_t byte_count) {
     };
     enqueue_segment(source_.egress_end_time, source_.link_ns_per_byte);
     enqueue_segment(destination_.ingress_end_time, destination_.link_ns_per_byte);
+    source_.enqueued_bytes.sent_bytes += segment_bytes;
+    destination_.enqueued_bytes.received_bytes += segment_bytes;
     byte_count -= segment_bytes;
     if (byte_count > 0) co_await sleep_until(clock_, end_time);
   }

@@ -24,6 +24,14 @@ void ModeledMachine::add_threads(WorkPriority priority, int count) {
   running_weight += int64_t{count} * weights[static_cast<size_t>(priority)];
 }
 
+LinkByteCounts ModeledMachine::count_link_bytes(TimePoint now) const {
+  const auto count_queued_bytes = [&](TimePoint end_time) {
+    return static_cast<uint64_t>(static_cast<double>((std::max(end_time, now) - now).count()) / link_ns_per_byte);
+  };
+  return {enqueued_bytes.received_bytes - count_queued_bytes(ingress_end_time),
+          enqueued_bytes.sent_bytes - count_queued_bytes(egress_end_time)};
+}
+
 double ModeledMachine::get_slowdown(WorkPriority priority) const {
   const double weight_ratio =
       static_cast<double>(running_weight) / (kCoreCount * weights[static_cast<size_t>(priority)]);

@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "flow_control/link_meter.h"
 #include "load_simulation/cost_model.h"
 #include "runtime/work_scheduler.h"
 #include "support/seeded_random.h"
@@ -22,6 +23,8 @@ struct ModeledMachine {
   void add_threads(WorkPriority priority, int count);
   // The wall time of a running thread for each unit of its CPU time.
   double get_slowdown(WorkPriority priority) const;
+  // What has left the link's queues.
+  LinkByteCounts count_link_bytes(TimePoint now) const;
 
   std::array<int, kWorkPriorityCount> weights{1024};
   int running_thread_count = 0;
@@ -36,6 +39,8 @@ struct ModeledMachine {
   // When each direction of the link has sent all that is queued.
   TimePoint egress_end_time;
   TimePoint ingress_end_time;
+  // Including what is still queued.
+  LinkByteCounts enqueued_bytes;
 };
 
 class ModeledRuntime : public Runtime {

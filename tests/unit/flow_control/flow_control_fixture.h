@@ -18,8 +18,12 @@ class FlowControlFixture : public testing::Test {
       map->shards.push_back({{NodeId(index), NodeId((index + 1) % kNodeCount), NodeId((index + 2) % kNodeCount)}});
       endpoints.push_back(network.attach_node(NodeId(index), runtime));
     }
-    flow_control.emplace(NodeId(kNodeCount - 1), runtime, *endpoints.back(), [this] { return map; });
+    flow_control.emplace(
+        NodeId(kNodeCount - 1), runtime, *endpoints.back(), [this] { return map; },
+        [this] { return count_link_bytes(); });
   }
+
+  virtual LinkByteCounts count_link_bytes() const { return {}; }
 
   SimulatedRuntime runtime;
   SimulatedNetwork network{runtime};

@@ -16,6 +16,19 @@ class LinkCredits : public FlowControlFixture {
     Duration max_latency{};
   };
 
+  LinkByteCounts count_link_bytes() const override {
+    const Duration queue_delay = std::max<Duration>(link_idle_time - runtime.get_time(), 0s);
+    return {.received_bytes = enqueued_bytes - (kChunkBytes * queue_delay / chunk_time)};
+  }
+
+  // Returns when the chunk has arrived.
+  TimePoint enqueue_chunk() {
+    enqueued_bytes += kChunkBytes;
+    link_idle_time = std::max(link_idle_time, runtime.get_time()) + chunk_time;
+    max_link_delay = std::max(max_link_delay, link_idle_time - runtime.get_time());
+    return link_idle_time;
+  }
+
   Task<> read_chunk(uint64_t service) {
     const TimePoint start_time = runtime.get_time();
     const auto credit =
@@ -26,9 +39,7 @@ class LinkCredits : public FlowControlFixture {
     }
     const TimePoint call_time = runtime.get_time();
     co_await sleep_for(runtime, round_trip_time + lag);
-    link_idle_time = std::max(link_idle_time, runtime.get_time()) + chunk_time;
-    max_link_delay = std::max(max_link_delay, link_idle_time - runtime.get_time());
-    co_await sleep_until(runtime, link_idle_time);
+    co_await sleep_until(runtime, enqueue_chunk());
     link.record_round_trip(kChunkBytes, runtime.get_time() - call_time, round_trip_time);
     ++counts[service].arrived_count;
     counts[service].max_latency = std::max(counts[service].max_latency, runtime.get_time() - start_time);
@@ -55,14 +66,49 @@ class LinkCredits : public FlowControlFixture {
     return byte_count;
   }
 
+  Task<> upload_chunk(Duration& max_wait) {
+    const TimePoint start_time = runtime.get_time();
+    const uint64_t upload_id = ++upload_count;
+    const bool has_credit = co_await link.wait_for_untimed_credit({}, kChunkBytes, {.upload_id = upload_id});
+    max_wait = std::max(max_wait, runtime.get_time() - start_time);
+    if (!has_credit) co_return;
+    co_await sleep_until(runtime, enqueue_chunk() + lag);
+    link.record_upload_arrival(upload_id);
+  }
+
+  // Offers evenly spaced chunks, which a link with room carries at a constant rate. Returns the longest wait for
+  // credit.
+  Duration offer_uploads(int megabytes_per_second, Duration duration) {
+    const Duration interval = Duration(1us) * static_cast<int64_t>(kChunkBytes) / megabytes_per_second;
+    max_upload_wait = {};
+    for (int step = 0; step < duration / interval; ++step) {
+      readers.spawn_task(upload_chunk(max_upload_wait));
+      runtime.run_for(interval);
+    }
+    return max_upload_wait;
+  }
+
+  void set_external_delay(Duration delay) {
+    lag = delay;
+    network.set_interceptor([delay](const NetworkMessage& message) { return message.is_reply ? delay : 0ms; });
+  }
+
+  // Traffic that takes no credit keeps a queue of 50 ms.
+  Task<> fill_link() {
+    while (true) co_await sleep_until(runtime, enqueue_chunk() - 50ms);
+  }
+
   LinkWindow& link = flow_control->link;
   Duration round_trip_time = 2ms;
   Duration lag{};
   Duration max_wait_time = 500ms;
   Duration chunk_time = 4ms;
   TimePoint link_idle_time;
+  uint64_t enqueued_bytes = 0;
   Duration max_link_delay{};
   std::map<uint64_t, Counts> counts;
+  uint64_t upload_count = 0;
+  Duration max_upload_wait{};
   TaskScope readers;
 };
 
@@ -134,12 +180,66 @@ TEST_F(LinkCredits, CancelledReadersReturnTheirCredit) {
 }
 
 TEST_F(LinkCredits, UploadsSlowDownOnlyWhileThePingsOfAllPeersAreLate) {
+  readers.spawn_task(fill_link());
+  run_upload(100ms);  // Measures the minimum round trips.
   network.set_interceptor([](const NetworkMessage& message) { return message.sender == NodeId(0) ? 50ms : 0ms; });
   run_upload(1s);
   EXPECT_GT(run_upload(1s), 200'000'000);
   network.set_interceptor([](const NetworkMessage& message) { return message.is_reply ? 50ms : 0ms; });
   run_upload(1s);
   EXPECT_LT(run_upload(500ms), 3'000'000);
+  EXPECT_TRUE(link.is_congested());
+}
+
+TEST_F(LinkCredits, UploadsResumeWhenTheLinkHasRoomAlthoughPingsStayLate) {
+  run_upload(100ms);
+  readers.spawn_task(fill_link());
+  set_external_delay(60ms);
+  run_upload(2s);
+  readers.cancel_tasks();
+  chunk_time = 1ms;
+  runtime.run_for(100ms);
+  EXPECT_LT(offer_uploads(77, 5s), 1s);
+}
+
+TEST_F(LinkCredits, ColdStartWithLatePingsWaitsOnlyBriefly) {
+  chunk_time = 1ms;
+  set_external_delay(10ms);
+  run_upload(50ms);
+  set_external_delay(90ms);
+  EXPECT_LT(offer_uploads(77, 10s), 600ms);
+}
+
+TEST_F(LinkCredits, DelayThatBeginsLaterLeavesRoomForHalfAgainTheLoad) {
+  chunk_time = 1ms;
+  offer_uploads(77, 2s);
+  set_external_delay(60ms);
+  EXPECT_LT(offer_uploads(77, 30s), 600ms);
+  EXPECT_LT(offer_uploads(115, 30s), 600ms);
+}
+
+TEST_F(LinkCredits, DistantPeersAreNotLate) {
+  for (const auto& endpoint : endpoints) {
+    endpoint->set_handler(
+        MessageType::kPing,
+        [](NodeId /*sender*/, SharedBytes /*request*/) -> Task<Result<ByteSegments>> { co_return ByteSegments(); });
+  }
+  chunk_time = 1ms;
+  set_external_delay(30ms);
+  offer_uploads(77, 2s);
+  EXPECT_FALSE(link.is_late());
+}
+
+TEST_F(LinkCredits, ArrivalReleasesOnlyTheCreditOfItsUpload) {
+  set_external_delay(60ms);
+  for (const uint64_t upload_id : {0, 1}) {
+    ASSERT_TRUE(runtime.run_task(link.wait_for_untimed_credit({}, 2 * kChunkBytes, {.upload_id = upload_id})));
+  }
+  link.record_upload_arrival(0);
+  link.record_upload_arrival(2);
+  EXPECT_FALSE(link.has_capacity());
+  link.record_upload_arrival(1);
+  EXPECT_TRUE(link.has_capacity());
 }
 
 }  // namespace
