@@ -3,6 +3,8 @@
 
 #include "query/shard/count_job.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <bit>
 #include <mutex>
 #include <thread>
@@ -13,6 +15,7 @@
 #include "query/encoded_counts.h"
 #include "query/patterns/signature_limits.h"
 #include "query/shard/granule_counter.h"
+#include "query/shard/summary_counter.h"
 #include "query/work_guard.h"
 
 namespace wintrail {
@@ -31,17 +34,20 @@ constexpr int64_t kCheckpointCostNs = 100'000'000;
 constexpr size_t kMaxClaimedGranuleCount = 128;
 constexpr size_t kClaimsPerScope = 4;
 constexpr size_t kMaxPrefetchedPartCount = 64;
+// After this much work on summaries, a job leaves the other parts' to later queries.
+constexpr int64_t kMaxSummaryCostNs = 20'000'000;
 
 class CountJob : public ScanJob {
  public:
-  CountJob(Slice& slice, CountScan scan, std::optional<std::vector<PartScope>> scopes)
+  CountJob(Slice& slice, CountScan scan, std::optional<std::vector<PartScope>> scopes, bool builds_summary)
       : context_(slice.context), scan_(std::move(scan)), plans_(slice, parse_scan_query(scan_)) {
     int64_t length_ns = 0;
     if (scan_.step <= 0s || scan_.range <= 0s ||
         __builtin_sub_overflow(scan_.time_range.max_ns, scan_.time_range.min_ns, &length_ns)) {
       throw_failure(ErrorCode::kBadRequest, "the step and range must be positive, and the time range below 292 years");
     }
-    if (context_.caches->counts.is_enabled() && !lists_label_names() && !context_.reads_clock)
+    if (!builds_summary) summary_labels_ = SummaryLabels::select_labels(context_, scan_, *plans_.lease_plan());
+    if (context_.caches->counts.is_enabled() && !lists_label_names() && !context_.reads_clock && !builds_summary)
       query_hash_ = hash_count_query(context_, plans_, scan_);
     if (scopes) {
       scopes_.assign(scopes->rbegin(), scopes->rend());
@@ -74,6 +80,7 @@ class CountJob : public ScanJob {
       idle_tables_.clear();
       pending_.clear();
       pending_rollups_.clear();
+      pending_summaries_.clear();
       window_.reset();
       list_scopes();
       return std::nullopt;
@@ -97,7 +104,16 @@ class CountJob : public ScanJob {
       return *rollups;
     }
 
+    // Returns step(), and adds its cost to `demand`.
+    auto run_step(const Slice& slice, auto step) const {
+      const absl::Cleanup add_cost = [&, remaining_ns = slice.remaining_ns] {
+        if (demand) demand->cost_ns.fetch_add(remaining_ns - slice.remaining_ns, std::memory_order_relaxed);
+      };
+      return step();
+    }
+
     ScannedPart part;
+    std::shared_ptr<SummaryDemand> demand;  // Set if a summary could replace the scan.
     std::shared_ptr<const columnar::RollupDirectory> rollups;
   };
 
@@ -121,6 +137,20 @@ class CountJob : public ScanJob {
     std::shared_ptr<const OpenPart> source;
     RollupMatches candidates;
     std::shared_ptr<DeferredMatches> deferred;  // If set, it has the matches of `candidates`.
+  };
+
+  // The scope is opened again when the builder has finished.
+  struct PendingSummary {
+    PartScope scope;
+    std::unique_ptr<SummaryBuilder> builder;
+  };
+
+  // What one slice counts with.
+  struct Counters : GranuleCounter {
+    using GranuleCounter::GranuleCounter;
+    Slice& get_slice() { return get_scanner().get_granule().get_slice(); }
+
+    std::optional<SummaryCounter> summaries;
   };
 
   bool lists_label_names() const { return scan_.labels.mode == LabelSelection::Mode::kLabelNames; }
@@ -194,7 +224,8 @@ class CountJob : public ScanJob {
     std::unique_ptr<SeriesTable> table = take_table();
     const PlanPool::Lease plan = plans_.lease_plan();
     SeriesWriter writer(scan_, window_ ? std::span(window_->bounds) : std::span<int64_t>(), slice, *table);
-    GranuleCounter counter(scan_, *plan, slice, writer, rollup_query_, query_hash_);
+    Counters counter(scan_, *plan, slice, writer, rollup_query_, query_hash_);
+    if (summary_labels_) counter.summaries.emplace(*summary_labels_, scan_, counter.get_scanner(), writer);
     PendingGranules claimed;  // The counter refers to its scope between steps.
     bool has_more = true;
     while (has_more && !slice.is_over()) has_more = run_step(counter, table->get_series_count(), claimed);
@@ -238,36 +269,48 @@ class CountJob : public ScanJob {
   }
 
   // `claimed` has the granules that the slice has taken from pending_ and not counted yet.
-  bool run_step(GranuleCounter& counter, uint64_t slice_series_count, PendingGranules& claimed) {
+  bool run_step(Counters& counter, uint64_t slice_series_count, PendingGranules& claimed) {
     if (claimed.matches.empty()) return claim_granules(counter, slice_series_count, claimed);
     const OpenScope& open = *claimed.open;
     const std::span match = std::exchange(claimed.matches, claimed.matches.subspan(1)).first(1);
     counter.set_scope(open.scope);
-    if (const auto next_row = counter.count_granule(open.source->part, match[0], claimed.first_row, open.hints))
-      push_pending({claimed.open, match, *next_row});
+    const std::optional<uint32_t> next_row = open.source->run_step(counter.get_slice(), [&] {
+      return counter.count_granule(open.source->part, match[0], claimed.first_row, open.hints);
+    });
+    if (next_row) push_pending({claimed.open, match, *next_row});
     return true;
   }
 
   // Sets `claimed`, or counts the next rollup, or opens the next scope. Returns false if the phase has no step left.
-  bool claim_granules(GranuleCounter& counter, uint64_t slice_series_count, PendingGranules& claimed) {
+  bool claim_granules(Counters& counter, uint64_t slice_series_count, PendingGranules& claimed) {
     std::unique_lock lock(queue_mutex_);
-    if (needs_restart_ || (pending_.empty() && pending_rollups_.empty() && scopes_.empty())) return false;
+    if (needs_restart_ ||
+        (pending_.empty() && pending_rollups_.empty() && pending_summaries_.empty() && scopes_.empty()))
+      return false;
     is_truncated_ = is_truncated_ || has_enough(slice_series_count);
     if (is_truncated_) return false;
     if (pending_.empty() && !pending_rollups_.empty()) {
       PendingRollup rollup = std::move(pending_rollups_.back());
       pending_rollups_.pop_back();
       lock.unlock();
-      count_rollup(std::move(rollup), counter);
+      const std::shared_ptr<const OpenPart> source = rollup.source;
+      source->run_step(counter.get_slice(), [&] { count_rollup(std::move(rollup), counter); });
+      return true;
+    }
+    if (pending_.empty() && !pending_summaries_.empty()) {
+      PendingSummary summary = std::move(pending_summaries_.back());
+      pending_summaries_.pop_back();
+      lock.unlock();
+      build_summary(std::move(summary), counter);
       return true;
     }
     if (pending_.empty()) {
       const PartScope scope = scopes_.back();
       if (needs_checkpoint(*scope.part)) return false;
-      last_opened_part_ = scope.part;
+      const bool is_new_part = std::exchange(last_opened_part_, scope.part) != scope.part;
       scopes_.pop_back();
       lock.unlock();
-      open_scope(scope, counter);
+      open_scope(scope, counter, is_new_part);
       return true;
     }
     PendingGranules& pending = pending_.back();
@@ -282,12 +325,50 @@ class CountJob : public ScanJob {
     return true;
   }
 
-  void open_scope(const PartScope& scope, GranuleCounter& counter) {
+  // Counts what the part's summary decides, and scans the rest.
+  void open_scope(const PartScope& scope, Counters& counter, bool is_new_part) {
+    const VisiblePart& visible = *scope.part;
+    if (!summary_labels_ || visible.mask || visible.part.is_remote() || !scope.blocks.contains(visible.part.blocks))
+      return scan_scope(scope, counter, nullptr);
+    const BatchKey key = summary_labels_->make_cache_key(visible.part.id);
+    const std::shared_ptr<const CachedSummary> cached = context_.caches->summaries.refresh_value(key);
+    if (cached && cached->table) {
+      counter.set_scope(scope);
+      std::vector<PartScope> remaining;
+      for (const TimeRange range : counter.summaries->count_table(*cached->table))
+        add_part_scope(remaining, {scope.part, range, scope.blocks, scope.times});
+      for (const PartScope& other : remaining) scan_scope(other, counter, nullptr);
+      return;
+    }
+    const std::shared_ptr<SummaryDemand> demand = cached ? cached->demand : std::make_shared<SummaryDemand>();
+    if (!cached) context_.caches->summaries.insert_value(key, {.demand = demand});
+    demand->scan_count += is_new_part ? 1 : 0;
+    std::unique_ptr<SummaryBuilder> builder = is_new_part && summary_cost_ns_ < kMaxSummaryCostNs
+                                                  ? SummaryBuilder::start_builder(*summary_labels_, visible, demand)
+                                                  : nullptr;
+    builder ? build_summary({scope, std::move(builder)}, counter) : scan_scope(scope, counter, demand);
+  }
+
+  void build_summary(PendingSummary summary, Counters& counter) {
+    Slice& slice = counter.get_slice();
+    const int64_t initial_remaining_ns = slice.remaining_ns;
+    const bool has_more = summary.builder->run_steps(slice);
+    summary_cost_ns_ += initial_remaining_ns - slice.remaining_ns;
+    if (!has_more) return open_scope(summary.scope, counter, /*is_new_part=*/false);
+    const std::scoped_lock lock(queue_mutex_);
+    pending_summaries_.push_back(std::move(summary));
+  }
+
+  void scan_scope(const PartScope& scope, Counters& counter, std::shared_ptr<SummaryDemand> demand) {
     if (GranuleScanner& scanner = counter.get_scanner();
         GranuleScanner::searches_ids(scanner.get_plan()) && scanner.is_ruled_out_by_ids(*scope.part)) {
       return;
     }
-    const auto source = std::make_shared<OpenPart>(ScannedPart(context_, *scope.part));
+    const auto source = std::make_shared<OpenPart>(ScannedPart(context_, *scope.part), std::move(demand));
+    source->run_step(counter.get_slice(), [&] { list_steps(scope, source, counter); });
+  }
+
+  void list_steps(const PartScope& scope, const std::shared_ptr<OpenPart>& source, GranuleCounter& counter) {
     if (!may_stop_early(scan_)) prefetch_cold_parts(source->part, counter.get_scanner().get_granule().get_slice());
     counter.set_scope(scope);
     if (counter.get_index_counter().count_from_histogram(source->part)) return;
@@ -391,6 +472,8 @@ class CountJob : public ScanJob {
   PlanPool plans_;
   RollupQuery rollup_query_{plans_.lease_plan()->message_filters};
   std::optional<BatchKey> query_hash_;  // Set if the caches apply.
+  std::optional<SummaryLabels> summary_labels_;
+  std::atomic<int64_t> summary_cost_ns_ = 0;
   BatchKey window_key_;
   std::shared_ptr<const CachedWindow> cached_;
   std::optional<WindowPlan> window_;
@@ -405,6 +488,7 @@ class CountJob : public ScanJob {
   const VisiblePart* last_opened_part_ = nullptr;
   std::vector<PendingGranules> pending_;
   std::vector<PendingRollup> pending_rollups_;
+  std::vector<PendingSummary> pending_summaries_;
   uint64_t granule_count_ = 0;
   bool is_truncated_ = false;
 
@@ -441,7 +525,11 @@ std::shared_ptr<const CachedWindow> find_cached_window(const ScanContext& contex
 
 std::unique_ptr<ScanJob> make_bucket_count_job(Slice& slice, CountScan scan,
                                                std::optional<std::vector<PartScope>> scopes) {
-  return std::make_unique<CountJob>(slice, std::move(scan), std::move(scopes));
+  return std::make_unique<CountJob>(slice, std::move(scan), std::move(scopes), /*builds_summary=*/false);
+}
+
+std::unique_ptr<ScanJob> make_summary_count_job(Slice& slice, CountScan scan, std::vector<PartScope> scopes) {
+  return std::make_unique<CountJob>(slice, std::move(scan), std::move(scopes), /*builds_summary=*/true);
 }
 
 }  // namespace wintrail

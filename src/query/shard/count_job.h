@@ -21,5 +21,7 @@ std::shared_ptr<const CachedWindow> find_cached_window(const ScanContext& contex
 // Counts the rows of `scopes`, which are in block order, or without them the scan's window through its CachedWindow.
 std::unique_ptr<ScanJob> make_bucket_count_job(Slice& slice, CountScan scan,
                                                std::optional<std::vector<PartScope>> scopes = std::nullopt);
+// The same for a SummaryBuilder. It uses no cached counts and no summary.
+std::unique_ptr<ScanJob> make_summary_count_job(Slice& slice, CountScan scan, std::vector<PartScope> scopes);
 
 }  // namespace wintrail

@@ -11,7 +11,7 @@
 
 namespace wintrail {
 
-// Value has get_byte_count(). The least recently inserted one is evicted first.
+// Value has get_byte_count(). The least recently inserted or refreshed one is evicted first.
 template <class Value>
 class ResultCache {
  public:
@@ -23,6 +23,15 @@ class ResultCache {
     const std::scoped_lock lock(mutex_);
     const auto found = entries_by_key_.find(key);
     return found == entries_by_key_.end() ? nullptr : found->second->second;
+  }
+
+  // Like find_value, for values that are used many times without being replaced.
+  std::shared_ptr<const Value> refresh_value(const BatchKey& key) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = entries_by_key_.find(key);
+    if (found == entries_by_key_.end()) return nullptr;
+    entries_.splice(entries_.begin(), entries_, found->second);
+    return found->second->second;
   }
 
   void insert_value(const BatchKey& key, Value value) {

@@ -25,6 +25,8 @@
 
 namespace wintrail {
 
+struct CachedSummary;
+
 // What all the queries of a node share.
 struct ScanCaches {
   ScanCaches(const QueryOptions& options, FileSystem& file_system)
@@ -34,6 +36,7 @@ struct ScanCaches {
         lines(options.count_cache_bytes / 4),
         counts(options.count_cache_bytes / 8),
         windows(options.count_cache_bytes / 2),
+        summaries(options.index_cache_bytes / 2),
         large_granules(options.max_total_memory_bytes / 4) {}
 
   PartCache indexes;
@@ -42,6 +45,7 @@ struct ScanCaches {
   ResultCache<CachedLines> lines;
   CountCache counts;
   ResultCache<CachedWindow> windows;
+  ResultCache<CachedSummary> summaries;
   GranuleBudget large_granules;
   ResultCache<CachedAliases> aliases{CachedAliases::kCacheBytes};
 };

@@ -132,6 +132,12 @@ class SeriesWriter {
     if (is_bucket_counted_) table_.add_distribution(groups_[group].series, bucket_.index, distribution);
   }
 
+  // For a series of get_table().
+  void add_series_count(SeriesTable::SeriesId series, uint64_t count) {
+    slice_.add_cost(kCellCostNs);
+    if (is_bucket_counted_) table_.add_count(series, {bucket_.index, count});
+  }
+
   void start_recording() { recording_.emplace(slice_.context.memory, slice_.context.is_cancelled); }
   // Returns the encoded counts since start_recording, as of bucket 0, unless they have too many series.
   std::optional<std::string> finish_recording() {
