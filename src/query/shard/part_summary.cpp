@@ -109,6 +109,9 @@ std::optional<SummaryLabels> SummaryLabels::select_labels(const ScanContext& con
   const auto is_column = [&](const std::string& name) {
     return !name.starts_with("__") && plan.find_label_reference(name, plan.dialect);
   };
+  // A part's time histogram has the counts by level.
+  const auto is_level = [](const std::string& name) { return get_label_source(name) == LabelSource::kLevel; };
+  if (std::ranges::all_of(labels.names, is_level)) return std::nullopt;
   if (labels.names.size() > kMaxLabelCount || !std::ranges::all_of(labels.names, is_column)) return std::nullopt;
   if (const auto service = std::ranges::find_if(labels.names, is_service); service != labels.names.end())
     labels.service_name = *service;
